@@ -57,7 +57,7 @@ def credentials(found, dice):
             expect_refusals(forgetful, f"after {lose.__name__}", for_s=4)
             stage.recover()
     for server in group.servers:
-        status, _ = connections[server, "admin"].call("POST", "/v1/cut")
+        status, _ = connections[server, "admin"].call("POST", "/v1/flush")
         stage.tried("revoked", status in (None, 401, 403), f"a revoked admin's command is refused ({status})")
 
 

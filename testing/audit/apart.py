@@ -11,7 +11,7 @@ from typing import NamedTuple
 
 import notes
 from drivers import FarHauler
-from group import Group, Stalled, set_cut_bytes, wait_until
+from group import Group, Stalled, set_flush_bytes, wait_until
 from record import Answered, Record, Tried
 from verdict import collect_errors_of_threads, examine, exit_with, report
 from watch import Watch
@@ -62,8 +62,8 @@ def main():
 def found(options):
     """Founds a group for one run."""
     subprocess.run([options.binary, "--dir", options.group, "init", options.plan], check=True)
-    if options.cut_bytes:
-        set_cut_bytes(options.group, options.cut_bytes)
+    if options.flush_bytes:
+        set_flush_bytes(options.group, options.flush_bytes)
 
 
 def watch(options):
@@ -86,7 +86,7 @@ def watch(options):
             fleet.expect_progress("after the last fault")
             fleet.drain()
             fleet.read_everything()
-            print("the busiest shard made {} cuts, and has {} segments".format(*group.count_cuts()))
+            print("the busiest shard made {} flushes, and has {} segments".format(*group.count_flushes()))
         except Stalled as stalled:
             record.add(Tried(time.monotonic(), "service", False, f"the group carries on: {stalled}"))
         fleet.stop()

@@ -65,7 +65,7 @@ def cuts(found, dice):
         if number % 5 == 4:
             faults.back_up(*group.servers)
 
-    made, left = group.count_cuts()
+    made, left = group.count_flushes()
     if left >= made:
         raise RuntimeError(f"{made} cuts left {left} segments, so no merge was tested")
     print(f"  (the busiest shard made {made} cuts, and merged them into {left} segments)", flush=True)

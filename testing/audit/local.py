@@ -10,12 +10,12 @@ from pathlib import Path
 
 import shim
 from disk import Disk
-from group import API_PORT, PEERS_PORT, VEHICLES_PORT, Group, set_cut_bytes, wait_until
+from group import API_PORT, PEERS_PORT, VEHICLES_PORT, Group, set_flush_bytes, wait_until
 
 ROUTER_HOST = "127.0.0.2"
 
 # The default of 32 MiB would leave segments, merges and fetches out of so short a run.
-CUT_BYTES = 128 * 1024
+FLUSH_BYTES = 128 * 1024
 
 
 class LocalGroup(Group):
@@ -43,7 +43,7 @@ class LocalGroup(Group):
 
         (scratch / "plan.toml").write_text(self._plan(period_s))
         self.command("init", scratch / "plan.toml")
-        set_cut_bytes(self.dir, CUT_BYTES)
+        set_flush_bytes(self.dir, FLUSH_BYTES)
         for server in self.servers:
             server.start()
         self.command("bootstrap")

@@ -26,7 +26,7 @@ class Watch:
         self.honest = [Honest(self.enroll(), record, reboots) for _ in range(honest)]
         self.stragglers = [Straggler(self.enroll(), record) for _ in range(stragglers)]
         equivocators = [Equivocator(self.enroll(), record) for _ in range(equivocators)]
-        # These share a home, so that the shards that cut most often hold the sessions that try dead keys.
+        # These share a home, so that the shards that flush most often hold the sessions that try dead keys.
         self.haulers = [
             self.hauler_type(self.enroll(group.sites[0]), record, reboots) for _ in range(haulers)
         ]
@@ -87,7 +87,7 @@ class Watch:
         """Asks once, and does not wait for every shard."""
         admin = tls_context(self.group.dir / "reader", self.group.dir / "admin")
         self.record.add(Fault(time.monotonic(), "call to cut", []))
-        Connection(through.host, admin).call("POST", "/v1/cut")
+        Connection(through.host, admin).call("POST", "/v1/flush")
 
     def unsafe_recovery(self, lost, shards, safe_until):
         """The lost must have been dead until their last acks have arrived."""

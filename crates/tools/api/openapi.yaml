@@ -408,9 +408,9 @@ paths:
         - { name: unregistered, in: query, description: Revoke it even so., schema: { type: boolean } }
       responses: *command
 
-  /v1/cut:
+  /v1/flush:
     post:
-      operationId: cut
+      operationId: flush
       summary: Move all reports saved so far from the log into segments
       responses: *command
 

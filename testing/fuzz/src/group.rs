@@ -83,7 +83,7 @@ pub static FOUNDING: LazyLock<Founding> = LazyLock::new(|| {
         schedule,
         seeds,
         signed: Default::default(),
-        cut_bytes: 4096,
+        flush_bytes: 4096,
         retention: None,
         quota: Default::default(),
         archive: None,
@@ -154,7 +154,7 @@ impl Group {
                 by_admin: true,
             },
             Request::Revoke { session },
-            Request::Cut,
+            Request::Flush,
         ];
         for request in requests {
             let (server, out) = group.servers.get_mut(&ServerId(2)).unwrap();
@@ -331,8 +331,8 @@ impl Group {
             .extend(out.log.filter(|_| id == ServerId(1)));
         for job in out.jobs {
             match job {
-                Job::Flush { shard, cut, .. } => {
-                    let Ok(checkpoint) = cut.make(|_| Ok::<_, std::convert::Infallible>(()));
+                Job::Flush { shard, flush, .. } => {
+                    let Ok(checkpoint) = flush.make(|_| Ok::<_, std::convert::Infallible>(()));
                     server.on_done(
                         now,
                         Done::Flushed {
@@ -340,7 +340,7 @@ impl Group {
                             checkpoint: checkpoint.clone(),
                         },
                     );
-                    transcript.entries.extend(cut.entries);
+                    transcript.entries.extend(flush.entries);
                     transcript.checkpoints.push(checkpoint);
                 }
                 Job::SaveCheckpoint { log, checkpoint } => {

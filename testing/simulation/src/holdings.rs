@@ -381,13 +381,13 @@ impl World {
             .sum()
     }
 
-    /// How many cuts of a vehicle's shard are on its first initial voter's disk.
-    pub fn cuts_of(&self, vehicle: usize) -> u64 {
+    /// How many flushes of a vehicle's shard are on its first initial voter's disk.
+    pub fn flushes_of(&self, vehicle: usize) -> u64 {
         let shard = LogId::Shard(self.session_of(vehicle).shard());
         self.image_of(self.initial_voters_of(vehicle)[0], |it| {
             it.checkpoint(shard)
         })
-        .map_or(0, |it| it.cuts)
+        .map_or(0, |it| it.flushes)
     }
 
     /// Checks that each of a shard's acknowledged reports would survive the loss of as many more disks

@@ -1,6 +1,6 @@
 //! Readers of the feed, each held to its promise: every saved report once, and each session in order.
 //!
-//! They ask any server, often twice at once, and nap, so that cursors go stale across cuts and failovers.
+//! They ask any server, often twice at once, and nap, so that cursors go stale across flushes and failovers.
 
 use std::{collections::BTreeMap, time::Duration};
 

@@ -187,7 +187,7 @@ fn random_shape(rng: &mut ChaCha8Rng, trace: Trace) -> Shape {
         vehicles: rng.random_range(4..=12),
         rekey_period: Duration::from_secs(pick(rng, &[5, 12, 30, 3600])),
         seed_period: Duration::from_secs(pick(rng, &[2, 30, 3600])),
-        cut_bytes: pick(rng, &[4 << 10, 16 << 10, 64 << 10, 32 << 20]),
+        flush_bytes: pick(rng, &[4 << 10, 16 << 10, 64 << 10, 32 << 20]),
         log_file_bytes: pick(rng, &[4 << 10, 16 << 10, 256 << 10]),
         retention: None,
         replace_after: Duration::from_secs(pick(rng, &[6, 60])),

@@ -49,7 +49,7 @@ pub struct Shape {
     pub rekey_period: Duration,
     /// How often tickets get a new seed. They last for 28 of these.
     pub seed_period: Duration,
-    pub cut_bytes: usize,
+    pub flush_bytes: usize,
     /// Far less than a real server's, so that the log moves on to new files, purges them and rewrites entries.
     pub log_file_bytes: u64,
     pub retention: Option<Duration>,
@@ -89,7 +89,7 @@ impl Shape {
             vehicles,
             rekey_period: Duration::from_secs(3600),
             seed_period: Duration::from_secs(3600),
-            cut_bytes: Directory::USUAL_CUT_BYTES,
+            flush_bytes: Directory::USUAL_FLUSH_BYTES,
             log_file_bytes: 64 << 10,
             retention: None,
             replace_after: Duration::from_secs(60),
@@ -239,7 +239,7 @@ impl World {
             .map(|van| Reader::new(van.vehicle.session().shard()))
             .collect();
 
-        let (format, cut_bytes) = (Directory::FORMAT, shape.cut_bytes);
+        let (format, flush_bytes) = (Directory::FORMAT, shape.flush_bytes);
         let mut world = Self {
             founding: Directory {
                 format,
@@ -251,7 +251,7 @@ impl World {
                 schedule,
                 seeds,
                 signed: Default::default(),
-                cut_bytes,
+                flush_bytes,
                 retention: None,
                 quota: Default::default(),
                 archive: None,

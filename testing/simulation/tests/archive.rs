@@ -17,7 +17,7 @@ fn archiving(seed: u64) -> World {
     let mut world = World::new(
         seed,
         Shape {
-            cut_bytes: 16 << 10,
+            flush_bytes: 16 << 10,
             ..Shape::calm(3, 2, VEHICLES)
         },
     );
@@ -94,13 +94,13 @@ fn while_the_store_is_of_no_use_acks_go_on_and_history_stays_local() {
 }
 
 /// The holder may be out of service for want of the room that the archive would make. The older segments
-/// then lack a part, and the newer ones cannot be sealed.
+/// then lack a part, and the newer ones cannot be marked durable.
 #[test]
 fn history_is_archived_while_the_holder_of_a_part_is_away() {
     let mut world = World::new(
         7,
         Shape {
-            cut_bytes: 4 << 10,
+            flush_bytes: 4 << 10,
             ..Shape::calm(5, 1, VEHICLES)
         },
     );
@@ -205,7 +205,7 @@ fn a_command_to_compact_does_not_wait_for_compactions_that_the_archiver_asks_for
     let mut world = World::new(
         23,
         Shape {
-            cut_bytes: 4 << 10,
+            flush_bytes: 4 << 10,
             ..Shape::calm(5, 1, VEHICLES)
         },
     );

@@ -226,7 +226,7 @@ fn a_jump_of_group_time_in_the_middle_of_an_entry_ages_no_report() {
     for seed in 0..8 {
         let shape = Shape {
             retention: Some(AGE),
-            cut_bytes: 4 << 10,
+            flush_bytes: 4 << 10,
             ..Shape::calm(3, 2, 12)
         };
         let mut world = World::new(seed, shape);

@@ -14,7 +14,7 @@ fn small_files(seed: u64) -> World {
     let mut world = World::new(
         seed,
         Shape {
-            cut_bytes: 4 << 10,
+            flush_bytes: 4 << 10,
             log_file_bytes: 512,
             ..Shape::calm(5, 1, 1)
         },
@@ -430,7 +430,7 @@ fn a_server_whose_disk_is_mended_does_not_first_wait_for_a_dead_peer_in_every_sh
     let mut world = World::new(
         1,
         Shape {
-            cut_bytes: 4 << 10,
+            flush_bytes: 4 << 10,
             ..Shape::calm(5, 1, VEHICLES)
         },
     );

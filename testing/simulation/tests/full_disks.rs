@@ -20,7 +20,7 @@ const fn seconds(seconds: u64) -> Duration {
 
 fn with_small_disks(seed: u64, sites: usize, small: impl IntoIterator<Item = u16>) -> World {
     let shape = Shape {
-        cut_bytes: 8 << 10,
+        flush_bytes: 8 << 10,
         log_file_bytes: 1 << 10,
         ..Shape::calm(sites, 1, VEHICLES)
     };
@@ -184,7 +184,7 @@ fn a_flush_that_does_not_fit_waits_in_the_log_and_stops_no_server() {
     let mut world = World::new(
         1,
         Shape {
-            cut_bytes: 4 << 20,
+            flush_bytes: 4 << 20,
             log_file_bytes: 4 << 10,
             ..Shape::calm(5, 1, 1)
         },
@@ -196,10 +196,10 @@ fn a_flush_that_does_not_fit_waits_in_the_log_and_stops_no_server() {
     leave_free(&mut world, short, 3 * RESERVE_BYTES);
     run_for(&mut world, seconds(1));
     world.inflict(Fault::Kill(away));
-    world.command(Request::Cut);
+    world.command(Request::Flush);
     world.inflict(Fault::Kill(world.initial_voters_of(0)[2]));
     run_for(&mut world, seconds(30));
-    assert_eq!(world.cuts_of(0), 1);
+    assert_eq!(world.flushes_of(0), 1);
     let flush_bytes: u64 = world
         .disk_usage(world.initial_voters_of(0)[0])
         .replica_bytes

@@ -19,7 +19,7 @@ fn near_capacity(seed: u64) -> World {
     let mut world = World::new(
         seed,
         Shape {
-            cut_bytes: 1300,
+            flush_bytes: 1300,
             longest_sync_ms: 80,
             delay_a_site,
             ..Shape::calm(5, 1, 3)
@@ -53,7 +53,7 @@ fn a_server_that_is_paused_when_an_upgrade_is_undone_goes_back_to_the_old_build(
     let mut world = World::new(
         1,
         Shape {
-            cut_bytes: 4 << 10,
+            flush_bytes: 4 << 10,
             ..Shape::calm(5, 1, 3)
         },
     );
@@ -78,7 +78,7 @@ fn no_flush_of_a_sound_shard_is_said_to_need_repair() {
     let mut world = World::new(
         1,
         Shape {
-            cut_bytes: 4 << 10,
+            flush_bytes: 4 << 10,
             ..Shape::calm(5, 1, 3)
         },
     );
@@ -93,7 +93,7 @@ fn assert_flushes_need_no_repair(world: &mut World) {
         world.run_for(Duration::from_millis(5));
         assert_eq!(world.status_of(log).history.segments_to_repair, 0);
     }
-    assert!(world.cuts_of(BUSY) > 3);
+    assert!(world.flushes_of(BUSY) > 3);
 }
 
 /// Until it has their inventories, a leader tells its lookups that the other holders are silent.
@@ -104,7 +104,7 @@ fn queries_that_meet_a_new_leader_do_not_keep_out_later_ones() {
         let mut world = World::new(
             seed,
             Shape {
-                cut_bytes: 4 << 10,
+                flush_bytes: 4 << 10,
                 delay_a_site,
                 ..Shape::calm(5, 1, 3)
             },
@@ -141,7 +141,7 @@ fn history_counts_again_after_a_start_at_which_its_folder_could_not_be_looked_at
     let mut world = World::new(
         1,
         Shape {
-            cut_bytes: 4 << 10,
+            flush_bytes: 4 << 10,
             ..Shape::calm(5, 1, 3)
         },
     );

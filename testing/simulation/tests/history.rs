@@ -17,7 +17,7 @@ fn with_history(sites: usize) -> (World, [ServerId; 5]) {
     let mut world = World::new(
         1,
         Shape {
-            cut_bytes: 4 << 10,
+            flush_bytes: 4 << 10,
             ..Shape::calm(sites, 1, 8)
         },
     );
@@ -103,13 +103,13 @@ fn every_report_is_read_with_two_holders_gone_and_remove_waits_until_two_more_co
     world.audit();
 }
 
-/// The leader's disk keeps up easily, but one holder's is slow, so each flush waits seconds for its seal.
+/// The leader's disk keeps up easily, but one holder's is slow, so each flush waits seconds for its durable mark.
 #[test]
-fn a_backlog_is_not_refused_because_flushes_wait_for_their_seals() {
+fn a_backlog_is_not_refused_because_flushes_wait_to_be_marked_durable() {
     let mut world = World::new(
         1,
         Shape {
-            cut_bytes: 16 << 10,
+            flush_bytes: 16 << 10,
             ..Shape::calm(5, 1, 1)
         },
     );
@@ -141,7 +141,7 @@ fn a_replica_keeps_the_third_copy_of_a_flush_when_it_jumps_to_a_later_checkpoint
         let mut world = World::new(
             seed,
             Shape {
-                cut_bytes: 4 << 10,
+                flush_bytes: 4 << 10,
                 ..Shape::calm(5, 1, 1)
             },
         );
@@ -241,7 +241,7 @@ fn a_shard_whose_snapshot_is_large_flushes_half_as_often() {
         let mut world = World::new(
             1,
             Shape {
-                cut_bytes: 4 << 10,
+                flush_bytes: 4 << 10,
                 ..Shape::calm(5, 1, vehicles)
             },
         );
@@ -249,13 +249,13 @@ fn a_shard_whose_snapshot_is_large_flushes_half_as_often() {
         (0..vehicles).for_each(|vehicle| world.push_reports(vehicle, 1));
         world.run_until_acked(seconds(20));
         world.run_for(seconds(2));
-        let before = world.cuts_of(0);
+        let before = world.flushes_of(0);
         for _ in 0..300 {
             world.push_reports(0, 1);
             world.run_until_acked(seconds(5));
         }
         world.audit();
-        world.cuts_of(0) - before
+        world.flushes_of(0) - before
     };
     let (few, many) = (flushes(5), flushes(300));
     assert!(

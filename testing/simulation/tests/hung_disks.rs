@@ -13,7 +13,7 @@ const fn seconds(seconds: u64) -> Duration {
 fn running(seed: u64, servers_in_sites: &[u16]) -> World {
     let shape = Shape {
         servers_in_sites: servers_in_sites.into(),
-        cut_bytes: 16 << 10,
+        flush_bytes: 16 << 10,
         ..Shape::calm(0, 0, 1)
     };
     let mut world = World::new(seed, shape);
@@ -164,7 +164,7 @@ fn queries_are_answered_while_every_voters_flushes_have_piled_up() {
     let mut world = World::new(
         1,
         Shape {
-            cut_bytes: 1 << 10,
+            flush_bytes: 1 << 10,
             ..Shape::calm(5, 1, 10)
         },
     );

@@ -141,7 +141,7 @@ fn disks_that_have_fallen_behind_catch_up() {
     for seed in 0..6 {
         let (delay_a_site, retention) = (Duration::from_millis(12), Some(seconds(3)));
         let shape = Shape {
-            cut_bytes: 4 << 10,
+            flush_bytes: 4 << 10,
             longest_sync_ms: 60,
             delay_a_site,
             retention,

@@ -11,11 +11,11 @@ const STEP: Duration = Duration::from_millis(20);
 
 /// Its history is on disks that are a long round trip apart, and together they give about 600 lookups a second.
 fn with_history(seed: u64) -> World {
-    let (cut_bytes, delay_a_site) = (32 << 10, Duration::from_millis(20));
+    let (flush_bytes, delay_a_site) = (32 << 10, Duration::from_millis(20));
     let mut world = World::new(
         seed,
         Shape {
-            cut_bytes,
+            flush_bytes,
             delay_a_site,
             ..Shape::calm(5, 1, VEHICLES)
         },
@@ -23,7 +23,7 @@ fn with_history(seed: u64) -> World {
     world.run_until_whole(60 * SECOND);
     (0..VEHICLES).for_each(|vehicle| world.push_reports(vehicle, 100));
     world.run_until_acked(60 * SECOND);
-    world.command(server::Request::Cut);
+    world.command(server::Request::Flush);
     world.run_for(10 * SECOND);
     world
         .servers()
@@ -126,11 +126,11 @@ fn a_burst_of_queries_for_the_archive_leaves_none_either() {
 /// A lone reader is sent back to the start every six seconds or so, and this feed takes far longer to read.
 #[test]
 fn the_audit_lets_a_reader_finish_a_long_feed() {
-    let (cut_bytes, delay_a_site) = (32 << 10, Duration::from_millis(20));
+    let (flush_bytes, delay_a_site) = (32 << 10, Duration::from_millis(20));
     let mut world = World::new(
         1,
         Shape {
-            cut_bytes,
+            flush_bytes,
             delay_a_site,
             ..Shape::calm(5, 1, 1)
         },

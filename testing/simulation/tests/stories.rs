@@ -217,7 +217,7 @@ fn a_shard_waits_for_a_dead_server_after_a_blackout_until_it_is_removed() {
 #[test]
 fn a_server_that_stays_away_is_replaced_by_itself() {
     let mut world = running(Shape {
-        cut_bytes: 16 << 10,
+        flush_bytes: 16 << 10,
         ..Shape::calm(5, 2, 8)
     });
     world.is_reporting = true;
@@ -234,9 +234,9 @@ fn a_server_that_stays_away_is_replaced_by_itself() {
 }
 
 #[test]
-fn a_quiet_shard_is_cut_before_it_holds_up_the_log_that_it_shares_with_a_busy_one() {
+fn a_quiet_shard_is_flushed_before_it_holds_up_the_log_that_it_shares_with_a_busy_one() {
     let mut world = running(Shape {
-        cut_bytes: 32 << 10,
+        flush_bytes: 32 << 10,
         ..Shape::calm(5, 1, 8)
     });
     let busy = (1..8)
@@ -245,17 +245,17 @@ fn a_quiet_shard_is_cut_before_it_holds_up_the_log_that_it_shares_with_a_busy_on
     world.push_reports(0, 20);
     world.run_until_acked(seconds(5));
 
-    while world.cuts_of(busy) < 10 {
+    while world.flushes_of(busy) < 10 {
         assert!(
-            world.cuts_of(busy) > 4 || world.cuts_of(0) == 0,
-            "it was cut before it was in the way"
+            world.flushes_of(busy) > 4 || world.flushes_of(0) == 0,
+            "it was flushed before it was in the way"
         );
         world.push_reports(busy, 50);
         world.run_until_acked(seconds(5));
     }
     world.run_for(seconds(1));
 
-    assert_eq!(world.cuts_of(0), 1);
+    assert_eq!(world.flushes_of(0), 1);
     world.audit();
 }
 

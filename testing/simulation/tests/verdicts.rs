@@ -15,7 +15,7 @@ fn healthy() -> World {
     let mut world = World::new(
         1,
         Shape {
-            cut_bytes: 16 << 10,
+            flush_bytes: 16 << 10,
             log_file_bytes: 16 << 20,
             ..Shape::calm(5, 1, 1)
         },

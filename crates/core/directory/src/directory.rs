@@ -25,9 +25,9 @@ pub struct Directory {
     pub schedule: Schedule,
     pub seeds: Seeds,
     pub signed: Statements,
-    /// A shard cuts a segment after about this much log. It never changes, since all of a shard's
-    /// replicas must cut at the same entries.
-    pub cut_bytes: usize,
+    /// A shard flushes a segment after about this much log. It never changes, since all of a shard's
+    /// replicas must flush at the same entries.
+    pub flush_bytes: usize,
     /// `None` keeps every report for ever.
     pub retention: Option<Retention>,
     pub quota: Quota,
@@ -39,7 +39,7 @@ pub struct Directory {
 impl Directory {
     pub const FORMAT: u32 = 10;
     /// A server holds about this much in memory for each of its replicas.
-    pub const USUAL_CUT_BYTES: usize = 32 << 20;
+    pub const USUAL_FLUSH_BYTES: usize = 32 << 20;
 
     /// A time that the group has surely reached, since it has erased seeds or expired reports up to it.
     pub fn time_reached(&self) -> Option<GroupTime> {

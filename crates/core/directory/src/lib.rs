@@ -24,8 +24,8 @@ pub use archive::Archive;
 pub use credentials::{Credential, CredentialList, VerifyingKey};
 pub use directory::Directory;
 pub use history::{
-    Description, FLUSHES_IN_A_SEGMENT, Holders, Manifest, ManifestChange, Object, ObjectFault,
-    PARITY, PARITY_FILE, PARTS, Piece, PieceId, Pieces, Redundancy, RedundancySetting, Seal,
+    Description, Durable, FLUSHES_IN_A_SEGMENT, Holders, Manifest, ManifestChange, Object,
+    ObjectFault, PARITY, PARITY_FILE, PARTS, Piece, PieceId, Pieces, Redundancy, RedundancySetting,
     Segment, SegmentId,
 };
 pub use identity::Identity;

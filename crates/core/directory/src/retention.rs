@@ -5,7 +5,7 @@ use std::time::Duration;
 use keys::{GroupTime, WallTime};
 use serde::{Deserialize, Serialize};
 
-/// Each step is a new directory and a cut in every shard, so steps are a share of the age, within these.
+/// Each step is a new directory and a flush in every shard, so steps are a share of the age, within these.
 const STEPS_IN_AN_AGE: u32 = 16;
 const SHORTEST_STEP: Duration = Duration::from_secs(1);
 const LONGEST_STEP: Duration = Duration::from_secs(3600);

@@ -50,7 +50,7 @@ impl Directory {
                 it.root,
                 it.successor,
                 it.schedule,
-                it.cut_bytes,
+                it.flush_bytes,
             )
         };
         let initial_voters =

@@ -95,9 +95,9 @@ impl Control {
         self.learn(entry.clone(), local);
         let checkpoint = Checkpoint {
             at: replica.checkpoint(),
-            cuts: 0,
+            flushes: 0,
             state: entry.clone(),
-            roll: Bytes::new(),
+            session_snapshot: Bytes::new(),
         };
         out.jobs.push(Job::SaveCheckpoint {
             log: LogId::Control,

@@ -18,7 +18,7 @@ use crate::{
     control::Control,
     local::Local,
     peers::{Asked, Asker, Call, Message, Reply, Told},
-    shard::{Orders, Shard},
+    shard::{InventoryReply, Shard},
     slow::{Remedy, SlowServers, Takeover},
 };
 
@@ -120,7 +120,7 @@ impl Hosted {
             next_expiry_poll: local.now,
         };
         if let Machine::Shard(shard) = &mut hosted.machine {
-            shard.holding.change(
+            shard.local_pieces.change(
                 saved
                     .pieces
                     .into_iter()
@@ -359,7 +359,7 @@ impl Hosted {
     }
 
     fn is_left_behind(&self, server: ServerId) -> bool {
-        matches!(&self.machine, Machine::Shard(shard) if shard.shortage.left_behind.contains(&server))
+        matches!(&self.machine, Machine::Shard(shard) if shard.low_disk.left_behind.contains(&server))
     }
 
     /// A full replica is sent no entries, so only a checkpoint can tell it what it may delete.
@@ -469,7 +469,7 @@ impl Hosted {
         };
         let checkpoint = Checkpoint::clone(checkpoint);
         if let Machine::Shard(_) = self.machine {
-            Shard::unsealed_in(&checkpoint)
+            Shard::not_yet_durable_in(&checkpoint)
                 .into_iter()
                 .for_each(|end| self.replica.commit_if_held(end));
         }
@@ -516,7 +516,9 @@ impl Hosted {
             (Done::Flushed { checkpoint, .. }, Machine::Shard(shard)) => {
                 shard.flushes.written(checkpoint, local.now)
             }
-            (Done::Pieces { changes, .. }, Machine::Shard(shard)) => shard.holding.change(changes),
+            (Done::Pieces { changes, .. }, Machine::Shard(shard)) => {
+                shard.local_pieces.change(changes)
+            }
             (Done::Transferred { id, outcome, .. }, _) => {
                 local.notify(self.log, Call::Transferred { id, outcome })
             }
@@ -552,13 +554,13 @@ impl Hosted {
                 if let (Machine::Shard(old), Machine::Shard(new)) =
                     (mem::replace(&mut self.machine, new), &mut self.machine)
                 {
-                    new.holding = old.holding;
+                    new.local_pieces = old.local_pieces;
                 }
             }
             return;
         }
         let is_current = match &mut self.machine {
-            Machine::Shard(shard) => shard.cut_written(checkpoint.cuts),
+            Machine::Shard(shard) => shard.flush_written(checkpoint.flushes),
             Machine::Control(_) => true,
         };
         if is_current {
@@ -566,9 +568,9 @@ impl Hosted {
         }
     }
 
-    pub fn follow_orders(&mut self, orders: Orders, local: &Local, out: &mut Outbox) {
+    pub fn on_inventory_reply(&mut self, reply: InventoryReply, local: &Local, out: &mut Outbox) {
         if let Machine::Shard(shard) = &mut self.machine {
-            shard.follow_orders(orders, &self.replica, local, out);
+            shard.on_inventory_reply(reply, &self.replica, local, out);
         }
     }
 

@@ -35,5 +35,5 @@ pub use interface::*;
 pub use receiver::{Handshake, WorkedHandshake};
 pub use server::{Server, Setup};
 pub use shard::{
-    Cut, LoggedReport, decompress, manifest_at, positions_at, released_by, reports_in,
+    Flush, LoggedReport, decompress, manifest_at, positions_at, released_by, reports_in,
 };

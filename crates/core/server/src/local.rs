@@ -47,8 +47,8 @@ pub(crate) struct Local {
     pub reports_applied: u64,
     /// By all its shards' replicas: how far the log that they share has moved on.
     pub bytes_applied: u64,
-    /// The cuts that all its replicas are waiting for the disk to write, as of the last turn.
-    pub cuts_unwritten: usize,
+    /// The flushes that all its replicas are waiting for the disk to write, as of the last turn.
+    pub flushes_unwritten: usize,
     /// The memory that those hold.
     pub bytes_unwritten: usize,
     pub shedder: Shedder,

@@ -283,7 +283,7 @@ fn plan(request: Request, local: &mut Local) -> Result<(Call, BTreeSet<LogId>), 
             layout.placements().map(|(log, _)| log).collect(),
         )),
         Request::Rekey { id } => to_all_shards(Call::Rekey { id }),
-        Request::Cut => to_all_shards(Call::Cut),
+        Request::Flush => to_all_shards(Call::Flush),
         Request::Compact { id } => to_all_shards(Call::Compact { id }),
         Request::MarkHistoryLost => to_all_shards(Call::MarkHistoryLost),
         Request::FreshRekey {

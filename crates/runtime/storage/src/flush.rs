@@ -7,9 +7,9 @@ use bytes::Bytes;
 use directory::{Description, PARTS, Piece, PieceId, Pieces, SegmentId};
 use host::sync::Mutex;
 use segments::{Folder, NewFile, Source, WriteError, Writer};
-use server::{Checkpoint, Cut, LoggedReport, reports_in};
+use server::{Checkpoint, Flush, LoggedReport, reports_in};
 
-use crate::{lock, shared::Shared, strain::Strain, throttle::Throttle};
+use crate::{io_pacer::IoPacer, lock, shared::Shared, throttle::Throttle};
 
 /// A flush is written this many times faster than it filled, so that with its checkpoint it is long
 /// done when the next comes.
@@ -20,9 +20,9 @@ pub const MIN_BYTES_PER_S: u64 = 16 << 20;
 const WRITE_BYTES: usize = 512 << 10;
 
 /// How much a job is holding up.
-pub enum Haste {
+pub enum Priority {
     /// Nothing, so it goes no faster than its shard needs.
-    None,
+    Background,
     /// Its log's next job, so it goes as fast as the log's syncs allow.
     Awaited,
     /// The whole server, so it goes as fast as the disk can.
@@ -30,18 +30,18 @@ pub enum Haste {
 }
 
 /// Returns a function that sleeps as it is told how many bytes have been written.
-pub fn pace(bytes_per_s: u64, strain: &Strain, haste: impl Fn() -> Haste) -> impl Fn(u64) {
+pub fn pace(bytes_per_s: u64, io_pacer: &IoPacer, priority: impl Fn() -> Priority) -> impl Fn(u64) {
     let throttle = Throttle::new(bytes_per_s);
-    move |bytes| match haste() {
-        Haste::None => {
+    move |bytes| match priority() {
+        Priority::Background => {
             throttle.spend(bytes);
-            strain.slow_cut(bytes);
+            io_pacer.slow_flush(bytes);
         }
-        Haste::Awaited => {
-            strain.note_cut_behind();
-            strain.slow_cut(bytes);
+        Priority::Awaited => {
+            io_pacer.note_flush_behind();
+            io_pacer.slow_flush(bytes);
         }
-        Haste::Urgent => strain.note_cut_behind(),
+        Priority::Urgent => io_pacer.note_flush_behind(),
     }
 }
 
@@ -63,7 +63,7 @@ pub fn bytes_per_s(entries: &[Bytes]) -> u64 {
 /// encodes them differently from their holders', the leader sees that and has the parity made again.
 pub fn write(
     folder: &Folder,
-    cut: &Cut,
+    flush: &Flush,
     segment: SegmentId,
     pieces: Pieces,
     shared: &Shared,
@@ -74,7 +74,7 @@ pub fn write(
     } else {
         Pieces::PARTS
     };
-    let (checkpoint, parts) = encode(folder, cut, segment, needed, shared)?;
+    let (checkpoint, parts) = encode(folder, flush, segment, needed, shared)?;
     let descriptions = parts.each_ref().map(|(_, description)| *description);
     let part = |part: Piece| Box::new(parts[part.index()].0.clone()) as Source;
     let mut files = Vec::new();
@@ -134,12 +134,12 @@ type Encoded = (Bytes, Description);
 /// Makes the flush, with the parts that are `wanted` in memory and the others empty.
 fn encode(
     folder: &Folder,
-    cut: &Cut,
+    flush: &Flush,
     segment: SegmentId,
     wanted: Pieces,
     shared: &Shared,
 ) -> Result<(Checkpoint, [Encoded; PARTS]), WriteError> {
-    let typical_bytes = cut.entries.iter().map(Bytes::len).sum::<usize>() / PARTS;
+    let typical_bytes = flush.entries.iter().map(Bytes::len).sum::<usize>() / PARTS;
     let mut writers = [const { None }; PARTS];
     for part in Piece::PARTS
         .into_iter()
@@ -149,12 +149,13 @@ fn encode(
         writers[part.index()] =
             Some(writer.with_row_group_rows(shared.data_dir.tuning().row_group_rows));
     }
-    let checkpoint = cut.make(
-        |report| match &mut writers[Piece::of(report.session).index()] {
-            Some(writer) => writer.push(for_history(report)).map(drop),
-            None => Ok(()),
-        },
-    )?;
+    let checkpoint =
+        flush.make(
+            |report| match &mut writers[Piece::of(report.session).index()] {
+                Some(writer) => writer.push(for_history(report)).map(drop),
+                None => Ok(()),
+            },
+        )?;
     let mut parts: [Encoded; PARTS] = Default::default();
     for (piece, writer) in Piece::PARTS.into_iter().zip(writers) {
         if let Some(writer) = writer {

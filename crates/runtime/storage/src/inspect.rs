@@ -17,7 +17,7 @@ use server::Checkpoint;
 use wire::{Position, SessionId, ShardId};
 
 use crate::{
-    Failure, OpenError, data_dir, flush::for_history, log::Log, replica::CHECKPOINT, sealed,
+    Failure, OpenError, checksummed, data_dir, flush::for_history, log::Log, replica::CHECKPOINT,
 };
 
 #[derive(Clone, Debug, Default, PartialEq)]
@@ -170,7 +170,7 @@ pub fn inspect_after(
 
 /// What a file of these bytes holds, if it is an intact checkpoint.
 pub fn checkpoint_in(file: &[u8]) -> Option<Checkpoint> {
-    sealed::unseal(file).ok()
+    checksummed::decode(file).ok()
 }
 
 #[derive(Default)]
@@ -195,7 +195,7 @@ impl Inspection {
         shard: ShardId,
         positions: &mut Positions,
     ) -> Result<ShardOnDisk, segments::Error> {
-        let checkpoint = sealed::peek::<Checkpoint>(&folder.join(CHECKPOINT));
+        let checkpoint = checksummed::peek::<Checkpoint>(&folder.join(CHECKPOINT));
         let manifest = checkpoint.as_ref().and_then(server::manifest_at);
         let last_logged = checkpoint
             .as_ref()

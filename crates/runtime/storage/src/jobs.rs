@@ -15,12 +15,11 @@ use server::{Checkpoint, Done, Job};
 use wire::ShardId;
 
 use crate::{
-    Failure, Threads, archive,
+    Failure, Threads, archive, checksummed,
     fetch::fetch,
-    flush::{self, Haste},
+    flush::{self, Priority},
     lock,
     reads::Reads,
-    sealed,
     shared::Shared,
     throttle::Throttle,
 };
@@ -107,7 +106,7 @@ impl Jobs {
             work(
                 &shared,
                 || next_in_lane(&lanes, lane),
-                || haste(&lanes, lane),
+                || priority(&lanes, lane),
                 || superseding(&lanes, lane),
             );
         });
@@ -115,7 +114,7 @@ impl Jobs {
 }
 
 /// How much the job in hand in `lane` is holding up.
-fn haste(lanes: &Lanes, lane: Lane) -> Haste {
+fn priority(lanes: &Lanes, lane: Lane) -> Priority {
     let lanes = lock(lanes);
     let flushes = |jobs: &VecDeque<Job>| {
         jobs.iter()
@@ -123,11 +122,11 @@ fn haste(lanes: &Lanes, lane: Lane) -> Haste {
             .count()
     };
     if lanes.values().map(flushes).sum::<usize>() >= URGENT_JOBS_WAITING {
-        Haste::Urgent
+        Priority::Urgent
     } else if lanes[&lane].is_empty() {
-        Haste::None
+        Priority::Background
     } else {
-        Haste::Awaited
+        Priority::Awaited
     }
 }
 
@@ -154,7 +153,7 @@ fn next_in_lane(lanes: &Lanes, lane: Lane) -> Option<Job> {
 fn work(
     shared: &Arc<Shared>,
     mut next: impl FnMut() -> Option<Job>,
-    haste: impl Fn() -> Haste,
+    priority: impl Fn() -> Priority,
     superseding: impl Fn() -> Option<Checkpoint>,
 ) {
     while let Some(job) = next() {
@@ -168,9 +167,9 @@ fn work(
             job,
             || {
                 if shared.is_stopped() {
-                    Haste::Urgent
+                    Priority::Urgent
                 } else {
-                    haste()
+                    priority()
                 }
             },
             &superseding,
@@ -185,27 +184,31 @@ fn work(
 fn carry_out(
     shared: &Arc<Shared>,
     job: Job,
-    haste: impl Fn() -> Haste,
+    priority: impl Fn() -> Priority,
     superseding: impl Fn() -> Option<Checkpoint>,
 ) -> Result<Option<Done>, Failure> {
     Ok(match job {
         Job::Flush {
             shard,
-            cut,
+            flush,
             segment,
             pieces,
         } => {
             let replica = shared.open_replica(LogId::Shard(shard))?;
             let folder = replica.folder.as_ref().expect("a shard has history");
-            let pace = flush::pace(flush::bytes_per_s(&cut.entries), &shared.strain, haste);
+            let pace = flush::pace(
+                flush::bytes_per_s(&flush.entries),
+                &shared.io_pacer,
+                priority,
+            );
             Some(Done::Flushed {
                 shard,
-                checkpoint: flush::write(folder, &cut, segment, pieces, shared, pace)?,
+                checkpoint: flush::write(folder, &flush, segment, pieces, shared, pace)?,
             })
         }
         Job::SaveCheckpoint { log, checkpoint } => {
             // It frees a memtable, so it waits for nothing but slow syncs.
-            let pace = flush::pace(u64::MAX, &shared.strain, haste);
+            let pace = flush::pace(u64::MAX, &shared.io_pacer, priority);
             // A disk that is behind then writes one for a whole run, and the rest find their work done.
             let later = superseding().filter(|later| later.at.index > checkpoint.at.index);
             shared
@@ -220,7 +223,7 @@ fn carry_out(
         Job::Delete { shard, pieces } => delete(shared, shard, pieces).map(|()| None)?,
         Job::Discard { log } => shared.delete_replica(log).map(|()| None)?,
         Job::SaveDirectory(directory) => {
-            sealed::save(&shared.data_dir.directory_file(), &directory, drop)?;
+            checksummed::save(&shared.data_dir.directory_file(), &directory, drop)?;
             Some(Done::DirectorySaved(directory))
         }
         Job::Read { .. }

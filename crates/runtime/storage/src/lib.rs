@@ -18,6 +18,7 @@
 
 mod archive;
 mod cache;
+mod checksummed;
 mod copy;
 mod data_dir;
 mod error;
@@ -25,6 +26,7 @@ mod fetch;
 mod flush;
 mod forecast;
 mod inspect;
+mod io_pacer;
 mod jobs;
 mod log;
 mod outage;
@@ -33,12 +35,10 @@ mod reads;
 mod recheck;
 mod replica;
 mod scrub;
-mod sealed;
 mod shared;
 mod sources;
 mod space;
 mod status;
-mod strain;
 mod tasks;
 mod throttle;
 mod tuning;
@@ -75,7 +75,7 @@ use crate::{
     jobs::Jobs,
     log::{Log, LogWriter},
     shared::Shared,
-    tasks::Crew,
+    tasks::WorkerPool,
 };
 
 pub enum Event {
@@ -117,7 +117,7 @@ impl Storage {
             ..DiskUsage::default()
         });
         let mut saved = Saved {
-            directory: sealed::load(&data_dir.directory_file())?,
+            directory: checksummed::load(&data_dir.directory_file())?,
             ..Saved::default()
         };
         data_dir.sync_replica_folders()?;
@@ -196,14 +196,14 @@ impl Storage {
 }
 
 fn start_upkeep(shared: &Arc<Shared>) -> Threads {
-    let repair = |shared: &Shared| tasks::keep_working(shared, Crew::Repair);
+    let repair = |shared: &Shared| tasks::keep_working(shared, WorkerPool::Repair);
     let mut threads = Threads::default();
     for (name, keep_up) in [
         // One can write while the other waits for a peer.
         ("repair", repair as fn(&Shared)),
         ("repair", repair),
         ("compact", |shared| {
-            tasks::keep_working(shared, Crew::Compaction)
+            tasks::keep_working(shared, WorkerPool::Compaction)
         }),
         ("scrub", scrub::keep_scrubbing),
         ("list", scrub::keep_listing),

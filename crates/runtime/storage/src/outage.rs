@@ -21,8 +21,8 @@ use host::{
 use server::{SavedDirectory, manifest_at};
 
 use crate::{
-    DataDir, Dial, Failure, Storage, copy::Limits, data_dir::replica_folders, fetch::fetch, sealed,
-    shared::Shared,
+    DataDir, Dial, Failure, Storage, checksummed, copy::Limits, data_dir::replica_folders,
+    fetch::fetch, shared::Shared,
 };
 
 const RETRY_INTERVAL: Duration = Duration::from_secs(3);
@@ -84,7 +84,8 @@ fn delete_expired(
     dial_in: impl Fn(&Directory) -> Dial,
 ) -> Result<ControlFlow<()>, Failure> {
     let mut tried_at = Instant::now();
-    let Some(SavedDirectory { directory, .. }) = sealed::peek(&data_dir.directory_file()) else {
+    let Some(SavedDirectory { directory, .. }) = checksummed::peek(&data_dir.directory_file())
+    else {
         return Ok(ControlFlow::Continue(()));
     };
     let shared = Shared::new(
@@ -117,7 +118,7 @@ fn delete_expired(
         let Some(manifest) = latest.as_ref().and_then(manifest_at) else {
             continue;
         };
-        let is_gone = |&PieceId { segment, .. }: &PieceId| match manifest.holding(segment.last) {
+        let is_gone = |&PieceId { segment, .. }: &PieceId| match manifest.segment_of(segment.last) {
             Some(covering) => covering.archived.is_some(),
             None => segment.last < manifest.flushes(),
         };

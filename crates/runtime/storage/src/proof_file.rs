@@ -14,7 +14,7 @@ use directory::ServerId;
 use rustix::{fs::statfs, process::geteuid};
 use server::Proofs;
 
-use crate::sealed;
+use crate::checksummed;
 
 const TMPFS_MAGIC: u32 = 0x0102_1994;
 const BOOT_ID: &str = "/proc/sys/kernel/random/boot_id";
@@ -82,7 +82,7 @@ impl ProofFile {
             self.file.read_exact_at(&mut bytes, 0).ok()?;
             let (length, rest) = bytes.split_first_chunk()?;
             let (owner, proofs): ((String, u64, ServerId), Proofs) =
-                sealed::unseal(rest.get(..u32::from_le_bytes(*length) as usize)?).ok()?;
+                checksummed::decode(rest.get(..u32::from_le_bytes(*length) as usize)?).ok()?;
             (owner == self.owner).then_some(proofs)
         };
         read().unwrap_or_default()
@@ -90,7 +90,7 @@ impl ProofFile {
 
     /// After an error the file may still hold older proofs, so the server must promise nothing more.
     pub fn replace(&self, proofs: &Proofs) -> io::Result<()> {
-        let checksummed = sealed::seal(&(&self.owner, proofs));
+        let checksummed = checksummed::encode(&(&self.owner, proofs));
         let bytes = [&(checksummed.len() as u32).to_le_bytes(), &checksummed[..]].concat();
         self.file
             .write_all_at(&bytes, 0)

@@ -13,7 +13,7 @@ use host::{
 use segments::{Folder, NewFile, OnChange, create_folder, sync_folder};
 use server::Checkpoint;
 
-use crate::{Failure, data_dir::replica_folder, lock, sealed};
+use crate::{Failure, checksummed, data_dir::replica_folder, lock};
 
 pub const CHECKPOINT: &str = "checkpoint";
 
@@ -47,7 +47,7 @@ impl Replica {
             log,
             folder,
             fetches: AtomicUsize::new(0),
-            checkpoint: Mutex::new(sealed::load(&path.join(CHECKPOINT))?),
+            checkpoint: Mutex::new(checksummed::load(&path.join(CHECKPOINT))?),
             saving: Mutex::default(),
             path,
             retired: AtomicBool::new(false),
@@ -74,7 +74,7 @@ impl Replica {
             .checkpoint()
             .is_none_or(|saved| saved.at.index < checkpoint.at.index)
         {
-            sealed::save(&self.path.join(CHECKPOINT), &checkpoint, pace)?;
+            checksummed::save(&self.path.join(CHECKPOINT), &checkpoint, pace)?;
             *lock(&self.checkpoint) = Some(checkpoint);
         }
         Ok(())
@@ -85,8 +85,8 @@ impl Replica {
         let _saving = lock(&self.saving);
         let path = self.path.join(CHECKPOINT);
         match self.checkpoint() {
-            Some(checkpoint) if sealed::load::<Checkpoint>(&path)?.is_none() => {
-                sealed::save(&path, &checkpoint, drop)
+            Some(checkpoint) if checksummed::load::<Checkpoint>(&path)?.is_none() => {
+                checksummed::save(&path, &checkpoint, drop)
             }
             _ => Ok(()),
         }

@@ -21,17 +21,17 @@ use crate::{
     cache::Cache,
     copy::{Limits, Peers},
     flush::Buffers,
+    io_pacer::IoPacer,
     lock,
     replica::Replica,
     scrub,
     space::Measured,
-    strain::Strain,
     tasks::Tasks,
 };
 
 pub struct Shared {
     pub data_dir: DataDir,
-    pub strain: Strain,
+    pub io_pacer: IoPacer,
     pub peers: Peers,
     pub buffers: Buffers,
     pub archive: ArchiveClient,
@@ -60,7 +60,7 @@ impl Shared {
     pub fn new(data_dir: DataDir, copy_limits: Limits, dial: Dial, notify: Notify) -> Arc<Self> {
         Arc::new(Self {
             data_dir,
-            strain: Strain::default(),
+            io_pacer: IoPacer::default(),
             peers: Peers::new(dial),
             archive: ArchiveClient::default(),
             buffers: Buffers::default(),

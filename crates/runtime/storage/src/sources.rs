@@ -68,10 +68,12 @@ impl<'a> Sources<'a> {
     /// One part of a segment, from wherever it can be had.
     pub fn open_part(&self, segment: &Segment, id: PieceId) -> Result<Part<'_>, Error> {
         let source = match self.folder.source(id) {
-            Err(Error::Unavailable(_)) => {
-                ReadAhead::of(self.piece(segment, id, segment.seal.map(|seal| seal.parts))?)
-            }
-            // Any file of a part has the right reports, even if it is not the one that was sealed.
+            Err(Error::Unavailable(_)) => ReadAhead::of(self.piece(
+                segment,
+                id,
+                segment.durable.map(|durable| durable.parts),
+            )?),
+            // Any file of a part has the right reports, even if it is not the one that was marked durable.
             local => local?,
         };
         Part::open(source, self.folder.shard(), id)
@@ -146,8 +148,8 @@ impl<'a> Sources<'a> {
         let mut peers = self.peers.clone();
         peers.sort_by_key(|peer| {
             !segment
-                .seal
-                .is_some_and(|seal| seal.holders.of(*peer).contains(id.piece))
+                .durable
+                .is_some_and(|durable| durable.holders.of(*peer).contains(id.piece))
         });
         for peer in peers {
             if let Some(description) = self.files.describe(peer, id)?.filter(|it| is_expected(*it))

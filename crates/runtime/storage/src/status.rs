@@ -43,7 +43,9 @@ impl Status {
             let (folder, tasks) = (replica.folder.as_ref(), lock(&shared.tasks));
             ReplicaStatus {
                 log: replica.log,
-                flushes: replica.checkpoint().map_or(0, |checkpoint| checkpoint.cuts),
+                flushes: replica
+                    .checkpoint()
+                    .map_or(0, |checkpoint| checkpoint.flushes),
                 pieces: folder.map_or(0, |folder| folder.list().len()),
                 history_bytes: folder.map_or(0, |folder| folder.bytes()),
                 tasks: folder.map_or(0, |folder| tasks.count(folder.shard())),

@@ -7,7 +7,7 @@ use std::{collections::BTreeMap, convert::Infallible, ops::ControlFlow, time::Du
 use directory::{Description, LogId, Manifest, PARTS, PieceId, Pieces, Segment, ServerId};
 use host::thread;
 use segments::{Error, FIRST_KEY, Folder, Pace, Writer, interleave};
-use server::{Recipe, Task};
+use server::{Task, TaskKind};
 use wire::ShardId;
 
 use crate::{CopyProgress, lock, shared::Shared, sources::Sources, throttle::Throttle};
@@ -20,7 +20,7 @@ const GIVE_WAY_STEP: Duration = Duration::from_millis(200);
 
 /// A compaction takes minutes, which a repair must not wait for.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Crew {
+pub enum WorkerPool {
     Repair,
     Compaction,
 }
@@ -32,7 +32,7 @@ pub struct Tasks {
     running: BTreeMap<(ShardId, PieceId), Option<CopyProgress>>,
 }
 
-impl Crew {
+impl WorkerPool {
     fn of(task: &Task) -> Self {
         if task.spare_disks == u8::MAX {
             Self::Compaction
@@ -62,17 +62,17 @@ impl Tasks {
             .find_map(|(_, progress)| *progress)
     }
 
-    fn waiting_for(&self, crew: Crew) -> impl Iterator<Item = (ShardId, usize, &Task)> {
+    fn waiting_for(&self, pool: WorkerPool) -> impl Iterator<Item = (ShardId, usize, &Task)> {
         let all = self
             .waiting
             .iter()
             .flat_map(|(shard, (tasks, _))| (0..).zip(tasks).map(|(at, it)| (*shard, at, it)));
-        all.filter(move |(.., task)| Crew::of(task) == crew)
+        all.filter(move |(.., task)| WorkerPool::of(task) == pool)
     }
 
-    fn begin(&mut self, crew: Crew) -> Option<(ShardId, Task, Vec<ServerId>)> {
+    fn begin(&mut self, pool: WorkerPool) -> Option<(ShardId, Task, Vec<ServerId>)> {
         let (shard, place, _) = self
-            .waiting_for(crew)
+            .waiting_for(pool)
             .min_by_key(|(_, place, task)| (task.spare_disks, *place))?;
         let (tasks, silent) = self.waiting.get_mut(&shard)?;
         let task = tasks.remove(place);
@@ -81,10 +81,10 @@ impl Tasks {
     }
 }
 
-pub fn keep_working(shared: &Shared, crew: Crew) {
+pub fn keep_working(shared: &Shared, pool: WorkerPool) {
     let mut seen = 0;
     while !shared.is_stopped() {
-        let next = lock(&shared.tasks).begin(crew);
+        let next = lock(&shared.tasks).begin(pool);
         match next {
             Some((shard, task, silent)) => {
                 carry_out(shared, shard, task, &silent);
@@ -101,7 +101,9 @@ fn carry_out(shared: &Shared, shard: ShardId, task: Task, silent: &[ServerId]) -
         shared.manifest(shard)?,
     );
     let (_held, folder, id) = (replica.hold()?, replica.folder.as_ref()?, task.piece);
-    let backlog = 1 + lock(&shared.tasks).waiting_for(Crew::Compaction).count() as u64;
+    let backlog = 1 + lock(&shared.tasks)
+        .waiting_for(WorkerPool::Compaction)
+        .count() as u64;
     let throttle = Throttle::new(MAX_COMPACTION_BYTES_PER_S.min(COMPACTION_BYTES_PER_S * backlog));
     let mut patience = shared.data_dir.tuning().give_way_for;
     let mut pace = |bytes| loop {
@@ -110,9 +112,9 @@ fn carry_out(shared: &Shared, shard: ShardId, task: Task, silent: &[ServerId]) -
             .is_some_and(|it| task.is_wanted(&it, shared.data_dir.server()));
         if shared.is_stopped() || replica.is_retired() || !is_wanted {
             return Err(Error::Stopped);
-        } else if Crew::of(&task) == Crew::Repair || bytes == 0 {
+        } else if WorkerPool::of(&task) == WorkerPool::Repair || bytes == 0 {
             return Ok(());
-        } else if !shared.strain.stops_merges() || patience.is_zero() {
+        } else if !shared.io_pacer.stops_compactions() || patience.is_zero() {
             throttle.spend(bytes);
             return Ok(());
         }
@@ -127,9 +129,9 @@ fn carry_out(shared: &Shared, shard: ShardId, task: Task, silent: &[ServerId]) -
         manifest: &manifest,
         task,
     };
-    let made = match (task.recipe, folder.description(id)) {
-        (Recipe::Compact, None) => job.compact(&mut pace),
-        (Recipe::Rebuild(parts), held) if held != Some(id.piece.description(&parts)) => {
+    let made = match (task.kind, folder.description(id)) {
+        (TaskKind::Compact, None) => job.compact(&mut pace),
+        (TaskKind::Rebuild(parts), held) if held != Some(id.piece.description(&parts)) => {
             job.rebuild(parts, &mut pace)
         }
         // The order crossed with the news that it was done.
@@ -184,12 +186,12 @@ impl Work<'_> {
         let (id, description) = (self.task.piece, self.task.piece.piece.description(&parts));
         let listed = self
             .manifest
-            .holding(id.segment.last)
+            .segment_of(id.segment.last)
             .filter(|segment| segment.id == id.segment);
         let being_compacted = Segment {
             id: id.segment,
             last_index: 0,
-            seal: None,
+            durable: None,
             lost: Pieces::NONE,
             archived: None,
         };
@@ -252,7 +254,7 @@ mod tests {
                 },
                 piece: Piece::PARTS[0],
             },
-            recipe: Recipe::Rebuild(Default::default()),
+            kind: TaskKind::Rebuild(Default::default()),
             spare_disks,
         };
         let mut tasks = Tasks::default();
@@ -263,7 +265,7 @@ mod tests {
         );
         tasks.replace(ShardId(1), vec![task(4, 0), task(5, 1)], Vec::new());
 
-        let order = std::iter::from_fn(|| tasks.begin(Crew::Repair))
+        let order = std::iter::from_fn(|| tasks.begin(WorkerPool::Repair))
             .map(|(_, it, _)| it.piece.segment.first);
         assert_eq!(Vec::from_iter(order), [4, 1, 5, 2]);
     }

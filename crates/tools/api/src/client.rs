@@ -314,8 +314,8 @@ impl Client {
     }
 
     /// Moves all reports saved so far from the log into segments.
-    pub fn cut(&self) -> Result<Progress, Error> {
-        self.call(self.request(Method::POST, "cut"))
+    pub fn flush(&self) -> Result<Progress, Error> {
+        self.call(self.request(Method::POST, "flush"))
     }
 
     /// Puts all reports saved so far in their long-term form. Repeat it with the same `id` until it is done.

@@ -326,7 +326,7 @@ fn first_directory(series: &SeriesSecret, layout: Layout, rekey_period_s: f64) -
         schedule,
         seeds: Seeds::new(series.handshake.clone(), &schedule, now, &mut rng),
         signed: Default::default(),
-        cut_bytes: Directory::USUAL_CUT_BYTES,
+        flush_bytes: Directory::USUAL_FLUSH_BYTES,
         retention: None,
         quota: Default::default(),
         archive: None,

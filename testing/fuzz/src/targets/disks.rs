@@ -29,7 +29,7 @@ pub const COPY_REQUEST: Target = Target {
             write_in(
                 &folder,
                 "shards/0/checkpoint",
-                &seal(&postcard(&checkpoint())),
+                &with_checksum(&postcard(&checkpoint())),
             );
             write_in(
                 &folder,
@@ -133,12 +133,12 @@ pub const COPY_REPLY: Target = Target {
     },
 };
 
-pub const SEALED_FILES: Target = Target {
-    name: "sealed-files",
+pub const CHECKSUMMED_FILES: Target = Target {
+    name: "checksummed-files",
     run: |input| {
         let (folder, data_dir) = data_dir();
-        write_in(&folder, "directory", &seal(input));
-        write_in(&folder, "shards/0/checkpoint", &seal(input));
+        write_in(&folder, "directory", &with_checksum(input));
+        write_in(&folder, "shards/0/checkpoint", &with_checksum(input));
         write_in(&folder, "control/checkpoint", input);
         open(&data_dir, no_peers()).ok();
     },
@@ -146,7 +146,7 @@ pub const SEALED_FILES: Target = Target {
         vec![
             postcard(&(&FOUNDING.directory, 0u8)),
             postcard(&checkpoint()),
-            seal(&postcard(&checkpoint())),
+            with_checksum(&postcard(&checkpoint())),
         ]
     },
 };
@@ -238,12 +238,12 @@ fn no_peers() -> Dial {
     Arc::new(|_, _| Err(ErrorKind::NotFound.into()))
 }
 
-/// A shard's, with one cut under it.
+/// A shard's, with one flush under it.
 fn checkpoint() -> Checkpoint {
     Group::transcript()
         .checkpoints
         .into_iter()
-        .find(|checkpoint| checkpoint.cuts == 1)
+        .find(|checkpoint| checkpoint.flushes == 1)
         .unwrap()
 }
 
@@ -259,7 +259,7 @@ fn show_manifest() -> Job {
 
 fn lookup() -> Lookup {
     let kept = Kept {
-        cuts: 0..1,
+        flushes: 0..1,
         since: Default::default(),
     };
     Lookup::Session {
@@ -275,7 +275,7 @@ fn postcard(value: &impl Serialize) -> Vec<u8> {
 }
 
 /// Puts storage's version and checksum around `value`.
-fn seal(value: &[u8]) -> Vec<u8> {
+fn with_checksum(value: &[u8]) -> Vec<u8> {
     let checked = [&7u32.to_le_bytes(), value].concat();
     [&checked[..], &xxh3_64(&checked).to_le_bytes()].concat()
 }
@@ -285,8 +285,8 @@ fn message(value: &[u8]) -> Vec<u8> {
     if let [255, bare @ ..] = value {
         return bare.into();
     }
-    let sealed = seal(value);
-    [&(sealed.len() as u32).to_le_bytes(), &sealed[..]].concat()
+    let checksummed = with_checksum(value);
+    [&(checksummed.len() as u32).to_le_bytes(), &checksummed[..]].concat()
 }
 
 /// A peer that says its piece, whatever it is told.

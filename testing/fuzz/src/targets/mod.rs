@@ -36,7 +36,7 @@ pub const ALL: &[Target] = &[
     peers::CHECKPOINT,
     disks::COPY_REQUEST,
     disks::COPY_REPLY,
-    disks::SEALED_FILES,
+    disks::CHECKSUMMED_FILES,
     disks::WRITE_AHEAD_LOG,
     disks::OUTBOX,
     segments::DAMAGED_SEGMENT,

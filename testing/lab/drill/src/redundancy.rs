@@ -79,12 +79,12 @@ fn survives(disks: &Disks<'_>, lost: &BTreeSet<ServerName>, listed: &Segment, fl
                 .values()
                 .find_map(|disk| disk.pieces.get(&PieceId { segment, piece }).copied())
         };
-        let sealed = listed
-            .seal
+        let durable = listed
+            .durable
             .filter(|_| listed.id == segment)
-            .map(|seal| seal.parts);
+            .map(|durable| durable.parts);
         let parts = Piece::PARTS.map(description);
-        let parts = sealed.or_else(|| Some([parts[0]?, parts[1]?, parts[2]?]));
+        let parts = durable.or_else(|| Some([parts[0]?, parts[1]?, parts[2]?]));
         let held = left()
             .flat_map(|disk| &disk.pieces)
             .filter(|(id, _)| id.segment == segment);

@@ -23,7 +23,7 @@ pub struct Manifest {
     pub redundancy: RedundancySetting,
     /// Where every segment belongs. `None` until the first leader says.
     pub target: Option<Holders>,
-    /// Set while a server of the target is away. No flush can be sealed then, so each is written whole.
+    /// Set while a server of the target is away. No flush can be marked durable then, so each is written whole.
     pub is_degraded: bool,
     /// The segment that is being made out of those within it.
     pub compacting: Option<SegmentId>,
@@ -43,8 +43,8 @@ pub struct Segment {
     pub id: SegmentId,
     /// Of the log entry that ended its last flush.
     pub last_index: u64,
-    /// Until it is sealed, its reports rest on the whole copies that replicas have, in files or in logs.
-    pub seal: Option<Seal>,
+    /// Until it is marked durable, its reports rest on the whole copies that replicas have, in files or in logs.
+    pub durable: Option<Durable>,
     /// The parts that went with servers which were abandoned.
     pub lost: Pieces,
     /// The XXH3 of each part, once they are all in the archive. No server need hold any of it then.
@@ -53,7 +53,7 @@ pub struct Segment {
 
 /// Records that each of `holders` had its pieces on disk, all at once. Other copies may then be deleted.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Seal {
+pub struct Durable {
     /// A lost part counts as empty.
     pub parts: [Description; PARTS],
     pub holders: Holders,
@@ -66,12 +66,12 @@ pub enum ManifestChange {
     Target(Holders),
     Degraded(bool),
     /// If this is the segment being compacted, it replaces those within it.
-    Seal(SegmentId, Seal),
+    MarkDurable(SegmentId, Durable),
     Compact(SegmentId),
     CompactBefore(u64),
     Lose(SegmentId, Pieces),
     ArchiveEpoch(u64),
-    /// These `parts` were uploaded under the settings of `epoch`, and read back. That seals a segment too.
+    /// These `parts` were uploaded under the settings of `epoch`, and read back. That marks a segment durable too.
     Archived {
         id: SegmentId,
         epoch: u64,
@@ -108,7 +108,7 @@ impl Manifest {
     }
 
     /// The segment that holds a flush, unless that has expired or is yet to be made.
-    pub fn holding(&self, flush: u64) -> Option<&Segment> {
+    pub fn segment_of(&self, flush: u64) -> Option<&Segment> {
         self.overlapping(flush..flush.saturating_add(1)).first()
     }
 
@@ -146,10 +146,10 @@ impl Manifest {
     pub fn keeps(&self, server: ServerId, PieceId { segment: id, piece }: PieceId) -> bool {
         let assigns =
             |holders: Option<Holders>| holders.is_some_and(|it| it.of(server).contains(piece));
-        match self.holding(id.last).filter(|segment| segment.id == id) {
+        match self.segment_of(id.last).filter(|segment| segment.id == id) {
             Some(segment) if segment.archived.is_some() => false,
-            Some(segment) => segment.seal.is_none_or(|seal| {
-                assigns(Some(seal.holders)) || assigns(self.holders_wanted(segment))
+            Some(segment) => segment.durable.is_none_or(|durable| {
+                assigns(Some(durable.holders)) || assigns(self.holders_wanted(segment))
             }),
             None => self.compacting == Some(id) || id.last >= self.flushes,
         }
@@ -165,7 +165,7 @@ impl Manifest {
         self.segments.push(Segment {
             id,
             last_index: at.index,
-            seal: None,
+            durable: None,
             lost: Pieces::NONE,
             archived: None,
         });
@@ -194,7 +194,7 @@ impl Manifest {
             };
         (is_exact
             && inputs.iter().all(|input| {
-                input.seal.is_some() && input.lost.is_empty() && input.archived.is_none()
+                input.durable.is_some() && input.lost.is_empty() && input.archived.is_none()
             }))
         .then_some(inputs)
     }
@@ -207,18 +207,20 @@ impl Manifest {
                 self.revision += 1;
             }
             ManifestChange::Degraded(is_degraded) => self.is_degraded = is_degraded,
-            ManifestChange::Seal(id, seal) if self.compacting == Some(id) => {
+            ManifestChange::MarkDurable(id, durable) if self.compacting == Some(id) => {
                 let inputs = self.places_of(id.flushes());
                 let compacted = Segment {
                     id,
-                    seal: Some(seal),
+                    durable: Some(durable),
                     ..self.segments[inputs.end - 1]
                 };
                 self.segments.splice(inputs, [compacted]);
                 self.compacting = None;
             }
-            ManifestChange::Seal(id, _) if self.is_archived(id) => {}
-            ManifestChange::Seal(id, seal) => self.change(id, |segment| segment.seal = Some(seal)),
+            ManifestChange::MarkDurable(id, _) if self.is_archived(id) => {}
+            ManifestChange::MarkDurable(id, durable) => {
+                self.change(id, |segment| segment.durable = Some(durable))
+            }
             ManifestChange::Compact(id) => {
                 self.compacting = self.inputs_of(id).map(|_| id);
                 self.revision += 1;
@@ -236,16 +238,17 @@ impl Manifest {
                 checksums,
             } => {
                 let is_next = |next: &Segment| {
-                    next.id == id && next.seal.is_none_or(|seal| seal.parts == parts)
+                    next.id == id && next.durable.is_none_or(|durable| durable.parts == parts)
                 };
                 if epoch == self.archive_epoch
                     && let Some(next) = self.next_to_archive().copied().filter(is_next)
-                    && let Some(holders) = next.seal.map(|seal| seal.holders).or(self.target)
+                    && let Some(holders) =
+                        next.durable.map(|durable| durable.holders).or(self.target)
                 {
-                    let (seal, archived) = (Some(Seal { parts, holders }), Some(checksums));
+                    let (durable, archived) = (Some(Durable { parts, holders }), Some(checksums));
                     self.change(id, |segment| {
                         *segment = Segment {
-                            seal,
+                            durable,
                             archived,
                             ..next
                         }
@@ -259,13 +262,13 @@ impl Manifest {
             ManifestChange::BadObject(object, None) => {
                 self.bad_objects.remove(&object);
             }
-            // The seal names the objects of its other parts.
+            // The durable mark names the objects of its other parts.
             ManifestChange::Lose(id, parts) if self.is_archived(id) => {
                 self.change(id, |segment| segment.lost = segment.lost | parts)
             }
             ManifestChange::Lose(id, parts) => {
                 self.change(id, |segment| {
-                    (segment.seal, segment.lost) = (None, segment.lost | parts)
+                    (segment.durable, segment.lost) = (None, segment.lost | parts)
                 });
                 self.compacting = None;
             }
@@ -273,7 +276,7 @@ impl Manifest {
     }
 
     pub fn is_archived(&self, id: SegmentId) -> bool {
-        self.holding(id.last)
+        self.segment_of(id.last)
             .is_some_and(|segment| segment.id == id && segment.archived.is_some())
     }
 

@@ -76,7 +76,7 @@ impl Segment {
     /// The object that a part is, or would be, and its length. A part that is lost has none.
     pub fn object(&self, part: Piece) -> Option<(Object, u64)> {
         let description = *self
-            .seal
+            .durable
             .filter(|_| !self.lost.contains(part))?
             .parts
             .get(part.index())?;
@@ -119,7 +119,7 @@ impl Manifest {
 
     /// The XXH3 of an object's bytes, if the archive must hold it.
     pub fn checksum_of(&self, object: Object) -> Option<u64> {
-        let (segment, part) = (self.holding(object.id.segment.last)?, object.id.piece);
+        let (segment, part) = (self.segment_of(object.id.segment.last)?, object.id.piece);
         (segment.object(part)?.0 == object).then_some(segment.archived?[part.index()])
     }
 

@@ -209,7 +209,7 @@ impl Sub for Pieces {
     }
 }
 
-/// How sealed history is protected. Each survives the loss of any two disks or any one site.
+/// How durable history is protected. Each survives the loss of any two disks or any one site.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Redundancy {

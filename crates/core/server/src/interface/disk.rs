@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use wire::{SessionId, ShardId};
 
 use crate::{
-    Batch, Cut, HistoryRead, ReadMessage, Report, ReportKey, Sample, Sweep, SweptAsOf, Transfer,
+    Batch, Flush, HistoryRead, ReadMessage, Report, ReportKey, Sample, Sweep, SweptAsOf, Transfer,
     Transferred,
 };
 
@@ -57,12 +57,12 @@ impl Saved {
 pub struct Checkpoint {
     pub at: Checkpointed,
     /// Always 0 for the control group, which has no history.
-    pub cuts: u64,
+    pub flushes: u64,
     /// The state machine, encoded, but for a shard's sessions.
     pub state: Bytes,
     /// A shard's sessions, in rows of one width.
     #[serde(with = "crate::shard::snapshot_encoding")]
-    pub roll: Bytes,
+    pub session_snapshot: Bytes,
 }
 
 /// One turn's changes to the write-ahead log. Batches are written in order.
@@ -80,10 +80,10 @@ pub enum LogChange {
 
 /// Slow work for the disk. `Flush`, `SaveCheckpoint` and `Discard` of one log are done in the order given.
 pub enum Job {
-    /// [Makes](Cut::make) the flush, and saves `pieces` of it.
+    /// [Makes](Flush::make) the flush, and saves `pieces` of it.
     Flush {
         shard: ShardId,
-        cut: Cut,
+        flush: Flush,
         segment: SegmentId,
         pieces: Pieces,
     },
@@ -139,20 +139,20 @@ pub enum Job {
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Task {
     pub piece: PieceId,
-    pub recipe: Recipe,
+    pub kind: TaskKind,
     /// How many more disks its segment could lose. The lowest of all a server's shards goes first.
     pub spare_disks: u8,
 }
 
 impl Task {
-    /// Orders can be late, or from a leader that has been deposed, and a task can outlast its reason.
+    /// A task can come late, or from a leader that has been deposed, and can outlast its reason.
     pub fn is_wanted(&self, manifest: &Manifest, by: ServerId) -> bool {
         let listed = manifest
-            .holding(self.piece.segment.last)
+            .segment_of(self.piece.segment.last)
             .filter(|it| it.id == self.piece.segment);
-        let is_current = match (listed, self.recipe) {
-            (Some(segment), Recipe::Rebuild(parts)) => {
-                segment.seal.is_none_or(|seal| seal.parts == parts)
+        let is_current = match (listed, self.kind) {
+            (Some(segment), TaskKind::Rebuild(parts)) => {
+                segment.durable.is_none_or(|durable| durable.parts == parts)
             }
             _ => manifest.compacting == Some(self.piece.segment),
         };
@@ -160,7 +160,7 @@ impl Task {
     }
 
     /// Whether a disk with `space` may write `bytes` more of it. A whole copy that the disk `has` can be deleted
-    /// only once its segment is sealed, so a piece for that seal must not wait for room to spare.
+    /// only once its segment is marked durable, so a piece for that durable mark must not wait for room to spare.
     pub fn fits(
         &self,
         bytes: u64,
@@ -169,9 +169,9 @@ impl Task {
         has: impl Fn(PieceId) -> bool,
     ) -> bool {
         let listed = manifest
-            .holding(self.piece.segment.last)
+            .segment_of(self.piece.segment.last)
             .filter(|it| it.id == self.piece.segment);
-        let frees_room = listed.is_some_and(|it| it.seal.is_none())
+        let frees_room = listed.is_some_and(|it| it.durable.is_none())
             && Piece::PARTS.into_iter().all(|piece| {
                 has(PieceId {
                     piece,
@@ -187,7 +187,7 @@ impl Task {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub enum Recipe {
+pub enum TaskKind {
     /// From the same part of the segments that its own is to replace.
     Compact,
     /// From other copies of a segment whose parts are these.
@@ -207,18 +207,18 @@ pub enum Lookup {
     Scan(Scan),
 }
 
-/// The cuts that may hold a session's unexpired reports, and the position at which those start within a
-/// merged segment.
+/// The flushes that may hold a session's unexpired reports, and the position at which those start within a
+/// compacted segment.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Kept {
-    pub cuts: Range<u64>,
+    pub flushes: Range<u64>,
     pub since: GroupTime,
 }
 
-/// The reports within `positions`, which all lie in `cuts`, in order of key from `after` on.
+/// The reports within `positions`, which all lie in `flushes`, in order of key from `after` on.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Scan {
-    pub cuts: Range<u64>,
+    pub flushes: Range<u64>,
     pub positions: Range<GroupTime>,
     pub after: Option<ReportKey>,
     /// Having found this much, or having looked at very many reports, it stops.
@@ -342,7 +342,7 @@ mod tests {
         };
         let task = Task {
             piece,
-            recipe: Recipe::Rebuild(Default::default()),
+            kind: TaskKind::Rebuild(Default::default()),
             spare_disks: 2,
         };
         // A reserve is 100 bytes.

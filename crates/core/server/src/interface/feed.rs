@@ -1,7 +1,7 @@
 //! The feed's terms: where a reader has got to in one shard, and what it is given next.
 //!
 //! A report moves from the log, which is in order of time, into segments, which are in order of
-//! session and are merged differently on each replica. So a cursor names no place in either. It
+//! session and are compacted differently on each replica. So a cursor names no place in either. It
 //! describes the reports already read by what never changes: each one's position, which is the group
 //! time at which it was accepted, and its key. Dates would not do, since they can step back.
 

@@ -14,8 +14,8 @@ mod status;
 pub use archive::{ArchiveProgress, Sample, Sweep, SweptAsOf, Transfer, TransferStep, Transferred};
 pub use counters::{Counters, Dropped};
 pub use disk::{
-    Checkpoint, Done, Found, Job, Kept, LogBatch, LogChange, Lookup, Proofs, Recipe, Saved,
-    SavedDirectory, SavedReplica, Scan, Task,
+    Checkpoint, Done, Found, Job, Kept, LogBatch, LogChange, Lookup, Proofs, Saved, SavedDirectory,
+    SavedReplica, Scan, Task, TaskKind,
 };
 pub use evidence::{Census, Check, HeardFrom, ProbeRefusal, Scrub, ShardEvidence, Spread};
 pub(crate) use feed::PartlyRead;

@@ -85,7 +85,7 @@ pub enum Request {
         session: SessionId,
     },
     /// Moves all reports saved so far from the log into segments.
-    Cut,
+    Flush,
     /// Puts all reports saved so far in their long-term form, once for each `id`.
     Compact {
         id: u64,

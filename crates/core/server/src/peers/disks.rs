@@ -12,7 +12,7 @@ pub(crate) struct DiskLevels(BTreeMap<ServerId, DiskLevel>);
 
 /// What a shard's leader does about its replicas' disks.
 #[derive(Default)]
-pub(crate) struct Shortage {
+pub(crate) struct LowDiskPolicy {
     /// Fewer than three live voters have room, so the shard keeps what is left for reads and commands.
     pub refuses_reports: bool,
     /// The replicas that are sent no entries, because they have no room and the shard can do without them.
@@ -32,9 +32,9 @@ impl DiskLevels {
     }
 
     /// `status` gives the leader's view, and is called only if some disk is short.
-    pub fn shortage(&self, status: impl FnOnce() -> replication::Status) -> Shortage {
+    pub fn policy(&self, status: impl FnOnce() -> replication::Status) -> LowDiskPolicy {
         if self.0.is_empty() {
-            return Shortage::default();
+            return LowDiskPolicy::default();
         }
         let status = status();
         // The leader is in none of its own lists.
@@ -65,7 +65,7 @@ impl DiskLevels {
             .map(|it| it.server)
             .chain(status.leader);
         let full = members.filter(|server| self.of(*server) == DiskLevel::Full);
-        Shortage {
+        LowDiskPolicy {
             refuses_reports: !has_quorum(DiskLevel::Ample, false)
                 && has_quorum(DiskLevel::Full, false),
             // Without three recovered voters, a commit needs all five.

@@ -16,7 +16,7 @@ use super::Detoured;
 use crate::{
     Answer, Cursor, LogStatus, Refusal, ServerStatus, Start,
     clock::TimeAnswer,
-    shard::{Inventory, Offer, Orders, Verdict},
+    shard::{Inventory, InventoryReply, Offer, Verdict},
     slow::{Pulse, Suspicion},
     wall_clocks::Reading,
 };
@@ -160,7 +160,7 @@ pub(crate) enum Call {
     Revoke {
         session: SessionId,
     },
-    Cut,
+    Flush,
     /// Answered once it is done.
     Compact {
         id: u64,
@@ -217,7 +217,7 @@ pub(crate) enum Reply {
         log: Box<LogStatus>,
         servers: Option<Vec<(ServerId, ServerStatus)>>,
     },
-    Orders(Box<Orders>),
+    Inventory(Box<InventoryReply>),
     NotAMember,
     CheckedIn {
         directory_version: u64,

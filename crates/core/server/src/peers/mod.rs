@@ -8,7 +8,7 @@ mod leaders;
 mod message;
 
 pub(crate) use detours::{Detoured, Detours};
-pub(crate) use disks::{DiskLevels, Shortage};
+pub(crate) use disks::{DiskLevels, LowDiskPolicy};
 pub(crate) use frame::{Frame, Header, Post};
 pub(crate) use gossip::Gossip;
 pub(crate) use leaders::{ASK_TIMEOUT, Leaders};

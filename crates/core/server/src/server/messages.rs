@@ -197,13 +197,13 @@ impl Server {
             }
             (
                 Told::Reply {
-                    reply: Reply::Orders(orders),
+                    reply: Reply::Inventory(reply),
                     ..
                 },
                 _,
             ) => {
                 if let Some(hosted) = self.hosted.get_mut(&log) {
-                    hosted.follow_orders(*orders, local, out);
+                    hosted.on_inventory_reply(*reply, local, out);
                 }
             }
             (Told::Reply { id, reply }, _) => self.requests.on_reply(log, id, reply, local, out),

@@ -124,7 +124,7 @@ impl Server {
             reports_applied: 0,
             bytes_applied: 0,
             pressed_at: None,
-            cuts_unwritten: 0,
+            flushes_unwritten: 0,
             bytes_unwritten: 0,
             shedder: Default::default(),
             rng,
@@ -362,7 +362,7 @@ impl Server {
             self.read_own_post(out);
         }
         self.replicate(out);
-        self.local.cuts_unwritten = self.hosted.values().map(Hosted::memtables_flushing).sum();
+        self.local.flushes_unwritten = self.hosted.values().map(Hosted::memtables_flushing).sum();
         self.local.bytes_unwritten = self.hosted.values().map(Hosted::bytes_flushing).sum();
         self.slow.end_turn(&self.hosted, &mut self.local);
         // Verdicts for our own receiver go out in this turn.

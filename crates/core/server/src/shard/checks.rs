@@ -123,7 +123,7 @@ impl Shard {
         let first = manifest
             .next_to_archive()
             .map_or(u64::MAX, |segment| segment.id.first);
-        let on_disks = manifest.overlapping(first..self.recent.cuts_written());
+        let on_disks = manifest.overlapping(first..self.memtable.flushes_written());
         if on_disks.is_empty() {
             return checks.local_read.excuse(local.now);
         } else if !checks.local_read.is_due(INTERVAL, local.now) {
@@ -145,7 +145,7 @@ impl Shard {
         };
         let (first, last) = part.sessions(self.id).into_inner();
         let scan = Scan {
-            cuts: segment.id.flushes(),
+            flushes: segment.id.flushes(),
             positions: GroupTime(0)..GroupTime(u64::MAX),
             after: Some((SessionId(rng.random_range(first.0..=last.0)), 0)),
             most_bytes: 1,

@@ -9,7 +9,7 @@
 //! reports:    first sequence number | receiving server | how many, if several | the run     (all varints)
 //! ```
 //!
-//! So a follower reads only the front of an entry until it is cut, and a cut is a merge of sorted runs.
+//! So a follower reads only the front of an entry until it is flushed, and a flush is a merge of sorted runs.
 
 use std::{mem, ops::Range, time::Duration};
 
@@ -284,7 +284,7 @@ impl Draft {
             .push((record.session(), tag, start..self.bytes.len() as u32));
     }
 
-    /// The entry, with little spare capacity, since it stays in memory until the next cut. The draft remains,
+    /// The entry, with little spare capacity, since it stays in memory until the next flush. The draft remains,
     /// in case the replica cannot take it.
     pub fn finish(&mut self) -> Bytes {
         // Commands have no session, so they come first. Each session's records keep their order.

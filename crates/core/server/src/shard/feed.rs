@@ -7,7 +7,7 @@
 use directory::Manifest;
 use keys::{GroupTime, WallTime};
 
-use super::{calendar::Calendar, recent::Recent, reports_in, timeline::Timeline};
+use super::{calendar::Calendar, memtable::Memtable, reports_in, timeline::Timeline};
 use crate::{Batch, Cursor, FeedPage, Refusal, ReportKey, Scan, interface::PartlyRead};
 
 #[derive(Clone, Copy)]
@@ -15,7 +15,7 @@ pub(crate) struct Feed<'a> {
     pub timeline: &'a Timeline,
     pub manifest: &'a Manifest,
     pub calendar: &'a Calendar,
-    pub recent: &'a Recent,
+    pub memtable: &'a Memtable,
     /// No more reports can have a position before this, by this leader or by any other.
     pub closed_before: GroupTime,
     /// See [`FeedPage::end`].
@@ -64,7 +64,7 @@ impl Feed<'_> {
     /// A page ends with the first report, or millisecond of reports, that takes it to `most_bytes`.
     pub fn after(&self, mut cursor: Cursor, most_bytes: usize) -> Result<Next, Refusal> {
         let Self {
-            timeline, recent, ..
+            timeline, memtable, ..
         } = *self;
         let history_starts = self.history_starts();
         let is_new = cursor.from == GroupTime(0) && cursor.partly_read.is_none();
@@ -93,11 +93,11 @@ impl Feed<'_> {
             }
             cursor = Cursor::new(cursor.shard, first);
         }
-        let (first_cut, written) = (timeline.cut_at(cursor.from), recent.cuts_written());
-        let on_disk = |until, end_cut| {
+        let (first_flush, written) = (timeline.flush_at(cursor.from), memtable.flushes_written());
+        let on_disk = |until, end_flush| {
             let after = cursor.partly_read.map(|partly| partly.last);
             let scan = Scan {
-                cuts: first_cut..end_cut,
+                flushes: first_flush..end_flush,
                 positions: cursor.from..until,
                 after,
                 most_bytes,
@@ -109,17 +109,17 @@ impl Feed<'_> {
             // A narrower window would have to pass over the whole of the segment too.
             let segment = self
                 .manifest
-                .holding(first_cut)
-                .filter(|_| first_cut < written);
+                .segment_of(first_flush)
+                .filter(|_| first_flush < written);
             return Ok(
                 match segment.map(|segment| segment.id.flushes().end.min(written)) {
-                    Some(end_cut) => on_disk(timeline.end_of(end_cut - 1), end_cut),
+                    Some(end_flush) => on_disk(timeline.end_of(end_flush - 1), end_flush),
                     None => Next::Page(self.whole_milliseconds(cursor, most_bytes)),
                 },
             );
         };
-        let last_cut = timeline.cut_at(GroupTime(until.0.saturating_sub(1)));
-        let in_one_segment = self.manifest.overlapping(first_cut..last_cut + 1).len() <= 1;
+        let last_flush = timeline.flush_at(GroupTime(until.0.saturating_sub(1)));
+        let in_one_segment = self.manifest.overlapping(first_flush..last_flush + 1).len() <= 1;
         if until <= cursor.from
             || !in_one_segment && self.end.is_some()
             || self.end.is_some_and(|end| until > end)
@@ -127,8 +127,8 @@ impl Feed<'_> {
             Err(Refusal::ForeignCursor)
         } else if until > timeline.end || !in_one_segment {
             Ok(Next::Later)
-        } else if last_cut < written {
-            Ok(on_disk(until, last_cut + 1))
+        } else if last_flush < written {
+            Ok(on_disk(until, last_flush + 1))
         } else if until.0 == cursor.from.0 + 1 {
             Ok(Next::Page(self.part_of_a_millisecond(cursor, most_bytes)))
         } else {
@@ -158,7 +158,7 @@ impl Feed<'_> {
         let (mut reports, mut entry_bytes) = (Vec::new(), 0);
         // The millisecond being read, and where its reports begin.
         let mut open = (cursor.from, 0);
-        for (time, entry) in self.recent.entries_in(cursor.from..until) {
+        for (time, entry) in self.memtable.entries_in(cursor.from..until) {
             if time > open.0 {
                 if reports.len().max(entry_bytes) >= most_bytes {
                     until = time;
@@ -181,12 +181,12 @@ impl Feed<'_> {
     }
 
     /// A flood of backlogs can put megabytes in one millisecond. The log's order within it will be lost
-    /// at the next cut, so it is given in a segment's order.
+    /// at the next flush, so it is given in a segment's order.
     fn part_of_a_millisecond(&self, cursor: Cursor, most_bytes: usize) -> FeedPage {
         let until = GroupTime(cursor.from.0 + 1);
         let read = cursor.partly_read.map(|partly| partly.last);
         let all = self
-            .recent
+            .memtable
             .entries_in(cursor.from..until)
             .flat_map(|(_, entry)| reports_in(entry));
         let mut unread: Vec<_> = all.filter(|report| Some(report.key()) > read).collect();
@@ -214,14 +214,17 @@ mod tests {
 
     #[test]
     fn a_reader_that_began_on_an_empty_log_is_still_told_of_an_expiry() {
-        let (mut timeline, recent) = (Timeline::default(), &Recent::new(ShardId(0), 1 << 20, None));
+        let (mut timeline, memtable) = (
+            Timeline::default(),
+            &Memtable::new(ShardId(0), 1 << 20, None),
+        );
         let calendar = &Calendar::default();
         let after = |timeline: &_, cursor| {
             Feed {
                 timeline,
                 manifest: &Manifest::default(),
                 calendar,
-                recent,
+                memtable,
                 closed_before: GroupTime(0),
                 end: None,
             }
@@ -232,7 +235,7 @@ mod tests {
         };
 
         timeline.add_reports(GroupTime(5));
-        timeline.cut(GroupTime(9));
+        timeline.flush(GroupTime(9));
 
         assert!(matches!(
             after(&timeline, page.next),
@@ -244,7 +247,7 @@ mod tests {
     fn a_new_leader_with_a_slow_clock_adds_nothing_to_a_millisecond_that_readers_have_left() {
         let mut draft = Draft::after(GroupTime(100), Default::default());
         draft.follow_clock(GroupTime(98), Default::default());
-        draft.push(&Record::Command(Command::Cut));
+        draft.push(&Record::Command(Command::Flush));
         assert_eq!(Records::of(&draft.finish()).unwrap().time, GroupTime(101));
     }
 
@@ -252,9 +255,9 @@ mod tests {
     fn a_window_beyond_the_last_report_is_refused_once_a_quorum_has_confirmed_that_it_is_the_last()
     {
         let cursor: Cursor = "v1-0-50-90-0000000000000abc-7".parse().unwrap();
-        let (mut timeline, recent) = (
+        let (mut timeline, memtable) = (
             Timeline::default(),
-            Recent::new(cursor.shard, 1 << 20, None),
+            Memtable::new(cursor.shard, 1 << 20, None),
         );
         timeline.add_reports(GroupTime(60));
         let calendar = &Calendar::default();
@@ -263,7 +266,7 @@ mod tests {
             timeline: &timeline,
             manifest,
             calendar,
-            recent: &recent,
+            memtable: &memtable,
             closed_before: timeline.end,
             end,
         };

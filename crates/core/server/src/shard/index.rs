@@ -1,6 +1,6 @@
 //! What a leader needs and a follower does not: every session as it stands, and its recent reports.
 //!
-//! It is built from the last roll and the entries since, when a replica first leads. Each session's
+//! It is built from the last session snapshot and the entries since, when a replica first leads. Each session's
 //! records are chained backwards, so indexing one costs a single push, and a query walks only the
 //! session that it wants.
 
@@ -10,9 +10,9 @@ use wire::SessionId;
 
 use super::{
     entry::{Record, Records},
-    recent::Recent,
-    roll,
+    memtable::Memtable,
     session::Session,
+    session_snapshot,
     table::Table,
 };
 use crate::{Report, prefetch::prefetch};
@@ -35,7 +35,7 @@ impl Link {
 }
 
 struct Place {
-    /// The entry's number in [`Recent`]. It wraps, since far fewer than that are ever held.
+    /// The entry's number in [`Memtable`]. It wraps, since far fewer than that are ever held.
     entry: u32,
     offset: u32,
     previous: Link,
@@ -49,17 +49,18 @@ pub(crate) struct Index {
 }
 
 impl Index {
-    pub fn of(recent: &Recent) -> Self {
-        let rows = roll::rows(recent.roll());
+    pub fn of(memtable: &Memtable) -> Self {
+        let rows = session_snapshot::rows(memtable.session_snapshot());
         let mut index = Self {
             sessions: Table::with_room_for(rows.len()),
             places: VecDeque::new(),
             released: 0,
         };
         for row in rows {
-            index.sessions.get_or_add(roll::id_in(row)).0 = roll::decode(row);
+            index.sessions.get_or_add(session_snapshot::id_in(row)).0 =
+                session_snapshot::decode(row);
         }
-        recent
+        memtable
             .entries()
             .for_each(|(number, entry)| index.add(number, entry));
         index
@@ -84,11 +85,11 @@ impl Index {
         }
     }
 
-    /// Lets go of the reports that have gone from `recent` into segments.
-    pub fn release(&mut self, recent: &Recent) {
+    /// Lets go of the reports that have gone from `memtable` into segments.
+    pub fn release(&mut self, memtable: &Memtable) {
         let gone = self
             .places
-            .partition_point(|place| recent.entry(place.entry).is_none());
+            .partition_point(|place| memtable.entry(place.entry).is_none());
         self.places.drain(..gone);
         self.released += gone as u64;
     }
@@ -106,13 +107,13 @@ impl Index {
         ids.for_each(|id| self.sessions.prefetch(id));
     }
 
-    /// Those of a session's reports in `seqs` that are in `recent`, in order, and the sequence number before
-    /// which the others lie. That is `None` if `recent` holds none of the session's reports.
+    /// Those of a session's reports in `seqs` that are in `memtable`, in order, and the sequence number before
+    /// which the others lie. That is `None` if `memtable` holds none of the session's reports.
     pub fn read(
         &self,
         id: SessionId,
         seqs: Range<u64>,
-        recent: &Recent,
+        memtable: &Memtable,
     ) -> (Vec<Report>, Option<u64>) {
         let (mut found, mut oldest_seen) = (Vec::new(), None);
         let mut link = self
@@ -121,7 +122,7 @@ impl Index {
             .map_or_else(Link::default, |(_, last)| *last);
         while link.place() > self.released {
             let place = &self.places[(link.place() - self.released - 1) as usize];
-            let entry = recent
+            let entry = memtable
                 .entry(place.entry)
                 .expect("its place would have been released with it");
             let Records {

@@ -208,7 +208,7 @@ impl Leader {
                 session,
                 public_key,
             } => self.replace_key(session, public_key, grounds),
-            Call::Cut => self.command(Command::Cut, grounds),
+            Call::Flush => self.command(Command::Flush, grounds),
             _ => return None,
         }
         Some(Reply::Done)

@@ -44,7 +44,7 @@ pub(crate) struct Ledger {
     /// The placement that the shard is moving to. Because it is in the log, a new leader with an
     /// older directory cannot move it back onto a server that has since deleted its replica.
     pub aim: Option<Aim>,
-    /// Each cut lets go of the cuts whose reports all lie before this.
+    /// Each flush lets go of the flushes whose reports all lie before this.
     pub expire_before: GroupTime,
 }
 
@@ -68,8 +68,8 @@ pub(crate) enum Command {
     },
     GrantNonces,
     Aim(Aim),
-    /// Ends the present cut with this entry.
-    Cut,
+    /// Ends the present flush with this entry.
+    Flush,
     /// Likewise, having raised [`Ledger::expire_before`].
     Expire {
         before: GroupTime,
@@ -159,7 +159,7 @@ impl Ledger {
             Command::GrantNonces => self.grants += 1,
             Command::Aim(aim) => self.aim = Some(aim),
             Command::UnsafeRecovery { count } => self.grants = u32::from(count) << GRANT_BITS,
-            Command::Cut | Command::Manifest(_) | Command::Probe => {}
+            Command::Flush | Command::Manifest(_) | Command::Probe => {}
             Command::ResizeFlushes { extra_eighths } => {
                 self.flush_extra_eighths = extra_eighths.min(8)
             }

@@ -3,24 +3,24 @@
 mod calendar;
 mod checks;
 mod compression;
-mod cut;
 mod entry;
 mod epochs;
 mod feed;
+mod flush;
 mod history;
 mod index;
 mod leader;
 mod ledger;
+mod memtable;
 mod meter;
 mod reads;
-mod recent;
 mod refusals;
 mod reorder;
 mod retirement;
-mod roll;
 mod room;
 mod run;
 mod session;
+mod session_snapshot;
 pub(crate) mod snapshot_encoding;
 mod state;
 mod table;
@@ -32,27 +32,27 @@ use std::{sync::Arc, time::Duration};
 use bytes::Bytes;
 use checks::Checks;
 pub use compression::decompress;
-pub use cut::Cut;
 use directory::{LogId, Manifest, ManifestChange, Object, ObjectFault};
 use entry::Records;
 pub use entry::{LoggedReport, reports_in};
 use epochs::Epochs;
 pub(crate) use epochs::Offer;
 use feed::Feed;
-use history::{Archiver, Coordinator, Flushes, Holding};
-pub(crate) use history::{Inventory, Orders};
+pub use flush::Flush;
+use history::{Archiver, Coordinator, Flushes, LocalPieces};
+pub(crate) use history::{Inventory, InventoryReply};
 pub use history::{manifest_at, released_by};
 use index::Index;
 use keys::GroupTime;
 use leader::{Grounds, Leader};
 use ledger::{Aim, Command, Ledger};
+use memtable::Memtable;
 pub(crate) use reads::Reads;
 use reads::{Query, Read, Wanted};
-use recent::Recent;
 use replication::Replica;
-pub use roll::positions_at;
 use room::{Room, Unwritten};
 pub(crate) use run::Run;
+pub use session_snapshot::positions_at;
 pub(crate) use state::State;
 pub(crate) use verdict::{Forwarded, Packet, Verdict};
 use wire::{SessionId, ShardId};
@@ -60,7 +60,7 @@ use wire::{SessionId, ShardId};
 use crate::{
     Checkpoint, Found, HistoryRead, LogStatus, Outbox,
     local::Local,
-    peers::{Asked, Asker, Call, Reply, Shortage, Told},
+    peers::{Asked, Asker, Call, LowDiskPolicy, Reply, Told},
 };
 
 /// Session ids are certified by the root, so nobody can choose them to collide.
@@ -70,23 +70,23 @@ type BySession<T> = std::collections::HashMap<SessionId, T, foldhash::fast::Fixe
 const REPORT_SETTLED_EVERY: Duration = Duration::from_secs(1);
 
 /// A server's replicas share one log, whose files cannot be reused while a quiet shard has entries in
-/// them. So a leader asks for a cut once its server has applied this many cuts' worth since the last.
-const CUT_AFTER_OTHERS: u64 = directory::REPLICAS as u64 + 1;
+/// them. So a leader asks for a flush once its server has applied this many flushes' worth since the last.
+const FLUSH_AFTER_OTHERS: u64 = directory::REPLICAS as u64 + 1;
 
 pub(crate) struct Shard {
     id: ShardId,
     state: State,
-    recent: Recent,
-    /// Built on taking the lead, and kept until the first cut after losing it. So a replica that is
+    memtable: Memtable,
+    /// Built on taking the lead, and kept until the first flush after losing it. So a replica that is
     /// deposed because the building took too long is ready the next time.
     index: Option<Index>,
     leader: Option<Leader>,
     pub reads: Reads,
     /// As of the last tick. Only a leader has any.
-    pub shortage: Shortage,
+    pub low_disk: LowDiskPolicy,
     pub flushes: Flushes,
     /// It is about the disk and not the log, so it outlives this state when a checkpoint is installed.
-    pub holding: Holding,
+    pub local_pieces: LocalPieces,
     /// Present along with `leader`.
     coordinator: Option<Coordinator>,
     pub archiver: Option<Archiver>,
@@ -95,32 +95,32 @@ pub(crate) struct Shard {
     manifest_on_disk: Option<Arc<Manifest>>,
     has_tasks: bool,
     next_settled_report: Duration,
-    /// [`Local::bytes_applied`] when the last cut was made or asked for.
-    applied_at_last_cut: u64,
+    /// [`Local::bytes_applied`] when the last flush was made or asked for.
+    applied_at_last_flush: u64,
 }
 
 impl Shard {
     pub fn new(id: ShardId, checkpoint: Option<&Checkpoint>, local: &mut Local) -> Self {
         let state = checkpoint.map(State::at).unwrap_or_default();
         local.clock.recall(state.time);
-        let recent = Recent::new(id, local.directory().cut_bytes, checkpoint);
+        let memtable = Memtable::new(id, local.directory().flush_bytes, checkpoint);
         Self {
             id,
             state,
-            recent,
+            memtable,
             index: None,
             leader: None,
             reads: Reads::new(id),
-            shortage: Shortage::default(),
+            low_disk: LowDiskPolicy::default(),
             flushes: Flushes::new(id, local.me),
-            holding: Holding::default(),
+            local_pieces: LocalPieces::default(),
             coordinator: None,
             archiver: None,
             checks: None,
             manifest_on_disk: None,
             has_tasks: false,
             next_settled_report: Duration::ZERO,
-            applied_at_last_cut: local.bytes_applied,
+            applied_at_last_flush: local.bytes_applied,
         }
     }
 
@@ -131,7 +131,7 @@ impl Shard {
     pub fn apply(&mut self, entry: &Bytes, replica: &Replica, local: &mut Local) {
         let reports_before = self.state.reports;
         let (entry, effects) = self.state.apply(entry);
-        let number = self.recent.push(entry.clone());
+        let number = self.memtable.push(entry.clone());
         if let Some(index) = &mut self.index {
             index.add(number, &entry);
         }
@@ -140,10 +140,11 @@ impl Shard {
         local.clock.recall(self.state.time);
         let expire_before = self.state.ledger.expire_before;
         let is_flushing = effects.flush
-            && (self.recent.has_uncut_reports() || self.state.timeline.would_expire(expire_before))
+            && (self.memtable.has_reports_since_flush()
+                || self.state.timeline.would_expire(expire_before))
             || self
-                .recent
-                .is_due_for_a_cut(self.state.time, self.state.ledger.flush_extra_eighths);
+                .memtable
+                .is_due_for_a_flush(self.state.time, self.state.ledger.flush_extra_eighths);
         let segment = is_flushing.then(|| self.state.flush(replica.milestone()));
         if let Some(checks) = self.checks.as_mut().filter(|_| effects.probe) {
             checks.probe_applied();
@@ -153,18 +154,18 @@ impl Shard {
             manifest.apply(ManifestChange::CompactBefore(manifest.flushes()));
         }
         if let Some(segment) = segment {
-            self.applied_at_last_cut = local.bytes_applied;
-            let (at, cuts, state) = (
+            self.applied_at_last_flush = local.bytes_applied;
+            let (at, flushes, state) = (
                 replica.checkpoint(),
                 segment.flushes().end,
                 self.state.encode(),
             );
             self.flushes.push(
-                self.recent.cut(Checkpoint {
+                self.memtable.flush(Checkpoint {
                     at,
-                    cuts,
+                    flushes,
                     state,
-                    roll: Bytes::new(),
+                    session_snapshot: Bytes::new(),
                 }),
                 segment,
             );
@@ -178,11 +179,11 @@ impl Shard {
         }
     }
 
-    /// Returns whether those cuts were made from the present state, not from one since replaced.
-    pub fn cut_written(&mut self, cuts: u64) -> bool {
-        let was_ours = self.recent.release(cuts);
+    /// Returns whether those flushes were made from the present state, not from one since replaced.
+    pub fn flush_written(&mut self, flushes: u64) -> bool {
+        let was_ours = self.memtable.release(flushes);
         match &mut self.index {
-            Some(index) if self.leader.is_some() => index.release(&self.recent),
+            Some(index) if self.leader.is_some() => index.release(&self.memtable),
             _ => self.index = None,
         }
         was_ours
@@ -205,15 +206,15 @@ impl Shard {
     }
 
     pub fn unflushed_bytes(&self) -> u64 {
-        self.recent.unflushed_bytes()
+        self.memtable.unflushed_bytes()
     }
 
     pub fn memtables_flushing(&self) -> usize {
-        self.recent.weight_unwritten()
+        self.memtable.weight_unwritten()
     }
 
     pub fn bytes_flushing(&self) -> usize {
-        self.recent.bytes_unwritten()
+        self.memtable.bytes_unwritten()
     }
 
     pub fn read_from_disk(&mut self, id: u64, found: Option<Found>, local: &mut Local) {
@@ -240,11 +241,11 @@ impl Shard {
 
     fn unwritten(&self, local: &Local) -> Unwritten {
         Unwritten {
-            of_shard: self.recent.cuts_unwritten(),
-            of_server: local.cuts_unwritten,
+            of_shard: self.memtable.flushes_unwritten(),
+            of_server: local.flushes_unwritten,
             are_queued: self.flushes.are_queued(),
-            bytes: local.bytes_unwritten + self.recent.bytes_uncut(),
-            bytes_a_flush: local.directory().cut_bytes,
+            bytes: local.bytes_unwritten + self.memtable.bytes_since_flush(),
+            bytes_a_flush: local.directory().flush_bytes,
         }
     }
 
@@ -261,7 +262,7 @@ impl Shard {
             self.archiver = term.map(|_| Archiver::new(self.id, &self.state.manifest));
             self.checks = term.map(|_| Checks::new(local.now));
             if self.leader.is_some() {
-                self.index.get_or_insert_with(|| Index::of(&self.recent));
+                self.index.get_or_insert_with(|| Index::of(&self.memtable));
             }
         }
     }
@@ -287,7 +288,7 @@ impl Shard {
                 date,
                 epochs,
                 room,
-                out_of_space: self.shortage.refuses_reports,
+                out_of_space: self.low_disk.refuses_reports,
             },
         ))
     }
@@ -402,9 +403,9 @@ impl Shard {
 
     pub fn tick(&mut self, replica: &Replica, local: &mut Local) {
         let log = self.log();
-        self.shortage = match self.leader {
-            Some(_) => local.disk_levels.shortage(|| replica.status(local.now)),
-            None => Shortage::default(),
+        self.low_disk = match self.leader {
+            Some(_) => local.disk_levels.policy(|| replica.status(local.now)),
+            None => LowDiskPolicy::default(),
         };
         self.reads.drop_the_late(local.now);
         self.begin_any_compaction(replica, local);
@@ -414,11 +415,11 @@ impl Shard {
             && self.is_in_the_logs_way(local)
             && let Some((leader, grounds)) = self.preside(replica, local)
         {
-            leader.command(Command::Cut, &grounds);
-            self.applied_at_last_cut = local.bytes_applied;
+            leader.command(Command::Flush, &grounds);
+            self.applied_at_last_flush = local.bytes_applied;
         }
         let extra_eighths = self
-            .recent
+            .memtable
             .extra_eighths_for(self.index.as_ref().map_or(0, Index::sessions));
         let Some((leader, grounds)) = self.preside(replica, local) else {
             return;
@@ -461,9 +462,9 @@ impl Shard {
     }
 
     fn is_in_the_logs_way(&self, local: &Local) -> bool {
-        let applied_since_cut = local.bytes_applied - self.applied_at_last_cut;
-        applied_since_cut >= CUT_AFTER_OTHERS * local.directory().cut_bytes as u64
-            && self.recent.is_worth_a_cut()
+        let applied_since_flush = local.bytes_applied - self.applied_at_last_flush;
+        applied_since_flush >= FLUSH_AFTER_OTHERS * local.directory().flush_bytes as u64
+            && self.memtable.is_worth_a_flush()
     }
 
     /// Moves the membership towards the committed aim. Not while another aim is on its way, or a
@@ -510,7 +511,7 @@ impl Shard {
     }
 
     /// Whether `server`, which is no member, may hold history that is needed. Nobody knows who holds a segment
-    /// that is not sealed, so that counts until the last move is complete.
+    /// that is not marked durable, so that counts until the last move is complete.
     pub fn relies_on(&mut self, server: directory::ServerId, replica: &Replica) -> bool {
         let manifest = &self.state.manifest;
         let mut local = manifest
@@ -519,8 +520,8 @@ impl Shard {
             .filter(|segment| segment.archived.is_none());
         if local.all(|segment| {
             segment
-                .seal
-                .is_some_and(|seal| seal.holders.of(server).is_empty())
+                .durable
+                .is_some_and(|durable| durable.holders.of(server).is_empty())
         }) {
             return false;
         }
@@ -571,7 +572,7 @@ impl Shard {
                 timeline,
                 manifest,
                 calendar,
-                recent: &self.recent,
+                memtable: &self.memtable,
                 closed_before: GroupTime(time.0 + u64::from(is_over)),
                 end: None,
             };
@@ -591,9 +592,12 @@ impl Shard {
         status.epoch = local
             .stamp()
             .map(|stamp| Epochs::new(ledger, 0, schedule, stamp.time()).current());
-        let as_of_last_cut = roll::rows(self.recent.roll()).len();
-        status.sessions = self.index.as_ref().map_or(as_of_last_cut, Index::sessions) as u64;
-        status.out_of_space = self.shortage.refuses_reports;
+        let as_of_last_flush = session_snapshot::rows(self.memtable.session_snapshot()).len();
+        status.sessions = self
+            .index
+            .as_ref()
+            .map_or(as_of_last_flush, Index::sessions) as u64;
+        status.out_of_space = self.low_disk.refuses_reports;
         status.reports = self.state.reports;
         status.archive = self.archive_progress(local);
         status.history = self.history_status(local);

@@ -273,7 +273,7 @@ impl Reads {
         query: Query,
         index: &Index,
         &Feed {
-            timeline, recent, ..
+            timeline, memtable, ..
         }: &Feed,
         local: &mut Local,
         out: &mut Outbox,
@@ -285,7 +285,7 @@ impl Reads {
             Start::Last(count) => end.saturating_sub(count),
         };
         let to = end.min(from + u64::from(query.limit.clamp(1, PAGE_REPORTS)));
-        let (reports, first_in_memory) = index.read(query.session, from..to, recent);
+        let (reports, first_in_memory) = index.read(query.session, from..to, memtable);
         let (rest, first_in_memory) = (
             Page {
                 reports,
@@ -305,11 +305,11 @@ impl Reads {
             first_in_memory,
         };
         // Or a parked vehicle would be looked for in every segment written since.
-        let cuts_end = recent
-            .cuts_written()
-            .min(timeline.cut_at(session.heard_by()) + 1);
+        let flushes_end = memtable
+            .flushes_written()
+            .min(timeline.flush_at(session.heard_by()) + 1);
         let kept = Kept {
-            cuts: timeline.expired_cuts..cuts_end,
+            flushes: timeline.expired_flushes..flushes_end,
             since: timeline.starts,
         };
         let lookup = Lookup::Session {

@@ -7,7 +7,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de::Error};
 
-use super::roll::{Row, rows};
+use super::session_snapshot::{Row, rows};
 
 const ROW_BYTES: usize = size_of::<Row>();
 /// So that a block and its transpose stay in the processor's cache.

@@ -16,7 +16,7 @@ use super::{
 };
 use crate::{Checkpoint, Gap, encoding};
 
-/// It covers the roll too.
+/// It covers the session snapshot too.
 const CHECKPOINT_VERSION: u8 = 11;
 
 #[derive(Default, Serialize, Deserialize)]
@@ -43,7 +43,7 @@ impl State {
     pub fn apply(&mut self, entry: &Bytes) -> (Bytes, Effects) {
         let entry =
             super::decompress(entry).expect("a log entry is unreadable; upgrade this server");
-        let entry = dated_from(self.time.max(self.timeline.last_cut_end()), &entry);
+        let entry = dated_from(self.time.max(self.timeline.last_flush_end()), &entry);
         let mut header =
             Records::of(&entry).expect("a log entry is of an unknown version; upgrade this server");
         let (previous_time, previous_era) = (self.time, self.ledger.era);
@@ -56,7 +56,7 @@ impl State {
         let mut effects = Effects::default();
         for command in header.commands() {
             match command {
-                Command::Cut | Command::Expire { .. } => effects.flush = true,
+                Command::Flush | Command::Expire { .. } => effects.flush = true,
                 Command::Compact { .. } => (effects.flush, effects.compact) = (true, true),
                 Command::Probe => effects.probe = true,
                 Command::Manifest(change) => {
@@ -75,10 +75,10 @@ impl State {
 
     /// Ends a flush with the entry `at`, which has just been applied, and lets go of what has expired.
     pub fn flush(&mut self, at: Milestone) -> SegmentId {
-        self.timeline.cut(self.ledger.expire_before);
+        self.timeline.flush(self.ledger.expire_before);
         let manifest = Arc::make_mut(&mut self.manifest);
         let segment = manifest.flush(at);
-        manifest.expire(self.timeline.expired_cuts);
+        manifest.expire(self.timeline.expired_flushes);
         segment
     }
 

@@ -194,7 +194,10 @@ pub fn routes() -> Vec<(&'static str, MethodRouter)> {
         ),
         ("/v1/sessions/{session}/key", put(replace_key)),
         ("/v1/sessions/{session}/revoke", post(revoke)),
-        ("/v1/cut", post(async |api| ask(api, Request::Cut).await)),
+        (
+            "/v1/flush",
+            post(async |api| ask(api, Request::Flush).await),
+        ),
         (
             "/v1/compact",
             post(async |api, Json(Compact { id })| ask(api, Request::Compact { id }).await),

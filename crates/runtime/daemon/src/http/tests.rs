@@ -128,7 +128,7 @@ impl Served {
                     removed: [].into(),
                 }),
                 client.revoke(SESSION),
-                client.cut(),
+                client.flush(),
                 client.compact(7),
                 client.mark_history_lost(),
                 client.retain(None),
@@ -171,7 +171,7 @@ fn a_reader_may_read_an_admin_may_do_all_and_nobody_else_anything() {
     );
 
     let refused = Client::new(&group.reader(), served.address)
-        .cut()
+        .flush()
         .unwrap_err();
     assert!(refused.to_string().contains("use an admin's credentials") && !refused.is_transient());
 }

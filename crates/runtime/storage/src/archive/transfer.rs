@@ -108,12 +108,12 @@ fn find<'a>(
     }
     let listed = shared
         .manifest(folder.shard())
-        .and_then(|it| it.holding(id.segment.last).copied());
+        .and_then(|it| it.segment_of(id.segment.last).copied());
     let segment = listed
         .filter(|it| it.id == id.segment)
         .ok_or(segments::Error::Unavailable(id))?;
     sources
-        .piece(&segment, id, segment.seal.map(|seal| seal.parts))
+        .piece(&segment, id, segment.durable.map(|durable| durable.parts))
         .map(ReadAhead::in_bulk)
 }
 

@@ -22,7 +22,7 @@ pub use source::{CopySource, read_range};
 use wire::ShardId;
 
 use crate::{
-    sealed::{self, Unreadable},
+    checksummed::{self, Unreadable},
     throttle::Throttle,
 };
 
@@ -93,7 +93,7 @@ pub enum CopyError {
 }
 
 fn send(stream: &mut dyn Stream, message: &impl Serialize) -> Result<(), CopyError> {
-    let mut framed = sealed::seal_after(vec![0; 4], message);
+    let mut framed = checksummed::encode_after(vec![0; 4], message);
     let len = u32::try_from(framed.len() - 4).map_err(|_| CopyError::TooLong)?;
     framed[..4].copy_from_slice(&len.to_le_bytes());
     stream.write_all(&framed)?;
@@ -111,5 +111,5 @@ fn receive<T: DeserializeOwned>(stream: &mut dyn Stream) -> Result<T, CopyError>
     if stream.take(len.into()).read_to_end(&mut message)? < len as usize {
         return Err(io::Error::from(io::ErrorKind::UnexpectedEof).into());
     }
-    Ok(sealed::unseal(&message)?)
+    Ok(checksummed::decode(&message)?)
 }

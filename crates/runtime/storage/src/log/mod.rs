@@ -21,9 +21,9 @@ use wire::ShardId;
 pub use writer::LogWriter;
 
 use self::{files::Files, synced::SyncedLengths};
-use crate::{Failure, Tuning, error::is_unreadable, sealed};
+use crate::{Failure, Tuning, checksummed, error::is_unreadable};
 
-/// Old files are reused once the log has this many, by when every shard has normally been flushed and sealed.
+/// Old files are reused once the log has this many, by when every shard has normally been flushed and marked durable.
 /// Entries that linger must be picked out and written again. With 768 MiB, a busy disk stalled more often.
 const PURGE_ABOVE_FILES: u64 = 16;
 
@@ -135,7 +135,11 @@ fn add_contents(
         .map_err(failed)?;
     hard_state
         .map_or(Ok(()), |state| {
-            batch.put(group_of(log), HARD_STATE.to_vec(), sealed::seal(&state))
+            batch.put(
+                group_of(log),
+                HARD_STATE.to_vec(),
+                checksummed::encode(&state),
+            )
         })
         .map_err(failed)
 }

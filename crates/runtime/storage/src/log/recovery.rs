@@ -23,7 +23,7 @@ use super::{
     group_of, is_unreadable, log_of,
     synced::SyncedLengths,
 };
-use crate::{Failure, Tuning, list, lock, sealed};
+use crate::{Failure, Tuning, checksummed, list, lock};
 
 impl Log {
     /// Opens the log, and adds what it holds to `replicas`, whose checkpoints are already there.
@@ -119,7 +119,7 @@ impl Log {
     ) -> Result<Self, Failure> {
         let set_aside = |path: &Path, why: &str| {
             lock(synced).mark_damaged()?;
-            sealed::set_aside(path, why)
+            checksummed::set_aside(path, why)
         };
         // If a file is gone, or was cut between two batches, the engine would notice nothing.
         let short = first_short(tuning, &paths, &lock(synced))?;
@@ -162,7 +162,7 @@ impl Log {
         let mut saved = SavedLog::default();
         if let Some(bytes) = self.engine.get(group, HARD_STATE) {
             saved.hard_state =
-                sealed::unseal(&bytes).map_err(|why| Failure::Log(format!("{id}: {why}")))?;
+                checksummed::decode(&bytes).map_err(|why| Failure::Log(format!("{id}: {why}")))?;
         }
         let Some((first, last)) = self
             .engine

@@ -21,7 +21,7 @@ use segments::sync_folder;
 use serde::{Deserialize, Serialize};
 
 use super::prefix::Prefix;
-use crate::{Failure, sealed};
+use crate::{Failure, checksummed};
 
 /// A copy is written in whole blocks, so that it seldom grows, and a full disk seldom refuses it.
 const BLOCK_BYTES: usize = 4096;
@@ -196,7 +196,7 @@ impl SyncedLengths {
 
     fn save(&mut self) -> Result<(), Failure> {
         self.record.serial += 1;
-        let mut bytes = sealed::seal_after(vec![0; 4], &self.record);
+        let mut bytes = checksummed::encode_after(vec![0; 4], &self.record);
         let length = bytes.len() as u32 - 4;
         bytes[..4].copy_from_slice(&length.to_le_bytes());
         bytes.resize(bytes.len().next_multiple_of(BLOCK_BYTES), 0);
@@ -221,7 +221,7 @@ fn read(file: &File) -> io::Result<Option<Record>> {
     let checksummed = bytes
         .split_first_chunk()
         .and_then(|(len, rest)| rest.get(..u32::from_le_bytes(*len) as usize));
-    Ok(checksummed.and_then(|checksummed| sealed::unseal(checksummed).ok()))
+    Ok(checksummed.and_then(|checksummed| checksummed::decode(checksummed).ok()))
 }
 
 fn name_of(file: &Path) -> &str {

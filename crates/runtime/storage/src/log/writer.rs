@@ -82,7 +82,7 @@ fn keep_writing(
                 break;
             }
         }
-        bytes_since_purge += shared.strain.time_write(|| log.write(&mut merged))? as u64;
+        bytes_since_purge += shared.io_pacer.time_write(|| log.write(&mut merged))? as u64;
         if is_critical {
             log.record(SyncedLengths::save_both)?;
         }

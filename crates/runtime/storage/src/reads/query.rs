@@ -110,7 +110,10 @@ impl Query {
         {
             return None;
         }
-        let holders = segment.seal.map(|seal| seal.holders).or(manifest.target)?;
+        let holders = segment
+            .durable
+            .map(|durable| durable.holders)
+            .or(manifest.target)?;
         self.untried_peers(shared)
             .find(|peer| holders.of(*peer).contains(piece))
     }
@@ -194,7 +197,8 @@ impl Query {
                 )
                 .map(Some),
         };
-        let object_of = |id: PieceId| Some(manifest.holding(id.segment.last)?.object(id.piece)?.0);
+        let object_of =
+            |id: PieceId| Some(manifest.segment_of(id.segment.last)?.object(id.piece)?.0);
         match found {
             Ok(found) => return found.map(|found| Outcome::Finished(Some(found))),
             Err(Error::WouldBlock) => {

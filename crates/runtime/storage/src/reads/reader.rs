@@ -9,7 +9,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use directory::{Object, Piece, PieceId, Seal, Segment};
+use directory::{Durable, Object, Piece, PieceId, Segment};
 use host::{sync::Mutex, time::Instant};
 use keys::{GroupTime, WallTime};
 use segments::{Error, Key, Part, Whereabouts, interleave};
@@ -29,8 +29,8 @@ use crate::{
 /// The part that a lookup reads, and the flushes that it may need that part of.
 pub fn scope(lookup: &Lookup, shard: ShardId) -> (Piece, Range<u64>) {
     match lookup {
-        Lookup::Session { session, kept, .. } => (Piece::of(*session), kept.cuts.clone()),
-        Lookup::Scan(scan) => (scan.part(shard), scan.cuts.clone()),
+        Lookup::Session { session, kept, .. } => (Piece::of(*session), kept.flushes.clone()),
+        Lookup::Scan(scan) => (scan.part(shard), scan.flushes.clone()),
     }
 }
 
@@ -122,10 +122,10 @@ impl<'a> Reader<'a> {
             };
         }
         let opened = match segment
-            .seal
+            .durable
             .filter(|_| self.sources.folder.description(id).is_none())
         {
-            Some(Seal { parts, .. }) => {
+            Some(Durable { parts, .. }) => {
                 let source = Decoded {
                     sources: self.sources,
                     cache: self.decoded,

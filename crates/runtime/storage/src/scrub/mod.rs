@@ -18,7 +18,7 @@ use segments::Error;
 use serde::{Deserialize, Serialize};
 
 pub use self::listing::keep_listing;
-use crate::{Failure, Tuning, lock, sealed, shared::Shared, throttle::Throttle};
+use crate::{Failure, Tuning, checksummed, lock, shared::Shared, throttle::Throttle};
 
 const DAY_S: u64 = 24 * 3600;
 /// From when a pass began. Two passes and the rest between them fit, with days to spare.
@@ -123,7 +123,7 @@ fn wall_s() -> u64 {
 impl<'a> Scrubber<'a> {
     fn start(shared: &'a Shared, wall_s: u64, pace: Pace<'_>) -> Result<Self, Failure> {
         let file = shared.data_dir.path().join("scrubbed");
-        let mut record: Record = sealed::load(&file)?.unwrap_or_default();
+        let mut record: Record = checksummed::load(&file)?.unwrap_or_default();
         let stopped_at_s = record.stopped_at_s.take();
         record.saved_s += stopped_at_s.map_or(0, |at_s| wall_s.saturating_sub(at_s));
         let mut scrubber = Self {
@@ -202,7 +202,7 @@ impl<'a> Scrubber<'a> {
         for (place, _) in pieces {
             let (shared, is_verified) = (self.shared, self.is_verified());
             let mut pace = |bytes| {
-                let may_hurry = !is_verified && !shared.strain.stops_merges();
+                let may_hurry = !is_verified && !shared.io_pacer.stops_compactions();
                 let bytes_per_s = if may_hurry {
                     HURRIED_BYTES_PER_S
                 } else {
@@ -288,7 +288,7 @@ impl<'a> Scrubber<'a> {
         let elapsed = Duration::from_secs(self.saved_at.elapsed().as_secs());
         self.record.saved_s += elapsed.as_secs();
         self.saved_at += elapsed;
-        sealed::save(&self.file, &self.record, drop)
+        checksummed::save(&self.file, &self.record, drop)
     }
 }
 
@@ -374,9 +374,9 @@ mod tests {
         let shared = start(folder.path());
         let checkpoint = Checkpoint {
             at: Default::default(),
-            cuts: 1,
+            flushes: 1,
             state: "state".into(),
-            roll: Default::default(),
+            session_snapshot: Default::default(),
         };
         shared.replicas()[0]
             .save_checkpoint(checkpoint, drop)

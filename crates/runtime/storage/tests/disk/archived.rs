@@ -83,7 +83,7 @@ impl Archived {
                 parts: [description; 3],
                 checksums: [0; 3],
             });
-            let (object, _) = manifest.holding(segment).unwrap().object(piece).unwrap();
+            let (object, _) = manifest.segment_of(segment).unwrap().object(piece).unwrap();
             let path = lake.path().join(object.path(1, SHARD));
             fs::create_dir_all(path.parent().unwrap()).unwrap();
             fs::write(path, file).unwrap();
@@ -129,7 +129,7 @@ impl Archived {
         let before = requests();
         while !seqs.is_empty() {
             let kept = Kept {
-                cuts: 0..self.manifest.flushes(),
+                flushes: 0..self.manifest.flushes(),
                 since: GroupTime(0),
             };
             let lookup = Lookup::Session {

@@ -3,9 +3,9 @@
 use std::{fs, os::unix::fs::symlink, path::Path, sync::mpsc};
 
 use directory::{
-    Manifest, ManifestChange, PARITY_FILE, Piece, PieceId, Pieces, Redundancy, Seal, SegmentId,
+    Durable, Manifest, ManifestChange, PARITY_FILE, Piece, PieceId, Pieces, Redundancy, SegmentId,
 };
-use server::{Done, Job, Recipe, Transfer, TransferStep, Transferred};
+use server::{Done, Job, TaskKind, Transfer, TransferStep, Transferred};
 use tempfile::TempDir;
 use wire::ShardId;
 use wrenfield_storage::{Event, Failure};
@@ -19,7 +19,7 @@ fn piece(number: usize) -> Piece {
     Piece::try_from(number as u8).unwrap()
 }
 
-fn seal(disks: &[Disk; 5], manifest: &mut Manifest, segment: SegmentId) {
+fn mark_durable(disks: &[Disk; 5], manifest: &mut Manifest, segment: SegmentId) {
     let parts = Piece::PARTS.map(|piece| {
         disks[piece.index()]
             .description(PieceId { segment, piece })
@@ -31,9 +31,9 @@ fn seal(disks: &[Disk; 5], manifest: &mut Manifest, segment: SegmentId) {
             Some(piece.description(&parts))
         );
     }
-    manifest.apply(ManifestChange::Seal(
+    manifest.apply(ManifestChange::MarkDurable(
         segment,
-        Seal {
+        Durable {
             parts,
             holders: manifest.target.unwrap(),
         },
@@ -50,13 +50,13 @@ fn coded() -> ([Disk; 5], Manifest) {
                 .submit(flush_job(flush, piece(number).into()));
             assert!(matches!(disk.done(), Done::Flushed { .. }));
         }
-        seal(&disks, &mut manifest, part(flush, flush).segment);
+        mark_durable(&disks, &mut manifest, part(flush, flush).segment);
     }
     (disks, manifest)
 }
 
-fn rebuild(manifest: &Manifest, flush: u64) -> Recipe {
-    Recipe::Rebuild(manifest.holding(flush).unwrap().seal.unwrap().parts)
+fn rebuild(manifest: &Manifest, flush: u64) -> TaskKind {
+    TaskKind::Rebuild(manifest.segment_of(flush).unwrap().durable.unwrap().parts)
 }
 
 #[test]
@@ -166,7 +166,7 @@ fn history_that_three_servers_could_not_read_for_a_while_comes_back_by_itself() 
 fn upload(disk: &Disk, manifest: &Manifest) -> Option<Vec<u8>> {
     let (lake, shard) = (TempDir::new().unwrap(), ShardId(0));
     disk.use_archive(lake.path());
-    let (object, _) = manifest.holding(2).unwrap().object(piece(0)).unwrap();
+    let (object, _) = manifest.segment_of(2).unwrap().object(piece(0)).unwrap();
     let step = TransferStep::Upload { replace: false };
     disk.storage().submit(Job::Transfer(Transfer {
         id: 1,
@@ -201,7 +201,7 @@ fn a_part_that_no_disk_has_is_decoded_as_it_is_uploaded() {
 
 /// The read-back only compares the store with what was sent, and every piece is deleted after it.
 #[test]
-fn a_part_that_decodes_to_other_bytes_than_were_sealed_is_never_uploaded() {
+fn a_part_that_decodes_to_other_bytes_than_were_marked_durable_is_never_uploaded() {
     let (mut disks, manifest) = coded();
     disks[0].stop();
     // Parity that was computed wrongly passes its own checksums.
@@ -234,9 +234,9 @@ fn a_compaction_whose_source_of_parity_stops_part_way_is_finished_later_and_lose
         piece: piece(number),
     };
     manifest.apply(ManifestChange::Compact(segment));
-    assert!((0..3).all(|number| disks[number].make(&manifest, id(number), Recipe::Compact)));
+    assert!((0..3).all(|number| disks[number].make(&manifest, id(number), TaskKind::Compact)));
     let parity =
-        Recipe::Rebuild([0, 1, 2].map(|number| disks[number].description(id(number)).unwrap()));
+        TaskKind::Rebuild([0, 1, 2].map(|number| disks[number].description(id(number)).unwrap()));
 
     disks[3].copy_bytes_per_s = 128 << 10;
     disks[3].restart();
@@ -252,7 +252,7 @@ fn a_compaction_whose_source_of_parity_stops_part_way_is_finished_later_and_lose
             .into_iter()
             .all(|number| disks[number].make(&manifest, id(number), parity))
     );
-    seal(&disks, &mut manifest, segment);
+    mark_durable(&disks, &mut manifest, segment);
     for (number, disk) in disks.iter().enumerate() {
         let inputs = (0..FLUSHES).map(|flush| PieceId {
             piece: piece(number),
@@ -270,9 +270,9 @@ fn a_compaction_whose_source_of_parity_stops_part_way_is_finished_later_and_lose
 
 /// The order was to fit another build's parts, which then went with their holder's disk.
 #[test]
-fn a_task_that_is_under_way_never_replaces_a_piece_that_a_seal_has_since_named() {
-    let (disks, sealed) = coded();
-    let (id, mut unsealed) = (
+fn a_task_that_is_under_way_never_replaces_a_piece_that_a_durable_mark_has_since_named() {
+    let (disks, durable) = coded();
+    let (id, mut not_yet_durable) = (
         PieceId {
             piece: piece(3),
             ..part(2, 2)
@@ -281,9 +281,9 @@ fn a_task_that_is_under_way_never_replaces_a_piece_that_a_seal_has_since_named()
     );
     let (before, parts) = (
         disks[3].description(id),
-        sealed.holding(2).unwrap().seal.unwrap().parts,
+        durable.segment_of(2).unwrap().durable.unwrap().parts,
     );
-    unsealed.apply(ManifestChange::Lose(
+    not_yet_durable.apply(ManifestChange::Lose(
         id.segment,
         Pieces::PARTS - piece(0).into(),
     ));
@@ -293,13 +293,13 @@ fn a_task_that_is_under_way_never_replaces_a_piece_that_a_seal_has_since_named()
         Ok(())
     }));
     disks[3].order(
-        &unsealed,
+        &not_yet_durable,
         id,
-        Recipe::Rebuild([parts[0], Default::default(), Default::default()]),
+        TaskKind::Rebuild([parts[0], Default::default(), Default::default()]),
     );
     began.recv().unwrap();
 
-    disks[3].show(&sealed);
+    disks[3].show(&durable);
     drop(go_on);
 
     eventually(|| (disks[3].status().tasks == 0).then_some(()));
@@ -337,13 +337,13 @@ fn what_is_left_after_an_unsafe_recovery_is_protected_again() {
     let (mut disks, mut manifest) = coded();
     let (segment, parts) = (
         part(2, 2).segment,
-        manifest.holding(2).unwrap().seal.unwrap().parts,
+        manifest.segment_of(2).unwrap().durable.unwrap().parts,
     );
     manifest.apply(ManifestChange::Lose(
         segment,
         Pieces::PARTS - piece(0).into(),
     ));
-    let left = Recipe::Rebuild([parts[0], Default::default(), Default::default()]);
+    let left = TaskKind::Rebuild([parts[0], Default::default(), Default::default()]);
     assert!([3, 4].into_iter().all(|number| disks[number].make(
         &manifest,
         PieceId {

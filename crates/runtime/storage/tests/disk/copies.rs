@@ -9,10 +9,11 @@ use std::{
 
 use directory::{LogId, ServerId};
 use rand::{Rng, RngCore, SeedableRng, rngs::StdRng};
-use server::{Done, Job, Recipe};
+use server::{Done, Job, TaskKind};
 
 use crate::group::{
-    Disk, REPORTS_IN_A_CUT, SESSION, SHARD, checkpoint_job, eventually, flip, group, part, sealed,
+    Disk, REPORTS_IN_A_FLUSH, SESSION, SHARD, checkpoint_job, durable_manifest, eventually, flip,
+    group, part,
 };
 
 #[test]
@@ -35,14 +36,17 @@ fn a_fetch_brings_the_checkpoint_alone_and_saves_nothing() {
 
     let sessions =
         server::positions_at(&checkpoint).map(|(session, position)| (session, position.next));
-    assert_eq!(Vec::from_iter(sessions), [(SESSION, 10 * REPORTS_IN_A_CUT)]);
+    assert_eq!(
+        Vec::from_iter(sessions),
+        [(SESSION, 10 * REPORTS_IN_A_FLUSH)]
+    );
     assert!(network.bytes_delivered.load(Ordering::SeqCst) < 1000);
     assert_eq!(
         behind.restart().replicas[&SHARD]
             .checkpoint
             .as_ref()
             .unwrap()
-            .cuts,
+            .flushes,
         1
     );
 }
@@ -101,7 +105,7 @@ fn a_fetch_shows_in_status_and_holds_up_no_flush() {
 #[test]
 fn a_broken_copy_resumes_within_a_piece_after_a_restart_and_from_another_peer() {
     let (network, [mut first, second, mut empty]) = group();
-    let mut manifest = sealed(&[&first, &second], 16);
+    let mut manifest = durable_manifest(&[&first, &second], 16);
     let whole = first.compact(&mut manifest.clone(), 0..16);
     second.compact(&mut manifest, 0..16);
     let broken = |delivered| {
@@ -118,7 +122,7 @@ fn a_broken_copy_resumes_within_a_piece_after_a_restart_and_from_another_peer() 
     assert!(!empty.make(
         &manifest,
         whole,
-        Recipe::Rebuild(first.parts(whole.segment))
+        TaskKind::Rebuild(first.parts(whole.segment))
     ));
 
     *network.on_read.lock().unwrap() = None;
@@ -128,7 +132,7 @@ fn a_broken_copy_resumes_within_a_piece_after_a_restart_and_from_another_peer() 
     assert!(empty.make(
         &manifest,
         whole,
-        Recipe::Rebuild(second.parts(whole.segment))
+        TaskKind::Rebuild(second.parts(whole.segment))
     ));
     assert!(network.bytes_delivered.load(Ordering::SeqCst) < 400_000);
     drop(second);
@@ -138,7 +142,7 @@ fn a_broken_copy_resumes_within_a_piece_after_a_restart_and_from_another_peer() 
 #[test]
 fn a_copy_for_a_replica_that_has_moved_away_is_abandoned() {
     let (network, [source, mut leaving]) = group();
-    let mut manifest = sealed(&[&source], 30);
+    let mut manifest = durable_manifest(&[&source], 30);
     let whole = source.compact(&mut manifest, 0..30);
     leaving.copy_bytes_per_s = 64 << 10;
     leaving.restart();
@@ -146,7 +150,7 @@ fn a_copy_for_a_replica_that_has_moved_away_is_abandoned() {
     leaving.order(
         &manifest,
         whole,
-        Recipe::Rebuild(source.parts(whole.segment)),
+        TaskKind::Rebuild(source.parts(whole.segment)),
     );
     eventually(|| leaving.status().copy.filter(|copy| copy.bytes_received > 0));
 
@@ -161,8 +165,8 @@ fn a_copy_for_a_replica_that_has_moved_away_is_abandoned() {
 #[test]
 fn a_source_never_spreads_damage_and_learns_of_its_own() {
     let (_, [damaged, sound, empty]) = group();
-    let manifest = sealed(&[&damaged, &sound], 3);
-    let rebuild = Recipe::Rebuild(sound.parts(part(1, 1).segment));
+    let manifest = durable_manifest(&[&damaged, &sound], 3);
+    let rebuild = TaskKind::Rebuild(sound.parts(part(1, 1).segment));
     flip(&damaged.segment(1, 1), 30_000);
     empty.fetch(1);
 

@@ -5,7 +5,7 @@ use tempfile::TempDir;
 use wire::Position;
 use wrenfield_storage::{DataDir, Failure, OpenError, inspect};
 
-use crate::group::{Disk, REPORTS_IN_A_CUT, SESSION, SHARD, append, flip, payload, reports_of};
+use crate::group::{Disk, REPORTS_IN_A_FLUSH, SESSION, SHARD, append, flip, payload, reports_of};
 
 #[test]
 fn a_directory_in_use_is_refused_until_it_is_let_go() {
@@ -53,13 +53,14 @@ fn inspection_follows_the_bytes_through_segments_and_log_and_changes_nothing() {
     let torn = [fs::read(&log_file).unwrap(), vec![0xab; 100]].concat();
     fs::write(&log_file, &torn).unwrap();
     let inspect = || inspect(&disk.path(""));
-    let position_after = |cuts| {
-        (0..cuts * REPORTS_IN_A_CUT).fold(Position::default(), |at, seq| at.after(&payload(seq)))
+    let position_after = |flushes| {
+        (0..flushes * REPORTS_IN_A_FLUSH)
+            .fold(Position::default(), |at, seq| at.after(&payload(seq)))
     };
 
     let inspection = inspect().unwrap();
     assert_eq!(inspection.sessions, [(SESSION, position_after(3))]);
-    assert_eq!(inspection.history_reports, 2 * REPORTS_IN_A_CUT);
+    assert_eq!(inspection.history_reports, 2 * REPORTS_IN_A_FLUSH);
     assert!(fs::read(&log_file).unwrap() == torn);
 
     fs::remove_dir_all(disk.path("log")).unwrap();

@@ -56,7 +56,7 @@ fn a_flush_that_cannot_be_written_is_a_failure_and_leaves_the_checkpoint_alone()
             .checkpoint
             .as_ref()
             .unwrap()
-            .cuts,
+            .flushes,
         1
     );
 }

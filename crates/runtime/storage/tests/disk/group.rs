@@ -18,15 +18,15 @@ use std::{
 
 use bytes::{BufMut, Bytes};
 use directory::{
-    Description, Directory, Holders, Layout, LogId, Manifest, ManifestChange, Milestone, PARTS,
-    Piece, PieceId, Pieces, Placement, Redundancy, Seal, SegmentId, ServerId, SiteId,
+    Description, Directory, Durable, Holders, Layout, LogId, Manifest, ManifestChange, Milestone,
+    PARTS, Piece, PieceId, Pieces, Placement, Redundancy, SegmentId, ServerId, SiteId,
 };
 use keys::{GroupSecret, GroupTime, HandshakeSeed, Schedule, Seeds};
 use rand::{RngCore, SeedableRng, rngs::StdRng};
 use replication::{Checkpointed, Entry, HardState, LogWrite};
 use server::{
     Checkpoint, Done, Found, HistoryRead, Job, Kept, LogBatch, LogChange, Lookup, ReadMessage,
-    Recipe, Saved, Task,
+    Saved, Task, TaskKind,
 };
 use tempfile::TempDir;
 use wire::{RootKey, SessionId, ShardId};
@@ -34,7 +34,7 @@ use wrenfield_storage::{CopySource, DataDir, Event, ReplicaStatus, Storage, Tuni
 
 pub const SHARD: LogId = LogId::Shard(ShardId(0));
 pub const SESSION: SessionId = SessionId(7);
-pub const REPORTS_IN_A_CUT: u64 = 50;
+pub const REPORTS_IN_A_FLUSH: u64 = 50;
 
 /// Only ever waited out by a test that is failing.
 const TIMEOUT: Duration = Duration::from_secs(120);
@@ -336,11 +336,11 @@ impl Disk {
         Piece::PARTS.map(|piece| self.pieces.lock().unwrap()[&PieceId { segment, piece }])
     }
 
-    pub fn order(&self, manifest: &Manifest, piece: PieceId, recipe: Recipe) {
+    pub fn order(&self, manifest: &Manifest, piece: PieceId, kind: TaskKind) {
         self.show(manifest);
         let tasks = vec![Task {
             piece,
-            recipe,
+            kind,
             spare_disks: 1,
         }];
         self.storage().submit(Job::Make {
@@ -351,23 +351,23 @@ impl Disk {
     }
 
     /// Returns whether that succeeded.
-    pub fn make(&self, manifest: &Manifest, piece: PieceId, recipe: Recipe) -> bool {
-        self.order(manifest, piece, recipe);
+    pub fn make(&self, manifest: &Manifest, piece: PieceId, kind: TaskKind) -> bool {
+        self.order(manifest, piece, kind);
         eventually(|| (self.status().tasks == 0).then(|| self.has(piece)))
     }
 
-    /// Compacts and seals `flushes`, and returns the part that holds the reports.
+    /// Compacts `flushes` and marks them durable, and returns the part that holds the reports.
     pub fn compact(&self, manifest: &mut Manifest, flushes: Range<u64>) -> PieceId {
         let segment = part(flushes.start, flushes.end - 1).segment;
         manifest.apply(ManifestChange::Compact(segment));
         assert!(Piece::PARTS.into_iter().all(|piece| self.make(
             manifest,
             PieceId { segment, piece },
-            Recipe::Compact
+            TaskKind::Compact
         )));
-        manifest.apply(ManifestChange::Seal(
+        manifest.apply(ManifestChange::MarkDurable(
             segment,
-            Seal {
+            Durable {
                 parts: self.parts(segment),
                 holders: manifest.target.unwrap(),
             },
@@ -386,20 +386,20 @@ impl Disk {
         let Done::Fetched { checkpoint, .. } = self.done() else {
             panic!("not a fetch")
         };
-        checkpoint.map(|checkpoint| checkpoint.cuts)
+        checkpoint.map(|checkpoint| checkpoint.flushes)
     }
 
     pub fn look_up(
         &self,
         seqs: Range<u64>,
-        cuts: Range<u64>,
+        flushes: Range<u64>,
         since: GroupTime,
         most_bytes: usize,
     ) -> Option<Found> {
         let lookup = Lookup::Session {
             session: SESSION,
             seqs,
-            kept: Kept { cuts, since },
+            kept: Kept { flushes, since },
             most_bytes,
         };
         self.storage().submit(read_job(lookup));
@@ -413,7 +413,7 @@ impl Disk {
     pub fn read(&self, seqs: Range<u64>, most_bytes: usize) -> Option<u64> {
         let found = self.look_up(
             seqs.clone(),
-            0..seqs.end.div_ceil(REPORTS_IN_A_CUT),
+            0..seqs.end.div_ceil(REPORTS_IN_A_FLUSH),
             GroupTime(0),
             most_bytes,
         )?;
@@ -427,8 +427,8 @@ impl Disk {
     }
 
     /// A page at a time, as the server's callers do.
-    pub fn can_read(&self, cuts: u64) -> bool {
-        let end = cuts * REPORTS_IN_A_CUT;
+    pub fn can_read(&self, flushes: u64) -> bool {
+        let end = flushes * REPORTS_IN_A_FLUSH;
         let mut pages = std::iter::successors(Some(0), |&next| {
             Some(next + (next < end).then(|| self.read(next..end, usize::MAX))??)
         });
@@ -474,16 +474,16 @@ pub fn payload(seq: u64) -> Vec<u8> {
     payload
 }
 
-/// A shard's entry, laid out as in `server`'s `shard/entry.rs`, that holds the reports of cut `cut`.
-pub fn reports_of(cut: u64) -> Bytes {
+/// A shard's entry, laid out as in `server`'s `shard/entry.rs`, that holds the reports of flush `flush`.
+pub fn reports_of(flush: u64) -> Bytes {
     let mut entry = vec![8];
-    entry.put_u64_le(time_of(cut).0);
+    entry.put_u64_le(time_of(flush).0);
     entry.put_i64_le(0);
-    entry.put_u32_le(REPORTS_IN_A_CUT as u32);
-    for seq in cut * REPORTS_IN_A_CUT..(cut + 1) * REPORTS_IN_A_CUT {
+    entry.put_u32_le(REPORTS_IN_A_FLUSH as u32);
+    for seq in flush * REPORTS_IN_A_FLUSH..(flush + 1) * REPORTS_IN_A_FLUSH {
         let payload = payload(seq);
         entry.put_u8(8);
-        entry.put_u64_le(if seq % REPORTS_IN_A_CUT == 0 {
+        entry.put_u64_le(if seq % REPORTS_IN_A_FLUSH == 0 {
             SESSION.0
         } else {
             0
@@ -493,14 +493,14 @@ pub fn reports_of(cut: u64) -> Bytes {
     }
     assert_eq!(
         server::reports_in(&entry).count() as u64,
-        REPORTS_IN_A_CUT,
+        REPORTS_IN_A_FLUSH,
         "the entry's layout has changed"
     );
     entry.into()
 }
 
-pub fn time_of(cut: u64) -> GroupTime {
-    GroupTime(1_800_000_000_000 + cut)
+pub fn time_of(flush: u64) -> GroupTime {
+    GroupTime(1_800_000_000_000 + flush)
 }
 
 /// The part of a segment that holds the session's reports.
@@ -515,7 +515,7 @@ pub fn part(first: u64, last: u64) -> PieceId {
     }
 }
 
-/// With none of its flushes sealed.
+/// With none of its flushes durable.
 pub fn manifest(flushes: u64) -> Manifest {
     manifest_with(Redundancy::FiveCopies, flushes)
 }
@@ -531,14 +531,14 @@ pub fn manifest_with(redundancy: Redundancy, flushes: u64) -> Manifest {
     manifest
 }
 
-/// Has each of `disks` write the first `flushes` whole, and seals them.
-pub fn sealed(disks: &[&Disk], flushes: u64) -> Manifest {
+/// Has each of `disks` write the first `flushes` whole, and marks them durable.
+pub fn durable_manifest(disks: &[&Disk], flushes: u64) -> Manifest {
     disks.iter().for_each(|disk| disk.flush(0..flushes));
     let mut manifest = manifest(flushes);
     for id in (0..flushes).map(|flush| part(flush, flush).segment) {
-        manifest.apply(ManifestChange::Seal(
+        manifest.apply(ManifestChange::MarkDurable(
             id,
-            Seal {
+            Durable {
                 parts: disks[0].parts(id),
                 holders: manifest.target.unwrap(),
             },
@@ -548,20 +548,20 @@ pub fn sealed(disks: &[&Disk], flushes: u64) -> Manifest {
     manifest
 }
 
-pub fn flush_job(cut: u64, pieces: Pieces) -> Job {
-    // The session's row, laid out as in `server`'s `shard/roll.rs`.
-    let mut roll = [SESSION.0, cut * REPORTS_IN_A_CUT]
+pub fn flush_job(flush: u64, pieces: Pieces) -> Job {
+    // The session's row, laid out as in `server`'s `shard/session_snapshot.rs`.
+    let mut session_snapshot = [SESSION.0, flush * REPORTS_IN_A_FLUSH]
         .map(u64::to_le_bytes)
         .concat();
-    roll.resize(59, 0);
+    session_snapshot.resize(59, 0);
     let checkpoint = Checkpoint {
-        roll: roll.into(),
-        ..checkpoint(cut + 1, cut + 1)
+        session_snapshot: session_snapshot.into(),
+        ..checkpoint(flush + 1, flush + 1)
     };
     Job::Flush {
         shard: ShardId(0),
-        cut: server::Cut::new(vec![reports_of(cut)], checkpoint),
-        segment: part(cut, cut).segment,
+        flush: server::Flush::new(vec![reports_of(flush)], checkpoint),
+        segment: part(flush, flush).segment,
         pieces,
     }
 }
@@ -573,14 +573,14 @@ pub fn checkpoint_job(log: LogId, index: u64) -> Job {
     }
 }
 
-pub fn checkpoint(index: u64, cuts: u64) -> Checkpoint {
+pub fn checkpoint(index: u64, flushes: u64) -> Checkpoint {
     let mut at = Checkpointed::default();
     at.index = index;
     Checkpoint {
         at,
-        cuts,
+        flushes,
         state: format!("the state at {index}").into(),
-        roll: Bytes::new(),
+        session_snapshot: Bytes::new(),
     }
 }
 
@@ -643,7 +643,7 @@ pub fn directory(version: u64) -> Directory {
         schedule,
         seeds: Seeds::new(handshake, &schedule, GroupTime(0), &mut rng),
         signed: Default::default(),
-        cut_bytes: Directory::USUAL_CUT_BYTES,
+        flush_bytes: Directory::USUAL_FLUSH_BYTES,
         retention: None,
         quota: Default::default(),
         archive: None,

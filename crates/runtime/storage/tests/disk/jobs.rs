@@ -2,23 +2,24 @@ use std::{fs, sync::Arc};
 
 use directory::{ManifestChange, Pieces};
 
-use server::{Job, LogChange, Recipe};
+use server::{Job, LogChange, TaskKind};
 
 use crate::group::{
-    Disk, SHARD, append, directory, eventually, flip, flush_job, group, part, reports_of, sealed,
+    Disk, SHARD, append, directory, durable_manifest, eventually, flip, flush_job, group, part,
+    reports_of,
 };
 
 #[test]
 fn a_compaction_that_is_stopped_part_way_leaves_nothing_and_can_be_done_again() {
     let mut disk = Disk::alone();
-    let mut manifest = sealed(&[&disk], 32);
+    let mut manifest = durable_manifest(&[&disk], 32);
     let (files, mut compacting) = (
         |disk: &Disk| fs::read_dir(disk.path("shards/0")).unwrap().count(),
         manifest.clone(),
     );
     let before = files(&disk);
     compacting.apply(ManifestChange::Compact(part(0, 31).segment));
-    disk.order(&compacting, part(0, 31), Recipe::Compact);
+    disk.order(&compacting, part(0, 31), TaskKind::Compact);
     eventually(|| (files(&disk) > before).then_some(()));
 
     disk.restart();
@@ -31,15 +32,15 @@ fn a_compaction_that_is_stopped_part_way_leaves_nothing_and_can_be_done_again() 
 #[test]
 fn a_compaction_that_finds_an_input_damaged_takes_it_from_a_peer() {
     let (_, [damaged, sound]) = group();
-    let mut manifest = sealed(&[&damaged, &sound], 8);
+    let mut manifest = durable_manifest(&[&damaged, &sound], 8);
     flip(&damaged.segment(4, 4), 30_000);
     manifest.apply(ManifestChange::Compact(part(0, 7).segment));
 
-    assert!(!damaged.make(&manifest, part(0, 7), Recipe::Compact));
+    assert!(!damaged.make(&manifest, part(0, 7), TaskKind::Compact));
     assert!([&damaged, &sound].iter().all(|disk| disk.make(
         &manifest,
         part(0, 7),
-        Recipe::Compact
+        TaskKind::Compact
     )));
     assert!(fs::read(damaged.segment(0, 7)).unwrap() == fs::read(sound.segment(0, 7)).unwrap());
 }
@@ -54,7 +55,7 @@ fn a_replayed_flush_does_not_take_the_checkpoint_back() {
             .checkpoint
             .as_ref()
             .unwrap()
-            .cuts,
+            .flushes,
         3
     );
 }

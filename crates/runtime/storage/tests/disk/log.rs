@@ -80,7 +80,7 @@ fn any_mix_of_changes_reads_back_as_replication_expects_and_the_log_stays_small(
     let mut disk = Disk::alone();
     // Each log's contents, and the index that its checkpoint covers.
     let mut expected = BTreeMap::<LogId, (SavedLog, u64)>::new();
-    // This one is never cut, so the engine must carry it forward.
+    // This one is never flushed, so the engine must carry it forward.
     disk.write(SHARD, append(1, 1..100, filled(10)));
     let logs = [
         LogId::Control,

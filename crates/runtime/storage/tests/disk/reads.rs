@@ -6,12 +6,12 @@ use directory::{ManifestChange, Piece};
 use keys::GroupTime;
 use server::Found;
 
-use crate::group::{Disk, REPORTS_IN_A_CUT, flip, group, part, sealed, time_of};
+use crate::group::{Disk, REPORTS_IN_A_FLUSH, durable_manifest, flip, group, part, time_of};
 
 #[test]
 fn any_range_reads_back_the_same_before_and_after_compaction() {
     let disk = Disk::alone();
-    let mut manifest = sealed(&[&disk], 40);
+    let mut manifest = durable_manifest(&[&disk], 40);
     let assert_readable = || {
         for start in (0..2000).step_by(37) {
             let end = 2000.min(start + 1 + start % 170);
@@ -27,7 +27,7 @@ fn any_range_reads_back_the_same_before_and_after_compaction() {
 #[test]
 fn a_query_is_answered_from_a_peer_at_the_first_try_when_the_segment_here_is_damaged() {
     let (_, [damaged, sound]) = group();
-    sealed(&[&damaged, &sound], 5);
+    durable_manifest(&[&damaged, &sound], 5);
     flip(&damaged.segment(2, 2), 30_000);
     fs::remove_file(damaged.segment(3, 3)).unwrap();
 
@@ -41,7 +41,7 @@ fn a_query_is_answered_from_a_peer_at_the_first_try_when_the_segment_here_is_dam
 #[test]
 fn a_server_with_no_history_has_a_holder_do_the_lookup() {
     let (network, [holder, empty]) = group();
-    empty.show(&sealed(&[&holder], 20));
+    empty.show(&durable_manifest(&[&holder], 20));
     empty.fetch(1);
     network.bytes_delivered.store(0, Ordering::SeqCst);
 
@@ -55,7 +55,7 @@ fn a_server_with_no_history_has_a_holder_do_the_lookup() {
 #[test]
 fn a_segment_that_nobody_has_fails_only_the_queries_that_need_it_and_never_leaves_a_gap() {
     let disk = Disk::alone();
-    let mut manifest = sealed(&[&disk], 3);
+    let mut manifest = durable_manifest(&[&disk], 3);
     fs::remove_file(disk.segment(1, 1)).unwrap();
     let reads = || [0..150, 50..150, 100..150].map(|seqs| disk.read(seqs, usize::MAX));
     assert_eq!(reads(), [Some(50), None, Some(50)]);
@@ -89,7 +89,7 @@ fn first_kept(disk: &Disk, seq: u64, expired: u64) -> Option<u64> {
 #[test]
 fn a_compacted_segment_hides_its_expired_reports_until_all_of_it_can_go() {
     let disk = Disk::alone();
-    let mut manifest = sealed(&[&disk], 18);
+    let mut manifest = durable_manifest(&[&disk], 18);
     disk.compact(&mut manifest, 0..16);
     assert_eq!(
         [0, 249, 250, 251].map(|seq| first_kept(&disk, seq, 5)),
@@ -98,17 +98,17 @@ fn a_compacted_segment_hides_its_expired_reports_until_all_of_it_can_go() {
 
     manifest.expire(16);
     disk.show(&manifest);
-    assert_eq!(first_kept(&disk, 0, 16), Some(16 * REPORTS_IN_A_CUT));
+    assert_eq!(first_kept(&disk, 0, 16), Some(16 * REPORTS_IN_A_FLUSH));
 }
 
 #[test]
 fn damage_is_never_taken_for_expiry() {
     let disk = Disk::alone();
-    sealed(&[&disk], 4);
+    durable_manifest(&[&disk], 4);
     flip(&disk.segment(1, 1), 5000);
 
     assert_eq!(
-        [0, REPORTS_IN_A_CUT].map(|seq| first_kept(&disk, seq, 1)),
+        [0, REPORTS_IN_A_FLUSH].map(|seq| first_kept(&disk, seq, 1)),
         [None, None]
     );
 }

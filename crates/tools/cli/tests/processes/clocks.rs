@@ -61,7 +61,7 @@ fn a_cold_start_with_fast_clocks_is_shown_and_misdates_reports_only_until_they_a
 
     assert_eq!(dated.len(), van.reports.len());
     assert_eq!(days_ahead(&group.run("feed")), dated);
-    group.cut(1);
+    group.flush(1);
     assert_eq!(days_ahead(&group.run("feed")), dated);
     assert_eq!(days_ahead(&group.run("feed --since 1h")), dated);
 }

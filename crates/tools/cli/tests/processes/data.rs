@@ -74,7 +74,7 @@ fn a_reader_finds_a_vehicle_by_name_without_the_authoritys_files() {
 }
 
 #[test]
-fn the_feed_gives_every_report_once_across_its_own_restart_cuts_and_a_failover() {
+fn the_feed_gives_every_report_once_across_its_own_restart_flushes_and_a_failover() {
     let group = Group::new();
     let (mut vans, router) = (
         ["a", "b", "c", "d"].map(|name| group.enroll(name)),
@@ -88,7 +88,7 @@ fn the_feed_gives_every_report_once_across_its_own_restart_cuts_and_a_failover()
 
     let mut follower = group.start("feed --follow --cursors cursors", "");
     report();
-    group.cut(survivor);
+    group.flush(survivor);
     group.kill(leader);
     report();
     wait_until("the feed to catch up", || {
@@ -97,7 +97,7 @@ fn the_feed_gives_every_report_once_across_its_own_restart_cuts_and_a_failover()
     signal(follower.pid(), Signal::INT);
     let before = follower.succeeds();
     report();
-    group.cut(survivor);
+    group.flush(survivor);
     report();
     let after = group.run("feed --cursors cursors");
 
@@ -112,7 +112,7 @@ fn the_feed_gives_every_report_once_across_its_own_restart_cuts_and_a_failover()
 }
 
 #[test]
-fn a_cursor_from_the_log_still_holds_once_its_reports_are_merged() {
+fn a_cursor_from_the_log_still_holds_once_its_reports_are_compacted() {
     let group = Group::new();
     let (mut van, router) = (group.enroll("van"), group.router());
     let ([leader, ..], shard) = (holders(&group, &van), van.vehicle.session().shard());
@@ -131,7 +131,7 @@ fn a_cursor_from_the_log_still_holds_once_its_reports_are_merged() {
 
     for _ in 0..33 {
         van.report(router);
-        group.cut(leader);
+        group.flush(leader);
     }
     wait_until("a compaction", || {
         has_segment(&group, leader, &van, "0000000000-0000000031-")
@@ -150,7 +150,7 @@ fn old_reports_expire_only_when_asked_and_readers_are_told() {
     van.report(router);
     assert_mentions(&group.run("retain"), &["for ever"]);
     assert_mentions(&group.refuse("retain 3m"), &["180 seconds", "--yes"]);
-    group.cut(1);
+    group.flush(1);
     let oldest = "0000000000-0000000000-";
     let holding = || {
         holders
@@ -158,7 +158,7 @@ fn old_reports_expire_only_when_asked_and_readers_are_told() {
             .filter(|server| has_segment(&group, **server, &van, oldest))
             .count()
     };
-    wait_until("every replica to cut", || holding() == 5);
+    wait_until("every replica to flush", || holding() == 5);
 
     group.run("retain 1s --delete-older");
     wait_until("every replica to delete the segment", || holding() == 0);
@@ -174,12 +174,12 @@ fn old_reports_expire_only_when_asked_and_readers_are_told() {
     );
     assert_eq!(group.run("feed").lines().count(), 1);
 
-    // An empty replica is rebuilt without the expired cuts, and still knows where the session has got to.
+    // An empty replica is rebuilt without the expired flushes, and still knows where the session has got to.
     let emptied = holders[4];
     group.kill(emptied);
     let data = format!("wrenfield-group/servers/{emptied}/data");
     fs::remove_dir_all(group.path(&data)).unwrap();
-    group.cut(holders[0]);
+    group.flush(holders[0]);
     let mut server = group.start_server(emptied);
     group.wait_until_healthy();
     let folder = group.path(format!(
@@ -202,7 +202,7 @@ fn inspect_lists_what_is_in_the_log_of_a_shard_that_has_no_history_here() {
     let mut van = group.enroll("van");
     let (holders, session) = (holders(&group, &van), van.vehicle.session());
     (0..2).for_each(|_| van.report(group.router()));
-    group.cut(1);
+    group.flush(1);
     let has_flushed = |server: &u16| has_segment(&group, *server, &van, "0000000000-0000000000-");
     wait_until("every replica to flush", || holders.iter().all(has_flushed));
     van.report(group.router());

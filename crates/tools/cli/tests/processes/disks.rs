@@ -46,7 +46,7 @@ fn a_torn_log_a_flipped_bit_and_a_missing_segment_are_repaired_from_peers() {
         let segments = [1, 2].map(|count| {
             let saved = group.query("van").len();
             wait_until("more reports", || group.query("van").len() > saved + 5);
-            group.cut(server);
+            group.flush(server);
             let is_new = |file: &PathBuf| {
                 file.to_str()
                     .unwrap()
@@ -106,7 +106,7 @@ fn a_rebuild_is_throttled_shown_in_status_and_resumed_after_a_crash() {
     group
         .start("send lorry", &(0..8000).map(noise).collect::<String>())
         .succeeds();
-    group.cut(1);
+    group.flush(1);
     // The last voter holds parity, which is as long as the part that has the lorry's reports.
     let server = group.api(1).directory().unwrap().layout.shards[usize::from(shard.0)].target[4].0;
     let on_every_disk = || {
@@ -202,7 +202,7 @@ fn a_full_disk_takes_its_server_out_until_there_is_room() {
         ));
         let filled = io::copy(&mut io::repeat(1), &mut File::create(&filler).unwrap());
         assert_eq!(filled.unwrap_err().kind(), ErrorKind::StorageFull);
-        group.cut(server % 6 + 1);
+        group.flush(server % 6 + 1);
         let page = wait_for("it to step out", || {
             Some(group.run("status")).filter(|it| it.contains("says:"))
         });

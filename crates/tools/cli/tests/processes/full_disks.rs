@@ -125,7 +125,7 @@ fn a_server_that_has_used_its_last_reserve_deletes_what_expires_and_comes_back()
     group
         .start("send lorry", &(0..22_000).map(noise).collect::<String>())
         .succeeds();
-    group.cut(1);
+    group.flush(1);
     // The last voter holds parity, which is as long as the part that has the lorry's reports.
     let server = group.api(1).directory().unwrap().layout.shards[usize::from(shard.0)].target[4].0;
     let history_bytes = || {

@@ -26,7 +26,7 @@ fn flush(group: &Group, shard: ShardId) {
         )
     };
     let before = voters(group, shard).map(|server| (server, checkpoint(server).ok()));
-    group.cut(1);
+    group.flush(1);
     wait_until("every checkpoint", || {
         before
             .iter()

@@ -39,7 +39,7 @@ fn a_leader_whose_flushes_hang_hands_over_and_is_named() {
     // A leader with two flushes unwritten refuses a backlog.
     for report in ["second", "third"] {
         group.send(report, sound, 100).succeeds();
-        wait_until("a flush to begin", || group.api(sound).cut().is_ok());
+        wait_until("a flush to begin", || group.api(sound).flush().is_ok());
     }
     let backlog = ["backlog"; 100].join("\n");
     group.send(&backlog, sound, 100).succeeds();
@@ -75,7 +75,7 @@ fn a_follower_whose_flushes_hang_is_not_counted_on_while_another_server_is_stopp
 
     disk.set_syncs(Syncs::Hang, "/shards/");
     group.send("second", sound, 100).succeeds();
-    wait_until("a flush to begin", || group.api(sound).cut().is_ok());
+    wait_until("a flush to begin", || group.api(sound).flush().is_ok());
     group.wait_for_advice("is slow: its disk");
     group.shell.run(&format!("safe-to wipe {hung} --wait"));
 

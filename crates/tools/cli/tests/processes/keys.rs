@@ -211,7 +211,7 @@ fn what_a_vehicle_declares_is_kept_with_its_session_and_its_extras_are_no_part_o
     (1..=6).for_each(|id| van.report(group.server(id)));
     assert_mentions(&group.run("vehicle van"), &["0x8005"]);
 
-    group.cut(1);
+    group.flush(1);
     group.stop();
     group.resume("--vehicles 0");
     assert_mentions(&group.run("vehicle van"), &["0x8005"]);

@@ -94,7 +94,7 @@ fn every_acknowledged_report_reads_back_in_order_after_everything_is_killed() {
     // Some reports are in history segments, some only in the log, and some still on their way.
     vans.iter_mut()
         .for_each(|(_, van)| (0..50).for_each(|_| van.report(router)));
-    group.cut(1);
+    group.flush(1);
     vans.iter_mut()
         .for_each(|(_, van)| (0..50).for_each(|_| van.report(router)));
     thread::scope(|scope| {

@@ -2,7 +2,7 @@
 //! restarts and the rebuilding of a replica while its vehicles go on reporting.
 //!
 //! Every report is sent and acknowledged in the ordinary way. Only the hours are hurried: each ends with
-//! a call for the cut that a quiet shard makes by itself once an hour.
+//! a call for the flush that a quiet shard makes by itself once an hour.
 
 mod fleet;
 
@@ -137,7 +137,7 @@ impl Age {
 }
 
 impl Aged<'_> {
-    /// The last hour is left uncut, for a restart to replay.
+    /// The last hour is left unflushed, for a restart to replay.
     fn fill(&self, fleet: &mut Fleet, hours: u64, reports_an_hour: u64) -> anyhow::Result<()> {
         let began = Instant::now();
         // A month's reports come in minutes.
@@ -150,10 +150,10 @@ impl Aged<'_> {
         fleet.send_at_once(PARKED..PARKED + 1, parked_extra)?;
         let (mut archived_segments, mut local_hours) = (0, hours - 1);
         for hour in 1..hours {
-            wait_until("a cut", || {
+            wait_until("a flush", || {
                 self.servers[0]
                     .api
-                    .cut()
+                    .flush()
                     .is_ok_and(|progress| progress.is_done())
             })?;
             if self.group.store.is_some() && hour == hours.saturating_sub(LOCAL_HOURS).max(1) {

@@ -27,7 +27,7 @@ const MAX_SWEEP_INTERVAL: Duration = Duration::from_secs(6 * 3600);
 /// After one that found damage, so that `status` soon shows a repair. The wait after one that has not been heard
 /// of, because it failed or the disk was busy with another, doubles up to this.
 const SWEEP_RETRY: Duration = Duration::from_secs(300);
-/// A seal and a compaction take a minute or two. Without room they never come, and it is the archive that would
+/// A durable mark and a compaction take a minute or two. Without room they never come, and it is the archive that would
 /// make room. So after as long as the archive's age, within these, segments are uploaded as they are.
 const MIN_COMPACTION_WAIT: Duration = Duration::from_secs(10);
 const MAX_COMPACTION_WAIT: Duration = Duration::from_secs(600);
@@ -78,8 +78,8 @@ impl Shard {
             let (flushes, is_old) = (state.manifest.flushes(), |opened| {
                 opened + archive.after() <= time
             });
-            is_flush_due = self.recent.has_uncut_reports()
-                && self.recent.opened().is_some_and(is_old)
+            is_flush_due = self.memtable.has_reports_since_flush()
+                && self.memtable.opened().is_some_and(is_old)
                 && archiver.flush_asked_at.replace(flushes) != Some(flushes);
             archiver.sweep_if_due(
                 archive,
@@ -95,7 +95,7 @@ impl Shard {
                 .then_some(ManifestChange::ArchiveEpoch(archive.epoch))
         };
         if is_flush_due && let Some((leader, grounds)) = self.preside(replica, local) {
-            leader.command(Command::Cut, &grounds);
+            leader.command(Command::Flush, &grounds);
         }
         self.change_manifest(replica, local, |shard, _| {
             shard.coordinator.as_mut()?.take_if_idle(vec![change?])
@@ -169,8 +169,8 @@ impl Archiver {
             .is_over(manifest, due, local.now, max_wait);
         let ready = due
             .filter(|_| may_go)
-            .and_then(|it| Some((it, coordinator.seal_to_archive(it, manifest)?)));
-        let Some((segment, seal)) = ready else {
+            .and_then(|it| Some((it, coordinator.durable_to_archive(it, manifest)?)));
+        let Some((segment, durable)) = ready else {
             self.wait_for(due.map(|it| it.id));
             // One object for all that the shard has flushed so far, instead of one for each flush.
             return due
@@ -178,7 +178,7 @@ impl Archiver {
                 .map(|_| ManifestChange::CompactBefore(manifest.flushes()));
         };
         let segment = &Segment {
-            seal: Some(seal),
+            durable: Some(durable),
             ..*segment
         };
         self.upload
@@ -186,7 +186,7 @@ impl Archiver {
         let upload = self
             .upload
             .get_or_insert_with(|| Upload::new(self.shard, *segment, archive.epoch));
-        upload.advance(seal.holders, &coordinator.silent(local.layout()), local);
+        upload.advance(durable.holders, &coordinator.silent(local.layout()), local);
         upload.commit().inspect(|_| self.obstacle = None)
     }
 

@@ -81,7 +81,7 @@ impl BadObjects {
         let (Object { id, .. }, _) = self
             .needed(manifest)
             .find(|(_, fault)| *fault == ObjectFault::Refused)?;
-        manifest.holding(id.segment.last)?.object(id.piece)
+        manifest.segment_of(id.segment.last)?.object(id.piece)
     }
 
     fn changes_to(&self, manifest: &Manifest) -> Vec<ManifestChange> {

@@ -36,7 +36,7 @@ pub(super) fn due(manifest: &Manifest) -> Option<SegmentId> {
 pub(super) struct Wait(Option<(Duration, u64)>);
 
 impl Wait {
-    /// Whether `next`, the segment that is due for the archive, need not wait for its seal or a compaction.
+    /// Whether `next`, the segment that is due for the archive, need not wait for its durable mark or a compaction.
     pub fn is_over(
         &mut self,
         manifest: &Manifest,
@@ -45,7 +45,7 @@ impl Wait {
         limit: Duration,
     ) -> bool {
         self.0 = next
-            .filter(|it| it.seal.is_none() || !is_final(manifest, it))
+            .filter(|it| it.durable.is_none() || !is_final(manifest, it))
             .map(|next| {
                 let current = self.0.filter(|&(_, end)| next.id.first < end);
                 current.unwrap_or((now, next.id.first + FLUSHES_IN_A_SEGMENT))
@@ -70,7 +70,7 @@ fn is_small(segment: &Segment) -> bool {
 
 #[cfg(test)]
 mod tests {
-    use directory::{Holders, ManifestChange, Milestone, Seal, ServerId};
+    use directory::{Durable, Holders, ManifestChange, Milestone, ServerId};
 
     use super::*;
 
@@ -86,7 +86,7 @@ mod tests {
         let (parts, checksums) = Default::default();
         for index in 0..3 * FLUSHES_IN_A_SEGMENT {
             let id = manifest.flush(Milestone { term: 1, index });
-            manifest.apply(ManifestChange::Seal(id, Seal { parts, holders }));
+            manifest.apply(ManifestChange::MarkDurable(id, Durable { parts, holders }));
         }
         // Archives all that may go at `now`, and says how many segments that was.
         let mut archive = |now| {

@@ -7,15 +7,15 @@ use std::{
 };
 
 use directory::{
-    Holders, Layout, LogId, Manifest, ManifestChange, Pieces, REPLICAS, Seal, Segment, SegmentId,
-    ServerId,
+    Durable, Holders, Layout, LogId, Manifest, ManifestChange, Pieces, REPLICAS, Segment,
+    SegmentId, ServerId,
 };
 use replication::{Index, Replica};
 use serde::{Deserialize, Serialize};
 
 use super::{
     Inventory, compaction,
-    survey::{Inventories, Survey, Unprotected},
+    plan::{Inventories, RepairPlan, Unprotected},
 };
 use crate::{
     Census, HeardFrom, Task,
@@ -28,7 +28,7 @@ const INVENTORY_TIMEOUT: Duration = Duration::from_millis(2500);
 
 /// The answer to an [`Inventory`].
 #[derive(Serialize, Deserialize)]
-pub(crate) struct Orders {
+pub(crate) struct InventoryReply {
     /// Of the replica's list of pieces, if the leader has one.
     pub version: Option<u64>,
     pub tasks: Vec<Task>,
@@ -49,12 +49,12 @@ pub(crate) struct Coordinator {
     /// The process that sent each of those.
     runs: BTreeMap<ServerId, u64>,
     unanswered: Vec<Asker>,
-    /// The servers whose inventories the survey was made from.
+    /// The servers whose inventories the repair plan was made from.
     heard: Vec<ServerId>,
     /// What each of those said of itself, at that time.
     heard_from: Vec<HeardFrom>,
-    survey: Survey,
-    is_survey_stale: bool,
+    plan: RepairPlan,
+    is_plan_stale: bool,
     /// Changes are judged against the applied manifest, so no more are proposed until these are applied.
     changes_in_flight: usize,
     /// The voters that the log was last found to have settled on, and how long it was then.
@@ -74,8 +74,8 @@ impl Coordinator {
             unanswered: Vec::new(),
             heard: Vec::new(),
             heard_from: Vec::new(),
-            survey: Survey::default(),
-            is_survey_stale: true,
+            plan: RepairPlan::default(),
+            is_plan_stale: true,
             changes_in_flight: 0,
             settled: None,
             compaction_ends: BTreeMap::new(),
@@ -103,7 +103,7 @@ impl Coordinator {
                 new.pieces = old.pieces.take();
             }
         }
-        self.is_survey_stale = true;
+        self.is_plan_stale = true;
         self.runs.insert(server, asker.origin.run);
         match new.pieces {
             Some(_) => drop(self.inventories.insert(server, (now, new))),
@@ -113,12 +113,12 @@ impl Coordinator {
 
     /// Call for each entry that changes the manifest, with how many of our `changes` it holds.
     pub fn applied(&mut self, changes: usize) {
-        (self.changes_in_flight, self.is_survey_stale) =
+        (self.changes_in_flight, self.is_plan_stale) =
             (self.changes_in_flight.saturating_sub(changes), true);
     }
 
-    /// Brings the survey up to date, and answers the inventories that have come.
-    pub fn survey(&mut self, manifest: &Manifest, replica: &Replica, local: &mut Local) {
+    /// Brings the repair plan up to date, and answers the inventories that have come.
+    pub fn update_plan(&mut self, manifest: &Manifest, replica: &Replica, local: &mut Local) {
         let inventories = self.inventories.iter().filter(|(server, (at, inventory))| {
             // What an earlier process said is void once a later one has taken its place.
             let is_current = replica
@@ -134,7 +134,7 @@ impl Coordinator {
                 && local.now < *at + INVENTORY_TIMEOUT
                 && !layout.removed.contains(server)
         });
-        if mem::take(&mut self.is_survey_stale)
+        if mem::take(&mut self.is_plan_stale)
             || !inventories.clone().map(|(id, _)| id).eq(&self.heard)
         {
             let inventories: Inventories =
@@ -146,7 +146,7 @@ impl Coordinator {
                     run: self.runs[&server],
                     is_verified: inventory.state.is_verified,
                 }));
-            self.survey = Survey::of(
+            self.plan = RepairPlan::of(
                 manifest,
                 &inventories,
                 local.me,
@@ -155,16 +155,16 @@ impl Coordinator {
         }
         for asker in mem::take(&mut self.unanswered) {
             let server = asker.origin.server;
-            let orders = Orders {
+            let reply = InventoryReply {
                 version: self
                     .inventories
                     .get(&server)
                     .map(|(_, inventory)| inventory.state.version),
-                tasks: self.survey.tasks.get(&server).cloned().unwrap_or_default(),
+                tasks: self.plan.tasks.get(&server).cloned().unwrap_or_default(),
                 silent: self.silent(local.layout()),
-                unprotected: self.survey.unprotected.clone(),
+                unprotected: self.plan.unprotected.clone(),
             };
-            local.reply(self.log, asker, 0, Reply::Orders(Box::new(orders)));
+            local.reply(self.log, asker, 0, Reply::Inventory(Box::new(reply)));
         }
     }
 
@@ -175,7 +175,7 @@ impl Coordinator {
         voters: [ServerId; REPLICAS],
         local: &Local,
     ) -> Vec<ManifestChange> {
-        if self.changes_in_flight > 0 || self.is_survey_stale {
+        if self.changes_in_flight > 0 || self.is_plan_stale {
             return Vec::new();
         }
         let target = Holders::among(voters, manifest.redundancy.scheme, manifest.target);
@@ -186,7 +186,7 @@ impl Coordinator {
             } else if manifest.target != Some(target) {
                 vec![ManifestChange::Target(target)]
             } else {
-                let mut changes = mem::take(&mut self.survey.seals);
+                let mut changes = mem::take(&mut self.plan.durable_marks);
                 let is_keeping_up = |(server, _)| {
                     self.heard.contains(&server)
                         && self.inventory(server).state.in_log.end + MAX_FLUSHES_BEHIND
@@ -208,12 +208,12 @@ impl Coordinator {
     /// The compaction to begin now, if any. It goes in an entry of its own, since it voids inventories.
     pub fn take_compaction(&mut self, manifest: &Manifest) -> Vec<ManifestChange> {
         let is_idle =
-            self.changes_in_flight == 0 && !self.is_survey_stale && manifest.compacting.is_none();
-        let due = (is_idle && !self.survey.has_urgent_repairs())
+            self.changes_in_flight == 0 && !self.is_plan_stale && manifest.compacting.is_none();
+        let due = (is_idle && !self.plan.has_urgent_repairs())
             .then(|| compaction::due(manifest))
             .flatten();
         let is_ready = |id: &SegmentId| {
-            manifest.inputs_of(*id).is_some() && !self.survey.unprotected.overlaps(*id)
+            manifest.inputs_of(*id).is_some() && !self.plan.unprotected.overlaps(*id)
         };
         let changes = Vec::from_iter(due.filter(is_ready).map(ManifestChange::Compact));
         self.proposing(changes)
@@ -222,13 +222,13 @@ impl Coordinator {
     /// Gives up the parts that are unreadable. `None` if that cannot be told just now.
     pub fn take_losses(&mut self, layout: &Layout) -> Option<Vec<ManifestChange>> {
         let is_sure =
-            self.changes_in_flight == 0 && !self.is_survey_stale && self.has_heard_all(layout);
+            self.changes_in_flight == 0 && !self.is_plan_stale && self.has_heard_all(layout);
         is_sure
             .then(|| self.losses(layout))
             .map(|losses| self.proposing(losses))
     }
 
-    /// For changes that do not depend on the survey.
+    /// For changes that do not depend on the repair plan.
     pub fn take_if_idle(&mut self, changes: Vec<ManifestChange>) -> Option<Vec<ManifestChange>> {
         (self.changes_in_flight == 0).then(|| self.proposing(changes))
     }
@@ -259,13 +259,13 @@ impl Coordinator {
         &self.inventories[&server].1
     }
 
-    /// The seal to archive `segment` under. One that has none may never get one, if the disks are full of its
+    /// The durable mark to archive `segment` under. One that has none may never get one, if the disks are full of its
     /// whole copies, so the files that servers have reported stand in.
-    pub fn seal_to_archive(&self, segment: &Segment, manifest: &Manifest) -> Option<Seal> {
-        let reported = self.survey.first_local.filter(|(id, _)| *id == segment.id);
-        segment.seal.or(reported
+    pub fn durable_to_archive(&self, segment: &Segment, manifest: &Manifest) -> Option<Durable> {
+        let reported = self.plan.first_local.filter(|(id, _)| *id == segment.id);
+        segment.durable.or(reported
             .zip(manifest.target)
-            .map(|((_, parts), holders)| Seal { parts, holders }))
+            .map(|((_, parts), holders)| Durable { parts, holders }))
     }
 
     /// The holders that have not been removed, and whose inventories are not to hand.
@@ -283,7 +283,7 @@ impl Coordinator {
     /// The parts that no holder has, which can be said only when all have reported.
     pub fn unreadable(&self, layout: &Layout) -> &[(SegmentId, Pieces)] {
         if self.has_heard_all(layout) {
-            &self.survey.unreadable
+            &self.plan.unreadable
         } else {
             &[]
         }
@@ -294,19 +294,19 @@ impl Coordinator {
         (silent.is_empty() || local.now >= self.since + INVENTORY_TIMEOUT).then(|| Census {
             heard: self.heard_from.clone(),
             silent,
-            unreadable_segments: self.survey.unreadable.len() as u64,
-            spreads: self.survey.spreads.clone(),
+            unreadable_segments: self.plan.unreadable.len() as u64,
+            spreads: self.plan.spreads.clone(),
         })
     }
 
     /// How many segments need repair, and the fewest further disks that any of them can lose.
     pub fn damage(&self) -> (u64, Option<u8>) {
-        let least_spare = if self.survey.unreadable.is_empty() {
-            self.survey.least_spare
+        let least_spare = if self.plan.unreadable.is_empty() {
+            self.plan.least_spare
         } else {
             Some(0)
         };
-        (self.survey.damaged, least_spare)
+        (self.plan.damaged, least_spare)
     }
 
     /// Whether no other server holds anything that `voters`, on whom the log has settled, still need.
@@ -322,9 +322,9 @@ impl Coordinator {
         let (_, settled_at) = *self.settled.get_or_insert((voters, applied));
         let is_aimed = manifest.target.is_some_and(|it| it.are_among(voters));
         is_aimed
-            && !self.is_survey_stale
+            && !self.is_plan_stale
             && self
-                .survey
+                .plan
                 .first_unmoved
                 .is_none_or(|segment| segment.last_index > settled_at)
     }
@@ -362,9 +362,9 @@ impl Coordinator {
                     .filter(|(id, _)| id.segment.last < before)
                     .any(is_garbage)
         };
-        !self.is_survey_stale
+        !self.is_plan_stale
             && self
-                .survey
+                .plan
                 .first_unfinished
                 .is_none_or(|segment| segment.id.first >= before)
             && compaction::due(manifest).is_none_or(|id| id.first >= before)

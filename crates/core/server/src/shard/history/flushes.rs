@@ -1,23 +1,23 @@
 //! A replica's flushes, from the entry that ends one until the log under it can be dropped.
 //!
 //! The log is a whole copy of a flush's reports, and perhaps one of only three. So it is kept until the
-//! flush is sealed, or until this replica has *spilled* it: written all its parts, and not just its own pieces.
+//! flush is marked durable, or until this replica has *spilled* it: written all its parts, and not just its own pieces.
 //!
 //! Pieces that would take the disk's last reserve are not written, since that would stop the server. The log
-//! then stays until there is room, or until the flush has been sealed by repair or has expired.
+//! then stays until there is room, or until the flush has been marked durable by repair or has expired.
 
 use std::{collections::VecDeque, time::Duration};
 
 use directory::{DiskSpace, LogId, Manifest, Pieces, SegmentId, ServerId};
 use wire::ShardId;
 
-use super::Holding;
-use crate::{Checkpoint, Cut, Job};
+use super::LocalPieces;
+use crate::{Checkpoint, Flush, Job};
 
-/// A seal normally follows within a second of the slowest holder's write.
-const SEAL_TIMEOUT: Duration = Duration::from_secs(10);
+/// A durable mark normally follows within a second of the slowest holder's write.
+const DURABLE_TIMEOUT: Duration = Duration::from_secs(10);
 /// Each holds a memtable. With more, the oldest is spilled.
-const MAX_AWAITING_SEAL: usize = 2;
+const MAX_NOT_YET_DURABLE: usize = 2;
 
 pub(crate) struct Flushes {
     shard: ShardId,
@@ -26,7 +26,7 @@ pub(crate) struct Flushes {
 }
 
 struct Pending {
-    cut: Cut,
+    flush: Flush,
     segment: SegmentId,
     /// Of its entries. No job for it writes much more.
     bytes: u64,
@@ -45,10 +45,10 @@ impl Flushes {
         }
     }
 
-    pub fn push(&mut self, cut: Cut, segment: SegmentId) {
-        let bytes = cut.entries.iter().map(|entry| entry.len() as u64).sum();
+    pub fn push(&mut self, flush: Flush, segment: SegmentId) {
+        let bytes = flush.entries.iter().map(|entry| entry.len() as u64).sum();
         self.pending.push_back(Pending {
-            cut,
+            flush,
             segment,
             bytes,
             writing: (0, Pieces::NONE),
@@ -77,7 +77,7 @@ impl Flushes {
         if let Some(flush) = self
             .pending
             .iter_mut()
-            .find(|it| it.segment.flushes().end == checkpoint.cuts)
+            .find(|it| it.segment.flushes().end == checkpoint.flushes)
         {
             flush.writing = if flush.writing.0 > 1 {
                 (flush.writing.0 - 1, flush.writing.1)
@@ -92,31 +92,31 @@ impl Flushes {
     pub fn advance(
         &mut self,
         manifest: &Manifest,
-        holding: &Holding,
+        local_pieces: &LocalPieces,
         is_short_of_memory: bool,
         space: Option<DiskSpace>,
         now: Duration,
         jobs: &mut Vec<Job>,
     ) {
-        // A spill triples a flush's writes. Behind other flushes it would free memory no sooner than the seal, and
+        // A spill triples a flush's writes. Behind other flushes it would free memory no sooner than the durable mark, and
         // a disk that had once fallen behind would have too much work ever to catch up.
         let is_disk_idle = self.first_unwritten().is_none();
         for place in 0..self.pending.len() {
             let is_in_the_way = is_disk_idle
-                && (is_short_of_memory || self.pending.len() - place > MAX_AWAITING_SEAL);
+                && (is_short_of_memory || self.pending.len() - place > MAX_NOT_YET_DURABLE);
             let is_overdue = self.pending[place]
                 .made
                 .as_ref()
-                .is_some_and(|(_, at)| is_in_the_way || now >= *at + SEAL_TIMEOUT);
+                .is_some_and(|(_, at)| is_in_the_way || now >= *at + DURABLE_TIMEOUT);
             let must_spill = is_overdue || manifest.is_degraded || manifest.target.is_none();
             let has_room =
                 space.is_none_or(|space| !space.after(self.bytes_with(place)).is_exhausted());
-            self.write(place, must_spill, has_room, manifest, holding, jobs);
+            self.write(place, must_spill, has_room, manifest, local_pieces, jobs);
         }
         let is_safe = |flush: &mut Pending| {
             flush.made.is_some()
-                && (!awaits_seal(flush.segment, manifest)
-                    || holding.of(flush.segment).contains(Pieces::PARTS))
+                && (!is_not_yet_durable(flush.segment, manifest)
+                    || local_pieces.of(flush.segment).contains(Pieces::PARTS))
         };
         let safe = std::iter::from_fn(|| self.pending.pop_front_if(is_safe));
         if let Some((checkpoint, _)) = safe.last().and_then(|flush| flush.made) {
@@ -132,13 +132,13 @@ impl Flushes {
         &mut self,
         fetched: &Manifest,
         ours: &Manifest,
-        holding: &Holding,
+        local_pieces: &LocalPieces,
         jobs: &mut Vec<Job>,
     ) {
         for place in 0..self.pending.len() {
             // A spill cannot be skipped. If it fills the disk, the outage that follows deletes what has expired.
-            let must_spill = awaits_seal(self.pending[place].segment, fetched);
-            self.write(place, must_spill, true, ours, holding, jobs);
+            let must_spill = is_not_yet_durable(self.pending[place].segment, fetched);
+            self.write(place, must_spill, true, ours, local_pieces, jobs);
         }
     }
 
@@ -158,11 +158,11 @@ impl Flushes {
         must_spill: bool,
         has_room: bool,
         manifest: &Manifest,
-        holding: &Holding,
+        local_pieces: &LocalPieces,
         jobs: &mut Vec<Job>,
     ) {
         let Pending {
-            cut,
+            flush,
             segment,
             writing: (writes, writing),
             made,
@@ -170,16 +170,16 @@ impl Flushes {
         } = &mut self.pending[place];
         let is_new = made.is_none() && *writes == 0;
         let listed = manifest
-            .holding(segment.last)
+            .segment_of(segment.last)
             .filter(|listed| is_new && listed.id == *segment);
         let mut pieces = listed
             .and_then(|listed| manifest.holders_wanted(listed))
             .map_or(Pieces::NONE, |all| all.of(self.me));
-        if must_spill && awaits_seal(*segment, manifest) {
+        if must_spill && is_not_yet_durable(*segment, manifest) {
             pieces = Pieces::PARTS;
         }
         let pieces = if has_room {
-            pieces - holding.of(*segment) - *writing
+            pieces - local_pieces.of(*segment) - *writing
         } else {
             Pieces::NONE
         };
@@ -187,7 +187,7 @@ impl Flushes {
             (*writes, *writing) = (*writes + 1, *writing | pieces);
             jobs.push(Job::Flush {
                 shard: self.shard,
-                cut: cut.clone(),
+                flush: flush.clone(),
                 segment: *segment,
                 pieces,
             });
@@ -196,8 +196,8 @@ impl Flushes {
 }
 
 /// It does not if it has expired.
-fn awaits_seal(flush: SegmentId, manifest: &Manifest) -> bool {
+fn is_not_yet_durable(flush: SegmentId, manifest: &Manifest) -> bool {
     manifest
-        .holding(flush.last)
-        .is_some_and(|segment| segment.seal.is_none())
+        .segment_of(flush.last)
+        .is_some_and(|segment| segment.durable.is_none())
 }

@@ -12,7 +12,7 @@ use directory::{Description, Manifest, Piece, PieceId, Pieces, SegmentId, Server
 use replication::Incarnation;
 use serde::{Deserialize, Serialize};
 
-use super::survey::Unprotected;
+use super::plan::Unprotected;
 
 const REPORT_INTERVAL: Duration = Duration::from_secs(1);
 /// A change is reported at once, but a burst of them no more often than this.
@@ -46,7 +46,7 @@ pub(crate) struct ReplicaState {
 }
 
 #[derive(Default)]
-pub(crate) struct Holding {
+pub(crate) struct LocalPieces {
     pieces: BTreeMap<PieceId, Description>,
     /// Those of `pieces` that the disk has been told to delete. They no longer count.
     deleting: BTreeSet<PieceId>,
@@ -61,7 +61,7 @@ pub(crate) struct Holding {
     leader: Option<ServerId>,
 }
 
-impl Holding {
+impl LocalPieces {
     /// Takes note that pieces have been saved or, with `None`, are gone.
     pub fn change(&mut self, changes: impl IntoIterator<Item = (PieceId, Option<Description>)>) {
         for (id, description) in changes {
@@ -98,7 +98,7 @@ impl Holding {
     ) -> Vec<PieceId> {
         let is_needless = |id: &PieceId| !manifest.keeps(me, *id) && !self.deleting.contains(id);
         let may_go = |id: &PieceId| {
-            manifest.holding(id.segment.last).is_none()
+            manifest.segment_of(id.segment.last).is_none()
                 || unprotected.is_some_and(|it| !it.overlaps(id.segment))
         };
         let (garbage, spared): (Vec<_>, Vec<_>) = self

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use directory::{Manifest, ManifestChange, Pieces, SegmentId};
 use replication::Replica;
 
-use super::{Orders, inventory::ReplicaState, survey::Unprotected};
+use super::{InventoryReply, inventory::ReplicaState, plan::Unprotected};
 use crate::{
     Checkpoint, Gap, HistoryStatus, Job, Outbox, Scrub,
     local::Local,
@@ -28,13 +28,13 @@ impl Shard {
                 shard,
                 manifest: self.manifest_on_disk.insert(manifest.clone()).clone(),
             });
-            self.holding.may_have_garbage = true;
+            self.local_pieces.may_have_garbage = true;
             self.delete_garbage(None, local, out);
         }
         let (manifest, is_swamped) = (&self.state.manifest, self.is_swamped(local));
         self.flushes.advance(
             manifest,
-            &self.holding,
+            &self.local_pieces,
             is_swamped,
             local.disk_space,
             local.now,
@@ -48,14 +48,14 @@ impl Shard {
         let state = ReplicaState {
             synced_flushes: last_synced.map_or(0, |segment| segment.id.flushes().end),
             revision: manifest.revision,
-            in_log: self.recent.cuts_written()..manifest.flushes(),
+            in_log: self.memtable.flushes_written()..manifest.flushes(),
             first_unwritten: self.flushes.first_unwritten().unwrap_or(manifest.flushes()),
             is_verified: local.scrubbed.at(local.now) == Scrub::Verified,
             ..ReplicaState::default()
         };
         let leader = replica.leader();
         if let Some(inventory) =
-            self.holding
+            self.local_pieces
                 .report(replica.incarnation(), state, leader, local.now)
         {
             local.notify(self.log(), Call::Inventory(Box::new(inventory)));
@@ -64,7 +64,7 @@ impl Shard {
         let Some(coordinator) = &mut self.coordinator else {
             return;
         };
-        coordinator.survey(manifest, replica, local);
+        coordinator.update_plan(manifest, replica, local);
         let placement = local.layout().placement(self.log());
         let voters = self
             .state
@@ -147,22 +147,22 @@ impl Shard {
         (self.change_manifest(replica, local, losses)? == 0).then_some(Reply::Done)
     }
 
-    pub fn follow_orders(
+    pub fn on_inventory_reply(
         &mut self,
-        orders: Orders,
+        reply: InventoryReply,
         replica: &Replica,
         local: &Local,
         out: &mut Outbox,
     ) {
-        let Orders {
+        let InventoryReply {
             version,
             mut tasks,
             silent,
             unprotected,
-        } = orders;
-        self.holding.acknowledged(version);
+        } = reply;
+        self.local_pieces.acknowledged(version);
         // Until it is recovered it may be replaying an old manifest, by which a piece of ours is another's.
-        if replica.is_recovered() && self.holding.may_have_garbage {
+        if replica.is_recovered() && self.local_pieces.may_have_garbage {
             self.delete_garbage(Some(&unprotected), local, out);
         }
         tasks.retain(|task| task.is_wanted(&self.state.manifest, local.me));
@@ -182,7 +182,7 @@ impl Shard {
         out: &mut Outbox,
     ) {
         let pieces = self
-            .holding
+            .local_pieces
             .take_garbage(&self.state.manifest, local.me, unprotected);
         if !pieces.is_empty() {
             out.jobs.push(Job::Delete {
@@ -193,14 +193,14 @@ impl Shard {
     }
 
     /// The flushes in a fetched checkpoint that may rest on our log. Their last entries are committed.
-    pub fn unsealed_in(fetched: &Checkpoint) -> Vec<directory::Milestone> {
-        let unsealed =
-            |segment: &directory::Segment| segment.seal.is_none().then(|| segment.ends_at());
+    pub fn not_yet_durable_in(fetched: &Checkpoint) -> Vec<directory::Milestone> {
+        let not_yet_durable =
+            |segment: &directory::Segment| segment.durable.is_none().then(|| segment.ends_at());
         State::at(fetched)
             .manifest
             .segments()
             .iter()
-            .filter_map(unsealed)
+            .filter_map(not_yet_durable)
             .collect()
     }
 
@@ -209,7 +209,7 @@ impl Shard {
         self.flushes.spill_before(
             &State::at(fetched).manifest,
             &self.state.manifest,
-            &self.holding,
+            &self.local_pieces,
             &mut out.jobs,
         );
     }

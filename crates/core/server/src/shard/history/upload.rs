@@ -191,7 +191,7 @@ impl Upload {
             Stage::Verified { checksum } => Some(checksum),
             _ => None,
         });
-        let (id, epoch, parts) = (self.segment.id, self.epoch, self.segment.seal?.parts);
+        let (id, epoch, parts) = (self.segment.id, self.epoch, self.segment.durable?.parts);
         Some(ManifestChange::Archived {
             id,
             epoch,

@@ -150,10 +150,10 @@ impl Group {
     }
 
     /// Has every shard turn its recent reports into a segment.
-    pub fn cut(&self, through: u16) {
-        wait_until("a cut", || {
+    pub fn flush(&self, through: u16) {
+        wait_until("a flush", || {
             self.api(through)
-                .cut()
+                .flush()
                 .is_ok_and(|progress| progress.is_done())
         });
     }

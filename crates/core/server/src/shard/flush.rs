@@ -1,6 +1,6 @@
-//! Turns a stretch of a shard's log into a segment's reports and the next roll, away from the loop.
+//! Turns a stretch of a shard's log into a segment's reports and the next session snapshot, away from the loop.
 //!
-//! Entries are sorted by session, as a segment and a roll are. So a single merge of them all writes the
+//! Entries are sorted by session, as a segment and a session snapshot are. So a single merge of them all writes the
 //! segment and brings every session up to date. That is the only work that a follower does on a session.
 
 use std::{
@@ -16,76 +16,83 @@ use wire::SessionId;
 use super::{
     LoggedReport,
     entry::{Record, Records},
-    roll,
     session::Session,
+    session_snapshot,
 };
 use crate::{Checkpoint, prefetch::prefetch};
 
 /// The processor cannot follow hundreds of entries at once by itself. This is a few typical records.
 const PREFETCH_BYTES: usize = 384;
 
-/// A roll that may be yet to be made. A log's cuts are made in order, so each finds the last one's.
-pub(super) type LaterRoll = Arc<OnceLock<Bytes>>;
+/// A session snapshot that may be yet to be made. A log's flushes are made in order, so each finds the last one's.
+pub(super) type PendingSnapshot = Arc<OnceLock<Bytes>>;
 
 #[derive(Clone)]
-pub struct Cut {
+pub struct Flush {
     pub entries: Vec<Bytes>,
-    /// As it will be, but for its roll.
+    /// As it will be, but for its session snapshot.
     pub checkpoint: Checkpoint,
-    pub(super) before: LaterRoll,
-    pub(super) after: LaterRoll,
+    pub(super) before: PendingSnapshot,
+    pub(super) after: PendingSnapshot,
 }
 
-impl Cut {
-    /// A cut that waits on no other: `checkpoint` has the roll from before `entries`.
+impl Flush {
+    /// A flush that waits on no other: `checkpoint` has the session snapshot from before `entries`.
     pub fn new(entries: Vec<Bytes>, checkpoint: Checkpoint) -> Self {
-        let before = Arc::new(checkpoint.roll.clone().into());
+        let before = Arc::new(checkpoint.session_snapshot.clone().into());
         Self {
             entries,
             checkpoint,
             before,
-            after: LaterRoll::default(),
+            after: PendingSnapshot::default(),
         }
     }
 
     /// Shows `save` every report in order of key, and returns the finished checkpoint.
     ///
     /// # Panics
-    /// If the log's cut before this one has not been made. A disk that fails one must make no more.
+    /// If the log's flush before this one has not been made. A disk that fails one must make no more.
     pub fn make<E>(
         &self,
         mut save: impl FnMut(LoggedReport<'_>) -> Result<(), E>,
     ) -> Result<Checkpoint, E> {
-        let before = self.before.get().expect("a log's cuts are made in order");
-        let mut old = roll::rows(before);
+        let before = self
+            .before
+            .get()
+            .expect("a log's flushes are made in order");
+        let mut old = session_snapshot::rows(before);
         let mut new = Vec::with_capacity(old.len() + old.len() / 16);
         let mut records = Merge::of(&self.entries);
         while let Some(id) = records.next_session() {
-            let untouched = old.iter().take_while(|row| roll::id_in(row) < id).count();
+            let untouched = old
+                .iter()
+                .take_while(|row| session_snapshot::id_in(row) < id)
+                .count();
             new.extend_from_slice(old.split_off(..untouched).expect("they were counted"));
             assert!(
-                new.last().is_none_or(|row| roll::id_in(row) < id),
+                new.last()
+                    .is_none_or(|row| session_snapshot::id_in(row) < id),
                 "an entry is out of order"
             );
             let mut session = Session::default();
             if let [row, rest @ ..] = old
-                && roll::id_in(row) == id
+                && session_snapshot::id_in(row) == id
             {
-                (session, old) = (roll::decode(row), rest);
+                (session, old) = (session_snapshot::decode(row), rest);
             }
             while let Some((record, time, offset)) = records.take_if_of(id) {
                 session.apply(&record, time);
                 record.reports(time, offset).try_for_each(&mut save)?;
             }
-            roll::encode(id, &session, new.push_mut([0; _]));
+            session_snapshot::encode(id, &session, new.push_mut([0; _]));
         }
         new.extend_from_slice(old);
-        let roll = self
+        let session_snapshot = self
             .after
             .get_or_init(|| new.into_flattened().into())
             .clone();
         Ok(Checkpoint {
-            roll,
+            session_snapshot,
             ..self.checkpoint.clone()
         })
     }
@@ -153,16 +160,16 @@ mod tests {
     use wire::{Generation, ShardId};
 
     use super::*;
-    use crate::shard::{Command, Index, Recent, Run, entry::Draft};
+    use crate::shard::{Command, Index, Memtable, Run, entry::Draft};
 
     const SESSIONS: u64 = 40;
 
     /// Followers and leaders work sessions out in different ways, and a failover goes from one to the other.
     #[test]
-    fn a_replica_that_only_cuts_knows_all_that_a_leader_does() {
+    fn a_replica_that_only_flushes_knows_all_that_a_leader_does() {
         let mut rng = rand_chacha::ChaCha8Rng::seed_from_u64(0);
-        let mut recent = Recent::new(ShardId(0), usize::MAX, None);
-        let mut leader = Index::of(&recent);
+        let mut memtable = Memtable::new(ShardId(0), usize::MAX, None);
+        let mut leader = Index::of(&memtable);
         let (mut next, mut run) = ([0; SESSIONS as usize], Vec::new());
         let mut waiting = Vec::new();
         for second in 1..=200 {
@@ -193,39 +200,40 @@ mod tests {
                 draft.push(&record);
             }
             let entry = draft.finish();
-            leader.add(recent.push(entry.clone()), &entry);
+            leader.add(memtable.push(entry.clone()), &entry);
 
             if rng.random_ratio(1, 4) {
-                let (at, state, roll) = Default::default();
-                waiting.push(recent.cut(Checkpoint {
+                let (at, state, session_snapshot) = Default::default();
+                waiting.push(memtable.flush(Checkpoint {
                     at,
-                    cuts: recent.cuts + 1,
+                    flushes: memtable.flushes + 1,
                     state,
-                    roll,
+                    session_snapshot,
                 }));
             }
-            // Often several cuts are waiting for the disk.
-            for cut in waiting.extract_if(.., |_| second % 10 == 0) {
+            // Often several flushes are waiting for the disk.
+            for flush in waiting.extract_if(.., |_| second % 10 == 0) {
                 let mut saved = Vec::new();
                 let save = |report: LoggedReport<'_>| {
                     saved.push(report.key());
                     Ok::<_, ()>(())
                 };
-                cut.make(save).unwrap();
+                flush.make(save).unwrap();
                 let mut logged = Vec::from_iter(
-                    cut.entries
+                    flush
+                        .entries
                         .iter()
                         .flat_map(|it| crate::reports_in(it).map(|it| it.key())),
                 );
                 logged.sort();
                 assert_eq!(saved, logged);
-                recent.release(cut.checkpoint.cuts);
+                memtable.release(flush.checkpoint.flushes);
             }
-            let successor = Index::of(&recent);
+            let successor = Index::of(&memtable);
             (0..SESSIONS)
                 .map(SessionId)
                 .for_each(|id| assert_eq!(successor.session(id), leader.session(id)));
         }
-        assert!(recent.cuts_written() > 20);
+        assert!(memtable.flushes_written() > 20);
     }
 }

@@ -31,17 +31,17 @@ pub enum Unreadable {
     Version(u32),
 }
 
-pub fn seal(value: &impl Serialize) -> Vec<u8> {
-    seal_after(Vec::new(), value)
+pub fn encode(value: &impl Serialize) -> Vec<u8> {
+    encode_after(Vec::new(), value)
 }
 
-pub fn seal_after(mut bytes: Vec<u8>, value: &impl Serialize) -> Vec<u8> {
-    seal_in_pieces(value, |piece| bytes.write_all(piece)).expect("a vector never fills");
+pub fn encode_after(mut bytes: Vec<u8>, value: &impl Serialize) -> Vec<u8> {
+    encode_in_pieces(value, |piece| bytes.write_all(piece)).expect("a vector never fills");
     bytes
 }
 
 /// A checkpoint is megabytes, which this hands to `put` from where they lie.
-fn seal_in_pieces(
+fn encode_in_pieces(
     value: &impl Serialize,
     put: impl FnMut(&[u8]) -> io::Result<()>,
 ) -> io::Result<()> {
@@ -90,7 +90,7 @@ impl<P: FnMut(&[u8]) -> io::Result<()>> Flavor for Pieces<P> {
     }
 }
 
-pub fn unseal<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Unreadable> {
+pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Unreadable> {
     let (checked, checksum) = bytes.split_last_chunk().ok_or(Unreadable::Damaged)?;
     if xxh3_64(checked) != u64::from_le_bytes(*checksum) {
         return Err(Unreadable::Damaged);
@@ -107,7 +107,7 @@ pub fn save(path: &Path, value: &impl Serialize, mut pace: impl FnMut(u64)) -> R
     let mut file = NewFile::create(path.parent().expect("every file is in the data directory"))?;
     let mut buffered = BufWriter::new(&mut file);
     let put = |piece: &[u8]| buffered.write_all(piece).map(|()| pace(piece.len() as u64));
-    seal_in_pieces(value, put)
+    encode_in_pieces(value, put)
         .and_then(|()| buffered.flush())
         .map_err(Failure::writing(path))?;
     drop(buffered);
@@ -116,7 +116,7 @@ pub fn save(path: &Path, value: &impl Serialize, mut pace: impl FnMut(u64)) -> R
 
 /// `None` if there is no such file, or if it was damaged and has now been set aside.
 pub fn load<T: DeserializeOwned>(path: &Path) -> Result<Option<T>, Failure> {
-    let why = match fs::read(path).map(|bytes| unseal(&bytes)) {
+    let why = match fs::read(path).map(|bytes| decode(&bytes)) {
         Ok(Ok(value)) => return Ok(Some(value)),
         Ok(Err(Unreadable::Version(version))) => {
             return Err(Failure::UnknownFormat {
@@ -135,7 +135,7 @@ pub fn load<T: DeserializeOwned>(path: &Path) -> Result<Option<T>, Failure> {
 
 /// Like [`load`], but it changes nothing, and takes a damaged file for none.
 pub fn peek<T: DeserializeOwned>(path: &Path) -> Option<T> {
-    unseal(&fs::read(path).ok()?).ok()
+    decode(&fs::read(path).ok()?).ok()
 }
 
 /// Keeps a damaged file for whoever investigates, under a name that nothing here reads.

@@ -1,6 +1,6 @@
-//! The reports that are not in a segment yet, and when to cut them into one.
+//! The reports that are not in a segment yet, and when to flush them into one.
 //!
-//! They stay where they are, in the log's entries. With the roll from before them, that is all there is
+//! They stay where they are, in the log's entries. With the session snapshot from before them, that is all there is
 //! to know about the shard's sessions.
 
 use std::{collections::VecDeque, ops::Range, sync::Arc};
@@ -10,8 +10,8 @@ use keys::GroupTime;
 use wire::ShardId;
 
 use super::{
-    cut::{Cut, LaterRoll},
     entry::Records,
+    flush::{Flush, PendingSnapshot},
 };
 use crate::Checkpoint;
 
@@ -20,9 +20,9 @@ const ENTRY_OVERHEAD_BYTES: usize = 256;
 /// Eight times what a session takes in a snapshot.
 const FLUSH_BYTES_A_SESSION: usize = 256;
 /// Bounds how long a quiet shard's reports are kept out of its segments.
-const LONGEST_CUT_MS: u64 = 3_600_000;
+const LONGEST_FLUSH_MS: u64 = 3_600_000;
 
-/// How far a cut reaches.
+/// How far a flush reaches.
 #[derive(Clone, Copy, Default)]
 struct Mark {
     entries: u64,
@@ -30,45 +30,45 @@ struct Mark {
     bytes: usize,
 }
 
-/// A cut that the disk has yet to write.
+/// A flush that the disk has yet to write.
 struct Writing {
-    /// How many cuts the shard has had, with this one.
-    cuts: u64,
+    /// How many flushes the shard has had, with this one.
+    flushes: u64,
     end: Mark,
-    roll: LaterRoll,
+    session_snapshot: PendingSnapshot,
 }
 
-pub(crate) struct Recent {
-    cut_at_bytes: usize,
+pub(crate) struct Memtable {
+    flush_at_bytes: usize,
     entries: VecDeque<Bytes>,
     /// As it was before those entries.
-    roll: LaterRoll,
+    session_snapshot: PendingSnapshot,
     /// All that has been dropped from the front, and all that has been pushed.
     released: Mark,
     pushed: Mark,
     writing: VecDeque<Writing>,
-    /// How many cuts the shard has had, those being written included.
-    pub cuts: u64,
-    /// The time of the first entry since the last cut.
+    /// How many flushes the shard has had, those being written included.
+    pub flushes: u64,
+    /// The time of the first entry since the last flush.
     opened: Option<GroupTime>,
 }
 
-impl Recent {
-    /// Every replica must cut at the same entries, so `cut_bytes` is the same throughout a group.
-    pub fn new(shard: ShardId, cut_bytes: usize, checkpoint: Option<&Checkpoint>) -> Self {
-        let (cuts, roll) = checkpoint
-            .map(|checkpoint| (checkpoint.cuts, checkpoint.roll.clone()))
+impl Memtable {
+    /// Every replica must flush at the same entries, so `flush_bytes` is the same throughout a group.
+    pub fn new(shard: ShardId, flush_bytes: usize, checkpoint: Option<&Checkpoint>) -> Self {
+        let (flushes, session_snapshot) = checkpoint
+            .map(|checkpoint| (checkpoint.flushes, checkpoint.session_snapshot.clone()))
             .unwrap_or_default();
         // Shards with the same traffic would otherwise all write their segments at the same moment.
-        let stagger = cut_bytes / 64 * (usize::from(shard.0) * 7 % 16);
+        let stagger = flush_bytes / 64 * (usize::from(shard.0) * 7 % 16);
         Self {
-            cut_at_bytes: cut_bytes - stagger,
+            flush_at_bytes: flush_bytes - stagger,
             entries: VecDeque::new(),
-            roll: Arc::new(roll.into()),
+            session_snapshot: Arc::new(session_snapshot.into()),
             released: Mark::default(),
             pushed: Mark::default(),
             writing: VecDeque::new(),
-            cuts,
+            flushes,
             opened: None,
         }
     }
@@ -84,10 +84,10 @@ impl Recent {
         (self.pushed.entries - 1) as u32
     }
 
-    pub fn roll(&self) -> &[u8] {
-        self.roll
+    pub fn session_snapshot(&self) -> &[u8] {
+        self.session_snapshot
             .get()
-            .expect("only a cut that has been made is released")
+            .expect("only a flush that has been made is released")
     }
 
     /// `None` if it has been released.
@@ -103,57 +103,57 @@ impl Recent {
             .zip(&self.entries)
     }
 
-    fn last_cut(&self) -> Mark {
-        self.writing.back().map_or(self.released, |cut| cut.end)
+    fn last_flush(&self) -> Mark {
+        self.writing.back().map_or(self.released, |flush| flush.end)
     }
 
     pub fn opened(&self) -> Option<GroupTime> {
         self.opened
     }
 
-    pub fn has_uncut_reports(&self) -> bool {
-        self.pushed.reports > self.last_cut().reports
+    pub fn has_reports_since_flush(&self) -> bool {
+        self.pushed.reports > self.last_flush().reports
     }
 
-    pub fn is_due_for_a_cut(&self, time: GroupTime, extra_eighths: u8) -> bool {
+    pub fn is_due_for_a_flush(&self, time: GroupTime, extra_eighths: u8) -> bool {
         let due_bytes = self
-            .cut_at_bytes
-            .saturating_add(self.cut_at_bytes / 8 * usize::from(extra_eighths));
-        self.bytes_uncut() >= due_bytes
+            .flush_at_bytes
+            .saturating_add(self.flush_at_bytes / 8 * usize::from(extra_eighths));
+        self.bytes_since_flush() >= due_bytes
             || self
                 .opened
-                .is_some_and(|opened| time.0 >= opened.0 + LONGEST_CUT_MS)
+                .is_some_and(|opened| time.0 >= opened.0 + LONGEST_FLUSH_MS)
     }
 
     /// Each flush saves a snapshot of every session, on all five replicas. So a shard with very many
     /// flushes less often, up to half as often, which costs it that much more memory.
     pub fn extra_eighths_for(&self, sessions: usize) -> u8 {
-        let eighths = sessions * FLUSH_BYTES_A_SESSION / (self.cut_at_bytes / 8).max(1);
+        let eighths = sessions * FLUSH_BYTES_A_SESSION / (self.flush_at_bytes / 8).max(1);
         eighths.clamp(8, 16) as u8 - 8
     }
 
-    /// Whether a cut now would be large enough to be worth a segment.
-    pub fn is_worth_a_cut(&self) -> bool {
-        self.bytes_uncut() >= self.cut_at_bytes / 32 && self.has_uncut_reports()
+    /// Whether a flush now would be large enough to be worth a segment.
+    pub fn is_worth_a_flush(&self) -> bool {
+        self.bytes_since_flush() >= self.flush_at_bytes / 32 && self.has_reports_since_flush()
     }
 
-    /// Ends a cut here, to be completed by `checkpoint`. Its entries stay here until it is released.
-    pub fn cut(&mut self, checkpoint: Checkpoint) -> Cut {
-        let start = (self.last_cut().entries - self.released.entries) as usize;
+    /// Ends a flush here, to be completed by `checkpoint`. Its entries stay here until it is released.
+    pub fn flush(&mut self, checkpoint: Checkpoint) -> Flush {
+        let start = (self.last_flush().entries - self.released.entries) as usize;
         let before = self
             .writing
             .back()
-            .map_or(&self.roll, |cut| &cut.roll)
+            .map_or(&self.session_snapshot, |flush| &flush.session_snapshot)
             .clone();
-        let after = LaterRoll::default();
-        self.cuts = checkpoint.cuts;
+        let after = PendingSnapshot::default();
+        self.flushes = checkpoint.flushes;
         self.writing.push_back(Writing {
-            cuts: self.cuts,
+            flushes: self.flushes,
             end: self.pushed,
-            roll: after.clone(),
+            session_snapshot: after.clone(),
         });
         self.opened = None;
-        Cut {
+        Flush {
             entries: self.entries.range(start..).cloned().collect(),
             checkpoint,
             before,
@@ -166,42 +166,45 @@ impl Recent {
         (self.pushed.bytes - self.released.bytes - self.entries.len() * ENTRY_OVERHEAD_BYTES) as u64
     }
 
-    /// How many cuts the disk has yet to write.
-    pub fn cuts_unwritten(&self) -> usize {
+    /// How many flushes the disk has yet to write.
+    pub fn flushes_unwritten(&self) -> usize {
         self.writing.len()
     }
 
     /// The memory that those hold.
     pub fn bytes_unwritten(&self) -> usize {
-        self.last_cut().bytes - self.released.bytes
+        self.last_flush().bytes - self.released.bytes
     }
 
-    /// The memory that the entries since the last cut hold.
-    pub fn bytes_uncut(&self) -> usize {
-        self.pushed.bytes - self.last_cut().bytes
+    /// The memory that the entries since the last flush hold.
+    pub fn bytes_since_flush(&self) -> usize {
+        self.pushed.bytes - self.last_flush().bytes
     }
 
     /// [`Self::bytes_unwritten`], in flushes of the usual size.
     pub fn weight_unwritten(&self) -> usize {
         self.writing
             .len()
-            .max(self.bytes_unwritten() / self.cut_at_bytes.max(1))
+            .max(self.bytes_unwritten() / self.flush_at_bytes.max(1))
     }
 
-    /// The reports of all later cuts are here.
-    pub fn cuts_written(&self) -> u64 {
-        self.cuts - self.writing.len() as u64
+    /// The reports of all later flushes are here.
+    pub fn flushes_written(&self) -> u64 {
+        self.flushes - self.writing.len() as u64
     }
 
-    /// The first `cuts` cuts are in segments. Returns whether that freed anything.
-    pub fn release(&mut self, cuts: u64) -> bool {
+    /// The first `flushes` flushes are in segments. Returns whether that freed anything.
+    pub fn release(&mut self, flushes: u64) -> bool {
         let before = self.writing.len();
-        while let Some(Writing { end, roll, .. }) =
-            self.writing.pop_front_if(|cut| cut.cuts <= cuts)
+        while let Some(Writing {
+            end,
+            session_snapshot,
+            ..
+        }) = self.writing.pop_front_if(|flush| flush.flushes <= flushes)
         {
             self.entries
                 .drain(..(end.entries - self.released.entries) as usize);
-            (self.released, self.roll) = (end, roll);
+            (self.released, self.session_snapshot) = (end, session_snapshot);
         }
         self.writing.len() < before
     }

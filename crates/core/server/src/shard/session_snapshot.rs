@@ -1,4 +1,4 @@
-//! The *roll*: a shard's sessions as of a cut, in rows of one width, in order of id.
+//! The *session snapshot*: a shard's sessions as of a flush, in rows of one width, in order of id.
 
 use bytes::{Buf, BufMut};
 use wire::{Fingerprint, Generation, Position, SessionId};
@@ -8,8 +8,8 @@ use crate::Checkpoint;
 
 pub(super) type Row = [u8; 59];
 
-pub(super) fn rows(roll: &[u8]) -> &[Row] {
-    roll.as_chunks().0
+pub(super) fn rows(session_snapshot: &[u8]) -> &[Row] {
+    session_snapshot.as_chunks().0
 }
 
 pub(super) fn id_in(row: &Row) -> SessionId {
@@ -54,7 +54,7 @@ pub(super) fn decode(row: &Row) -> Session {
 
 /// How far each session had got at a shard's checkpoint.
 pub fn positions_at(checkpoint: &Checkpoint) -> impl Iterator<Item = (SessionId, Position)> {
-    rows(&checkpoint.roll)
+    rows(&checkpoint.session_snapshot)
         .iter()
         .map(|row| (id_in(row), decode(row).position))
 }

@@ -3,28 +3,28 @@
 use std::{collections::BTreeMap, ops::Range};
 
 use directory::{
-    Description, Holders, Manifest, ManifestChange, PARTS, Piece, PieceId, Pieces, Seal, Segment,
-    SegmentId, ServerId,
+    Description, Durable, Holders, Manifest, ManifestChange, PARTS, Piece, PieceId, Pieces,
+    Segment, SegmentId, ServerId,
 };
 use serde::{Deserialize, Serialize};
 
 use super::Inventory;
-use crate::{Recipe, Spread, Task};
+use crate::{Spread, Task, TaskKind};
 
 /// The disks that fully protected history can lose.
 const FULL_PROTECTION: u8 = 2;
 /// For each server. It is given more as it reports these done.
 const MAX_TASKS: usize = 32;
 /// For one log entry.
-const MAX_SEALS: usize = 64;
+const MAX_DURABLE_MARKS: usize = 64;
 /// Any more are merged into the last, which can only make the shard look worse than it is.
 const MAX_SPREADS: usize = 32;
 
 pub(super) type Inventories<'a> = BTreeMap<ServerId, &'a Inventory>;
 
 #[derive(Default)]
-pub(super) struct Survey {
-    pub seals: Vec<ManifestChange>,
+pub(super) struct RepairPlan {
+    pub durable_marks: Vec<ManifestChange>,
     /// Most urgent first.
     pub tasks: BTreeMap<ServerId, Vec<Task>>,
     /// How many segments lack a piece that is not simply waiting for its holder's own flush.
@@ -36,7 +36,7 @@ pub(super) struct Survey {
     pub unprotected: Unprotected,
     /// The oldest segment that is not archived, and its parts, if there is a file of each.
     pub first_local: Option<(SegmentId, [Description; PARTS])>,
-    /// The oldest segment that is not yet sealed on the target, with every piece still there.
+    /// The oldest segment that is not yet marked durable on the target, with every piece still there.
     pub first_unfinished: Option<Segment>,
     /// The oldest of those that is not safe without the servers outside the target.
     pub first_unmoved: Option<Segment>,
@@ -71,44 +71,43 @@ struct Copies<'a> {
     segment: &'a Segment,
     /// `None` until there is a file of every part.
     parts: Option<[Description; PARTS]>,
-    /// Whether those are the ones that will be sealed, and do not stand in for an absent holder's.
+    /// Whether those are the ones that will be marked durable, and do not stand in for an absent holder's.
     is_final: bool,
 }
 
-impl Survey {
+impl RepairPlan {
     pub fn of(
         manifest: &Manifest,
         inventories: &Inventories<'_>,
         leader: ServerId,
         voters: &[ServerId],
     ) -> Self {
-        let (mut survey, first_local) =
-            (Self::default(), manifest.next_to_archive().map(|it| it.id));
+        let (mut plan, first_local) = (Self::default(), manifest.next_to_archive().map(|it| it.id));
         for segment in manifest.segments() {
             if let Some(wanted) = manifest.holders_wanted(segment) {
                 let copies = Copies::of(segment, wanted, inventories);
                 if first_local == Some(segment.id) {
-                    survey.first_local = copies.parts.map(|parts| (segment.id, parts));
+                    plan.first_local = copies.parts.map(|parts| (segment.id, parts));
                 }
-                survey.add_segment(&copies, wanted, manifest, leader, voters);
+                plan.add_segment(&copies, wanted, manifest, leader, voters);
             }
         }
         if let Some((id, wanted)) = manifest.compacting.zip(manifest.target) {
             let output = Segment {
                 id,
                 last_index: 0,
-                seal: None,
+                durable: None,
                 lost: Pieces::NONE,
                 archived: None,
             };
-            survey.add_compaction(&Copies::of(&output, wanted, inventories), wanted, manifest);
+            plan.add_compaction(&Copies::of(&output, wanted, inventories), wanted, manifest);
         }
-        for tasks in survey.tasks.values_mut() {
+        for tasks in plan.tasks.values_mut() {
             tasks.sort_by_key(|task| task.spare_disks);
             tasks.truncate(MAX_TASKS);
         }
-        survey.seals.truncate(MAX_SEALS);
-        survey
+        plan.durable_marks.truncate(MAX_DURABLE_MARKS);
+        plan
     }
 
     /// Whether any segment that can be repaired would not survive the loss of two more disks.
@@ -131,7 +130,11 @@ impl Survey {
             ..
         } = *copies;
         let lacking = copies.lacking(wanted);
-        if lacking.is_empty() && segment.seal.is_some_and(|seal| seal.holders == wanted) {
+        if lacking.is_empty()
+            && segment
+                .durable
+                .is_some_and(|durable| durable.holders == wanted)
+        {
             return self.add_spread(Spread {
                 held: wanted.iter().collect(),
                 lost: segment.lost,
@@ -141,7 +144,7 @@ impl Survey {
             inventories
                 .get(server)
                 .is_some_and(|Inventory { state, .. }| {
-                    let is_next = segment.seal.is_none() && state.in_log.end == segment.id.first;
+                    let is_next = segment.durable.is_none() && state.in_log.end == segment.id.first;
                     segment.id.first >= state.first_unwritten
                         && (state.in_log.contains(&segment.id.first) || is_next)
                 })
@@ -162,14 +165,16 @@ impl Survey {
         self.first_unfinished.get_or_insert(*segment);
         let is_in_target = |server| wanted.iter().any(|(holder, _)| holder == server);
         let has_synced = |server| inventories[&server].state.synced_flushes > segment.id.last;
-        let rests_on_target = segment.seal.is_none()
+        let rests_on_target = segment.durable.is_none()
             && copies.spare_disks(|server| is_in_target(server) && has_synced(server))
                 == Some(FULL_PROTECTION);
         if !rests_on_target {
             self.first_unmoved.get_or_insert(*segment);
         }
         if lacking.is_empty() {
-            return self.seals.extend(copies.seal(wanted, manifest));
+            return self
+                .durable_marks
+                .extend(copies.mark_durable(wanted, manifest));
         }
         if copies.kept_spread(manifest).spare_disks(|_| true) != Some(FULL_PROTECTION) {
             self.unprotected.add(segment.id);
@@ -187,7 +192,7 @@ impl Survey {
                 (server == leader || is_in_target(server))
                     && inventory.state.in_log.end <= segment.id.last
             };
-            if segment.seal.is_some() || !inventories.iter().any(may_have_it) {
+            if segment.durable.is_some() || !inventories.iter().any(may_have_it) {
                 self.unreadable
                     .push((segment.id, Pieces::PARTS - segment.lost - copies.in_files()));
             }
@@ -200,8 +205,8 @@ impl Survey {
         else {
             return;
         };
-        // It cannot be sealed while a holder is away, so until then it needs whole copies.
-        let is_spilled = manifest.is_degraded && segment.seal.is_none() && !rests_on_target;
+        // It cannot be marked durable while a holder is away, so until then it needs whole copies.
+        let is_spilled = manifest.is_degraded && segment.durable.is_none() && !rests_on_target;
         for (server, pieces) in wanted.iter() {
             if let Some(inventory) = inventories
                 .get(&server)
@@ -217,7 +222,7 @@ impl Survey {
                     server,
                     segment.id,
                     pieces,
-                    Recipe::Rebuild(parts),
+                    TaskKind::Rebuild(parts),
                     spare_disks,
                 );
             }
@@ -237,7 +242,8 @@ impl Survey {
     fn add_compaction(&mut self, output: &Copies<'_>, wanted: Holders, manifest: &Manifest) {
         let (id, lacking) = (output.segment.id, output.lacking(wanted));
         if lacking.is_empty() {
-            self.seals.extend(output.seal(wanted, manifest));
+            self.durable_marks
+                .extend(output.mark_durable(wanted, manifest));
         }
         for (server, pieces) in lacking {
             let Some(inventory) = output.inventories.get(&server) else {
@@ -245,10 +251,10 @@ impl Survey {
             };
             let made: Pieces = inventory.of(id).map(|(piece, _)| piece).collect();
             let to_compact = pieces - made - (Pieces::ALL - Pieces::PARTS);
-            self.order(server, id, to_compact, Recipe::Compact, u8::MAX);
+            self.order(server, id, to_compact, TaskKind::Compact, u8::MAX);
             if let Some(parts) = output.parts {
                 let pieces = pieces - to_compact - output.not_to_make(inventory);
-                self.order(server, id, pieces, Recipe::Rebuild(parts), u8::MAX);
+                self.order(server, id, pieces, TaskKind::Rebuild(parts), u8::MAX);
             }
         }
     }
@@ -258,12 +264,12 @@ impl Survey {
         server: ServerId,
         segment: SegmentId,
         pieces: Pieces,
-        recipe: Recipe,
+        kind: TaskKind,
         spare_disks: u8,
     ) {
         let task = |piece| Task {
             piece: PieceId { segment, piece },
-            recipe,
+            kind,
             spare_disks,
         };
         self.tasks
@@ -274,7 +280,7 @@ impl Survey {
 }
 
 impl<'a> Copies<'a> {
-    /// Until a segment is sealed, different builds may have made different files of the same part. The
+    /// Until a segment is marked durable, different builds may have made different files of the same part. The
     /// one that is where the part belongs is chosen, and the others do not count.
     fn of(segment: &'a Segment, wanted: Holders, inventories: &'a Inventories<'a>) -> Self {
         let choose = |part: Piece| {
@@ -299,20 +305,20 @@ impl<'a> Copies<'a> {
             let inventory = first.and_then(|(server, _)| inventories.get(&server));
             inventory.is_some_and(|it| it.of(segment.id).any(|(piece, _)| piece == part))
         };
-        let is_final = segment.seal.is_some()
+        let is_final = segment.durable.is_some()
             || (Pieces::PARTS - segment.lost)
                 .iter()
                 .all(is_at_first_holder);
         Self {
             inventories,
             segment,
-            parts: segment.seal.map(|seal| seal.parts).or_else(chosen),
+            parts: segment.durable.map(|durable| durable.parts).or_else(chosen),
             is_final,
         }
     }
 
     /// A file is replaced only to fit the final parts. Otherwise the absent holder could return, the segment
-    /// be sealed on the file as it was, and the order then spoil it.
+    /// be marked durable on the file as it was, and the order then spoil it.
     fn not_to_make(&self, inventory: &Inventory) -> Pieces {
         match self.is_final {
             true => self.files_of(inventory),
@@ -368,26 +374,26 @@ impl<'a> Copies<'a> {
         lacking.filter(|(_, pieces)| !pieces.is_empty()).collect()
     }
 
-    /// A holder at an older revision may be about to delete what it has reported, unless the last seal gave
+    /// A holder at an older revision may be about to delete what it has reported, unless the last durable mark gave
     /// it those pieces too.
-    fn seal(&self, holders: Holders, manifest: &Manifest) -> Option<ManifestChange> {
+    fn mark_durable(&self, holders: Holders, manifest: &Manifest) -> Option<ManifestChange> {
         let is_current = |(server, pieces)| {
             self.segment
-                .seal
-                .is_some_and(|seal| seal.holders.of(server).contains(pieces))
+                .durable
+                .is_some_and(|durable| durable.holders.of(server).contains(pieces))
                 || self
                     .inventories
                     .get(&server)
                     .is_some_and(|it| it.state.revision == manifest.revision)
         };
-        let seal = Seal {
+        let durable = Durable {
             parts: self.parts?,
             holders,
         };
         holders
             .iter()
             .all(is_current)
-            .then_some(ManifestChange::Seal(self.segment.id, seal))
+            .then_some(ManifestChange::MarkDurable(self.segment.id, durable))
     }
 
     fn spare_disks(&self, count: impl Fn(ServerId) -> bool) -> Option<u8> {
@@ -395,11 +401,11 @@ impl<'a> Copies<'a> {
     }
 
     /// What would be left once every needless copy had been deleted. Those copies cannot vouch for their own
-    /// deletion. Nor can a log, which is dropped as soon as the segment is sealed.
+    /// deletion. Nor can a log, which is dropped as soon as the segment is marked durable.
     fn kept_spread(&self, manifest: &Manifest) -> Spread {
         let Segment {
             id: segment,
-            seal: Some(_),
+            durable: Some(_),
             lost,
             ..
         } = *self.segment
@@ -427,8 +433,9 @@ impl<'a> Copies<'a> {
                 .of(self.segment.id)
                 .map(|(piece, _)| piece)
                 .collect();
-            // Whichever build wrote a whole copy, it can still become the one that is sealed.
-            let is_whole = has_log || self.segment.seal.is_none() && files.contains(Pieces::PARTS);
+            // Whichever build wrote a whole copy, it can still become the one that is marked durable.
+            let is_whole =
+                has_log || self.segment.durable.is_none() && files.contains(Pieces::PARTS);
             self.files_of(inventory)
                 | if is_whole {
                     Pieces::PARTS
@@ -453,7 +460,7 @@ mod tests {
     use replication::Incarnation;
 
     use super::{
-        super::inventory::{Holding, ReplicaState},
+        super::inventory::{LocalPieces, ReplicaState},
         *,
     };
 
@@ -491,8 +498,8 @@ mod tests {
         let mut inventories: Inventories = servers.into_iter().zip(&held).collect();
 
         inventories.remove(&servers[1]);
-        let survey = Survey::of(&manifest, &inventories, servers[0], &servers);
-        assert_eq!(survey.tasks.values().flatten().count(), 0);
+        let plan = RepairPlan::of(&manifest, &inventories, servers[0], &servers);
+        assert_eq!(plan.tasks.values().flatten().count(), 0);
     }
 
     const SERVERS: [ServerId; 5] = [
@@ -502,7 +509,7 @@ mod tests {
         ServerId(4),
         ServerId(5),
     ];
-    const SEALED: [Description; 3] = [Description {
+    const DURABLE: [Description; 3] = [Description {
         bytes: 1,
         fingerprint: 1,
     }; 3];
@@ -519,7 +526,7 @@ mod tests {
     fn inventory(state: ReplicaState, pieces: impl IntoIterator<Item = PieceId>) -> Inventory {
         let pieces = pieces
             .into_iter()
-            .map(|id| (id, id.piece.description(&SEALED)))
+            .map(|id| (id, id.piece.description(&DURABLE)))
             .collect();
         Inventory {
             incarnation: Incarnation(1),
@@ -529,18 +536,18 @@ mod tests {
         }
     }
 
-    /// The inputs of a compaction are garbage once it is sealed, and may yet be all that is left of its reports.
+    /// The inputs of a compaction are garbage once it is marked durable, and may yet be all that is left of its reports.
     #[test]
     fn copies_are_deleted_only_of_segments_that_the_inventories_show_to_be_protected() {
         let (mut manifest, holders) = coded();
-        let seal = Seal {
-            parts: SEALED,
+        let durable = Durable {
+            parts: DURABLE,
             holders,
         };
         let flushes = [1, 2, 3, 4].map(|index| manifest.flush(Milestone { term: 1, index }));
         flushes
             .iter()
-            .for_each(|flush| manifest.apply(ManifestChange::Seal(*flush, seal)));
+            .for_each(|flush| manifest.apply(ManifestChange::MarkDurable(*flush, durable)));
         let compacted = [0, 2].map(|first| SegmentId {
             first,
             last: first + 1,
@@ -548,7 +555,7 @@ mod tests {
         });
         for id in compacted {
             manifest.apply(ManifestChange::Compact(id));
-            manifest.apply(ManifestChange::Seal(id, seal));
+            manifest.apply(ManifestChange::MarkDurable(id, durable));
         }
         let with = |segments: &[SegmentId], piece| {
             let state = ReplicaState {
@@ -562,23 +569,23 @@ mod tests {
             )
         };
         let deleted_inputs = |held: &[Inventory]| {
-            let survey = Survey::of(
+            let plan = RepairPlan::of(
                 &manifest,
                 &SERVERS.into_iter().zip(held).collect(),
                 SERVERS[0],
                 &SERVERS,
             );
-            let mut holding = Holding::default();
-            holding.change(flushes.map(|segment| {
+            let mut local_pieces = LocalPieces::default();
+            local_pieces.change(flushes.map(|segment| {
                 (
                     PieceId {
                         segment,
                         piece: Piece::PARTS[0],
                     },
-                    Some(SEALED[0]),
+                    Some(DURABLE[0]),
                 )
             }));
-            let garbage = holding.take_garbage(&manifest, SERVERS[0], Some(&survey.unprotected));
+            let garbage = local_pieces.take_garbage(&manifest, SERVERS[0], Some(&plan.unprotected));
             Vec::from_iter(garbage.iter().map(|id| id.segment.first))
         };
         let mut held = Vec::from_iter(Pieces::ALL.iter().map(|piece| with(&compacted, piece)));
@@ -602,10 +609,10 @@ mod tests {
     fn needless_copies_do_not_vouch_for_their_own_deletion() {
         let (mut manifest, holders) = coded();
         let segment = manifest.flush(Milestone { term: 1, index: 1 });
-        manifest.apply(ManifestChange::Seal(
+        manifest.apply(ManifestChange::MarkDurable(
             segment,
-            Seal {
-                parts: SEALED,
+            Durable {
+                parts: DURABLE,
                 holders,
             },
         ));
@@ -626,10 +633,10 @@ mod tests {
             .chain(needless)
             .collect();
 
-        let survey = Survey::of(&manifest, &inventories, SERVERS[1], &SERVERS);
+        let plan = RepairPlan::of(&manifest, &inventories, SERVERS[1], &SERVERS);
 
-        assert_eq!(survey.least_spare, Some(FULL_PROTECTION));
-        assert!(survey.unprotected.overlaps(segment));
+        assert_eq!(plan.least_spare, Some(FULL_PROTECTION));
+        assert!(plan.unprotected.overlaps(segment));
     }
 
     #[test]
@@ -638,14 +645,14 @@ mod tests {
         manifest.flush(Milestone { term: 1, index: 1 });
         let held = SERVERS.map(|_| inventory(ReplicaState::default(), []));
 
-        let survey = Survey::of(
+        let plan = RepairPlan::of(
             &manifest,
             &SERVERS.into_iter().zip(&held).collect(),
             SERVERS[0],
             &SERVERS[..3],
         );
 
-        let holders = survey.spreads[0]
+        let holders = plan.spreads[0]
             .held
             .iter()
             .filter(|(_, pieces)| !pieces.is_empty());
@@ -671,7 +678,7 @@ mod tests {
                     [],
                 )
             });
-            Survey::of(
+            RepairPlan::of(
                 &manifest,
                 &SERVERS.into_iter().zip(&held).collect(),
                 SERVERS[0],

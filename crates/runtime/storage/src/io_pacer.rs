@@ -1,4 +1,4 @@
-//! How busy the log has lately found the disk. Acks wait on the log, and on neither cuts nor merges,
+//! How busy the log has lately found the disk. Acks wait on the log, and on neither flushes nor compactions,
 //! so those keep out of its way: they fall behind while the disk is slow, and catch up afterwards.
 
 use std::time::Duration;
@@ -10,28 +10,28 @@ use crate::lock;
 /// A sync on an idle disk takes a few milliseconds. One this long is half of the wait that we aim for.
 const SLOW_SYNC: Duration = Duration::from_millis(25);
 /// Long enough for a disk's cache to drain.
-const MERGES_REST: Duration = Duration::from_secs(5);
+const COMPACTIONS_REST: Duration = Duration::from_secs(5);
 
-/// Cuts cannot wait as merges can, so they only slow down: to this much for each sync's length, between them.
-const CUT_BYTES_A_SYNC: f64 = (128 << 10) as f64;
+/// Flushes cannot wait as compactions can, so they only slow down: to this much for each sync's length, between them.
+const FLUSH_BYTES_A_SYNC: f64 = (128 << 10) as f64;
 /// Quicker syncs than this do not slow them at all.
 const QUICK_SYNC: Duration = Duration::from_millis(5);
-/// So that a cut that is resting soon notices that it must hurry, or that the disk has recovered.
-const LONGEST_CUT_REST: Duration = Duration::from_millis(250);
+/// So that a flush that is resting soon notices that it must hurry, or that the disk has recovered.
+const LONGEST_FLUSH_REST: Duration = Duration::from_millis(250);
 
 #[derive(Default)]
-pub struct Strain(Mutex<Syncs>);
+pub struct IoPacer(Mutex<Syncs>);
 
 #[derive(Default)]
 struct Syncs {
     last_took: Duration,
     under_way_since: Option<Instant>,
-    /// When a sync was last slow, or a cut was last behind.
+    /// When a sync was last slow, or a flush was last behind.
     last_felt: Option<Instant>,
-    cuts_rest_until: Option<Instant>,
+    flushes_rest_until: Option<Instant>,
 }
 
-impl Strain {
+impl IoPacer {
     /// A write to the log is two syncs: its own, and that of the record of synced lengths.
     pub fn time_write<T>(&self, write: impl FnOnce() -> T) -> T {
         let began = Instant::now();
@@ -45,40 +45,40 @@ impl Strain {
         outcome
     }
 
-    /// Backlogs are refused until the cuts catch up, so merges should leave them the disk.
-    pub fn note_cut_behind(&self) {
+    /// Backlogs are refused until the flushes catch up, so compactions should leave them the disk.
+    pub fn note_flush_behind(&self) {
         lock(&self.0).last_felt = Some(Instant::now());
     }
 
-    pub fn stops_merges(&self) -> bool {
+    pub fn stops_compactions(&self) -> bool {
         lock(&self.0)
             .last_felt
-            .is_some_and(|at| at.elapsed() < MERGES_REST)
+            .is_some_and(|at| at.elapsed() < COMPACTIONS_REST)
     }
 
-    /// Sleeps, after a cut has written `bytes`, for longer the slower the log is.
-    pub fn slow_cut(&self, bytes: u64) {
-        let rest = lock(&self.0).cut_rest(bytes, Instant::now());
+    /// Sleeps, after a flush has written `bytes`, for longer the slower the log is.
+    pub fn slow_flush(&self, bytes: u64) {
+        let rest = lock(&self.0).flush_rest(bytes, Instant::now());
         thread::sleep(rest);
     }
 }
 
 impl Syncs {
-    fn cut_rest(&mut self, bytes: u64, now: Instant) -> Duration {
+    fn flush_rest(&mut self, bytes: u64, now: Instant) -> Duration {
         let sync = self.last_took.max(
             self.under_way_since
                 .map_or(Duration::ZERO, |began| now - began),
         );
         let rest = sync
             .saturating_sub(QUICK_SYNC)
-            .mul_f64(bytes as f64 / CUT_BYTES_A_SYNC);
+            .mul_f64(bytes as f64 / FLUSH_BYTES_A_SYNC);
         if rest.is_zero() {
             return rest;
         }
-        let from = self.cuts_rest_until.map_or(now, |until| until.max(now));
+        let from = self.flushes_rest_until.map_or(now, |until| until.max(now));
         *self
-            .cuts_rest_until
-            .insert((from + rest).min(now + LONGEST_CUT_REST))
+            .flushes_rest_until
+            .insert((from + rest).min(now + LONGEST_FLUSH_REST))
             - now
     }
 }
@@ -88,7 +88,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn cuts_share_one_pace_that_falls_as_syncs_slow_and_never_stops() {
+    fn flushes_share_one_pace_that_falls_as_syncs_slow_and_never_stops() {
         let (now, ms) = (Instant::now(), Duration::from_millis);
         let rests = |last_took, under_way_since| {
             let mut syncs = Syncs {
@@ -96,13 +96,13 @@ mod tests {
                 under_way_since,
                 ..Syncs::default()
             };
-            [(); 2].map(|()| syncs.cut_rest(128 << 10, now + ms(1000)))
+            [(); 2].map(|()| syncs.flush_rest(128 << 10, now + ms(1000)))
         };
         assert_eq!(rests(ms(4), None), [ms(0); 2]);
         assert_eq!(rests(ms(25), None), [ms(20), ms(40)]);
         assert_eq!(
             rests(ms(1), Some(now)),
-            [LONGEST_CUT_REST; 2],
+            [LONGEST_FLUSH_REST; 2],
             "a sync that has not ended counts too"
         );
     }
