@@ -18,8 +18,8 @@ pub use doubt::{Claim, Doubt, Reason, Standing, Subject};
 pub use logs::judge_log;
 pub use removal::{Objection, Removal, objections};
 use serde::Serialize;
-use server::{Check, GroupStatus, Health, Scrub, ShardEvidence};
 pub use servers::{can_receive, judge_server};
+use types::{Check, GroupStatus, Health, Scrub, ShardEvidence};
 
 /// A server that fails is believed by its leaders for up to 2.5 s more.
 const MIN_EVIDENCE_AGE: Duration = Duration::from_secs(3);

@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use directory::{Layout, LogId, REPLICAS, SPARE_REPLICAS, ServerId};
-use server::{Census, Check, Health, LogStatus, ProbeRefusal, Scrub, ServerStatus, ShardEvidence};
+use types::{Census, Check, Health, LogStatus, ProbeRefusal, Scrub, ServerStatus, ShardEvidence};
 
 use crate::{Claim, Doubt, Reason, Subject};
 

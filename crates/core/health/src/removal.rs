@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 
 use directory::{DiskLevel, LogId, REPLICAS, SPARE_REPLICAS, ServerId};
-use server::{Census, GroupStatus, Health, LogStatus, ServerStatus, Slowness, Spread};
+use types::{Census, GroupStatus, Health, LogStatus, ServerStatus, Slowness, Spread};
 
 use crate::{
     has_heard_from_control,

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use directory::ServerId;
-use server::{GroupStatus, Health, ServerStatus};
+use types::{GroupStatus, Health, ServerStatus};
 
 use crate::{Claim, Doubt, Reason, Subject, is_skewed};
 

@@ -38,22 +38,16 @@ mod replica;
 
 use std::time::Duration;
 
-use serde::{Deserialize, Serialize};
-
 pub use checkpoint::Checkpointed;
 pub use command::proposal_in;
 pub use disk::{Discard, Entry, HardState, LogWrite, SavedLog};
 pub use message::{Malformed, Message};
 pub use quorum::Roster;
-pub use replica::{Event, FollowerStatus, Output, Proof, Replica, Setup, Status};
+pub use replica::{Event, Output, Proof, Replica, Setup};
+pub use types::{FollowerStatus, Incarnation, RaftStatus};
 
 /// How often [`Replica::tick`] must be called. A leader sends a heartbeat on each.
 pub const TICK: Duration = Duration::from_millis(100);
 
 /// A position in a group's log. The first entry is at 1.
 pub type Index = u64;
-
-/// Names one life of one [`Replica`]. Random, and never read back from a disk or used again: a
-/// replica that is deleted and made anew within one process needs a new one too.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct Incarnation(pub u64);

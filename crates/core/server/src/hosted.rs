@@ -11,7 +11,7 @@ use std::{
 
 use directory::{DiskLevel, Layout, LogId, Placement, ReplicaState, ServerId};
 use rand::Rng;
-use replication::{Event, Incarnation, Index, Output, Replica, Roster, Setup, Status};
+use replication::{Event, Incarnation, Index, Output, RaftStatus, Replica, Roster, Setup};
 
 use crate::{
     Checkpoint, Done, Job, LogChange, LogStatus, Outbox, SavedReplica,
@@ -617,7 +617,7 @@ impl Hosted {
     }
 
     pub fn state(&self, now: Duration) -> ReplicaState {
-        let Status {
+        let RaftStatus {
             voters,
             outgoing,
             learners,

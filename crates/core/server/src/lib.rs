@@ -34,6 +34,4 @@ mod wall_clocks;
 pub use interface::*;
 pub use receiver::{Handshake, WorkedHandshake};
 pub use server::{Server, Setup};
-pub use shard::{
-    Flush, LoggedReport, decompress, manifest_at, positions_at, released_by, reports_in,
-};
+pub use shard::{Flush, decompress, manifest_at, positions_at, released_by, reports_in};

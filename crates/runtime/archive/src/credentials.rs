@@ -10,9 +10,6 @@ use object_store::aws::AmazonS3Builder;
 
 use crate::Error;
 
-/// In a server's credentials folder. Its lines are like `AWS_ACCESS_KEY_ID=...`.
-pub const CREDENTIALS_FILE: &str = "archive.env";
-
 /// This process's access key, as the contents of a credentials file.
 pub fn credentials_in_environment() -> Option<String> {
     let line = |name| Some(format!("{name}={}\n", env::var(name).ok()?));
@@ -46,7 +43,7 @@ pub(crate) fn configure(contents: &str) -> Result<AmazonS3Builder, Error> {
         // The line is not quoted, since it may be a secret.
         let (key, value) = setting.ok_or_else(|| {
             Error::Invalid(format!(
-                "line {number} of {CREDENTIALS_FILE} is not like AWS_ACCESS_KEY_ID=..."
+                "line {number} of archive.env is not like AWS_ACCESS_KEY_ID=..."
             ))
         })?;
         builder = builder.with_config(key, value);

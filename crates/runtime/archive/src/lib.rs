@@ -9,8 +9,8 @@ mod location;
 mod store;
 mod upload;
 
-pub use credentials::{CREDENTIALS_FILE, credentials_in_environment};
+pub use credentials::credentials_in_environment;
 pub use error::Error;
 pub use location::Location;
-pub use store::{Listed, Store, Traffic};
+pub use store::{Listed, Store};
 pub use upload::Upload;

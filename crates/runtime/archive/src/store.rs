@@ -21,8 +21,8 @@ use object_store::{
     path::Path as Key,
     prefix::PrefixStore,
 };
-use serde::{Deserialize, Serialize};
 use tokio::{runtime, sync::watch};
+use types::Traffic;
 use url::{Host, Url};
 use xxhash_rust::xxh3::Xxh3;
 
@@ -68,15 +68,6 @@ pub(crate) struct Counts {
     failures: AtomicU64,
     bytes_read: AtomicU64,
     pub bytes_written: AtomicU64,
-}
-
-/// Since the store was opened.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Traffic {
-    pub requests: u64,
-    pub failures: u64,
-    pub bytes_read: u64,
-    pub bytes_written: u64,
 }
 
 pub struct Listed {

@@ -10,9 +10,7 @@
 //! ```
 
 mod clock;
-mod config;
 mod error;
-mod founding;
 mod handshakes;
 mod http;
 mod inbox;
@@ -26,9 +24,9 @@ mod signals;
 mod test_group;
 mod vehicles;
 
-pub use config::{Config, ConfigError, Listen, Routers, Tuning};
+pub use config::server::{Config, ConfigError, Listen, Routers, Tuning};
+pub use config::{FoundingError, read_founding_file};
 pub use error::Error;
-pub use founding::{FoundingError, read_founding_file};
 pub use process::allow_many_files;
 
 /// Finds the mistakes that [`run`] would find in the files that `config` names. It touches no port and

@@ -79,7 +79,7 @@ impl<'p> Service<'p> {
         let credentials = process
             .config
             .credentials_dir
-            .join(archive::CREDENTIALS_FILE);
+            .join(config::ARCHIVE_CREDENTIALS_FILE);
         storage.open_archives_with(move |url| archive::Store::new(url, &credentials));
 
         let source = storage.copy_source();

@@ -49,9 +49,7 @@ use std::{
     sync::Arc,
 };
 
-pub use self::archive::{
-    ArchiveInspection, ArchiveListing, ArchiveProbe, ArchiveStatus, ProbeStep, Probed,
-};
+pub use self::archive::{ArchiveInspection, ArchiveListing};
 use ::archive::Store;
 pub use copy::{CopySource, Dial, Stream};
 pub use data_dir::DataDir;
@@ -67,9 +65,11 @@ pub use outage::Outage;
 pub use proof_file::ProofFile;
 use segments::NewFile;
 use server::{Done, Job, LogBatch, Saved, SavedReplica};
-pub use space::DiskStatus;
-pub use status::{CopyProgress, ReplicaStatus, Status};
 pub use tuning::Tuning;
+pub use types::{
+    ArchiveProbe, ArchiveStatus, CopyProgress, DiskStatus, ProbeStep, Probed, ReplicaStatus,
+    StorageStatus,
+};
 
 use crate::{
     jobs::Jobs,
@@ -190,8 +190,8 @@ impl Storage {
         lock(&self.shared.measured).usage.take()
     }
 
-    pub fn status(&self) -> Status {
-        Status::of(&self.shared)
+    pub fn status(&self) -> StorageStatus {
+        status::of(&self.shared)
     }
 }
 

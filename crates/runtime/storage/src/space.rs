@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
-use directory::{DiskSpace, DiskUsage};
+use directory::DiskUsage;
 use host::time::Instant;
-use serde::{Deserialize, Serialize};
+use types::DiskStatus;
 
 use crate::{
     Failure,
@@ -19,19 +19,6 @@ const SLOW_INTERVAL: Duration = Duration::from_secs(1);
 const FAST_INTERVAL: Duration = Duration::from_millis(100);
 
 const SAMPLE_INTERVAL: Duration = Duration::from_secs(10);
-
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct DiskStatus {
-    #[serde(flatten)]
-    pub space: DiskSpace,
-    /// By this server's data directory.
-    pub used_bytes: u64,
-    /// Until the disk is low, if the data directory goes on growing as it has. `None` if it has not grown,
-    /// or if it is too soon to say.
-    pub seconds_left: Option<u64>,
-    /// Whether it has been watched for long enough to say.
-    pub has_forecast: bool,
-}
 
 /// The latest measurement.
 #[derive(Default)]

@@ -9,7 +9,7 @@ use directory::{
 };
 use keys::{Schedule, SeriesSecret, WallTime};
 use serde::{Deserialize, Serialize};
-use server::{Incarnation, Refusal, Start};
+use types::{Incarnation, Refusal, Start};
 use wire::{PublicKey, RootPublic, SessionId, SignedHandshakeKey};
 
 /// The replicas of one server that are to begin their logs.
@@ -79,9 +79,9 @@ pub struct Report {
     pub payload: Bytes,
 }
 
-impl From<server::Page> for Page {
-    fn from(page: server::Page) -> Self {
-        let convert = |server::Report {
+impl From<types::Page> for Page {
+    fn from(page: types::Page) -> Self {
+        let convert = |types::Report {
                            seq,
                            received,
                            payload,

@@ -5,11 +5,11 @@ use serde::{Deserialize, Serialize};
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Counters {
     /// Acks, handshakes, and dropped input by reason.
-    pub server: server::Counters,
+    pub server: types::Counters,
     pub socket: SocketCounters,
     pub peers: PeerCounters,
     /// Includes how far each repair has got.
-    pub storage: storage::Status,
+    pub storage: types::StorageStatus,
     pub turns: u64,
     pub process: ProcessCounters,
 }

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use keys::{GroupTime, WallTime};
 use serde::{Deserialize, Serialize};
-use server::{Batch, BatchedReport, Cursor, FeedPage};
+use types::{Batch, BatchedReport, Cursor, FeedPage};
 use wire::SessionId;
 
 use crate::bodies::{as_base64, as_text};

@@ -25,12 +25,12 @@ pub use counters::{Counters, PeerCounters, ProcessCounters, SocketCounters};
 pub use credentials::{Credentials, CredentialsError};
 pub use directory::Identity;
 pub use keys::{GroupTime, WallTime};
-pub use server::{
-    BatchedReport, Cursor, Dropped, FeedPage, Gap, GroupStatus, Health, HistoryStatus, LogStatus,
-    Refusal, Scrub, ServerStatus, Slowness, Start, Summary,
-};
-pub use storage::{ArchiveProbe, ProbeStep, Probed};
 pub use trust::{Ended, Holder, Revoked, serial_number};
+pub use types::{
+    ArchiveProbe, BatchedReport, Cursor, Dropped, FeedPage, Gap, GroupStatus, Health,
+    HistoryStatus, LogStatus, ProbeStep, Probed, Refusal, Scrub, ServerStatus, Slowness, Start,
+    Summary,
+};
 
 /// The API's description, which every server gives at `/v1/openapi.yaml`.
 pub const OPENAPI: &str = include_str!("../openapi.yaml");

@@ -7,7 +7,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use server::{Refusal, overload::RetryBudget};
+use types::{Refusal, RetryBudget};
 
 use crate::Error;
 

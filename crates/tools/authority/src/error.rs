@@ -13,7 +13,7 @@ use crate::{Name, PlanError};
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
     #[error(transparent)]
-    Founding(#[from] daemon::FoundingError),
+    Founding(#[from] config::FoundingError),
     #[error(
         "there is no group in {0}; create one with `wrenfield up` or `wrenfield init`, \
          or point --dir or WRENFIELD_DIR at it"

@@ -127,7 +127,7 @@ impl Paths {
         if !file.exists() {
             return Err(Error::NoGroup(self.dir.clone()));
         }
-        Ok(daemon::read_founding_file(&file)?)
+        Ok(config::read_founding_file(&file)?)
     }
 
     pub fn read_plan(&self) -> Result<Plan, Error> {
@@ -193,7 +193,7 @@ impl Paths {
                 .flatten()
                 .flatten();
             return Ok(folders
-                .map(|folder| folder.path().join(archive::CREDENTIALS_FILE))
+                .map(|folder| folder.path().join(config::ARCHIVE_CREDENTIALS_FILE))
                 .collect());
         }
         let plan = self.read_plan()?;
@@ -202,7 +202,7 @@ impl Paths {
             .map(|(id, _)| self.server_folder(id))
             .filter(|folder| folder.exists());
         Ok(folders
-            .map(|folder| folder.join(archive::CREDENTIALS_FILE))
+            .map(|folder| folder.join(config::ARCHIVE_CREDENTIALS_FILE))
             .collect())
     }
 

@@ -7,7 +7,7 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use daemon::Listen;
+use config::server::Listen;
 use directory::{Addresses, Member, ServerId, Site, SiteId};
 use serde::{Deserialize, Serialize};
 
@@ -154,7 +154,7 @@ impl Plan {
             .collect())
     }
 
-    pub(crate) fn routed_servers(&self) -> Result<Vec<router::Server>, PlanError> {
+    pub(crate) fn routed_servers(&self) -> Result<Vec<config::router::Server>, PlanError> {
         self.members_in_service()?.values().map(routed).collect()
     }
 
@@ -202,7 +202,7 @@ impl Plan {
 }
 
 /// A member as the router knows it.
-pub fn routed(member: &Member) -> Result<router::Server, PlanError> {
+pub fn routed(member: &Member) -> Result<config::router::Server, PlanError> {
     let Member {
         name,
         site,
@@ -214,9 +214,9 @@ pub fn routed(member: &Member) -> Result<router::Server, PlanError> {
         .ok()
         .filter(|address| !is_wildcard(*address));
     let address = address.ok_or_else(|| PlanError::Unroutable(name.clone(), vehicles.clone()))?;
-    Ok(router::Server {
+    Ok(config::router::Server {
         name: name.clone(),
-        site: router::Site(site.0),
+        site: config::router::Site(site.0),
         address,
     })
 }

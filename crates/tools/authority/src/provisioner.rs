@@ -7,7 +7,7 @@ use std::{
 };
 
 use api::{Credentials, Ended, Identity};
-use daemon::Listen;
+use config::server::Listen;
 use directory::{Directory, Layout, LayoutError, Member, ServerId, Site};
 
 use crate::{
@@ -40,7 +40,7 @@ impl Provisioner {
             paths: paths.clone(),
             folder: folder.into(),
             certifier: Certifier::provisioner(folder, &identity)?,
-            founding: daemon::read_founding_file(&folder.join(FOUNDING_FILE))?,
+            founding: config::read_founding_file(&folder.join(FOUNDING_FILE))?,
             plan: Plan::load(&folder.join(PLAN_FILE))?,
         })
     }
@@ -120,7 +120,10 @@ impl Provisioner {
         self.write_server(id, &server)?;
         if let Some(credentials) = self.paths.archive_credentials()? {
             files::write_secret(
-                &self.paths.server_folder(id).join(archive::CREDENTIALS_FILE),
+                &self
+                    .paths
+                    .server_folder(id)
+                    .join(config::ARCHIVE_CREDENTIALS_FILE),
                 &credentials,
             )?;
         }
@@ -166,12 +169,13 @@ impl Provisioner {
     pub(crate) fn save_plan(&mut self, plan: Plan) -> Result<(), Error> {
         if let Some(router) = &plan.router {
             let file = self.paths.router_config();
-            let kept = router::Config::load(&file);
-            let config =
-                kept.unwrap_or_else(|_| router::Config::new(router.listen, router.control, vec![]));
+            let kept = config::router::Config::load(&file);
+            let config = kept.unwrap_or_else(|_| {
+                config::router::Config::new(router.listen, router.control, vec![])
+            });
             files::write_public(
                 &file,
-                &router::Config {
+                &config::router::Config {
                     servers: plan.routed_servers()?,
                     ..config
                 }
@@ -188,7 +192,7 @@ impl Provisioner {
         self.certifier.issue(&Identity::Server(id), None, &folder)?;
         files::write_secret_json(&folder.join(FOUNDING_FILE), &self.founding)?;
 
-        let config = daemon::Config {
+        let config = config::server::Config {
             id,
             data_dir: server.data_dir.clone().unwrap_or_else(|| DATA_DIR.into()),
             runtime_dir: None,
@@ -196,10 +200,10 @@ impl Provisioner {
             founding_file: FOUNDING_FILE.into(),
             dial_from: server.dial_from,
             listen: server.listen,
-            behind_router: self.plan.router.as_ref().map(|at| daemon::Routers {
+            behind_router: self.plan.router.as_ref().map(|at| config::server::Routers {
                 addresses: at.sources(),
             }),
-            tuning: daemon::Tuning::default(),
+            tuning: config::server::Tuning::default(),
         };
         files::write_toml(&self.paths.server_config(id), config.to_toml())
     }

@@ -4,7 +4,7 @@ use std::{
     collections::BTreeSet, fs, net::SocketAddr, os::unix::fs::PermissionsExt, path::Path, sync::Arc,
 };
 
-use daemon::Listen;
+use config::server::Listen;
 use directory::{LayoutError, ServerId, Site, SiteId};
 use rustls::{ClientConnection, Connection, ServerConnection};
 use tempfile::TempDir;
@@ -184,12 +184,12 @@ fn a_retired_servers_id_is_never_given_again() {
         (ServerId(7), ServerId(8), SiteId(4))
     );
     assert_eq!(
-        daemon::Config::load(&authority.paths().server_config(second))
+        config::server::Config::load(&authority.paths().server_config(second))
             .unwrap()
             .id,
         second
     );
-    let routed = router::Config::load(&authority.paths().router_config())
+    let routed = config::router::Config::load(&authority.paths().router_config())
         .unwrap()
         .servers;
     let names: Vec<_> = routed.iter().map(|server| server.name.as_str()).collect();

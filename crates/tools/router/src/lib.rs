@@ -4,7 +4,6 @@
 //! that moment. Like the internet it has no keys, reads no payloads, and remembers nothing about a
 //! flow: the vehicle's address travels with the datagram, in a [`udp::proxy`] header.
 
-mod config;
 mod control;
 mod counters;
 mod forwarder;
@@ -13,7 +12,7 @@ mod prober;
 mod router;
 mod table;
 
-pub use config::{Config, ConfigError, Server, Site};
+pub use config::router::{Config, ConfigError, Server, Site};
 #[cfg(fuzzing)]
 pub use control::obey_offline;
 pub use control::{Client, ControlError, ServerStatus, Status};

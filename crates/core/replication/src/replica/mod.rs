@@ -32,7 +32,6 @@ use self::failure_detector::FailureDetector;
 use self::leadership::Leadership;
 use self::peers::Peer;
 pub use self::proof::Proof;
-pub use self::status::{FollowerStatus, Status};
 use self::superseded::Rebuffs;
 use crate::command::Command;
 use crate::lineage::Lineage;

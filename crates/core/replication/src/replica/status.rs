@@ -3,10 +3,9 @@
 use std::time::Duration;
 
 use directory::ServerId;
-use serde::{Deserialize, Serialize};
+use types::{FollowerStatus, RaftStatus};
 
 use super::Replica;
-use crate::Index;
 use crate::quorum::RecoveryState;
 
 /// Without a leader every voter campaigns, and so is heard, well within this long.
@@ -14,44 +13,8 @@ const ABSENT_AFTER: Duration = Duration::from_secs(3);
 /// A working leader's lease is never older than a tick and a round trip.
 const STUCK_AFTER: Duration = Duration::from_millis(500);
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Status {
-    pub recovered: bool,
-    /// See [`Replica::is_short`].
-    pub short: bool,
-    /// See [`Replica::has_forked`].
-    pub forked: bool,
-    pub term: u64,
-    /// How often it has asked for pre-votes. Unlike the term, this rises even if it cannot win them.
-    pub campaigns: u64,
-    pub leader: Option<ServerId>,
-    pub commit: Index,
-    pub applied: Index,
-    pub voters: Vec<ServerId>,
-    /// The previous voters, while a change of membership needs a quorum of them too.
-    pub outgoing: Vec<ServerId>,
-    pub learners: Vec<ServerId>,
-    /// Every other member. Only a leader knows this, so elsewhere it is empty.
-    pub followers: Vec<FollowerStatus>,
-    /// If the group is stuck, the voters that have gone silent, or that answer but lack what must be
-    /// committed next. They must come back, catch up or be removed.
-    /// With fewer than three voters left, it is every holder that has not voted for this replica.
-    pub waiting_for: Vec<ServerId>,
-    /// The voters that have lately said that they are blank. With the removed ones, three stop the log.
-    pub blank: Vec<ServerId>,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct FollowerStatus {
-    pub server: ServerId,
-    pub live: bool,
-    pub recovered: bool,
-    pub caught_up: bool,
-    pub acked: Index,
-}
-
 impl Replica {
-    pub fn status(&self, now: Duration) -> Status {
+    pub fn status(&self, now: Duration) -> RaftStatus {
         let membership = &self.applied.membership;
         let others = membership
             .members()
@@ -82,7 +45,7 @@ impl Replica {
             }
             None => *server == self.setup.me && self.recovery() == RecoveryState::Blank,
         };
-        Status {
+        RaftStatus {
             blank: membership
                 .members()
                 .filter(|&it| membership.has_voter(it))

@@ -6,11 +6,11 @@ use std::time::Duration;
 use bytes::Bytes;
 use directory::ServerId;
 use wrenfield_replication::{
-    Event, Incarnation, Message, Output, Proof, Replica, Roster, SavedLog, Setup, Status,
+    Event, Incarnation, Message, Output, Proof, RaftStatus, Replica, Roster, SavedLog, Setup,
 };
 
 pub const ALL: [u16; 5] = [1, 2, 3, 4, 5];
-/// Only leases and `Status::waiting_for` read the clock.
+/// Only leases and `RaftStatus::waiting_for` read the clock.
 const NOW: Duration = Duration::ZERO;
 
 #[derive(Default)]
@@ -115,7 +115,7 @@ impl Bench {
         });
     }
 
-    pub fn status(&self, id: u16) -> Status {
+    pub fn status(&self, id: u16) -> RaftStatus {
         self.servers[&id].replica.status(NOW)
     }
 

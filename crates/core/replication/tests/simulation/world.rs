@@ -9,7 +9,7 @@ use bytes::Bytes;
 use directory::{LogPosition, ServerId};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use wrenfield_replication::{Incarnation, Replica, Status};
+use wrenfield_replication::{Incarnation, RaftStatus, Replica};
 
 use crate::checker::Checker;
 use crate::network::Network;
@@ -240,7 +240,7 @@ impl World {
         Some(&self.servers[&id].process.as_ref()?.replica)
     }
 
-    pub fn status(&self, id: ServerId) -> Option<Status> {
+    pub fn status(&self, id: ServerId) -> Option<RaftStatus> {
         Some(self.replica(id)?.status(self.now))
     }
 

@@ -1,4 +1,4 @@
-//! What a server asks of the archive, and what it can say about a shard's place there.
+//! What a server asks of the archive.
 
 use std::sync::Arc;
 
@@ -62,20 +62,4 @@ pub struct Sample {
     pub shard: ShardId,
     pub object: Object,
     pub bytes: u64,
-}
-
-/// How far a shard has got with the archive. Only its leader knows more than `epoch` and `bytes`.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct ArchiveProgress {
-    /// No upload that was begun under earlier settings will count.
-    pub epoch: u64,
-    pub bytes: u64,
-    /// How long ago its oldest local segment was due to be archived.
-    pub behind_s: u64,
-    /// Why the last upload or deletion failed, until one succeeds.
-    pub obstacle: Option<String>,
-    /// The paths of some objects that are missing or damaged.
-    pub damaged: Vec<String>,
-    /// The path of one that the store would not give, and has not given since.
-    pub refused: Option<String>,
 }

@@ -32,7 +32,7 @@ impl DiskLevels {
     }
 
     /// `status` gives the leader's view, and is called only if some disk is short.
-    pub fn policy(&self, status: impl FnOnce() -> replication::Status) -> LowDiskPolicy {
+    pub fn policy(&self, status: impl FnOnce() -> replication::RaftStatus) -> LowDiskPolicy {
         if self.0.is_empty() {
             return LowDiskPolicy::default();
         }

@@ -15,12 +15,12 @@ use std::{mem, ops::Range, time::Duration};
 
 use bytes::{Buf, BufMut, Bytes};
 use directory::ServerId;
-use keys::{ClockOffset, GroupTime, WallTime};
+use keys::{ClockOffset, GroupTime};
 use wire::{Fingerprint, Generation, SessionId};
 
 use super::{Command, Run};
 use crate::{
-    ReportKey,
+    LoggedReport,
     encoding::{self, put_varint, take_varint},
 };
 
@@ -410,23 +410,6 @@ impl<'a> Iterator for Records<'a> {
         let record = Record::take_body(tag, session, &mut rest)?;
         (self.rest, self.last_session) = (rest, session);
         Some(record)
-    }
-}
-
-/// A report as a shard's log holds it.
-pub struct LoggedReport<'a> {
-    pub session: SessionId,
-    pub seq: u64,
-    /// When its shard accepted it, by group time. It never falls, so cursors and expiry go by it.
-    pub position: GroupTime,
-    /// The same moment as a date.
-    pub received: WallTime,
-    pub payload: &'a [u8],
-}
-
-impl LoggedReport<'_> {
-    pub fn key(&self) -> ReportKey {
-        (self.session, self.seq)
     }
 }
 

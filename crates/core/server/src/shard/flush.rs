@@ -14,12 +14,11 @@ use keys::{ClockOffset, GroupTime};
 use wire::SessionId;
 
 use super::{
-    LoggedReport,
     entry::{Record, Records},
     session::Session,
     session_snapshot,
 };
-use crate::{Checkpoint, prefetch::prefetch};
+use crate::{Checkpoint, LoggedReport, prefetch::prefetch};
 
 /// The processor cannot follow hundreds of entries at once by itself. This is a few typical records.
 const PREFETCH_BYTES: usize = 384;

@@ -34,7 +34,7 @@ use checks::Checks;
 pub use compression::decompress;
 use directory::{LogId, Manifest, ManifestChange, Object, ObjectFault};
 use entry::Records;
-pub use entry::{LoggedReport, reports_in};
+pub use entry::reports_in;
 use epochs::Epochs;
 pub(crate) use epochs::Offer;
 use feed::Feed;

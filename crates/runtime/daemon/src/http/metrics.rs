@@ -414,7 +414,7 @@ impl Page {
         );
     }
 
-    fn disk(&self, storage: &storage::Status) {
+    fn disk(&self, storage: &storage::StorageStatus) {
         let storage::DiskStatus {
             space,
             used_bytes,

@@ -13,14 +13,14 @@ mod transfer;
 
 use std::{collections::BTreeMap, mem, sync::Arc, time::Duration};
 
-use archive::{Error, Store, Traffic};
+use archive::{Error, Store};
 use host::{sync::Mutex, time::Instant};
-use serde::{Deserialize, Serialize};
+use types::ArchiveStatus;
 use wire::ShardId;
 
 pub use self::{
     inspect::{ArchiveInspection, ArchiveListing},
-    probe::{ArchiveProbe, ProbeStep, Probed, probe},
+    probe::probe,
     sample::sample,
     sweep::sweep,
     transfer::transfer,
@@ -35,13 +35,6 @@ const CHECK_INTERVAL_WHILE_FAILING: Duration = Duration::from_secs(1);
 const PING_TIMEOUT: Duration = Duration::from_secs(2);
 const BRIEF_PING_TIMEOUT: Duration = Duration::from_millis(300);
 const MAX_PROBES: usize = 4;
-
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct ArchiveStatus {
-    /// Why this server cannot use the store, until it can again.
-    pub failure: Option<String>,
-    pub traffic: Traffic,
-}
 
 pub struct ArchiveClient {
     pub opener: Mutex<Option<Opener>>,

@@ -4,37 +4,10 @@ use std::sync::Arc;
 
 use archive::Error;
 use directory::{Object, ServerId};
-use serde::{Deserialize, Serialize};
-use wire::ShardId;
+use types::{ArchiveProbe, ProbeStep, Probed};
 
 use super::{Work, spawn, sweep};
 use crate::shared::Shared;
-
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct ArchiveProbe {
-    pub url: String,
-    /// Random, and the same at every server, so that an earlier probe's objects prove nothing.
-    pub token: u64,
-    pub step: ProbeStep,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum ProbeStep {
-    Write,
-    /// Reads what another server wrote, and looks for the objects that are in the present archive.
-    Read {
-        writer: ServerId,
-    },
-    Delete,
-}
-
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Probed {
-    /// After a read: each shard that is held here, and how many of its archived objects the store lacks.
-    pub lacking: Vec<(ShardId, u64)>,
-}
 
 /// If too many probes are under way, `answer` is dropped uncalled.
 pub fn probe(

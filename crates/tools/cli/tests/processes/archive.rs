@@ -123,7 +123,7 @@ fn history_moves_to(group: &Group, url: &str) {
         &group
             .paths
             .server_folder(directory::ServerId(1))
-            .join(archive::CREDENTIALS_FILE),
+            .join(config::ARCHIVE_CREDENTIALS_FILE),
     )
     .unwrap();
     let group_folder = format!("group-{:016x}", group.api(2).directory().unwrap().group);

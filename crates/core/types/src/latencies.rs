@@ -26,7 +26,7 @@ impl Histogram {
         1_000_000, 2_500_000,
     ];
 
-    pub(crate) fn record(&mut self, took: Duration) {
+    pub fn record(&mut self, took: Duration) {
         let us = took.as_micros() as u64;
         self.counts[Self::BOUNDS_US.partition_point(|bound| *bound < us)] += 1;
         self.sum_us += us;

@@ -69,7 +69,7 @@ pub enum Dropped {
 }
 
 impl Counters {
-    pub(crate) fn count(&mut self, reason: Dropped) {
+    pub fn count(&mut self, reason: Dropped) {
         *self.dropped.entry(reason).or_default() += 1;
     }
 }

@@ -114,7 +114,7 @@ impl Spread {
     }
 
     /// Keeps only what `other` has too, so that this stands for both and flatters neither.
-    pub(crate) fn narrow_to(&mut self, other: &Self) {
+    pub fn narrow_to(&mut self, other: &Self) {
         let common = |ours: Pieces, theirs: Pieces| ours - (ours - theirs);
         for (server, pieces) in &mut self.held {
             let theirs = other

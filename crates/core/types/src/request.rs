@@ -9,11 +9,10 @@ use directory::{
 };
 use keys::SeriesSecret;
 use keys::{GroupTime, WallTime};
-use replication::Incarnation;
 use serde::{Deserialize, Serialize};
 use wire::{Fingerprint, SessionId, ShardId};
 
-use crate::{Cursor, Dropped, FeedPage, Gap, GroupStatus};
+use crate::{Cursor, Dropped, FeedPage, Gap, GroupStatus, Incarnation};
 
 /// Chosen by the caller, to match an answer to its request.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]

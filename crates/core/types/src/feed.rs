@@ -12,10 +12,25 @@ use keys::{GroupTime, WallTime};
 use serde::{Deserialize, Serialize};
 use wire::{SessionId, ShardId};
 
-use crate::LoggedReport;
-
 /// What segments are sorted by: a session, and a sequence number.
 pub type ReportKey = (SessionId, u64);
+
+/// A report as a shard's log holds it.
+pub struct LoggedReport<'a> {
+    pub session: SessionId,
+    pub seq: u64,
+    /// When its shard accepted it, by group time. It never falls, so cursors and expiry go by it.
+    pub position: GroupTime,
+    /// The same moment as a date.
+    pub received: WallTime,
+    pub payload: &'a [u8],
+}
+
+impl LoggedReport<'_> {
+    pub fn key(&self) -> ReportKey {
+        (self.session, self.seq)
+    }
+}
 
 /// Good on any server, for as long as the reports after it are kept.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -23,14 +38,14 @@ pub struct Cursor {
     pub shard: ShardId,
     /// Every report before this position has been read.
     pub from: GroupTime,
-    pub(crate) partly_read: Option<PartlyRead>,
+    pub partly_read: Option<PartlyRead>,
     /// The reader has yet to begin, which it does at the first report with this date or a later one.
-    pub(crate) since: Option<WallTime>,
+    pub since: Option<WallTime>,
 }
 
 /// Of the reports from [`Cursor::from`] and before `until`, those up to `last` have been read too.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct PartlyRead {
+pub struct PartlyRead {
     pub until: GroupTime,
     pub last: ReportKey,
 }

@@ -85,7 +85,7 @@ pub struct ServerStatus {
     pub listed_ms_ago: Option<u64>,
     /// The shards that it has been asking for some seconds, and has had no answer from.
     pub unreached: Vec<ShardId>,
-    /// The logs in which its replica has [forked](replication::Replica::has_forked). No leader hears from those.
+    /// The logs in which its replica has [forked](crate::RaftStatus::forked). No leader hears from those.
     pub forked: Vec<LogId>,
     /// Its last request to the store was answered, or there is no archive.
     pub can_use_archive: bool,
@@ -109,7 +109,7 @@ pub struct ServerStatus {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct LogStatus {
     pub seen_by: ServerId,
-    pub replica: replication::Status,
+    pub replica: crate::RaftStatus,
     /// The epoch that its sessions are given. `None` for the control group.
     pub epoch: Option<Epoch>,
     pub sessions: u64,
@@ -118,7 +118,7 @@ pub struct LogStatus {
     pub last_rekey: Option<u64>,
     /// It refuses new reports, because fewer than three of its live voters have room for them.
     pub out_of_space: bool,
-    pub archive: crate::ArchiveProgress,
+    pub archive: ArchiveProgress,
     pub history: HistoryStatus,
     pub evidence: Option<ShardEvidence>,
 }
@@ -130,6 +130,22 @@ impl GroupStatus {
         let date = ClockOffset::between(self.time?, self.date?).date_at(server.time?);
         Some(server.wall_clock.ms_ahead_of(date))
     }
+}
+
+/// How far a shard has got with the archive. Only its leader knows more than `epoch` and `bytes`.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ArchiveProgress {
+    /// No upload that was begun under earlier settings will count.
+    pub epoch: u64,
+    pub bytes: u64,
+    /// How long ago its oldest local segment was due to be archived.
+    pub behind_s: u64,
+    /// Why the last upload or deletion failed, until one succeeds.
+    pub obstacle: Option<String>,
+    /// The paths of some objects that are missing or damaged.
+    pub damaged: Vec<String>,
+    /// The path of one that the store would not give, and has not given since.
+    pub refused: Option<String>,
 }
 
 /// How safe a shard's history is. Only a leader knows of anything to repair.

@@ -98,7 +98,8 @@ impl Config {
         toml::to_string(self).expect("every field has a TOML form")
     }
 
-    pub(crate) fn check(&self) -> Result<(), ConfigError> {
+    /// For a configuration that was not [loaded](Self::load).
+    pub fn check(&self) -> Result<(), ConfigError> {
         if !self.control.ip().is_loopback() && !self.allow_remote_control {
             return Err(ConfigError::OpenControl(self.control));
         }

@@ -1,0 +1,30 @@
+//! What servers and their callers both speak of: requests, answers, status and counters.
+//!
+//! This crate lies below Raft and storage, so that a client of the API links neither.
+
+mod counters;
+mod evidence;
+mod feed;
+mod latencies;
+mod raft;
+mod request;
+mod retry_budget;
+mod status;
+mod storage;
+
+pub use counters::{Counters, Dropped};
+pub use evidence::{Census, Check, HeardFrom, ProbeRefusal, Scrub, ShardEvidence, Spread};
+pub use feed::{
+    BadCursor, Batch, BatchedReport, Cursor, FeedPage, LoggedReport, PartlyRead, ReportKey,
+};
+pub use latencies::{Histogram, Latencies};
+pub use raft::{FollowerStatus, Incarnation, RaftStatus};
+pub use request::{Answer, Page, Refusal, Refused, Report, Request, RequestId, Start, Summary};
+pub use retry_budget::RetryBudget;
+pub use status::{
+    ArchiveProgress, Gap, GroupStatus, Health, HistoryStatus, LogStatus, ServerStatus, Slowness,
+};
+pub use storage::{
+    ArchiveProbe, ArchiveStatus, CopyProgress, DiskStatus, ProbeStep, Probed, ReplicaStatus,
+    StorageStatus, Traffic,
+};

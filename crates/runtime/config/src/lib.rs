@@ -1,0 +1,13 @@
+//! The files that configure a server and a router.
+//!
+//! The offline authority writes them, and the daemon and the router read them. They are defined here so that
+//! the authority needs neither.
+
+mod founding;
+pub mod router;
+pub mod server;
+
+pub use founding::{FoundingError, read_founding_file};
+
+/// In a server's credentials folder. Its lines are like `AWS_ACCESS_KEY_ID=...`.
+pub const ARCHIVE_CREDENTIALS_FILE: &str = "archive.env";
