@@ -94,7 +94,7 @@ fn a_server_that_reaches_none_of_a_far_shards_replicas_goes_through_a_neighbour(
 }
 
 #[test]
-fn a_vehicle_that_waits_for_each_ack_is_not_held_to_a_quiet_groups_slowest_beat() {
+fn a_vehicle_that_waits_for_each_ack_is_not_held_to_a_quiet_groups_longest_batch_interval() {
     const VEHICLES: usize = 12;
     let mut world = running(Shape::calm(5, 1, VEHICLES));
     // Only a vehicle whose route leads to its own shard's leader is near enough to tell.
@@ -114,7 +114,7 @@ fn a_vehicle_that_waits_for_each_ack_is_not_held_to_a_quiet_groups_slowest_beat(
         }
         world.run_for(Duration::from_millis(1));
     }
-    // The slowest beat allows ten a second. Distance alone holds some of these vehicles to that.
+    // The longest batch interval allows ten a second. Distance alone holds some of these vehicles to that.
     assert!(
         sent.iter().any(|sent| *sent > 4 * 15),
         "only {sent:?} reports in four simulated seconds"

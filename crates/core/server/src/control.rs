@@ -18,7 +18,7 @@ use replication::{Index, Replica};
 use crate::{
     Answer, Checkpoint, Dropped, Health, Job, Outbox, Refusal, ServerStatus, encoding,
     local::Local,
-    peers::{Asked, Asker, Call, Change, Message, Reply},
+    peers::{Call, Change, Message, Reply, RequestBody, Requester},
     slow::Cap,
     wall_clocks::{self, Reading},
 };
@@ -127,20 +127,20 @@ impl Control {
     }
 
     /// Gives the question back if this replica cannot answer it.
-    pub fn on_ask(
+    pub fn on_peer_request(
         &mut self,
-        asker: Asker,
-        asked: Asked,
+        requester: Requester,
+        body: RequestBody,
         replica: &Replica,
         local: &mut Local,
-    ) -> Result<(), Asked> {
+    ) -> Result<(), RequestBody> {
         let (Some(leader), Some(committed)) = (&mut self.leader, &self.committed) else {
-            return Err(asked);
+            return Err(body);
         };
         if !local.holds_lease(replica) {
-            return Err(asked);
+            return Err(body);
         }
-        let Asked::Call { id, call, .. } = asked else {
+        let RequestBody::Call { id, call, .. } = body else {
             return Ok(());
         };
         let reply = match call {
@@ -148,10 +148,10 @@ impl Control {
                 let may_leave_routes =
                     leader
                         .slow_cap
-                        .admits(asker.origin.server, &status, &committed.layout);
+                        .admits(requester.origin.server, &status, &committed.layout);
                 leader
                     .check_ins
-                    .insert(asker.origin.server, (local.now, *status));
+                    .insert(requester.origin.server, (local.now, *status));
                 Reply::CheckedIn {
                     directory_version: committed.version,
                     may_leave_routes,
@@ -174,7 +174,7 @@ impl Control {
             }
             _ => return Ok(()),
         };
-        local.reply(LogId::Control, asker, id, reply);
+        local.reply(LogId::Control, requester, id, reply);
         Ok(())
     }
 
@@ -349,7 +349,7 @@ impl Leader {
             .servers()
             .filter(|(id, _)| !present.contains(id))
         {
-            local.post.send(id, Message::Hail);
+            local.outbox.send(id, Message::Hail);
         }
     }
 
@@ -461,7 +461,7 @@ pub(crate) fn outstanding(change: &Change, committed: &Directory) -> Vec<LogId> 
         Change::Redundancy(scheme) if committed.redundancy.scheme == *scheme => Vec::new(),
         Change::Quota(quota) if committed.quota == *quota => Vec::new(),
         Change::Credentials(list) if committed.signed.credentials.includes(list) => Vec::new(),
-        // A fresh rekey is the shards' business once the asker's own directory has the new seeds.
+        // A fresh rekey is the shards' business once the requester's own directory has the new seeds.
         _ => vec![LogId::Control],
     }
 }

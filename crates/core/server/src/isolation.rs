@@ -68,13 +68,13 @@ impl Isolation {
                 .into_iter()
                 .choose_multiple(&mut local.rng, OTHERS_PROBED)
             {
-                local.post.send(peer, Message::Probe);
+                local.outbox.send(peer, Message::Probe);
             }
         }
         if is_overdue || self.unanswered_ticks >= NO_REPLY.probe_from_ticks {
             self.last_heard
                 .into_iter()
-                .for_each(|peer| local.post.send(peer, Message::Probe));
+                .for_each(|peer| local.outbox.send(peer, Message::Probe));
         }
     }
 }

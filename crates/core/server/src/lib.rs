@@ -6,29 +6,29 @@
 //! vehicle ◀── receiver: seal ◀─tell── verdict ◀─────────────────────────────────┘
 //! ```
 //!
-//! To follow a report, read `receiver`, then `shard::leader`, then `hosted`.
+//! To follow a report, read `receiver`, then `shard::leader`, then `raft_group`.
 
-mod beat;
+mod batching;
 mod clock;
 mod cold_start;
 mod control;
 mod encoding;
 #[cfg(fuzzing)]
 pub mod fuzzing;
-mod hosted;
+mod health;
 mod interface;
 mod isolation;
 mod local;
 pub mod overload;
 mod peers;
 mod prefetch;
+mod raft_group;
 mod receiver;
 mod requests;
 mod scrubbed;
 mod server;
 mod shard;
 mod slow;
-mod vitals;
 mod wall_clocks;
 
 pub use interface::*;

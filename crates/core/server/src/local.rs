@@ -12,8 +12,8 @@ use crate::{
     clock::{Clock, Stamp},
     overload::Shedder,
     peers::{
-        Ask, Asked, Asker, Call, Detoured, Detours, DiskLevels, Gossip, Leaders, Message, Origin,
-        Post, Reply, Tell, Told,
+        Call, Detoured, Detours, DiskLevels, Gossip, Leaders, Message, Origin, PeerOutbox,
+        PeerRequest, PeerResponse, Reply, RequestBody, Requester, ResponseBody,
     },
     scrubbed::Scrubbed,
 };
@@ -37,7 +37,7 @@ pub(crate) struct Local {
     /// This server's, as last measured.
     pub disk_space: Option<DiskSpace>,
     pub scrubbed: Scrubbed,
-    pub post: Post,
+    pub outbox: PeerOutbox,
     /// The neighbours that this server suspects of being slow, or that say they are.
     pub slow_peers: BTreeSet<ServerId>,
     /// The peers whose connections have closed, and that have sent nothing since.
@@ -84,14 +84,14 @@ impl Local {
         }
     }
 
-    pub fn ask(&mut self, log: LogId, asked: Asked) {
+    pub fn request(&mut self, log: LogId, body: RequestBody) {
         if let Some(to) = self.route(log) {
-            self.post.send(
+            self.outbox.send(
                 to,
-                Message::Ask(Ask {
+                Message::Request(PeerRequest {
                     log,
                     origin: self.origin(),
-                    asked,
+                    body,
                 }),
             );
         }
@@ -123,11 +123,11 @@ impl Local {
         let placement = self.layout().placement(log).filter(|_| may_detour);
         let Some(through) = placement.and_then(|it| self.detours.way_round(to, it, self.now))
         else {
-            return self.post.send_raft(to, log, message);
+            return self.outbox.send_raft(to, log, message);
         };
         let mut bytes = Vec::new();
         message.encode(&mut bytes);
-        self.post.send(
+        self.outbox.send(
             through,
             Message::Detoured(Detoured {
                 log,
@@ -139,9 +139,9 @@ impl Local {
     }
 
     pub fn call(&mut self, log: LogId, id: u64, call: Call) {
-        self.ask(
+        self.request(
             log,
-            Asked::Call {
+            RequestBody::Call {
                 id,
                 call,
                 time_left: None,
@@ -155,39 +155,39 @@ impl Local {
     }
 
     /// Answers as `log`'s leader.
-    pub fn tell(&mut self, log: LogId, to: Asker, told: Told) {
-        self.post.send(
+    pub fn respond(&mut self, log: LogId, to: Requester, body: ResponseBody) {
+        self.outbox.send(
             to.through,
-            Message::Tell(Tell {
+            Message::Response(PeerResponse {
                 log,
                 origin: to.origin,
                 leader: Some(self.me),
-                told,
+                body,
             }),
         );
     }
 
-    pub fn reply(&mut self, log: LogId, to: Asker, id: u64, reply: Reply) {
-        self.tell(log, to, Told::Reply { id, reply });
+    pub fn reply(&mut self, log: LogId, to: Requester, id: u64, reply: Reply) {
+        self.respond(log, to, ResponseBody::Reply { id, reply });
     }
 
-    /// Answers in a way that tells the asker to look elsewhere for a leader.
-    pub fn tell_leaderless(&mut self, log: LogId, to: Asker, told: Told) {
-        self.post.send(
+    /// Answers in a way that tells the requester to look elsewhere for a leader.
+    pub fn respond_without_leader(&mut self, log: LogId, to: Requester, body: ResponseBody) {
+        self.outbox.send(
             to.through,
-            Message::Tell(Tell {
+            Message::Response(PeerResponse {
                 log,
                 origin: to.origin,
                 leader: None,
-                told,
+                body,
             }),
         );
     }
 
     /// Brings the header of the frames yet to be begun up to date.
     pub fn refresh_header(&mut self) {
-        self.post.header.stamp = self.stamp();
-        self.post.header.disk_level = self.disk_levels.of(self.me);
-        self.gossip.describe(&mut self.post.header);
+        self.outbox.header.stamp = self.stamp();
+        self.outbox.header.disk_level = self.disk_levels.of(self.me);
+        self.gossip.describe(&mut self.outbox.header);
     }
 }

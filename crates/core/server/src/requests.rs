@@ -17,7 +17,7 @@ use crate::{
     Start, control,
     local::Local,
     overload::{RetryBudget, Throttle},
-    peers::{Asked, Call, Change, Gossip, Reply},
+    peers::{Call, Change, Gossip, Reply, RequestBody},
 };
 
 /// Just over the time after which a silent replica is passed over, so that each try takes another way.
@@ -424,9 +424,9 @@ impl Open {
         self.retry_at = local.now + RETRY_AFTER;
         let time_left = ReadKind::of(&self.call).map(|_| self.give_up_at.saturating_sub(local.now));
         for &log in self.unanswered.iter().filter(|log| may_send(**log)) {
-            local.ask(
+            local.request(
                 log,
-                Asked::Call {
+                RequestBody::Call {
                     id,
                     call: self.call.clone(),
                     time_left,

@@ -34,8 +34,8 @@ pub struct VehicleSocket {
     pub dozes_until: Option<Duration>,
     /// How many datagrams can safely gather in the kernel.
     doze_limit: usize,
-    /// When the present beat ends, how many have come during it, and whether the last had too many.
-    beat: Duration,
+    /// When the present batch interval ends, how many have come during it, and whether the last had too many.
+    interval_end: Duration,
     arrivals: usize,
     is_flooded: bool,
     counters: SocketCounters,
@@ -54,7 +54,7 @@ impl VehicleSocket {
         Ok(Self {
             dozes_until: None,
             doze_limit: socket.receive_buffer_bytes()? / BUFFER_BYTES_A_DATAGRAM,
-            beat: Duration::ZERO,
+            interval_end: Duration::ZERO,
             arrivals: 0,
             is_flooded: false,
             socket,
@@ -80,7 +80,7 @@ impl VehicleSocket {
         registry: &Registry,
         token: Token,
     ) -> io::Result<()> {
-        if mem::replace(&mut self.beat, until) != until {
+        if mem::replace(&mut self.interval_end, until) != until {
             self.is_flooded = mem::take(&mut self.arrivals) > self.doze_limit;
         }
         let dozes_until = (until > now && !self.is_flooded).then_some(until);

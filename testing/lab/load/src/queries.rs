@@ -30,7 +30,7 @@ const MAX_READERS_PER_STREAM: usize = 1024;
 /// One that has waited this long for a thread fails. Or once the driver had fallen behind, it would send every
 /// query with no time left.
 const MAX_LATENESS: Duration = Duration::from_secs(1);
-/// A read waits for a beat and two round trips, so it is latency that limits the audit.
+/// A read waits for a batch and two round trips, so it is latency that limits the audit.
 const AUDITORS: usize = 256;
 /// A query is skipped if this many draws find no vehicle that has had a session.
 const MAX_DRAWS: usize = 1000;

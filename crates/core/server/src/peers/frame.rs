@@ -66,7 +66,7 @@ impl Frame {
 }
 
 /// This turn's outgoing frames.
-pub(crate) struct Post {
+pub(crate) struct PeerOutbox {
     me: ServerId,
     /// Goes on frames begun from now on.
     pub header: Header,
@@ -76,7 +76,7 @@ pub(crate) struct Post {
     pub to_self: VecDeque<Message>,
 }
 
-impl Post {
+impl PeerOutbox {
     pub fn new(me: ServerId) -> Self {
         Self {
             me,

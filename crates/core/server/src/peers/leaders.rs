@@ -1,6 +1,6 @@
 //! Whom to ask about each log. A wrong guess costs one extra hop, or a resend.
 //!
-//! Asks are sent again only when there is reason to think that they were lost: a new leader, a refusal or
+//! Requests are sent again only when there is reason to think that they were lost: a new leader, a refusal or
 //! a closed connection. Silence is no such reason, or an overloaded leader would get everything twice.
 
 use std::{collections::BTreeMap, time::Duration};
@@ -8,7 +8,7 @@ use std::{collections::BTreeMap, time::Duration};
 use directory::{Layout, LogId, Placement, ServerId};
 
 /// Longer than a far round trip and a commit, and no longer than it takes replicas to miss their leader.
-pub(crate) const ASK_TIMEOUT: Duration = Duration::from_millis(300);
+pub(crate) const REQUEST_TIMEOUT: Duration = Duration::from_millis(300);
 /// How long to keep going through another replica to a leader that we could not reach ourselves.
 const DETOUR: Duration = Duration::from_secs(3);
 /// Likewise through a neighbour. It is longer, because finding that way again takes several timeouts.
@@ -16,7 +16,7 @@ const LONG_DETOUR: Duration = Duration::from_secs(30);
 
 /// For this long after a change of leader, late messages from before it are not believed.
 const STALE_MESSAGES_LAST: Duration = Duration::from_secs(3);
-/// A log that refuses asks for longer than this is not just changing its leader.
+/// A log that refuses requests for longer than this is not just changing its leader.
 const FAILOVER_TIMEOUT: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
@@ -25,7 +25,7 @@ pub(crate) struct Leaders(BTreeMap<LogId, Route>);
 #[derive(Default)]
 struct Route {
     to: Option<ServerId>,
-    /// The first ask since a leader last answered.
+    /// The first request since a leader last answered.
     waiting_since: Option<Duration>,
     answered_at: Option<Duration>,
     /// The leader that we last gave up on, and when.
@@ -41,7 +41,7 @@ struct Route {
     deposed: Option<(ServerId, Duration)>,
     /// The term of the last hint, and when it came.
     hinted: Option<(u64, Duration)>,
-    /// When an ask was first refused for want of a leader, if nothing has been heard of one since.
+    /// When a request was first refused for want of a leader, if nothing has been heard of one since.
     refused_since: Option<Duration>,
 }
 
@@ -65,7 +65,7 @@ impl Route {
             .expect("the cycle is endless")
     }
 
-    /// Returns whether earlier asks may have gone to someone who will never answer them.
+    /// Returns whether earlier requests may have gone to someone who will never answer them.
     fn follow(&mut self, leader: ServerId, now: Duration) -> bool {
         let previous = self.leader.replace(leader);
         if let Some(previous) = previous.filter(|previous| *previous != leader) {
@@ -78,7 +78,7 @@ impl Route {
 }
 
 impl Leaders {
-    /// Where to send an ask now. After silence it moves on to the log's next replica. After a majority
+    /// Where to send a request now. After silence it moves on to the log's next replica. After a majority
     /// of those it tries a `neighbour`, in case it is only our own links that are at fault.
     pub fn route(
         &mut self,
@@ -92,7 +92,7 @@ impl Leaders {
             .to
             .filter(|to| placement.holders.contains(to))
             .unwrap_or(placement.target[0]);
-        let is_silent = now >= *route.waiting_since.get_or_insert(now) + ASK_TIMEOUT;
+        let is_silent = now >= *route.waiting_since.get_or_insert(now) + REQUEST_TIMEOUT;
         if route
             .neighbour
             .take_if(|(_, since)| is_silent || now >= *since + LONG_DETOUR)
@@ -152,7 +152,7 @@ impl Leaders {
         route.follow(leader, now) || is_new_term
     }
 
-    /// A replica knew of no leader that could take an ask. Returns whether there may yet be one soon.
+    /// A replica knew of no leader that could take a request. Returns whether there may yet be one soon.
     pub fn refused(&mut self, log: LogId, now: Duration) -> bool {
         now < *self
             .0

@@ -1,7 +1,7 @@
 //! What one server can say to another, Raft aside.
 //!
-//! Nearly all of it is an [`Ask`] to the leader of some log and the [`Tell`] that answers it. A
-//! replica that does not lead passes an ask on, once, and the tell comes back the same way. So a
+//! Nearly all of it is a [`PeerRequest`] to the leader of some log and the [`PeerResponse`] that answers it. A
+//! replica that does not lead passes a request on, once, and the response comes back the same way. So a
 //! server need not know who leads, or even be able to reach them.
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
@@ -23,8 +23,8 @@ use crate::{
 
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Message {
-    Ask(Ask),
-    Tell(Tell),
+    Request(PeerRequest),
+    Response(PeerResponse),
 
     WhatTime {
         run: u64,
@@ -41,7 +41,7 @@ pub(crate) enum Message {
     Hail,
     /// From a shard's leader, which is called with the outcome.
     Transfer(crate::Transfer),
-    /// Whom to ask about a log from now on. It is only a hint: the asks themselves will show.
+    /// Whom to ask about a log from now on. It is only a hint: the requests themselves will show.
     Leader {
         log: LogId,
         leader: ServerId,
@@ -71,22 +71,22 @@ pub(crate) struct Origin {
 
 /// The way back to an origin.
 #[derive(Clone, Copy)]
-pub(crate) struct Asker {
+pub(crate) struct Requester {
     pub origin: Origin,
-    /// The origin's own server, or the one that passed its ask on.
+    /// The origin's own server, or the one that passed its request on.
     pub through: ServerId,
 }
 
 #[derive(Serialize, Deserialize)]
-pub(crate) struct Ask {
+pub(crate) struct PeerRequest {
     pub log: LogId,
     pub origin: Origin,
-    pub asked: Asked,
+    pub body: RequestBody,
 }
 
 #[derive(Serialize, Deserialize)]
-pub(crate) enum Asked {
-    /// One beat's [`Forwarded`](crate::shard::Forwarded) packets and hellos, end to end.
+pub(crate) enum RequestBody {
+    /// One batch interval's [`Forwarded`](crate::shard::Forwarded) packets and hellos, end to end.
     Verdicts(Bytes),
     Call {
         id: u64,
@@ -97,16 +97,16 @@ pub(crate) enum Asked {
 }
 
 #[derive(Serialize, Deserialize)]
-pub(crate) struct Tell {
+pub(crate) struct PeerResponse {
     pub log: LogId,
     pub origin: Origin,
     /// Who answered, if it was a leader fit to.
     pub leader: Option<ServerId>,
-    pub told: Told,
+    pub body: ResponseBody,
 }
 
 #[derive(Serialize, Deserialize)]
-pub(crate) enum Told {
+pub(crate) enum ResponseBody {
     Verdicts {
         offer: Offer,
         verdicts: Vec<(u64, Verdict)>,
@@ -228,7 +228,7 @@ pub(crate) enum Reply {
     },
 }
 
-impl Told {
+impl ResponseBody {
     /// The receiver holds on to these packets or, if this lasts, asks their vehicles to try again.
     pub fn no_leader(ids: impl Iterator<Item = u64>) -> Self {
         Self::Verdicts {

@@ -9,7 +9,10 @@ mod message;
 
 pub(crate) use detours::{Detoured, Detours};
 pub(crate) use disks::{DiskLevels, LowDiskPolicy};
-pub(crate) use frame::{Frame, Header, Post};
+pub(crate) use frame::{Frame, Header, PeerOutbox};
 pub(crate) use gossip::Gossip;
-pub(crate) use leaders::{ASK_TIMEOUT, Leaders};
-pub(crate) use message::{Ask, Asked, Asker, Call, Change, Message, Origin, Reply, Tell, Told};
+pub(crate) use leaders::{Leaders, REQUEST_TIMEOUT};
+pub(crate) use message::{
+    Call, Change, Message, Origin, PeerRequest, PeerResponse, Reply, RequestBody, Requester,
+    ResponseBody,
+};

@@ -1,4 +1,4 @@
-//! The questions that wait for the beat, to go to each shard as one ask.
+//! The questions that wait for the batch interval, to go to each shard as one request.
 
 use std::collections::BTreeMap;
 
@@ -6,10 +6,10 @@ use directory::LogId;
 use wire::ShardId;
 
 use super::unanswered::Unanswered;
-use crate::{encoding, local::Local, peers::Asked, shard::Forwarded};
+use crate::{encoding, local::Local, peers::RequestBody, shard::Forwarded};
 
-/// There is no gain in batching more, so an ask this long goes at once.
-const FULL_ASK_BYTES: usize = 256 << 10;
+/// There is no gain in batching more, so a request this long goes at once.
+const FULL_REQUEST_BYTES: usize = 256 << 10;
 
 /// Shards whose home is this server's site, and all others.
 #[derive(Clone, Copy, Default)]
@@ -57,12 +57,12 @@ impl Forwards {
     pub fn send(&mut self, going: Reach, unanswered: &mut Unanswered, local: &mut Local) {
         let goes = |_: &ShardId, batch: &mut Batch| {
             (if batch.is_near { going.near } else { going.far })
-                || batch.bytes.len() >= FULL_ASK_BYTES
+                || batch.bytes.len() >= FULL_REQUEST_BYTES
         };
         for (shard, batch) in self.0.extract_if(.., goes) {
             let bytes = batch.bytes.into();
             unanswered.push(shard, &bytes, batch.last_id, local.now);
-            local.ask(LogId::Shard(shard), Asked::Verdicts(bytes));
+            local.request(LogId::Shard(shard), RequestBody::Verdicts(bytes));
         }
     }
 }

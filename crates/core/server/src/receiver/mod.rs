@@ -27,7 +27,7 @@ use crate::{
     Dropped, Outbox, ReturnPath, encoding,
     local::Local,
     overload::Class,
-    peers::{ASK_TIMEOUT, Asked, Call},
+    peers::{Call, REQUEST_TIMEOUT, RequestBody},
     shard::{Forwarded, Offer, Packet, Run, Verdict},
 };
 
@@ -321,7 +321,7 @@ impl Receiver {
             let mut batch = Vec::new();
             waiting.for_each(|forwarded| encoding::put(&forwarded, &mut batch));
             if !batch.is_empty() {
-                local.ask(log, Asked::Verdicts(batch.into()));
+                local.request(log, RequestBody::Verdicts(batch.into()));
             }
         }
     }
@@ -348,7 +348,8 @@ impl Receiver {
     }
 
     pub fn overdue_shards(&self, now: Duration) -> impl Iterator<Item = ShardId> {
-        self.unanswered.owed_since(now.saturating_sub(ASK_TIMEOUT))
+        self.unanswered
+            .owed_since(now.saturating_sub(REQUEST_TIMEOUT))
     }
 
     pub fn forget_the_old(&mut self, local: &mut Local) {

@@ -11,9 +11,9 @@ use crate::{Answer, Refusal};
 impl Server {
     pub(super) fn offer_initial_voters(&self) -> Result<Answer, Refusal> {
         let initial_voters: Option<_> = self
-            .hosted
+            .raft_groups
             .values()
-            .map(|hosted| hosted.replica.untouched_incarnation())
+            .map(|raft_group| raft_group.replica.untouched_incarnation())
             .collect();
         initial_voters
             .filter(|_| self.directory().version == 0)
@@ -22,11 +22,11 @@ impl Server {
     }
 
     pub(super) fn bootstrap(&mut self, initial_voters: &[Incarnation]) -> Result<Answer, Refusal> {
-        let (mut unsaved, mut can_take_part) = (Vec::new(), self.hosted.is_empty());
-        for (&log, hosted) in &mut self.hosted {
+        let (mut unsaved, mut can_take_part) = (Vec::new(), self.raft_groups.is_empty());
+        for (&log, raft_group) in &mut self.raft_groups {
             let (is_named, is_blank) = (
-                hosted.replica.bootstrap(initial_voters),
-                hosted.replica.recovery() == RecoveryState::Blank,
+                raft_group.replica.bootstrap(initial_voters),
+                raft_group.replica.recovery() == RecoveryState::Blank,
             );
             can_take_part |= is_named || !is_blank;
             unsaved.extend((is_named && is_blank).then_some(log));

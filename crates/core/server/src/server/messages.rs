@@ -6,13 +6,15 @@ use keys::NonceRange;
 use super::Server;
 use crate::{
     Dropped, Job, Outbox,
-    peers::{Ask, Asked, Asker, Detoured, Message, Reply, Tell, Told},
+    peers::{
+        Detoured, Message, PeerRequest, PeerResponse, Reply, RequestBody, Requester, ResponseBody,
+    },
     shard::Forwarded,
 };
 
 impl Server {
-    pub(super) fn read_own_post(&mut self, out: &mut Outbox) {
-        while let Some(message) = self.local.post.to_self.pop_front() {
+    pub(super) fn handle_messages_to_self(&mut self, out: &mut Outbox) {
+        while let Some(message) = self.local.outbox.to_self.pop_front() {
             self.on_message(self.local.me, message, out);
         }
     }
@@ -20,19 +22,22 @@ impl Server {
     pub(super) fn on_message(&mut self, from: ServerId, message: Message, out: &mut Outbox) {
         let (wall, local) = (self.wall_clock(), &mut self.local);
         match message {
-            Message::Ask(ask) => self.on_ask(from, ask, out),
-            Message::Tell(tell) if tell.origin == local.origin() => self.on_tell(from, tell, out),
-            Message::Tell(tell) if tell.origin.server != local.me => {
-                tell.leader
-                    .inspect(|&leader| self.on_leader_heard(tell.log, leader, from));
+            Message::Request(request) => self.on_peer_request(from, request, out),
+            Message::Response(response) if response.origin == local.origin() => {
+                self.on_peer_response(from, response, out)
+            }
+            Message::Response(response) if response.origin.server != local.me => {
+                response
+                    .leader
+                    .inspect(|&leader| self.on_leader_heard(response.log, leader, from));
                 self.local
-                    .post
-                    .send(tell.origin.server, Message::Tell(tell))
+                    .outbox
+                    .send(response.origin.server, Message::Response(response))
             }
             Message::WhatTime { run, asked_at } => {
                 if let Some(wall) = wall {
                     let answer = local.clock.answer(wall, local.now);
-                    local.post.send(
+                    local.outbox.send(
                         from,
                         Message::Time {
                             run,
@@ -53,7 +58,7 @@ impl Server {
             }
             Message::WantDirectory => {
                 if let Some(copy) = local.gossip.give(local.now) {
-                    local.post.send(from, copy);
+                    local.outbox.send(from, copy);
                 }
             }
             Message::Directory(directory, secrets) => {
@@ -67,20 +72,20 @@ impl Server {
                     self.resend(log);
                 }
             }
-            Message::Probe => local.post.send(from, Message::ProbeReply),
-            Message::ProbeReply => self.vitals.isolation.on_probe_reply(),
+            Message::Probe => local.outbox.send(from, Message::ProbeReply),
+            Message::ProbeReply => self.health_monitor.isolation.on_probe_reply(),
             Message::Pulse(pulse) => self.slow.on_pulse(from, pulse, local.now),
             Message::Suspicion(suspicion) => {
                 self.slow.on_suspicion(from, suspicion, local);
-                self.hosted
+                self.raft_groups
                     .values_mut()
-                    .for_each(|hosted| hosted.replace_a_slow_leader(&self.slow, local));
+                    .for_each(|raft_group| raft_group.replace_a_slow_leader(&self.slow, local));
             }
             Message::Detoured(detoured) => self.on_detoured(from, detoured),
             Message::Read(message) => out.jobs.push(Job::Receive { from, message }),
             Message::Hail | Message::Padding(_) => {}
             // For an earlier process of this server.
-            Message::Tell(_) | Message::Time { .. } => {}
+            Message::Response(_) | Message::Time { .. } => {}
         }
     }
 
@@ -90,72 +95,77 @@ impl Server {
             .layout()
             .placement(log)
             .is_some_and(|it| detoured.stays_within(it, sender));
-        let Some(hosted) = self.hosted.get_mut(&log).filter(|_| is_sound) else {
+        let Some(raft_group) = self.raft_groups.get_mut(&log).filter(|_| is_sound) else {
             return;
         };
         if to != local.me {
             if from == sender {
-                local.post.send(to, Message::Detoured(detoured));
+                local.outbox.send(to, Message::Detoured(detoured));
             }
         } else if let Ok(message) = replication::Message::decode(detoured.message) {
             local.detours.on_detoured(from, local.now);
-            hosted.step(from, message, local);
+            raft_group.step(from, message, local);
         }
     }
 
-    fn on_ask(&mut self, from: ServerId, Ask { log, origin, asked }: Ask, out: &mut Outbox) {
-        let (local, asker) = (
+    fn on_peer_request(
+        &mut self,
+        from: ServerId,
+        PeerRequest { log, origin, body }: PeerRequest,
+        out: &mut Outbox,
+    ) {
+        let (local, requester) = (
             &mut self.local,
-            Asker {
+            Requester {
                 origin,
                 through: from,
             },
         );
-        let (asked, leader) = match self.hosted.get_mut(&log) {
-            Some(hosted) => match hosted.on_ask(asker, asked, local, out) {
+        let (body, leader) = match self.raft_groups.get_mut(&log) {
+            Some(raft_group) => match raft_group.on_peer_request(requester, body, local, out) {
                 Ok(()) => return,
-                Err(asked) => (asked, hosted.other_leader(local)),
+                Err(body) => (body, raft_group.other_leader(local)),
             },
             // A neighbour that cannot reach the replicas itself.
             None if from == origin.server && from != local.me => {
-                (asked, local.route(log).filter(|to| *to != local.me))
+                (body, local.route(log).filter(|to| *to != local.me))
             }
-            None => (asked, None),
+            None => (body, None),
         };
-        match (leader.filter(|_| from == origin.server), asked) {
-            (Some(leader), asked) => local
-                .post
-                .send(leader, Message::Ask(Ask { log, origin, asked })),
-            (None, Asked::Verdicts(batch)) => {
-                local.tell_leaderless(
+        match (leader.filter(|_| from == origin.server), body) {
+            (Some(leader), body) => local
+                .outbox
+                .send(leader, Message::Request(PeerRequest { log, origin, body })),
+            (None, RequestBody::Verdicts(batch)) => {
+                local.respond_without_leader(
                     log,
-                    asker,
-                    Told::no_leader(Forwarded::all_in(&batch).map(|item| item.id())),
+                    requester,
+                    ResponseBody::no_leader(Forwarded::all_in(&batch).map(|item| item.id())),
                 );
             }
             // Whoever called will call again.
-            (None, Asked::Call { .. }) => {}
+            (None, RequestBody::Call { .. }) => {}
         }
     }
 
-    fn on_tell(
+    fn on_peer_response(
         &mut self,
         from: ServerId,
-        Tell {
-            log, leader, told, ..
-        }: Tell,
+        PeerResponse {
+            log, leader, body, ..
+        }: PeerResponse,
         out: &mut Outbox,
     ) {
         let local = &mut self.local;
-        match (told, log) {
+        match (body, log) {
             // They will be sent again as soon as there is a leader, which is sooner than vehicles would.
-            (Told::Verdicts { .. }, _)
+            (ResponseBody::Verdicts { .. }, _)
                 if leader.is_none() && local.leaders.refused(log, local.now) => {}
-            (Told::Verdicts { offer, verdicts }, _) => {
+            (ResponseBody::Verdicts { offer, verdicts }, _) => {
                 self.receiver.on_verdicts(verdicts, offer, local, out)
             }
             (
-                Told::Reply {
+                ResponseBody::Reply {
                     id,
                     reply: Reply::Nonces { grant },
                 },
@@ -166,7 +176,7 @@ impl Server {
                     .granted(id, NonceRange { shard, grant });
             }
             (
-                Told::Reply {
+                ResponseBody::Reply {
                     reply:
                         Reply::CheckedIn {
                             directory_version,
@@ -180,33 +190,35 @@ impl Server {
                 date.into_iter()
                     .for_each(|agreed| local.clock.set_date(agreed, local.now));
                 self.slow.may_leave_routes = may_leave_routes;
-                self.vitals.current_version = Some(directory_version);
+                self.health_monitor.current_version = Some(directory_version);
                 local.gossip.confirm(directory_version);
             }
             (
-                Told::Reply {
+                ResponseBody::Reply {
                     reply: Reply::NotAMember,
                     ..
                 },
                 _,
             ) => {
-                self.hosted
+                self.raft_groups
                     .get_mut(&log)
                     .into_iter()
-                    .for_each(|hosted| hosted.has_left = true);
+                    .for_each(|raft_group| raft_group.has_left = true);
             }
             (
-                Told::Reply {
+                ResponseBody::Reply {
                     reply: Reply::Inventory(reply),
                     ..
                 },
                 _,
             ) => {
-                if let Some(hosted) = self.hosted.get_mut(&log) {
-                    hosted.on_inventory_reply(*reply, local, out);
+                if let Some(raft_group) = self.raft_groups.get_mut(&log) {
+                    raft_group.on_inventory_reply(*reply, local, out);
                 }
             }
-            (Told::Reply { id, reply }, _) => self.requests.on_reply(log, id, reply, local, out),
+            (ResponseBody::Reply { id, reply }, _) => {
+                self.requests.on_reply(log, id, reply, local, out)
+            }
         }
         leader
             .into_iter()

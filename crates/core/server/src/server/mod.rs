@@ -2,7 +2,7 @@
 //!
 //! It works in *turns*. The caller feeds it everything that has arrived, and then ends the turn,
 //! which makes at most one write to the log and one frame for each peer. Which turns forward and
-//! propose is decided by the [`Beat`].
+//! propose is decided by the [`BatchTimer`].
 
 mod bootstrap;
 mod messages;
@@ -20,17 +20,17 @@ use crate::{
     Counters, Done, Dropped, Health, Job, LogBatch, LogChange, LogStatus, Outbox, Proofs, Request,
     RequestId, ReturnPath, Saved, SavedDirectory, SavedReplica, ServerStatus, Slowness,
     WorkedHandshake,
-    beat::Beat,
+    batching::BatchTimer,
     clock::Clock,
-    hosted::Hosted,
+    health::HealthMonitor,
     local::Local,
-    peers::{Detours, Frame, Gossip, Leaders, Message, Post},
+    peers::{Detours, Frame, Gossip, Leaders, Message, PeerOutbox},
+    raft_group::RaftGroup,
     receiver::Receiver,
     requests::Requests,
     scrubbed::Scrubbed,
     shard::Reads,
     slow::SlowServers,
-    vitals::Vitals,
 };
 
 /// A stopping server goes on answering for this long, so that routes leave it before it goes.
@@ -56,16 +56,16 @@ pub struct Server {
     receiver: Receiver,
     disk_key: Secret,
     saved_series: u16,
-    hosted: BTreeMap<LogId, Hosted>,
+    raft_groups: BTreeMap<LogId, RaftGroup>,
     requests: Requests,
-    vitals: Vitals,
+    health_monitor: HealthMonitor,
     slow: SlowServers,
     replace_after: Duration,
     /// The wall clock as of the last turn, and when that was.
     wall: Option<(Duration, Duration)>,
     disk: Option<DiskUsage>,
     can_use_archive: bool,
-    beat: Beat,
+    batch_timer: BatchTimer,
     /// The log write that has been begun.
     changes: Vec<(LogId, LogChange)>,
     last_batch: u64,
@@ -100,10 +100,10 @@ impl Server {
         let gossip = Gossip::new(founding, directory, secrets);
         let mut rng = ChaCha12Rng::from_seed(seed);
         let run = rng.random();
-        let (clock, leaders, post, counters) = (
+        let (clock, leaders, outbox, counters) = (
             Clock::new(run),
             Leaders::default(),
-            Post::new(me),
+            PeerOutbox::new(me),
             Counters::default(),
         );
         let local = Local {
@@ -117,7 +117,7 @@ impl Server {
             disk_levels: Default::default(),
             disk_space: None,
             scrubbed: Default::default(),
-            post,
+            outbox,
             slow_peers: Default::default(),
             hung_up: Default::default(),
             counters,
@@ -134,15 +134,15 @@ impl Server {
             disk_key,
             saved_series: 0,
             local,
-            hosted: BTreeMap::new(),
+            raft_groups: BTreeMap::new(),
             requests: Requests::default(),
-            vitals: Vitals::new(now),
+            health_monitor: HealthMonitor::new(now),
             slow: SlowServers::new(now),
             replace_after,
             wall: None,
             disk: None,
             can_use_archive: true,
-            beat: Beat::new(now),
+            batch_timer: BatchTimer::new(now),
             changes: Vec::new(),
             last_batch: 0,
             proofs: None,
@@ -219,11 +219,11 @@ impl Server {
         if let Some(stamp) = frame.header.stamp {
             local.clock.hear(stamp);
             if local.clock.is_of_later_era(stamp) {
-                self.vitals.ask_time([from], local);
+                self.health_monitor.ask_time([from], local);
             }
-            self.vitals.has_time = Some(from);
+            self.health_monitor.has_time = Some(from);
         }
-        self.vitals.isolation.on_frame(from, local);
+        self.health_monitor.isolation.on_frame(from, local);
         local.detours.on_frame(from, now);
         local.hung_up.remove(&from);
         local.disk_levels.set(from, frame.header.disk_level);
@@ -235,11 +235,11 @@ impl Server {
             local.gossip.compare_with(from, &frame.header);
         }
         if local.gossip.should_ask(&frame.header, now) {
-            local.post.send(from, Message::WantDirectory);
+            local.outbox.send(from, Message::WantDirectory);
         }
         for (log, message) in frame.raft {
-            if let Some(hosted) = self.hosted.get_mut(&log) {
-                hosted.step(from, message, local);
+            if let Some(raft_group) = self.raft_groups.get_mut(&log) {
+                raft_group.step(from, message, local);
             }
         }
         for message in frame.messages {
@@ -253,9 +253,9 @@ impl Server {
         let local = &mut self.local;
         local.now = now;
         local.hung_up.insert(peer);
-        self.hosted
+        self.raft_groups
             .values_mut()
-            .for_each(|hosted| hosted.replica.leader_lost(peer));
+            .for_each(|raft_group| raft_group.replica.leader_lost(peer));
         for log in local
             .leaders
             .disconnected(peer, &local.gossip.directory().layout, now)
@@ -273,7 +273,7 @@ impl Server {
     pub fn on_done(&mut self, now: Duration, done: Done) {
         self.local.now = now;
         if let Done::Send { to, message } = done {
-            return self.local.post.send(to, Message::Read(message));
+            return self.local.outbox.send(to, Message::Read(message));
         }
         let log = match &done {
             Done::Send { .. } => unreachable!("it has been sent"),
@@ -283,9 +283,9 @@ impl Server {
                     .disk
                     .synced(*batch, now, &mut self.local.counters.latencies.sync);
                 return self
-                    .hosted
+                    .raft_groups
                     .values_mut()
-                    .for_each(|hosted| hosted.replica.synced(*batch));
+                    .for_each(|raft_group| raft_group.replica.synced(*batch));
             }
             Done::Checkpointed { log, .. } | Done::Fetched { log, .. } => *log,
             Done::Flushed { shard, .. }
@@ -308,17 +308,20 @@ impl Server {
             }
             Done::Read { id, .. } => LogId::Shard(Reads::shard_of(*id)),
         };
-        if let Some(hosted) = self.hosted.get_mut(&log) {
-            hosted.on_done(done, &mut self.local);
+        if let Some(raft_group) = self.raft_groups.get_mut(&log) {
+            raft_group.on_done(done, &mut self.local);
         }
     }
 
     /// Takes a fresh measurement of the disk. The memtables count as written, since they soon must be.
     pub fn on_disk_usage(&mut self, mut usage: DiskUsage) {
         self.local.disk_space = Some(usage.space);
-        usage.space = usage
-            .space
-            .after(self.hosted.values().map(Hosted::unflushed_bytes).sum());
+        usage.space = usage.space.after(
+            self.raft_groups
+                .values()
+                .map(RaftGroup::unflushed_bytes)
+                .sum(),
+        );
         let Local {
             me, disk_levels, ..
         } = &mut self.local;
@@ -348,35 +351,45 @@ impl Server {
         self.follow_directory(out);
         self.local.refresh_header();
 
-        let going = self.beat.forwards(self.receiver.waiting(), &self.local);
+        let going = self
+            .batch_timer
+            .forwards(self.receiver.waiting(), &self.local);
         self.receiver.forward(going, &mut self.local);
         self.receiver.forget_the_old(&mut self.local);
-        self.read_own_post(out);
-        if self.beat.proposes(self.has_proposal(), &self.local) {
-            self.hosted
+        self.handle_messages_to_self(out);
+        if self.batch_timer.proposes(self.has_proposal(), &self.local) {
+            self.raft_groups
                 .values_mut()
-                .for_each(|hosted| hosted.propose(&mut self.local, out));
+                .for_each(|raft_group| raft_group.propose(&mut self.local, out));
         }
-        if self.beat.ticks(&self.local) {
+        if self.batch_timer.ticks(&self.local) {
             self.tick(out);
-            self.read_own_post(out);
+            self.handle_messages_to_self(out);
         }
         self.replicate(out);
-        self.local.flushes_unwritten = self.hosted.values().map(Hosted::memtables_flushing).sum();
-        self.local.bytes_unwritten = self.hosted.values().map(Hosted::bytes_flushing).sum();
-        self.slow.end_turn(&self.hosted, &mut self.local);
+        self.local.flushes_unwritten = self
+            .raft_groups
+            .values()
+            .map(RaftGroup::memtables_flushing)
+            .sum();
+        self.local.bytes_unwritten = self
+            .raft_groups
+            .values()
+            .map(RaftGroup::bytes_flushing)
+            .sum();
+        self.slow.end_turn(&self.raft_groups, &mut self.local);
         // Verdicts for our own receiver go out in this turn.
-        self.read_own_post(out);
+        self.handle_messages_to_self(out);
 
         self.update_proofs(out);
 
         let Local {
-            post,
+            outbox,
             gossip,
             counters,
             ..
         } = &mut self.local;
-        for (to, frame) in post
+        for (to, frame) in outbox
             .take_frames()
             .filter(|(to, _)| !gossip.directory().layout.removed.contains(to))
         {
@@ -384,26 +397,27 @@ impl Server {
             counters.frame_bytes_sent += frame.len() as u64;
             out.frames.push((to, frame));
         }
-        self.beat.plan_proposal(self.has_proposal(), &self.local);
-        let due = self.beat.next_turn(self.receiver.waiting());
+        self.batch_timer
+            .plan_proposal(self.has_proposal(), &self.local);
+        let due = self.batch_timer.next_turn(self.receiver.waiting());
         self.slow.checks.ended_turn(due, now);
         due
     }
 
     /// A datagram that arrives before this would only wait, so it need not wake anyone.
     pub fn takes_datagrams_at(&self) -> Duration {
-        self.beat.takes_datagrams_at(self.local.now)
+        self.batch_timer.takes_datagrams_at(self.local.now)
     }
 
     /// Nothing that arrives before this need wake anyone.
     pub fn rests_until(&self) -> Duration {
-        self.beat
+        self.batch_timer
             .rests_until(self.receiver.waiting(), self.local.now)
     }
 
     pub fn health(&self) -> Health {
         let health = self
-            .vitals
+            .health_monitor
             .health(self.receiver.nonces.sealer.is_some(), &self.local);
         match (health, self.slowness()) {
             _ if self.stopping_since.is_some() => Health::Stopping,
@@ -442,16 +456,16 @@ impl Server {
 
     /// The logs that are held here, as this server's replicas see them.
     pub fn logs(&self) -> Vec<(LogId, LogStatus)> {
-        self.hosted
+        self.raft_groups
             .iter()
-            .map(|(&log, hosted)| (log, hosted.status(&self.local)))
+            .map(|(&log, raft_group)| (log, raft_group.status(&self.local)))
             .collect()
     }
 
     pub fn replicas(&self) -> Vec<ReplicaState> {
-        self.hosted
+        self.raft_groups
             .values()
-            .map(|hosted| hosted.state(self.local.now))
+            .map(|raft_group| raft_group.state(self.local.now))
             .collect()
     }
 
@@ -469,23 +483,23 @@ impl Server {
         self.stopping_since
             .is_some_and(|since| self.local.now >= since + LINGER)
             && self
-                .hosted
+                .raft_groups
                 .values()
-                .all(|hosted| hosted.replica.leading().is_none())
+                .all(|raft_group| raft_group.replica.leading().is_none())
     }
 
     /// What it tells the control group of itself.
     pub fn status(&self) -> ServerStatus {
         let health = self.health();
         let fetching = self
-            .hosted
+            .raft_groups
             .iter()
-            .filter(|(_, hosted)| hosted.is_fetching())
+            .filter(|(_, raft_group)| raft_group.is_fetching())
             .map(|(&log, _)| log);
         let forked = self
-            .hosted
+            .raft_groups
             .iter()
-            .filter(|(_, hosted)| hosted.replica.has_forked())
+            .filter(|(_, raft_group)| raft_group.replica.has_forked())
             .map(|(&log, _)| log);
         let wall_clock = WallTime::from_unix(self.wall_clock().unwrap_or_default());
         ServerStatus {
@@ -499,7 +513,7 @@ impl Server {
                 .scrubbed
                 .listed_at
                 .map(|at| (self.local.now - at).as_millis() as u64),
-            unreached: self.vitals.unreached(self.local.now),
+            unreached: self.health_monitor.unreached(self.local.now),
             forked: forked.collect(),
             can_use_archive: self.can_use_archive,
             slow: self.slowness(),
@@ -519,18 +533,23 @@ impl Server {
     }
 
     fn has_proposal(&self) -> bool {
-        self.hosted.values().any(Hosted::has_proposal)
+        self.raft_groups.values().any(RaftGroup::has_proposal)
     }
 
     /// Sends and writes what every replica has made ready.
     fn replicate(&mut self, out: &mut Outbox) {
         let number = self.last_batch + 1;
-        for (&log, hosted) in &mut self.hosted {
-            if let Some(change) = hosted.end_turn(number, &mut self.output, &mut self.local, out) {
+        for (&log, raft_group) in &mut self.raft_groups {
+            if let Some(change) =
+                raft_group.end_turn(number, &mut self.output, &mut self.local, out)
+            {
                 self.changes.push((log, change));
             }
         }
-        if self.beat.writes(!self.changes.is_empty(), &self.local) {
+        if self
+            .batch_timer
+            .writes(!self.changes.is_empty(), &self.local)
+        {
             self.last_batch = number;
             self.slow.checks.disk.wrote(number, self.local.now);
             out.log = Some(LogBatch {
@@ -542,9 +561,9 @@ impl Server {
 
     fn update_proofs(&mut self, out: &mut Outbox) {
         let proofs = self
-            .hosted
+            .raft_groups
             .iter()
-            .filter_map(|(&log, hosted)| Some((log, hosted.replica.proof()?)));
+            .filter_map(|(&log, raft_group)| Some((log, raft_group.replica.proof()?)));
         if self
             .proofs
             .as_ref()
@@ -560,34 +579,36 @@ impl Server {
         let local = &mut self.local;
         if local.stamp().is_none() {
             let led = self
-                .hosted
+                .raft_groups
                 .iter()
-                .filter(|(_, hosted)| local.holds_lease(&hosted.replica));
+                .filter(|(_, raft_group)| local.holds_lease(&raft_group.replica));
             let led = Vec::from_iter(led.map(|(&log, _)| log));
             local
                 .clock
                 .try_to_found(local.gossip.directory(), &led, local.now);
         }
         let is_behind = self
-            .hosted
+            .raft_groups
             .values()
-            .any(|hosted| hosted.replica.is_catching_up());
-        self.vitals
+            .any(|raft_group| raft_group.replica.is_catching_up());
+        self.health_monitor
             .await_answers(self.receiver.overdue_shards(local.now), local.now);
-        self.vitals.tick(status, is_behind, local);
+        self.health_monitor.tick(status, is_behind, local);
         self.receiver
-            .tick(self.vitals.isolation.is_isolated(), local, out);
-        self.receiver.nonces.tick(&self.vitals.nearby, local);
+            .tick(self.health_monitor.isolation.is_isolated(), local, out);
+        self.receiver
+            .nonces
+            .tick(&self.health_monitor.nearby, local);
         self.requests.tick(local, out);
-        self.slow.tick(&self.hosted, local);
-        for hosted in self.hosted.values_mut() {
-            hosted.tick(self.stopping_since.is_some(), &self.slow, local, out);
+        self.slow.tick(&self.raft_groups, local);
+        for raft_group in self.raft_groups.values_mut() {
+            raft_group.tick(self.stopping_since.is_some(), &self.slow, local, out);
         }
 
-        if self.vitals.directory_is_current(local) {
+        if self.health_monitor.directory_is_current(local) {
             for (log, _) in self
-                .hosted
-                .extract_if(.., |_, hosted| hosted.may_be_discarded(local))
+                .raft_groups
+                .extract_if(.., |_, raft_group| raft_group.may_be_discarded(local))
             {
                 self.changes.push((log, LogChange::Discard));
                 out.jobs.push(Job::Discard { log });
@@ -612,9 +633,9 @@ impl Server {
         self.receiver.use_keys_of(&self.local);
         self.slow
             .follow_layout(self.local.me, &directory.layout, self.local.now);
-        self.vitals.watch(self.local.me, &directory.layout);
-        for hosted in self.hosted.values_mut() {
-            hosted.follow_layout(&directory.layout);
+        self.health_monitor.watch(self.local.me, &directory.layout);
+        for raft_group in self.raft_groups.values_mut() {
+            raft_group.follow_layout(&directory.layout);
         }
         for log in directory.layout.logs_held_by(self.local.me) {
             self.host(log, SavedReplica::default());
@@ -625,8 +646,9 @@ impl Server {
     fn host(&mut self, log: LogId, saved: SavedReplica) {
         let directory = self.local.directory().clone();
         if let Some(placement) = directory.layout.placement(log) {
-            let start = || Hosted::new(log, placement, saved, self.replace_after, &mut self.local);
-            self.hosted.entry(log).or_insert_with(start);
+            let start =
+                || RaftGroup::new(log, placement, saved, self.replace_after, &mut self.local);
+            self.raft_groups.entry(log).or_insert_with(start);
         }
     }
 }

@@ -102,14 +102,16 @@ impl Shard {
 
     /// Every leader probes at the same moments of group time, so that an idle server syncs them all at once.
     fn probe(&mut self, checks: &mut Checks, replica: &Replica, local: &Local) {
-        let Some((leader, grounds)) = self.preside(replica, local).filter(|_| !replica.is_short())
+        let Some((leader, view)) = self
+            .as_leader(replica, local)
+            .filter(|_| !replica.is_short())
         else {
             return;
         };
-        leader.look_for_room(&grounds);
-        let interval = Some(grounds.time.0 / INTERVAL.as_millis() as u64);
+        leader.look_for_room(&view);
+        let interval = Some(view.time.0 / INTERVAL.as_millis() as u64);
         if checks.probed_in != interval && checks.probe.under_way.is_none() {
-            checks.probe_refusal = leader.probe(&grounds, local).err();
+            checks.probe_refusal = leader.probe(&view, local).err();
             if checks.probe_refusal.is_none() {
                 checks.probed_in = interval;
                 checks.probe.begin((), local.now);

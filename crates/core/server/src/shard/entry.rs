@@ -1,4 +1,4 @@
-//! A shard's log entry: all that its leader accepted in one beat.
+//! A shard's log entry: all that its leader accepted in one batch interval.
 //!
 //! Every report passes through five of these, so the layout is tight and written by hand:
 //!

@@ -36,7 +36,7 @@ use crate::{
     clock::{Era, Stamp},
     local::Local,
     overload::Class,
-    peers::{Asker, Call, Reply, Told},
+    peers::{Call, Reply, Requester, ResponseBody},
 };
 
 /// Replays add no bytes to the log, so what waits for a commit needs a bound of its own.
@@ -72,11 +72,11 @@ struct Withheld {
     /// `None` if there was no entry to propose.
     proposed_at: Option<Duration>,
     sessions: Vec<SessionId>,
-    tells: Vec<(Asker, Told)>,
+    responses: Vec<(Requester, ResponseBody)>,
 }
 
 /// What a judgement depends on, besides the packet.
-pub(crate) struct Grounds<'a> {
+pub(crate) struct LeaderView<'a> {
     pub state: &'a State,
     pub index: &'a Index,
     /// Monotonic.
@@ -156,15 +156,15 @@ impl Leader {
         });
     }
 
-    pub fn retire_tickets(&mut self, grounds: &Grounds<'_>) {
+    pub fn retire_tickets(&mut self, view: &LeaderView<'_>) {
         if let Some(due) = self
             .ledger
             .retirement
-            .filter(|it| it.is_step_due(grounds.time))
+            .filter(|it| it.is_step_due(view.time))
         {
-            self.grace.begin(grounds.now);
-            let (era, retirement) = (self.ledger.era, due.after_step(grounds.time));
-            self.command(Command::Retire { era, retirement }, grounds);
+            self.grace.begin(view.now);
+            let (era, retirement) = (self.ledger.era, due.after_step(view.time));
+            self.command(Command::Retire { era, retirement }, view);
         }
     }
 
@@ -176,11 +176,11 @@ impl Leader {
 
     /// After an unsafe recovery, skips every grant and every key that the lost entries could have got to.
     /// It does not wait for the new series' seeds: until they come, no key is better than an old one.
-    pub fn allow_for_loss(&mut self, grounds: &Grounds<'_>, local: &Local) {
+    pub fn allow_for_loss(&mut self, view: &LeaderView<'_>, local: &Local) {
         let count = local.layout().unsafe_recoveries.count;
         if count > self.ledger.unsafe_recoveries() {
             self.end_tickets(local.directory().latest_key(), self.ledger.era);
-            self.command(Command::UnsafeRecovery { count }, grounds);
+            self.command(Command::UnsafeRecovery { count }, view);
         }
     }
 
@@ -188,45 +188,45 @@ impl Leader {
     pub fn carry_out(
         &mut self,
         call: &Call,
-        grounds: &Grounds<'_>,
+        view: &LeaderView<'_>,
         local: &Local,
     ) -> Option<Reply> {
         match *call {
             Call::GrantNonces => {
                 let grant = self.ledger.next_grant()?;
-                self.command(Command::GrantNonces, grounds);
+                self.command(Command::GrantNonces, view);
                 return Some(Reply::Nonces { grant });
             }
             Call::Rekey { id } if self.ledger.rekeys.contains(&id) => {}
-            Call::Rekey { .. } if !self.ledger.may_rekey_in(grounds.epochs.period) => {
+            Call::Rekey { .. } if !self.ledger.may_rekey_in(view.epochs.period) => {
                 return Some(Reply::Answer(Err(Refusal::TooManyRekeys)));
             }
-            Call::Rekey { id } => self.rekey(id, grounds, local),
+            Call::Rekey { id } => self.rekey(id, view, local),
             Call::ReachSeries(series) if local.directory().seeds.series() >= series => {}
-            Call::Revoke { session } => self.revoke(session, grounds),
+            Call::Revoke { session } => self.revoke(session, view),
             Call::ReplaceKey {
                 session,
                 public_key,
-            } => self.replace_key(session, public_key, grounds),
-            Call::Flush => self.command(Command::Flush, grounds),
+            } => self.replace_key(session, public_key, view),
+            Call::Flush => self.command(Command::Flush, view),
             _ => return None,
         }
         Some(Reply::Done)
     }
 
-    fn rekey(&mut self, id: u64, grounds: &Grounds<'_>, local: &Local) {
+    fn rekey(&mut self, id: u64, view: &LeaderView<'_>, local: &Local) {
         self.grace.begin(local.now);
         self.command(
             Command::Rekey {
                 id,
-                period: grounds.epochs.period,
+                period: view.epochs.period,
             },
-            grounds,
+            view,
         );
     }
 
-    /// It takes [`Grounds`] because those are made only after [`Self::follow_clock`].
-    pub fn command(&mut self, command: Command, _: &Grounds<'_>) {
+    /// It takes [`LeaderView`] because those are made only after [`Self::follow_clock`].
+    pub fn command(&mut self, command: Command, _: &LeaderView<'_>) {
         self.draft_command(command);
     }
 
@@ -236,24 +236,24 @@ impl Leader {
     }
 
     /// In a surge, room is taken as soon as it appears. So it is looked for with each batch, and not only on a tick.
-    pub fn look_for_room(&mut self, grounds: &Grounds<'_>) {
+    pub fn look_for_room(&mut self, view: &LeaderView<'_>) {
         if self.withheld_count < MAX_WITHHELD {
             self.admission
-                .note(&grounds.room, self.draft.bytes(), grounds.now);
+                .note(&view.room, self.draft.bytes(), view.now);
         }
     }
 
     /// Drafts a probe if fresh reports are being accepted.
-    pub fn probe(&mut self, grounds: &Grounds<'_>, local: &Local) -> Result<(), ProbeRefusal> {
-        if grounds.out_of_space {
+    pub fn probe(&mut self, view: &LeaderView<'_>, local: &Local) -> Result<(), ProbeRefusal> {
+        if view.out_of_space {
             return Err(ProbeRefusal::OutOfSpace);
-        } else if !self.admission.admits_a_probe(grounds.now) {
+        } else if !self.admission.admits_a_probe(view.now) {
             return Err(ProbeRefusal::Overloaded);
-        } else if grounds.epochs.offer.series != local.directory().seeds.series() {
+        } else if view.epochs.offer.series != local.directory().seeds.series() {
             return Err(ProbeRefusal::NoKeys);
         }
         let is_alone = self.draft.is_empty();
-        self.command(Command::Probe, grounds);
+        self.command(Command::Probe, view);
         self.lone_probe_bytes = is_alone.then(|| self.draft.bytes());
         Ok(())
     }
@@ -264,10 +264,10 @@ impl Leader {
         &mut self,
         vehicles: &[(SessionId, Fingerprint)],
         by_admin: bool,
-        grounds: &Grounds<'_>,
+        view: &LeaderView<'_>,
     ) -> Reply {
         let is_taken = |&&(id, key): &&_| {
-            self.session(id, grounds)
+            self.session(id, view)
                 .public_key
                 .is_some_and(|it| it != key)
         };
@@ -275,7 +275,7 @@ impl Leader {
             return Reply::Answer(Err(Refusal::SessionTaken(id)));
         }
         for &(id, public_key) in vehicles {
-            let session = self.session(id, grounds);
+            let session = self.session(id, view);
             if !session.is_a_vehicles() || by_admin && { session.public_key }.is_none() {
                 self.draft.push(&Record::Register {
                     session: id,
@@ -294,22 +294,22 @@ impl Leader {
     }
 
     /// A repeat changes nothing, so it neither fences off the new device nor undoes a later revocation.
-    fn replace_key(&mut self, id: SessionId, public_key: Fingerprint, grounds: &Grounds<'_>) {
-        let mut session = self.session(id, grounds);
+    fn replace_key(&mut self, id: SessionId, public_key: Fingerprint, view: &LeaderView<'_>) {
+        let mut session = self.session(id, view);
         if { session.public_key } != Some(public_key) {
             self.meter.forgive(id);
             let record = Record::ReplaceKey {
                 session: id,
                 public_key,
             };
-            session.apply(&record, grounds.time);
+            session.apply(&record, view.time);
             self.draft.push(&record);
             self.change(id, session);
         }
     }
 
-    fn revoke(&mut self, id: SessionId, grounds: &Grounds<'_>) {
-        let mut session = self.session(id, grounds);
+    fn revoke(&mut self, id: SessionId, view: &LeaderView<'_>) {
+        let mut session = self.session(id, view);
         if !mem::replace(&mut session.revoked, true) {
             self.draft.push(&Record::Revoke { session: id });
             self.change(id, session);
@@ -319,19 +319,19 @@ impl Leader {
     /// Judges one receiver's batch of packets and hellos.
     pub fn judge(
         &mut self,
-        asker: Asker,
+        requester: Requester,
         batch: &[u8],
-        grounds: &Grounds<'_>,
+        view: &LeaderView<'_>,
         log: LogId,
         local: &mut Local,
     ) {
-        self.look_for_room(grounds);
+        self.look_for_room(view);
         let batch: Vec<_> = Forwarded::all_in(batch).collect();
-        grounds.index.prefetch(batch.iter().map(Forwarded::session));
+        view.index.prefetch(batch.iter().map(Forwarded::session));
         let (mut verdicts, mut refusals) = (Vec::with_capacity(batch.len()), Vec::new());
         for forwarded in batch {
             let (list, verdict) = match forwarded {
-                _ if let Err(wait) = self.admit(asker, &forwarded, &grounds.room, local) => {
+                _ if let Err(wait) = self.admit(requester, &forwarded, &view.room, local) => {
                     (&mut refusals, Verdict::overloaded(wait))
                 }
                 Forwarded::Hello {
@@ -341,43 +341,44 @@ impl Leader {
                     ..
                 } => (
                     &mut verdicts,
-                    self.greet(session, public_key, by_root, grounds),
+                    self.greet(session, public_key, by_root, view),
                 ),
-                Forwarded::Packet { id, packet } => match self.judge_packet(asker, packet, grounds)
-                {
-                    Verdict::Gap { next }
-                        if self.reorder.hold(asker, id, packet, next, local.now) =>
-                    {
-                        continue;
+                Forwarded::Packet { id, packet } => {
+                    match self.judge_packet(requester, packet, view) {
+                        Verdict::Gap { next }
+                            if self.reorder.hold(requester, id, packet, next, local.now) =>
+                        {
+                            continue;
+                        }
+                        Verdict::Stale if view.epochs.offer == view.state.ledger.offer() => {
+                            (&mut refusals, Verdict::Stale)
+                        }
+                        verdict => (&mut verdicts, verdict),
                     }
-                    Verdict::Stale if grounds.epochs.offer == grounds.state.ledger.offer() => {
-                        (&mut refusals, Verdict::Stale)
-                    }
-                    verdict => (&mut verdicts, verdict),
-                },
+                }
             };
             list.push((forwarded.id(), verdict));
             self.refusals.note(
                 forwarded.session(),
                 verdict,
-                asker.origin.server,
-                grounds.date,
+                requester.origin.server,
+                view.date,
             );
-            self.judge_followers(forwarded.session(), verdict, grounds);
+            self.judge_followers(forwarded.session(), verdict, view);
         }
         if mem::take(&mut self.is_pressed) {
             local.pressed_at = Some(local.now);
         }
-        let offer = grounds.epochs.offer;
+        let offer = view.epochs.offer;
         if !verdicts.is_empty() {
-            self.withhold(asker, Told::Verdicts { offer, verdicts });
+            self.withhold(requester, ResponseBody::Verdicts { offer, verdicts });
         }
         // "Not now" promises nothing, and nor does naming a step that has committed, so they need not wait.
         if !refusals.is_empty() {
-            local.tell(
+            local.respond(
                 log,
-                asker,
-                Told::Verdicts {
+                requester,
+                ResponseBody::Verdicts {
                     offer,
                     verdicts: refusals,
                 },
@@ -388,7 +389,7 @@ impl Leader {
     /// Takes a packet or a hello, or says how long its vehicle should wait.
     fn admit(
         &mut self,
-        asker: Asker,
+        requester: Requester,
         forwarded: &Forwarded<'_>,
         room: &Room,
         local: &mut Local,
@@ -408,7 +409,7 @@ impl Leader {
         };
         if !fits || self.withheld_count >= MAX_WITHHELD {
             Err(self.admission.refuse(class, local.now))
-        } else if class == Class::Backlog && asker.origin.server != local.me {
+        } else if class == Class::Backlog && requester.origin.server != local.me {
             // Its receiver cannot know that our loop is behind. A fresh report that has come this far is nearly done.
             local.shedder.admit(class, reports, local.now)
         } else {
@@ -422,7 +423,7 @@ impl Leader {
         id: SessionId,
         public_key: Fingerprint,
         by_root: bool,
-        grounds: &Grounds<'_>,
+        view: &LeaderView<'_>,
     ) -> Verdict {
         let Session {
             revoked,
@@ -430,7 +431,7 @@ impl Leader {
             generation,
             position,
             ..
-        } = self.session(id, grounds);
+        } = self.session(id, view);
         if revoked || registered.is_some_and(|registered| registered != public_key) {
             return Verdict::Revoked;
         }
@@ -439,7 +440,7 @@ impl Leader {
         if registered.is_none() && !by_root {
             return Verdict::Superseded;
         }
-        self.meter.wait_for_ticket(id, grounds.now).map_or(
+        self.meter.wait_for_ticket(id, view.now).map_or(
             Verdict::Known {
                 generation: generation.get(),
                 position,
@@ -448,7 +449,12 @@ impl Leader {
         )
     }
 
-    fn judge_packet(&mut self, asker: Asker, packet: Packet<'_>, grounds: &Grounds<'_>) -> Verdict {
+    fn judge_packet(
+        &mut self,
+        requester: Requester,
+        packet: Packet<'_>,
+        view: &LeaderView<'_>,
+    ) -> Verdict {
         let Packet {
             session: id,
             generation,
@@ -457,7 +463,7 @@ impl Leader {
             supports,
             mut reports,
         } = packet;
-        let mut session = self.session(id, grounds);
+        let mut session = self.session(id, view);
         let (next, is_opening) = (session.position.next, !session.is_on(generation));
         // A vehicle with a large quota needs many tickets, and has paid for them in reports.
         let was_due_a_ticket = !session.has_numbers_for(MAX_REPORTS_PER_TICKET / 2);
@@ -477,21 +483,21 @@ impl Leader {
             .for_each(drop);
         let new = reports.count() as u8;
 
-        if let Some(refusal) = grounds.epochs.refusal(epoch) {
+        if let Some(refusal) = view.epochs.refusal(epoch) {
             return refusal;
         } else if session.revoked {
             return Verdict::Revoked;
         } else if !session.is_on(generation) || !session.has_numbers_for(new.into()) {
             return Verdict::Superseded;
-        } else if grounds.out_of_space && new > 0 {
+        } else if view.out_of_space && new > 0 {
             return Verdict::DiskFull;
-        } else if let Some(wait) = self.meter.wait(id, grounds.now).filter(|_| new > 0) {
+        } else if let Some(wait) = self.meter.wait(id, view.now).filter(|_| new > 0) {
             return Verdict::over_quota(wait);
         }
 
         if is_opening {
             if !was_due_a_ticket {
-                self.meter.charge_ticket(id, grounds.now);
+                self.meter.charge_ticket(id, view.now);
             }
             self.draft.push(&Record::Open {
                 session: id,
@@ -502,14 +508,14 @@ impl Leader {
         let saves = already_saved.is_some() && new > 0;
         if saves {
             session.position = reports.fold(session.position, wire::Position::after);
-            self.is_pressed |= grounds.time <= session.heard_by();
-            self.meter.charge(id, reports, grounds.now);
+            self.is_pressed |= view.time <= session.heard_by();
+            self.meter.charge(id, reports, view.now);
             self.admission.charge(
                 Class::of(new.into(), reports.0.len()),
                 reports.0.len(),
-                grounds.now,
+                view.now,
             );
-            let via = asker.origin.server;
+            let via = requester.origin.server;
             self.draft.push(&Record::Reports {
                 session: id,
                 first_seq: next,
@@ -530,47 +536,47 @@ impl Leader {
     }
 
     /// Judges the held packets that were waiting for the one that got `verdict`.
-    fn judge_followers(&mut self, session: SessionId, verdict: Verdict, grounds: &Grounds<'_>) {
+    fn judge_followers(&mut self, session: SessionId, verdict: Verdict, view: &LeaderView<'_>) {
         let Verdict::Saved { position, now: 1.. } = verdict else {
             return;
         };
         let mut next = position.next;
         while let Some(held) = self.reorder.take_ready(session, next) {
-            if let Verdict::Saved { position, .. } = self.judge_held(&held, grounds) {
+            if let Verdict::Saved { position, .. } = self.judge_held(&held, view) {
                 next = position.next;
             }
         }
     }
 
     /// Answers the held packets whose predecessors have not come.
-    pub fn judge_overdue(&mut self, grounds: &Grounds<'_>, local: &Local) {
+    pub fn judge_overdue(&mut self, view: &LeaderView<'_>, local: &Local) {
         while let Some(held) = self.reorder.take_overdue(local.now) {
-            self.judge_held(&held, grounds);
+            self.judge_held(&held, view);
         }
     }
 
-    fn judge_held(&mut self, held: &Held, grounds: &Grounds<'_>) -> Verdict {
-        let verdict = self.judge_packet(held.asker, held.packet(), grounds);
+    fn judge_held(&mut self, held: &Held, view: &LeaderView<'_>) -> Verdict {
+        let verdict = self.judge_packet(held.requester, held.packet(), view);
         self.refusals.note(
             held.packet().session,
             verdict,
-            held.asker.origin.server,
-            grounds.date,
+            held.requester.origin.server,
+            view.date,
         );
         self.withhold(
-            held.asker,
-            Told::Verdicts {
-                offer: grounds.epochs.offer,
+            held.requester,
+            ResponseBody::Verdicts {
+                offer: view.epochs.offer,
                 verdicts: vec![(held.id, verdict)],
             },
         );
         verdict
     }
 
-    fn session(&self, id: SessionId, grounds: &Grounds<'_>) -> Session {
+    fn session(&self, id: SessionId, view: &LeaderView<'_>) -> Session {
         let changing = self.sessions.get(&id).map(|(session, _)| *session);
         changing
-            .or_else(|| grounds.index.session(id))
+            .or_else(|| view.index.session(id))
             .unwrap_or_default()
     }
 
@@ -579,14 +585,14 @@ impl Leader {
         self.drafted.sessions.push(id);
     }
 
-    /// Tells `asker` once all that has been accepted so far has committed.
-    pub fn withhold(&mut self, asker: Asker, told: Told) {
-        self.withheld_count += told.count();
-        self.drafted.tells.push((asker, told));
+    /// Tells `requester` once all that has been accepted so far has committed.
+    pub fn withhold(&mut self, requester: Requester, body: ResponseBody) {
+        self.withheld_count += body.count();
+        self.drafted.responses.push((requester, body));
     }
 
     pub fn has_draft(&self) -> bool {
-        !self.draft.is_empty() || !self.drafted.tells.is_empty()
+        !self.draft.is_empty() || !self.drafted.responses.is_empty()
     }
 
     /// Whether all that it has accepted has been applied.
@@ -598,7 +604,7 @@ impl Leader {
         self.draft.bytes() >= FULL_ENTRY_BYTES
     }
 
-    /// Proposes the draft. If the replica cannot take it just now, it stays for the next beat.
+    /// Proposes the draft. If the replica cannot take it just now, it stays for the next batch interval.
     pub fn propose(&mut self, replica: &mut Replica, local: &mut Local) {
         let index = if !self.draft.is_empty() {
             let is_work = self.lone_probe_bytes != Some(self.draft.bytes());
@@ -610,7 +616,7 @@ impl Leader {
             self.draft.clear();
             self.drafted.proposed_at = Some(local.now);
             index
-        } else if !self.drafted.tells.is_empty() {
+        } else if !self.drafted.responses.is_empty() {
             // They wait only for what is queued ahead of them.
             0
         } else {
@@ -641,9 +647,9 @@ impl Leader {
                     changing.remove();
                 }
             }
-            for (asker, told) in withheld.tells {
-                self.withheld_count -= told.count();
-                local.tell(log, asker, told);
+            for (requester, body) in withheld.responses {
+                self.withheld_count -= body.count();
+                local.respond(log, requester, body);
             }
         }
     }
@@ -655,12 +661,12 @@ impl Leader {
             .into_iter()
             .map(|(_, withheld)| withheld)
             .chain([self.drafted]);
-        for (asker, told) in withheld.flat_map(|withheld| withheld.tells) {
-            if let Told::Verdicts { verdicts, .. } = told {
-                local.tell_leaderless(
+        for (requester, body) in withheld.flat_map(|withheld| withheld.responses) {
+            if let ResponseBody::Verdicts { verdicts, .. } = body {
+                local.respond_without_leader(
                     log,
-                    asker,
-                    Told::no_leader(verdicts.into_iter().map(|(id, _)| id)),
+                    requester,
+                    ResponseBody::no_leader(verdicts.into_iter().map(|(id, _)| id)),
                 );
             }
         }

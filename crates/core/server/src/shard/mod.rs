@@ -44,7 +44,7 @@ pub(crate) use history::{Inventory, InventoryReply};
 pub use history::{manifest_at, released_by};
 use index::Index;
 use keys::GroupTime;
-use leader::{Grounds, Leader};
+use leader::{Leader, LeaderView};
 use ledger::{Aim, Command, Ledger};
 use memtable::Memtable;
 pub(crate) use reads::Reads;
@@ -60,7 +60,7 @@ use wire::{SessionId, ShardId};
 use crate::{
     Checkpoint, Found, HistoryRead, LogStatus, Outbox,
     local::Local,
-    peers::{Asked, Asker, Call, LowDiskPolicy, Reply, Told},
+    peers::{Call, LowDiskPolicy, Reply, RequestBody, Requester, ResponseBody},
 };
 
 /// Session ids are certified by the root, so nobody can choose them to collide.
@@ -268,7 +268,11 @@ impl Shard {
     }
 
     /// The leader and what it judges by, if this replica is fit to judge anything now.
-    fn preside(&mut self, replica: &Replica, local: &Local) -> Option<(&mut Leader, Grounds<'_>)> {
+    fn as_leader(
+        &mut self,
+        replica: &Replica,
+        local: &Local,
+    ) -> Option<(&mut Leader, LeaderView<'_>)> {
         let room = Room::with(replica.uncommitted_bytes(), self.unwritten(local));
         let leader = self
             .leader
@@ -280,7 +284,7 @@ impl Shard {
         let (time, epochs) = (stamp.time(), leader.epochs(stamp.time(), local));
         Some((
             leader,
-            Grounds {
+            LeaderView {
                 state: &self.state,
                 index: self.index.as_ref()?,
                 now: local.now,
@@ -294,27 +298,29 @@ impl Shard {
     }
 
     /// Gives the question back if this replica cannot answer it.
-    pub fn on_ask(
+    pub fn on_peer_request(
         &mut self,
-        asker: Asker,
-        asked: Asked,
+        requester: Requester,
+        body: RequestBody,
         replica: &mut Replica,
         local: &mut Local,
-    ) -> Result<(), Asked> {
+    ) -> Result<(), RequestBody> {
         let (shard, log) = (self.id, self.log());
         // With fewer than three voters, a leader is there only to repair the shard.
-        let Some((leader, grounds)) = self.preside(replica, local).filter(|_| !replica.is_short())
+        let Some((leader, view)) = self
+            .as_leader(replica, local)
+            .filter(|_| !replica.is_short())
         else {
-            return Err(asked);
+            return Err(body);
         };
-        let (id, call, time_left) = match asked {
-            Asked::Call {
+        let (id, call, time_left) = match body {
+            RequestBody::Call {
                 id,
                 call,
                 time_left,
             } => (id, call, time_left),
-            Asked::Verdicts(batch) => {
-                leader.judge(asker, &batch, &grounds, log, local);
+            RequestBody::Verdicts(batch) => {
+                leader.judge(requester, &batch, &view, log, local);
                 if leader.has_full_draft() {
                     leader.propose(replica, local);
                 }
@@ -340,20 +346,20 @@ impl Shard {
                 by_admin,
             } => {
                 vehicles.retain(|(session, _)| session.shard() == shard);
-                let reply = leader.register(&vehicles, by_admin, &grounds);
-                leader.withhold(asker, Told::Reply { id, reply });
+                let reply = leader.register(&vehicles, by_admin, &view);
+                leader.withhold(requester, ResponseBody::Reply { id, reply });
                 return Ok(());
             }
             Call::Inventory(inventory) => {
                 if let Some(coordinator) = &mut self.coordinator {
-                    coordinator.on_inventory(asker, *inventory, replica, local.now);
+                    coordinator.on_inventory(requester, *inventory, replica, local.now);
                 }
                 return Ok(());
             }
             Call::Compact { id: compaction } => {
                 self.compact(compaction, replica, local)
                     .into_iter()
-                    .for_each(|reply| local.reply(log, asker, id, reply));
+                    .for_each(|reply| local.reply(log, requester, id, reply));
                 return Ok(());
             }
             Call::Transferred { id, outcome } => {
@@ -366,16 +372,16 @@ impl Shard {
                 let reply = self.mark_history_lost(replica, local);
                 reply
                     .into_iter()
-                    .for_each(|reply| local.reply(log, asker, id, reply));
+                    .for_each(|reply| local.reply(log, requester, id, reply));
                 return Ok(());
             }
             Call::Ping => {
-                local.reply(log, asker, id, Reply::Done);
+                local.reply(log, requester, id, Reply::Done);
                 return Ok(());
             }
             call => {
-                if let Some(reply) = leader.carry_out(&call, &grounds, local) {
-                    leader.withhold(asker, Told::Reply { id, reply });
+                if let Some(reply) = leader.carry_out(&call, &view, local) {
+                    leader.withhold(requester, ResponseBody::Reply { id, reply });
                 }
                 return Ok(());
             }
@@ -386,7 +392,7 @@ impl Shard {
                 .min(HistoryRead::MAX_TIME_LEFT);
         self.reads.admit(
             Read {
-                asker,
+                requester,
                 call: id,
                 wanted,
                 deadline,
@@ -394,7 +400,7 @@ impl Shard {
             self.state.timeline.end,
             local,
         );
-        // Someone is waiting for a query. The feed's readers ask again at once, so they keep to the beat.
+        // Someone is waiting for a query. The feed's readers ask again at once, so they keep to the batch interval.
         if !matches!(wanted, Wanted::Feed { .. }) {
             self.reads.ask_to_confirm(replica);
         }
@@ -413,37 +419,37 @@ impl Shard {
         let may_force_a_flush = !self.flushes.are_queued();
         if may_force_a_flush
             && self.is_in_the_logs_way(local)
-            && let Some((leader, grounds)) = self.preside(replica, local)
+            && let Some((leader, view)) = self.as_leader(replica, local)
         {
-            leader.command(Command::Flush, &grounds);
+            leader.command(Command::Flush, &view);
             self.applied_at_last_flush = local.bytes_applied;
         }
         let extra_eighths = self
             .memtable
             .extra_eighths_for(self.index.as_ref().map_or(0, Index::sessions));
-        let Some((leader, grounds)) = self.preside(replica, local) else {
+        let Some((leader, view)) = self.as_leader(replica, local) else {
             return;
         };
-        leader.judge_overdue(&grounds, local);
-        leader.retire_tickets(&grounds);
+        leader.judge_overdue(&view, local);
+        leader.retire_tickets(&view);
         if extra_eighths != leader.ledger.flush_extra_eighths {
-            leader.command(Command::ResizeFlushes { extra_eighths }, &grounds);
+            leader.command(Command::ResizeFlushes { extra_eighths }, &view);
         }
         leader.meter.tick(local.directory().quota, local.now);
         if replica.is_short() {
-            leader.allow_for_loss(&grounds, local);
+            leader.allow_for_loss(&view, local);
         }
         // The calendar knows of a blackout only once the new era has committed.
         if let Some(retention) = &local.directory().retention
             && may_force_a_flush
-            && grounds.state.ledger.era == leader.ledger.era
+            && view.state.ledger.era == leader.ledger.era
             // A thief's retention must not reach reports that have yet to come.
-            && retention.expire_before <= grounds.time
-            && let before = grounds.state.calendar.expire_before(retention, grounds.time)
+            && retention.expire_before <= view.time
+            && let before = view.state.calendar.expire_before(retention, view.time)
             && before > leader.ledger.expire_before
-            && grounds.state.timeline.holds_reports()
+            && view.state.timeline.holds_reports()
         {
-            leader.command(Command::Expire { before }, &grounds);
+            leader.command(Command::Expire { before }, &view);
         }
         let Some(placement) = local.layout().placement(log) else {
             return;
@@ -457,7 +463,7 @@ impl Shard {
                 local.layout().is_spread(&target),
                 "{log} was aimed at servers whose majority may be in one site"
             );
-            leader.command(Command::Aim(Aim { revision, target }), &grounds);
+            leader.command(Command::Aim(Aim { revision, target }), &view);
         }
     }
 

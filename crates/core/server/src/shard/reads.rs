@@ -21,7 +21,7 @@ use crate::{
     Scan, Start,
     local::Local,
     overload::Queue,
-    peers::{Asker, Origin, Reply},
+    peers::{Origin, Reply, Requester},
 };
 
 /// Small enough that a page does not hold up the heartbeats behind it on a link.
@@ -39,7 +39,7 @@ const BYTES_A_READ: usize = 2 << 10;
 /// How long a confirmed read may wait for its turn during an overload, and during a burst.
 const TARGET_DELAY: Duration = Duration::from_millis(50);
 const MAX_DELAY: Duration = Duration::from_millis(500);
-/// A feed's reader that is further behind needs no confirmation, and so need not wait for the beat.
+/// A feed's reader that is further behind needs no confirmation, and so need not wait for the batch interval.
 /// What has committed is right whoever leads.
 const FAR_BEHIND: Duration = Duration::from_millis(100);
 /// Their pages are copied on the loop, between reports.
@@ -47,7 +47,7 @@ const MAX_CATCHING_UP_PER_TURN: usize = 2;
 
 #[derive(Clone, Copy)]
 pub(crate) struct Read {
-    pub asker: Asker,
+    pub requester: Requester,
     pub call: u64,
     pub wanted: Wanted,
     /// After this its caller has given up.
@@ -123,7 +123,9 @@ impl Reads {
     pub fn admit(&mut self, read: Read, reports_end: GroupTime, local: &mut Local) {
         match read.wanted {
             // A caller repeats its call while it waits, and a slow read would only be slower for being done twice.
-            _ if self.calls_on_disk.contains(&(read.asker.origin, read.call)) => {}
+            _ if self
+                .calls_on_disk
+                .contains(&(read.requester.origin, read.call)) => {}
             _ if self.waiting.len() + self.ready.len() + self.on_disk.len() >= MAX_WAITING => {
                 self.answer(read, Err(Refusal::OVERLOADED), local)
             }
@@ -149,7 +151,8 @@ impl Reads {
             .on_disk
             .extract_if(.., |_, (read, _)| now >= read.deadline)
         {
-            self.calls_on_disk.remove(&(read.asker.origin, read.call));
+            self.calls_on_disk
+                .remove(&(read.requester.origin, read.call));
         }
     }
 
@@ -243,11 +246,14 @@ impl Reads {
             {
                 self.answer(read, Ok(Answer::Found(Some(id))), local)
             }
-            Wanted::Presence(_) => {
-                local.reply(LogId::Shard(self.shard), read.asker, read.call, Reply::Done)
-            }
+            Wanted::Presence(_) => local.reply(
+                LogId::Shard(self.shard),
+                read.requester,
+                read.call,
+                Reply::Done,
+            ),
             Wanted::Feed { cursor, most_bytes } => {
-                let is_local = read.asker.origin.server == local.me;
+                let is_local = read.requester.origin.server == local.me;
                 let page_bytes = if is_local {
                     LOCAL_FEED_PAGE_BYTES
                 } else {
@@ -329,7 +335,10 @@ impl Reads {
         local: &mut Local,
         out: &mut Outbox,
     ) {
-        if self.calls_on_disk.insert((read.asker.origin, read.call)) {
+        if self
+            .calls_on_disk
+            .insert((read.requester.origin, read.call))
+        {
             let (id, time_left) = (
                 Self::new_id(self.shard, &mut local.rng),
                 read.deadline - local.now,
@@ -365,7 +374,8 @@ impl Reads {
         let Some((read, on_disk)) = self.on_disk.remove(&id) else {
             return;
         };
-        self.calls_on_disk.remove(&(read.asker.origin, read.call));
+        self.calls_on_disk
+            .remove(&(read.requester.origin, read.call));
         let Some(found) = found.filter(|_| local.now < read.deadline) else {
             return;
         };
@@ -459,7 +469,7 @@ impl Reads {
         };
         local.reply(
             LogId::Shard(self.shard),
-            read.asker,
+            read.requester,
             read.call,
             Reply::Answer(answer),
         );

@@ -9,7 +9,7 @@ use std::{
 use wire::{Epoch, Generation, SessionId, ShortSeq};
 
 use super::{Packet, Run};
-use crate::peers::Asker;
+use crate::peers::Requester;
 
 /// About the spread of delays between routes. A packet later than that is better sent again.
 const HOLD: Duration = Duration::from_millis(100);
@@ -18,7 +18,7 @@ const MAX_PER_SESSION: usize = 64;
 const CAPACITY: usize = 8192;
 
 pub(crate) struct Held {
-    pub asker: Asker,
+    pub requester: Requester,
     pub id: u64,
     session: SessionId,
     generation: Generation,
@@ -56,7 +56,7 @@ impl Reorder {
     /// Holds a packet that starts beyond its session's `next`. Returns whether there was room.
     pub fn hold(
         &mut self,
-        asker: Asker,
+        requester: Requester,
         id: u64,
         packet: Packet<'_>,
         next: u64,
@@ -83,7 +83,7 @@ impl Reorder {
         self.held.insert(
             slot,
             Held {
-                asker,
+                requester,
                 id,
                 session,
                 generation,

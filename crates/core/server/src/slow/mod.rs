@@ -33,7 +33,7 @@ use self_checks::SelfChecks;
 use serde::{Deserialize, Serialize};
 pub(crate) use takeover::Takeover;
 
-use crate::{Slowness, hosted::Hosted, local::Local, peers::Message};
+use crate::{Slowness, local::Local, peers::Message, raft_group::RaftGroup};
 
 /// A suspicion is repeated at every tick, and lapses once its sender has been heard for this long without it.
 /// On a choked link the next may be seconds behind.
@@ -158,25 +158,32 @@ impl SlowServers {
         of_server.map(|(&(_, by), (suspicion, _))| (by, suspicion))
     }
 
-    pub fn tick(&mut self, hosted: &BTreeMap<LogId, Hosted>, local: &mut Local) {
+    pub fn tick(&mut self, raft_groups: &BTreeMap<LogId, RaftGroup>, local: &mut Local) {
         let now = local.now;
         self.checks.count_work(local);
-        self.checks
-            .disk
-            .time_flushes(hosted.values().filter_map(Hosted::oldest_write).min(), now);
+        self.checks.disk.time_flushes(
+            raft_groups
+                .values()
+                .filter_map(RaftGroup::oldest_write)
+                .min(),
+            now,
+        );
         self.suspicions.retain(|(_, by), (_, repeated_at)| {
             let heard_at = self.links.get(by).and_then(|link| link.heard_at(now));
             heard_at.unwrap_or(now) < *repeated_at + SUSPICION_TIMEOUT
         });
         self.check_for_choking(local);
-        self.judge_neighbours(hosted, local);
+        self.judge_neighbours(raft_groups, local);
         self.judge_self(local);
 
         let padding = self.ejection.tick(&local.counters, now);
         let heard = || self.links.iter().filter(|(_, link)| link.is_heard(now));
         if let Some(bytes @ 1..) = padding.checked_div(heard().count()) {
-            heard()
-                .for_each(|(&to, _)| local.post.send(to, Message::Padding(vec![0; bytes].into())));
+            heard().for_each(|(&to, _)| {
+                local
+                    .outbox
+                    .send(to, Message::Padding(vec![0; bytes].into()))
+            });
         }
         // A lagging link is judged against the others, so all of them must then be timed afresh.
         let is_urgent = self.links.values().any(Link::is_lagging);
@@ -184,10 +191,10 @@ impl SlowServers {
     }
 
     /// Adds pulses to the frames that are about to go.
-    pub fn end_turn(&mut self, hosted: &BTreeMap<LogId, Hosted>, local: &mut Local) {
+    pub fn end_turn(&mut self, raft_groups: &BTreeMap<LogId, RaftGroup>, local: &mut Local) {
         // On a narrow link the queue grows faster than time passes, so a verdict does not wait for the tick.
         if self.links.values().any(Link::is_about_to_be_suspected) {
-            self.judge_neighbours(hosted, local);
+            self.judge_neighbours(raft_groups, local);
         }
         let now = local.now;
         self.send_pulses(local, |link, has_frame| {
@@ -195,7 +202,7 @@ impl SlowServers {
         });
     }
 
-    fn judge_neighbours(&mut self, hosted: &BTreeMap<LogId, Hosted>, local: &mut Local) {
+    fn judge_neighbours(&mut self, raft_groups: &BTreeMap<LogId, RaftGroup>, local: &mut Local) {
         self.compare_links(local);
         local.slow_peers.clear();
         for (&server, link) in &self.links {
@@ -203,7 +210,7 @@ impl SlowServers {
                 local.slow_peers.insert(server);
             }
             if let Some(symptom) = link.symptom() {
-                let led = hosted.iter().filter(|(_, it)| {
+                let led = raft_groups.iter().filter(|(_, it)| {
                     it.replica.leader() == Some(server)
                         && it.replica.recovery() == RecoveryState::Recovered
                 });
@@ -223,8 +230,8 @@ impl SlowServers {
         let (now, is_slow) = (local.now, self.slowness().is_some());
         let sees_only_lag = self.compared_at >= self.prompt_at + ONLY_LAG_IS_TOLD_AFTER;
         for (&to, link) in &mut self.links {
-            if is_due(link, local.post.has_frame_for(to)) {
-                local.post.send(
+            if is_due(link, local.outbox.has_frame_for(to)) {
+                local.outbox.send(
                     to,
                     Message::Pulse(link.pulse(&self.checks, is_slow, sees_only_lag, now)),
                 );
@@ -336,5 +343,5 @@ fn announce(suspicion: Suspicion, local: &mut Local) {
     concerned.dedup();
     concerned
         .into_iter()
-        .for_each(|to| local.post.send(to, Message::Suspicion(suspicion.clone())));
+        .for_each(|to| local.outbox.send(to, Message::Suspicion(suspicion.clone())));
 }

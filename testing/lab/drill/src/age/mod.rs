@@ -307,7 +307,7 @@ impl Aged<'_> {
             for server in self.servers.iter().filter(|_| is_cold) {
                 uncache(&server.machine.locked().disk.data_dir().join("shards"))?;
             }
-            // Or each would come at the same point of the servers' beat.
+            // Or each would come at the same point of the servers' batch interval.
             thread::sleep(POLL.mul_f64(rand::random()));
             let query = api::ReportsQuery {
                 until: (start == Start::From(0)).then_some(10),

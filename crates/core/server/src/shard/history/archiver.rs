@@ -94,8 +94,8 @@ impl Shard {
             (archive.epoch > state.manifest.archive_epoch)
                 .then_some(ManifestChange::ArchiveEpoch(archive.epoch))
         };
-        if is_flush_due && let Some((leader, grounds)) = self.preside(replica, local) {
-            leader.command(Command::Flush, &grounds);
+        if is_flush_due && let Some((leader, view)) = self.as_leader(replica, local) {
+            leader.command(Command::Flush, &view);
         }
         self.change_manifest(replica, local, |shard, _| {
             shard.coordinator.as_mut()?.take_if_idle(vec![change?])

@@ -20,7 +20,7 @@ use super::{
 use crate::{
     Census, HeardFrom, Task,
     local::Local,
-    peers::{Asker, Reply},
+    peers::{Reply, Requester},
 };
 
 /// Two reports in a row may be missed.
@@ -48,7 +48,7 @@ pub(crate) struct Coordinator {
     inventories: BTreeMap<ServerId, (Duration, Inventory)>,
     /// The process that sent each of those.
     runs: BTreeMap<ServerId, u64>,
-    unanswered: Vec<Asker>,
+    unanswered: Vec<Requester>,
     /// The servers whose inventories the repair plan was made from.
     heard: Vec<ServerId>,
     /// What each of those said of itself, at that time.
@@ -84,13 +84,13 @@ impl Coordinator {
 
     pub fn on_inventory(
         &mut self,
-        asker: Asker,
+        requester: Requester,
         mut new: Inventory,
         replica: &Replica,
         now: Duration,
     ) {
-        let server = asker.origin.server;
-        self.unanswered.push(asker);
+        let server = requester.origin.server;
+        self.unanswered.push(requester);
         if let Some((at, old)) = self.inventories.get_mut(&server) {
             if old.incarnation != new.incarnation {
                 if replica.incarnation_of(server) == Some(old.incarnation) {
@@ -104,7 +104,7 @@ impl Coordinator {
             }
         }
         self.is_plan_stale = true;
-        self.runs.insert(server, asker.origin.run);
+        self.runs.insert(server, requester.origin.run);
         match new.pieces {
             Some(_) => drop(self.inventories.insert(server, (now, new))),
             None => drop(self.inventories.remove(&server)),
@@ -153,8 +153,8 @@ impl Coordinator {
                 &replica.status(local.now).voters,
             );
         }
-        for asker in mem::take(&mut self.unanswered) {
-            let server = asker.origin.server;
+        for requester in mem::take(&mut self.unanswered) {
+            let server = requester.origin.server;
             let reply = InventoryReply {
                 version: self
                     .inventories
@@ -164,7 +164,7 @@ impl Coordinator {
                 silent: self.silent(local.layout()),
                 unprotected: self.plan.unprotected.clone(),
             };
-            local.reply(self.log, asker, 0, Reply::Inventory(Box::new(reply)));
+            local.reply(self.log, requester, 0, Reply::Inventory(Box::new(reply)));
         }
     }
 

@@ -89,13 +89,13 @@ impl Shard {
         local: &Local,
         changes: impl FnOnce(&mut Self, &Local) -> Option<Vec<ManifestChange>>,
     ) -> Option<usize> {
-        self.preside(replica, local)
+        self.as_leader(replica, local)
             .filter(|_| !replica.is_short())?;
         let changes = changes(self, local)?;
-        let (leader, grounds) = self.preside(replica, local)?;
+        let (leader, view) = self.as_leader(replica, local)?;
         changes
             .iter()
-            .for_each(|change| leader.command(Command::Manifest(*change), &grounds));
+            .for_each(|change| leader.command(Command::Manifest(*change), &view));
         Some(changes.len())
     }
 
@@ -117,9 +117,9 @@ impl Shard {
         replica: &Replica,
         local: &Local,
     ) -> Option<Reply> {
-        let (leader, grounds) = self.preside(replica, local)?;
+        let (leader, view) = self.as_leader(replica, local)?;
         if !leader.ledger.compactions.contains(&id) {
-            leader.command(Command::Compact { id }, &grounds);
+            leader.command(Command::Compact { id }, &view);
         }
         let (begun, manifest) = (&self.state.ledger.compactions, &self.state.manifest);
         self.coordinator

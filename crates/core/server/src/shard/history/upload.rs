@@ -129,7 +129,7 @@ impl Upload {
                     epoch: self.epoch,
                     step,
                 };
-                local.post.send(server, Message::Transfer(transfer));
+                local.outbox.send(server, Message::Transfer(transfer));
                 upload.send_at = local.now + RESEND_INTERVAL;
             }
         }

@@ -17,7 +17,7 @@ use crate::{
     Checkpoint, Done, Job, LogChange, LogStatus, Outbox, SavedReplica,
     control::Control,
     local::Local,
-    peers::{Asked, Asker, Call, Message, Reply, Told},
+    peers::{Call, Message, Reply, RequestBody, Requester, ResponseBody},
     shard::{InventoryReply, Shard},
     slow::{Remedy, SlowServers, Takeover},
 };
@@ -30,7 +30,7 @@ const LONGEST_HAND_BACK: Duration = Duration::from_secs(256);
 const EXPIRY_POLL_INTERVAL: Duration = Duration::from_secs(5);
 const ASK_TO_DISCARD_EVERY: Duration = Duration::from_millis(500);
 
-pub(crate) struct Hosted {
+pub(crate) struct RaftGroup {
     log: LogId,
     pub replica: Replica,
     machine: Machine,
@@ -42,10 +42,10 @@ pub(crate) struct Hosted {
     pub has_left: bool,
     next_discard_ask: Duration,
     known_leader: Option<ServerId>,
-    /// The leader that can take asks, as far as we know, and its term.
+    /// The leader that can take requests, as far as we know, and its term.
     working_leader: Option<(ServerId, u64)>,
     /// Those who have asked us anything since we last told of a new one.
-    askers: BTreeSet<ServerId>,
+    requesters: BTreeSet<ServerId>,
     takeover: Takeover,
     hand_back_after: Duration,
     /// When the leader last changed, or we last tried to change it.
@@ -82,7 +82,7 @@ impl Machine {
     }
 }
 
-impl Hosted {
+impl RaftGroup {
     pub fn new(
         log: LogId,
         placement: &Placement,
@@ -98,7 +98,7 @@ impl Hosted {
             seed: local.rng.random(),
         };
         let checkpoint = saved.checkpoint.as_ref();
-        let mut hosted = Self {
+        let mut raft_group = Self {
             log,
             replica: Replica::new(
                 setup,
@@ -113,13 +113,13 @@ impl Hosted {
             next_discard_ask: local.now,
             known_leader: None,
             working_leader: None,
-            askers: BTreeSet::new(),
+            requesters: BTreeSet::new(),
             takeover: Takeover::default(),
             hand_back_after: HAND_BACK_AFTER,
             steady_since: local.now,
             next_expiry_poll: local.now,
         };
-        if let Machine::Shard(shard) = &mut hosted.machine {
+        if let Machine::Shard(shard) = &mut raft_group.machine {
             shard.local_pieces.change(
                 saved
                     .pieces
@@ -130,12 +130,12 @@ impl Hosted {
         saved
             .proof
             .into_iter()
-            .for_each(|proof| hosted.replica.resume(proof));
-        hosted
+            .for_each(|proof| raft_group.replica.resume(proof));
+        raft_group
             .replica
             .campaign_soon(placement.target[0] == local.me);
-        hosted.follow_layout(local.layout());
-        hosted
+        raft_group.follow_layout(local.layout());
+        raft_group
     }
 
     pub fn follow_layout(&mut self, layout: &Layout) {
@@ -201,7 +201,7 @@ impl Hosted {
     /// Tells the receivers that may be waiting on an earlier leader. Most reports come by way of the
     /// log's home site, whose servers may have been asking nobody but that leader.
     fn announce(&mut self, leader: ServerId, term: u64, local: &mut Local) {
-        let mut receivers = mem::take(&mut self.askers);
+        let mut receivers = mem::take(&mut self.requesters);
         receivers.insert(local.me);
         if leader == local.me {
             let home = local
@@ -215,7 +215,7 @@ impl Hosted {
             receivers.extend(at_home.map(|(id, _)| id));
         }
         receivers.into_iter().for_each(|to| {
-            local.post.send(
+            local.outbox.send(
                 to,
                 Message::Leader {
                     log: self.log,
@@ -227,49 +227,53 @@ impl Hosted {
     }
 
     /// Gives the question back if it is for another replica, or none can answer it now.
-    pub fn on_ask(
+    pub fn on_peer_request(
         &mut self,
-        asker: Asker,
-        asked: Asked,
+        requester: Requester,
+        body: RequestBody,
         local: &mut Local,
         out: &mut Outbox,
-    ) -> Result<(), Asked> {
+    ) -> Result<(), RequestBody> {
         self.catch_up(local, out);
-        self.askers.insert(asker.origin.server);
+        self.requesters.insert(requester.origin.server);
         if let (
-            Asked::Call {
+            RequestBody::Call {
                 id,
                 call: Call::Status,
                 ..
             },
             None,
-        ) = (&asked, self.other_leader(local))
+        ) = (&body, self.other_leader(local))
         {
-            self.tell_status(asker, *id, local);
+            self.respond_with_status(requester, *id, local);
             return Ok(());
         }
         if let (
-            Asked::Call {
+            RequestBody::Call {
                 id,
                 call: Call::MayDiscard,
                 ..
             },
             true,
-        ) = (&asked, local.holds_lease(&self.replica))
+        ) = (&body, local.holds_lease(&self.replica))
         {
             let ReplicaState { voters, others, .. } = self.state(local.now);
             let keeps_history = match &mut self.machine {
-                Machine::Shard(shard) => shard.relies_on(asker.origin.server, &self.replica),
+                Machine::Shard(shard) => shard.relies_on(requester.origin.server, &self.replica),
                 Machine::Control(_) => false,
             };
-            if !(&voters | &others).contains(&asker.origin.server) && !keeps_history {
-                local.reply(self.log, asker, *id, Reply::NotAMember);
+            if !(&voters | &others).contains(&requester.origin.server) && !keeps_history {
+                local.reply(self.log, requester, *id, Reply::NotAMember);
             }
             return Ok(());
         }
         match &mut self.machine {
-            Machine::Shard(shard) => shard.on_ask(asker, asked, &mut self.replica, local),
-            Machine::Control(control) => control.on_ask(asker, asked, &self.replica, local),
+            Machine::Shard(shard) => {
+                shard.on_peer_request(requester, body, &mut self.replica, local)
+            }
+            Machine::Control(control) => {
+                control.on_peer_request(requester, body, &self.replica, local)
+            }
         }
     }
 
@@ -297,17 +301,17 @@ impl Hosted {
         log
     }
 
-    fn tell_status(&self, asker: Asker, id: u64, local: &mut Local) {
+    fn respond_with_status(&self, requester: Requester, id: u64, local: &mut Local) {
         let log = Box::new(self.status(local));
         let servers = match &self.machine {
             Machine::Shard(_) => None,
             Machine::Control(control) => control.servers(local.now),
         };
         // This says nothing of whether the log can take a report, so it must not count as an answer.
-        local.tell_leaderless(
+        local.respond_without_leader(
             self.log,
-            asker,
-            Told::Reply {
+            requester,
+            ResponseBody::Reply {
                 id,
                 reply: Reply::Status { log, servers },
             },
@@ -329,7 +333,7 @@ impl Hosted {
                 shard.archive(&self.replica, local, out);
                 shard.record_bad_objects(&self.replica, local);
                 shard.check(&self.replica, local, out);
-                // A hand-over refuses proposals, so what has been accepted goes first. Ticks are on the beat.
+                // A hand-over refuses proposals, so what has been accepted goes first. Ticks are on the batch interval.
                 shard.propose(&mut self.replica, local);
                 shard.reconfigure(&mut self.replica, local);
             }

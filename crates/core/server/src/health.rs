@@ -24,7 +24,7 @@ const MAX_SHARDS_WATCHED: usize = 8;
 /// By then no deposed control leader can still be vouching for a directory older than our disk.
 const SETTLE_AFTER_START: Duration = Duration::from_secs(10);
 
-pub(crate) struct Vitals {
+pub(crate) struct HealthMonitor {
     started: Duration,
     /// The shards that this site's vehicles are enrolled in.
     pub nearby: Vec<ShardId>,
@@ -43,7 +43,7 @@ pub(crate) struct Vitals {
     pub current_version: Option<u64>,
 }
 
-impl Vitals {
+impl HealthMonitor {
     pub fn new(now: Duration) -> Self {
         Self {
             started: now,
@@ -144,7 +144,7 @@ impl Vitals {
             let (run, asked_at) = (local.run, local.now);
             peers
                 .into_iter()
-                .for_each(|peer| local.post.send(peer, Message::WhatTime { run, asked_at }));
+                .for_each(|peer| local.outbox.send(peer, Message::WhatTime { run, asked_at }));
         }
     }
 

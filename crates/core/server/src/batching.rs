@@ -2,19 +2,19 @@
 //!
 //! A wake-up, a frame and a sync cost as much as dozens of reports, so reports travel in batches.
 //! Waiting for a batch at each of a report's six hops would make it wait six times. Instead the whole
-//! group keeps one beat, by group time: receivers forward on it, leaders propose just after it, and
+//! group keeps one batch interval, by group time: receivers forward on it, leaders propose just after it, and
 //! every later step happens at once. A report waits once, and a follower gets all its leaders' entries
 //! together and syncs them once.
 //!
 //! Reports for a far site's shards are the slowest of all, and miss the proposal that they were sent
-//! for. So they may have a quicker beat of their own. At the brief's 833 reports a second:
+//! for. So they may have a quicker batch interval of their own. At the brief's 833 reports a second:
 //!
 //! ```text
 //! 0 ms          5         10                 25            30        35                 50
 //! forward all   propose   write, ack, tell   forward far   propose   write, ack, tell   forward all
 //! ```
 //!
-//! Nothing but cost depends on servers agreeing about the beat.
+//! Nothing but cost depends on servers agreeing about the batch interval.
 
 use std::{mem, time::Duration};
 
@@ -22,12 +22,12 @@ use replication::TICK;
 
 use crate::{local::Local, receiver::Reach};
 
-/// From the beat until leaders propose: time for the servers of a site to open and forward a batch.
+/// From the batch interval until leaders propose: time for the servers of a site to open and forward a batch.
 const PROPOSE_AFTER: Duration = Duration::from_millis(5);
 /// The share of the time between proposals for which writes gather to share one sync. Entries from
 /// the nearest leaders come within it, and it is those that a commit waits for.
 const WRITES_GATHER_FOR: u32 = 5;
-/// For this long after a report for a far shard, datagrams are looked at on the far beat.
+/// For this long after a report for a far shard, datagrams are looked at on the far batch interval.
 const FAR_LATELY: Duration = Duration::from_secs(1);
 /// The least time between a resting server's turns, so that replies share a wake-up.
 const SLOW_TURN: Duration = Duration::from_millis(4);
@@ -42,7 +42,7 @@ const SUDDEN_LOAD: u64 = 2_000;
 /// How often each step is taken. These divide the tick, so that heartbeats share frames with entries,
 /// and divide each other, so that a quiet server is still in step with a busy one.
 #[derive(Clone, Copy)]
-struct Tempo {
+struct Intervals {
     forward_near: Duration,
     forward_far: Duration,
     propose: Duration,
@@ -50,12 +50,12 @@ struct Tempo {
     rests: bool,
 }
 
-const fn tempo(near_us: u64, far_us: u64, propose_us: u64, rests: bool) -> Tempo {
+const fn intervals(near_us: u64, far_us: u64, propose_us: u64, rests: bool) -> Intervals {
     let (forward_near, forward_far) = (
         Duration::from_micros(near_us),
         Duration::from_micros(far_us),
     );
-    Tempo {
+    Intervals {
         forward_near,
         forward_far,
         propose: Duration::from_micros(propose_us),
@@ -65,18 +65,18 @@ const fn tempo(near_us: u64, far_us: u64, propose_us: u64, rests: bool) -> Tempo
 
 /// By load, in reports a second. A busier server fills a batch sooner, so it can spare its reports some
 /// of the wait for little CPU.
-const TEMPOS: [(u64, Tempo); 5] = [
-    // With nothing to batch a quick beat is free, and a sudden load finds it ready.
-    (0, tempo(12_500, 12_500, 12_500, false)),
-    // So few reports seldom share an ask however long they wait, but they can share an entry.
-    (1, tempo(25_000, 25_000, 100_000, true)),
-    (100, tempo(50_000, 25_000, 25_000, true)),
-    (2_000, tempo(25_000, 25_000, 25_000, false)),
-    (8_000, tempo(12_500, 12_500, 12_500, false)),
+const INTERVALS_BY_LOAD: [(u64, Intervals); 5] = [
+    // With nothing to batch a quick batch interval is free, and a sudden load finds it ready.
+    (0, intervals(12_500, 12_500, 12_500, false)),
+    // So few reports seldom share a request however long they wait, but they can share an entry.
+    (1, intervals(25_000, 25_000, 100_000, true)),
+    (100, intervals(50_000, 25_000, 25_000, true)),
+    (2_000, intervals(25_000, 25_000, 25_000, false)),
+    (8_000, intervals(12_500, 12_500, 12_500, false)),
 ];
 
-pub(crate) struct Beat {
-    tempo: Tempo,
+pub(crate) struct BatchTimer {
+    intervals: Intervals,
     /// In reports a second, smoothed.
     load: u64,
     is_idle: bool,
@@ -95,10 +95,10 @@ pub(crate) struct Beat {
     measured: (Duration, u64),
 }
 
-impl Beat {
+impl BatchTimer {
     pub fn new(now: Duration) -> Self {
         Self {
-            tempo: TEMPOS[0].1,
+            intervals: INTERVALS_BY_LOAD[0].1,
             load: 0,
             is_idle: true,
             near_from: now,
@@ -119,18 +119,18 @@ impl Beat {
             far: waiting.far && now >= self.far_from,
         };
         if going.near {
-            self.near_from = next(self.tempo.forward_near, Duration::ZERO, local);
+            self.near_from = next(self.intervals.forward_near, Duration::ZERO, local);
         }
         if waiting.far {
             self.far_until = now + FAR_LATELY;
         }
         if (self.far_from..self.far_until).contains(&now) {
-            self.far_from = next(self.tempo.forward_far, Duration::ZERO, local);
+            self.far_from = next(self.intervals.forward_far, Duration::ZERO, local);
         }
         going
     }
 
-    /// Whether to propose now what is waiting. The first ask of a beat waits for the others.
+    /// Whether to propose now what is waiting. The first request of a batch interval waits for the others.
     pub fn proposes(&mut self, is_waiting: bool, local: &Local) -> bool {
         self.plan_proposal(is_waiting, local);
         self.propose_at
@@ -140,7 +140,7 @@ impl Beat {
 
     /// Sets a time for what is waiting to be proposed, unless it has one.
     pub fn plan_proposal(&mut self, is_waiting: bool, local: &Local) {
-        let first_chance = || next(self.tempo.propose, PROPOSE_AFTER, local);
+        let first_chance = || next(self.intervals.propose, PROPOSE_AFTER, local);
         self.propose_at = is_waiting.then(|| self.propose_at.unwrap_or_else(first_chance));
     }
 
@@ -148,9 +148,9 @@ impl Beat {
     /// leader, is made at once.
     pub fn writes(&mut self, is_waiting: bool, local: &Local) -> bool {
         if is_waiting && self.write_by.is_none() {
-            let proposals_began =
-                next(self.tempo.propose, PROPOSE_AFTER, local).saturating_sub(self.tempo.propose);
-            self.write_by = Some(proposals_began + self.tempo.propose / WRITES_GATHER_FOR);
+            let proposals_began = next(self.intervals.propose, PROPOSE_AFTER, local)
+                .saturating_sub(self.intervals.propose);
+            self.write_by = Some(proposals_began + self.intervals.propose / WRITES_GATHER_FOR);
         }
         self.write_by.take_if(|by| local.now >= *by).is_some()
     }
@@ -172,7 +172,7 @@ impl Beat {
     /// Far reports have no time to spare for that.
     pub fn rests_until(&self, waiting: Reach, now: Duration) -> Duration {
         let due = self.next_turn(waiting);
-        match self.tempo.rests && now >= self.far_until {
+        match self.intervals.rests && now >= self.far_until {
             true if due <= now + PROPOSE_AFTER => due,
             true => now + SLOW_TURN,
             false => now,
@@ -210,13 +210,13 @@ impl Beat {
         let a_second =
             (reports - reports_then) * 1000 / (local.now - since).as_millis().max(1) as u64;
         self.is_idle = a_second == 0;
-        // A tick holds few reports at a low load, and one late batch must not change the tempo.
+        // A tick holds few reports at a low load, and one late batch must not change the intervals.
         self.load = if a_second >= SUDDEN_LOAD {
             a_second
         } else {
             (3 * self.load + a_second) / 4
         };
-        self.tempo = TEMPOS
+        self.intervals = INTERVALS_BY_LOAD
             .iter()
             .rfind(|(load, _)| self.load >= *load)
             .expect("the first is for no load")
@@ -225,7 +225,7 @@ impl Beat {
             .pressed_at
             .is_some_and(|at| local.now < at + PRESSED_LATELY)
         {
-            self.tempo.propose = self.tempo.propose.min(PRESSED_PROPOSE);
+            self.intervals.propose = self.intervals.propose.min(PRESSED_PROPOSE);
         }
     }
 }
