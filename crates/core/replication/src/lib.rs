@@ -1,6 +1,6 @@
 //! One replica of one Raft group, safe against restarts on old or empty disks.
 //!
-//! Consensus itself is the `raft` crate's, unmodified. Raft assumes that a disk remembers, but a
+//! Consensus itself is the `raft` crate's, and `adapter/` says how far we reach into it. Raft assumes that a disk remembers, but a
 //! server cannot tell whether its own has been rolled back or replaced. So every [`Replica`] starts
 //! *recovering*, and becomes *recovered* once it has applied and saved an entry that names its
 //! [`Incarnation`]. One that has never been recovered on its present disk is *blank*. **A quorum is three
@@ -10,7 +10,7 @@
 //!    when that follower's incarnation changes (`replica/peers.rs`).
 //! 2. Votes reach `raft` only once they make such a quorum (`replica/election.rs`).
 //! 3. A recovering ack counts only as far as such a quorum has got (`replica/leadership.rs`).
-//! 4. Only such a quorum confirms a read or a lease (`replica/rounds.rs`).
+//! 4. Only such a quorum confirms a read or a lease (`replica/read_index.rs`).
 //! 5. A server that an operator has removed is not waited for, and no timeout does the same
 //!    (`quorum.rs`).
 //! 6. Blank replicas make no quorum, so a log begins only by [`Replica::bootstrap`] (`replica/recovery.rs`).
@@ -26,6 +26,7 @@
 //!
 //! Time, randomness and the disk are inputs, so a seed replays a run.
 
+mod adapter;
 mod checkpoint;
 mod command;
 mod disk;

@@ -3,8 +3,6 @@
 //! A message is a version byte, a `postcard` header, and then for each entry its term, kind, length
 //! and data. `raft`'s own protobuf messages never cross the network.
 
-mod translate;
-
 use std::fmt;
 
 use bytes::{Buf, Bytes};
@@ -95,7 +93,7 @@ pub(crate) enum Ballot {
     /// A vote that the leader asked for, so voters who still hear that leader may grant it.
     Transfer,
     /// A pre-vote from a candidate that heard from no majority the last time. Nobody gives way to it.
-    LongShot,
+    UnansweredPreVote,
 }
 
 #[derive(Debug, PartialEq, thiserror::Error)]

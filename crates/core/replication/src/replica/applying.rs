@@ -23,7 +23,7 @@ impl Replica {
             let command =
                 Command::parse(entry).expect("entries are checked on their way into the log");
             (self.applied.index, self.applied.entry_term) = (entry.index, entry.term);
-            self.raft.raft_log.applied = self.applied.index;
+            self.raft.set_applied(self.applied.index);
             match command {
                 Command::Nothing => {}
                 Command::Application(data) => return Some((self.applied.index, data)),
@@ -51,9 +51,9 @@ impl Replica {
     }
 
     /// Takes a peer's word that this entry is committed. That counts only if our log has the same entry.
-    pub fn commit_if_held(&mut self, Milestone { term, index }: Milestone) {
+    pub fn commit_if_held(&mut self, entry: Milestone) {
         if self.leadership.is_none() {
-            self.raft.raft_log.maybe_commit(index, term);
+            self.raft.commit_if_held(entry);
         }
     }
 
@@ -77,17 +77,13 @@ impl Replica {
     /// that it returned.
     pub fn checkpoint(&self) -> Checkpointed {
         Checkpointed {
-            replica_term: self.raft.term,
+            replica_term: self.raft.term(),
             ..self.applied.clone()
         }
     }
 
     fn apply_membership(&mut self, next: Membership) {
-        for change in self.applied.membership.changes_to(&next) {
-            self.raft
-                .apply_conf_change(&change)
-                .expect("a leader proposes only the next step");
-        }
+        self.raft.apply_membership(&self.applied.membership, &next);
         self.applied
             .marks
             .retain(|&server, _| next.has_member(server));

@@ -1,6 +1,7 @@
 //! Trading the log for checkpoints: our own, and those fetched from a peer.
 
-use super::{Replica, start_raft};
+use super::Replica;
+use crate::adapter::RaftNode;
 use crate::memory_log::MemoryLog;
 use crate::{Checkpointed, Discard, Index};
 
@@ -40,8 +41,8 @@ impl Replica {
             self.durability.written = fetched.index;
             self.durability.discard = Some(Discard::All);
         }
-        self.raft = start_raft(self.setup.me, log, fetched, self.hard_state());
-        self.raft.raft_log.persisted = persisted;
+        self.raft = RaftNode::new(self.setup.me, log, fetched, self.hard_state());
+        self.raft.set_persisted(persisted);
         self.applied = fetched.clone();
         self.notice_mark();
         self.collect();
@@ -77,6 +78,6 @@ impl Replica {
         let through = (needed_after.max(log.base())..limit)
             .find(fits)
             .unwrap_or(limit);
-        self.raft.mut_store().forget_through(through);
+        self.raft.forget_entries_through(through);
     }
 }

@@ -96,7 +96,7 @@ impl Replica {
             newest = Some(write);
         }
         let Some(write) = newest else { return };
-        self.raft.raft_log.persisted = self.persisted().max(write.last);
+        self.raft.set_persisted(self.persisted().max(write.last));
         let HardState { term, joined, .. } = write.hard_state;
         (self.durability.has_synced, self.durability.synced_joined) = (true, joined);
         if mem::replace(&mut self.durability.synced_term, term) < term {
@@ -114,31 +114,16 @@ impl Replica {
 
     /// Our disk is sure to hold everything up to here, as entries or under a checkpoint.
     pub fn persisted(&self) -> Index {
-        self.raft.raft_log.persisted
+        self.raft.persisted()
     }
 
     pub(super) fn term_is_synced(&self) -> bool {
-        self.durability.synced_term == self.raft.term
-    }
-
-    /// Moves the entries that `raft` has just appended into the log.
-    pub(super) fn collect_entries(&mut self) {
-        let log = &mut self.raft.raft_log;
-        let Some(first) = log.unstable.entries.first() else {
-            return;
-        };
-        self.durability.rewind_to(first.index - 1);
-        log.unstable
-            .entries
-            .drain(..)
-            .for_each(|entry| log.store.push(entry));
-        log.unstable.entries_size = 0;
-        log.unstable.offset = log.store.last() + 1;
+        self.durability.synced_term == self.raft.term()
     }
 
     pub(super) fn hard_state(&self) -> HardState {
         HardState {
-            term: self.raft.term,
+            term: self.raft.term(),
             commit: self.commit(),
             joined: self.has_joined(),
         }
@@ -146,7 +131,7 @@ impl Replica {
 
     pub(super) fn take_write(&mut self, batch: u64) -> Option<LogWrite> {
         let hard_state = self.hard_state();
-        let (log, disk) = (self.raft.store(), &mut self.durability);
+        let (log, disk) = (self.raft.log(), &mut self.durability);
         let changes_recovery =
             mem::take(&mut disk.is_restarting) || hard_state.joined != disk.hard_state.joined;
         let new_promise = changes_recovery || hard_state.term != disk.hard_state.term;

@@ -5,13 +5,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 
 use directory::ServerId;
-use raft::StateRole;
-use raft::eraftpb::{Message as RaftMessage, MessageType};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use super::Replica;
-use crate::membership::raft_id;
+use crate::adapter::Role;
 use crate::memory_log::EntryId;
 use crate::message::{Ballot, Body, Header};
 use crate::quorum::{self, Claim, MAJORITY, RecoveryState};
@@ -23,7 +21,7 @@ const RECOVERING_EXTRA_TICKS: usize = 4;
 /// The first initial voter asks sooner and more often than the others, so that it leads a new log.
 const BOOTSTRAP_TICKS: usize = BACKING_TICKS + 1;
 /// Terms that elect nobody stretch the timeout up to this factor, which outlasts a 2 s sync.
-const MAX_PATIENCE: usize = 4;
+const MAX_BACKOFF: usize = 4;
 
 /// How long a pre-vote, asked for or granted, keeps a replica from weaker claims and from its own.
 /// It outlasts a round trip, and leaves most of each timeout free in case that claim cannot win.
@@ -36,12 +34,6 @@ const HELLO_TICKS: usize = 9;
 
 /// A candidate's last entry's term and index, with its id to break ties. Greater is stronger.
 type Standing = (u64, u64, Reverse<ServerId>);
-
-/// A vote for no server, which stops `raft` from granting another in that term.
-///
-/// We cast it in any term where we may have voted for a process that has since died. A candidate
-/// back on an old disk can stand twice in one term, and `raft` would gladly elect it twice.
-pub(super) const NOBODY: u64 = u64::MAX;
 
 pub(super) struct Election {
     rng: ChaCha8Rng,
@@ -57,7 +49,7 @@ pub(super) struct Election {
     backing: Option<(Standing, usize)>,
     /// Whom we have heard from since we last asked for pre-votes, if no leader has come of that.
     heard: Option<BTreeSet<ServerId>>,
-    is_long_shot: bool,
+    was_unanswered: bool,
     /// The request for real votes that we made in this term.
     request: Option<Body>,
 }
@@ -76,7 +68,7 @@ impl Election {
             grants: BTreeMap::new(),
             backing: None,
             heard: None,
-            is_long_shot: false,
+            was_unanswered: false,
             request: None,
         }
     }
@@ -99,14 +91,14 @@ impl Election {
     }
 
     /// Two candidates that can speak but not hear would otherwise hold off everyone else by turns.
-    pub fn mark_long_shot(&self, mut body: Body) -> Body {
+    pub fn mark_if_unanswered(&self, mut body: Body) -> Body {
         if let Body::VoteRequest {
             ballot: ballot @ Ballot::PreVote,
             ..
         } = &mut body
-            && self.is_long_shot
+            && self.was_unanswered
         {
-            *ballot = Ballot::LongShot;
+            *ballot = Ballot::UnansweredPreVote;
         }
         body
     }
@@ -148,7 +140,7 @@ impl Replica {
             self.election.starting_ticks = None;
             (self.election.terms_without_leader, self.election.heard) = (0, None);
         }
-        self.raft.election_elapsed += 1;
+        self.raft.set_election_timer(self.raft.election_timer() + 1);
         let backing = &mut self.election.backing;
         *backing = backing.and_then(|(standing, ticks)| Some((standing, ticks.checked_sub(1)?)));
         self.answer_deferred();
@@ -156,13 +148,13 @@ impl Replica {
             return;
         }
         if self.recovery() == RecoveryState::Blank
-            && self.raft.election_elapsed.is_multiple_of(HELLO_TICKS)
+            && self.raft.election_timer().is_multiple_of(HELLO_TICKS)
         {
             // It may never campaign, and status must tell a voter that is blank from one that is down.
             self.electors()
                 .into_iter()
                 .for_each(|elector| self.send(elector, 0, Body::Hello, Vec::new()));
-        } else if self.raft.election_elapsed.is_multiple_of(ASK_AGAIN_TICKS) {
+        } else if self.raft.election_timer().is_multiple_of(ASK_AGAIN_TICKS) {
             self.ask_again();
         }
     }
@@ -170,22 +162,18 @@ impl Replica {
     /// Returns whether it did.
     pub(super) fn campaign_if_due(&mut self) -> bool {
         let is_due =
-            self.election.backing.is_none() && self.raft.election_elapsed >= self.timeout_ticks();
+            self.election.backing.is_none() && self.raft.election_timer() >= self.timeout_ticks();
         if !is_due || !self.may_campaign() {
             return false;
         }
-        self.raft.election_elapsed = 0;
+        self.raft.set_election_timer(0);
         self.election.backing = Some((self.standing(), BACKING_TICKS));
         let heard = self.election.heard.replace(BTreeSet::new());
-        self.election.is_long_shot = heard.is_some_and(|others| others.len() + 1 < MAJORITY);
+        self.election.was_unanswered = heard.is_some_and(|others| others.len() + 1 < MAJORITY);
         self.election.start_over();
         self.election.campaigns += 1;
         self.election.starting_ticks = None;
-        let hup = RaftMessage {
-            msg_type: MessageType::MsgHup,
-            ..RaftMessage::default()
-        };
-        self.raft.step(hup).expect("raft refuses only proposals");
+        self.raft.campaign();
         self.collect();
         // The last voter left has nobody to wait for.
         self.count_grants();
@@ -194,13 +182,13 @@ impl Replica {
 
     /// When it takes all five, one lost request or grant would otherwise waste the whole term.
     fn ask_again(&mut self) {
-        let is_standing = self.raft.state == StateRole::Candidate && self.term_is_synced();
+        let is_standing = self.raft.role() == Role::Candidate && self.term_is_synced();
         let Some(request) = self.election.request.filter(|_| is_standing) else {
             return;
         };
         for elector in self.electors() {
             if !self.election.has_grant_from(elector) {
-                self.send(elector, self.raft.term, request, Vec::new());
+                self.send(elector, self.raft.term(), request, Vec::new());
             }
         }
     }
@@ -214,12 +202,12 @@ impl Replica {
         let voters = membership
             .members()
             .filter(|server| *server != self.setup.me && can_vote(server));
-        voters.chain(self.witnesses()).collect()
+        voters.chain(self.nonvoting_holders()).collect()
     }
 
     fn standing(&self) -> Standing {
         (
-            self.raft.raft_log.last_term(),
+            self.raft.last_term(),
             self.log().last(),
             Reverse(self.setup.me),
         )
@@ -228,7 +216,7 @@ impl Replica {
     fn timeout_ticks(&self) -> usize {
         let is_first_initial_voter =
             self.log().last() == 0 && self.setup.initial_voters[0] == self.setup.me;
-        if is_first_initial_voter && self.raft.state != StateRole::Candidate {
+        if is_first_initial_voter && self.raft.role() != Role::Candidate {
             return BOOTSTRAP_TICKS;
         }
         if let Some(ticks) = self.election.starting_ticks {
@@ -243,10 +231,10 @@ impl Replica {
             return ticks + extra;
         }
         let ticks = self.election.timeout_ticks + extra;
-        // Patience is for votes that wait on a disk. Asking for pre-votes again spoils nothing.
-        match self.raft.state {
-            StateRole::PreCandidate => ticks,
-            _ => ticks * self.election.terms_without_leader.clamp(1, MAX_PATIENCE),
+        // Backoff is for votes that wait on a disk. Asking for pre-votes again spoils nothing.
+        match self.raft.role() {
+            Role::PreCandidate => ticks,
+            _ => ticks * self.election.terms_without_leader.clamp(1, MAX_BACKOFF),
         }
     }
 
@@ -255,13 +243,13 @@ impl Replica {
         let has_standing =
             self.could_lead() && (self.log().last() > 0 || self.recovery() != RecoveryState::Blank);
         let is_removed = self.roster.removed.contains(&self.setup.me);
-        has_standing && self.term_is_synced() && self.raft.promotable() && !is_removed
+        has_standing && self.term_is_synced() && self.raft.is_voter() && !is_removed
     }
 
     /// An election's time starts when our own part in it is on disk.
     pub(super) fn on_term_synced(&mut self) {
-        if self.raft.leader_id == raft::INVALID_ID {
-            self.raft.election_elapsed = 0;
+        if self.raft.leader().is_none() {
+            self.raft.set_election_timer(0);
         }
     }
 
@@ -272,8 +260,8 @@ impl Replica {
         ballot: Ballot,
         last: EntryId,
     ) {
-        if matches!(ballot, Ballot::PreVote | Ballot::LongShot)
-            && header.term > self.raft.term
+        if matches!(ballot, Ballot::PreVote | Ballot::UnansweredPreVote)
+            && header.term > self.raft.term()
             && self.is_loyal()
         {
             return self.detector.defer(from, *header);
@@ -282,7 +270,7 @@ impl Replica {
         // one. After a blackout, when it takes all five, any second candidate spoils the term.
         let (theirs, ours) = ((last.term, last.index, Reverse(from)), self.standing());
         let is_up_to_date = (last.term, last.index) >= (ours.0, ours.1);
-        if ballot == Ballot::PreVote && header.term > self.raft.term && is_up_to_date {
+        if ballot == Ballot::PreVote && header.term > self.raft.term() && is_up_to_date {
             if self
                 .election
                 .backing
@@ -292,7 +280,7 @@ impl Replica {
             }
             self.election.backing = Some((theirs, BACKING_TICKS));
             self.election.starting_ticks = None;
-            if self.raft.state == StateRole::PreCandidate {
+            if self.raft.role() == Role::PreCandidate {
                 self.stand_down();
             }
         }
@@ -335,9 +323,9 @@ impl Replica {
         let is_on_disk = self.term_is_synced() && self.persisted() == self.log().last();
         let has_won = quorum::reached(self.applied.membership.halves(), &self.roster, claim_of) > 0
             && self
-                .witnesses()
+                .nonvoting_holders()
                 .into_iter()
-                .all(|witness| self.election.has_grant_from(witness));
+                .all(|holder| self.election.has_grant_from(holder));
         if has_won && (pre_vote || is_on_disk) {
             let grant = Body::VoteReply {
                 pre_vote,
@@ -359,17 +347,15 @@ impl Replica {
 
     /// Whether it is a pre-vote that we are standing in, and for which term.
     fn asking_for(&self) -> Option<(bool, u64)> {
-        match self.raft.state {
-            StateRole::PreCandidate => Some((true, self.raft.term + 1)),
-            StateRole::Candidate => Some((false, self.raft.term)),
-            StateRole::Follower | StateRole::Leader => None,
+        match self.raft.role() {
+            Role::PreCandidate => Some((true, self.raft.term() + 1)),
+            Role::Candidate => Some((false, self.raft.term())),
+            Role::Follower | Role::Leader => None,
         }
     }
 
     pub(super) fn forget_voter(&mut self, server: ServerId) {
         self.election.grants.remove(&server);
-        if self.raft.vote == raft_id(server) {
-            self.raft.vote = NOBODY;
-        }
+        self.raft.void_vote_for(server);
     }
 }

@@ -6,16 +6,12 @@
 use std::time::Duration;
 
 use directory::ServerId;
-use raft::StateRole;
 
 use super::Replica;
 use crate::TICK;
-use crate::membership::{raft_id, server_id};
+use crate::adapter::{LOYAL_TICKS, Role};
 use crate::message::{Body, Header};
 
-/// A voter ignores candidates for this long after it has heard from its leader. It is a tick less than
-/// the timeout, since a voter that is further from the leader heard it later.
-pub(super) const LOYAL_TICKS: usize = 3;
 /// The first tick may come at once, so this is 300 to 400 ms, or three missed heartbeats.
 const SILENT_TICKS: usize = 4;
 
@@ -71,19 +67,17 @@ impl FailureDetector {
 impl Replica {
     /// Ourselves if we lead, or else a leader that we have not given up on.
     pub fn leader(&self) -> Option<ServerId> {
-        let is_recent = self.raft.election_elapsed < self.detector.timeout_ticks();
-        (is_recent && self.raft.leader_id != raft::INVALID_ID)
-            .then(|| server_id(self.raft.leader_id))
+        let is_recent = self.raft.election_timer() < self.detector.timeout_ticks();
+        self.raft.leader().filter(|_| is_recent)
     }
 
     /// If `server` is our leader, acts as if it had been silent for a whole timeout. A false alarm costs one
     /// round of pre-votes, which the voters that still hear it ignore.
     pub fn leader_lost(&mut self, server: ServerId) {
-        if self.follows_a_leader() && self.raft.leader_id == raft_id(server) {
-            self.raft.election_elapsed = self
-                .raft
-                .election_elapsed
-                .max(self.detector.timeout_ticks());
+        if self.follows_a_leader() && self.raft.leader() == Some(server) {
+            let timed_out = self.detector.timeout_ticks();
+            self.raft
+                .set_election_timer(self.raft.election_timer().max(timed_out));
             self.answer_deferred();
             self.campaign_if_due();
         }
@@ -91,7 +85,7 @@ impl Replica {
 
     pub(super) fn is_loyal(&self) -> bool {
         self.follows_a_leader()
-            && self.raft.election_elapsed < LOYAL_TICKS + self.detector.slack_ticks()
+            && self.raft.election_timer() < LOYAL_TICKS + self.detector.slack_ticks()
     }
 
     pub(super) fn answer_deferred(&mut self) {
@@ -108,11 +102,11 @@ impl Replica {
     pub(super) fn first_timeout_ticks(&self) -> Option<usize> {
         let has_just_resumed = self.resumed_lineage().is_some() && self.election.campaigns == 0;
         let is_first =
-            self.follows_a_leader() || has_just_resumed && self.raft.state == StateRole::Follower;
+            self.follows_a_leader() || has_just_resumed && self.raft.role() == Role::Follower;
         is_first.then(|| self.detector.timeout_ticks())
     }
 
     fn follows_a_leader(&self) -> bool {
-        self.raft.state == StateRole::Follower && self.raft.leader_id != raft::INVALID_ID
+        self.raft.role() == Role::Follower && self.raft.leader().is_some()
     }
 }

@@ -6,25 +6,17 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use directory::ServerId;
-use raft::{Progress, ProgressState, Raft};
 
 use super::Replica;
+use super::read_index::Rounds;
 use super::reconfiguration::Transfer;
-use super::rounds::Rounds;
 use super::stall::CommitProgress;
 use crate::Index;
+use crate::adapter::Resend;
 use crate::command::Command;
-use crate::membership::{raft_id, server_id};
-use crate::memory_log::MemoryLog;
 use crate::message::{Body, Header};
 use crate::quorum::{self, Claim, RecoveryState};
 
-/// An append holds this much, or one entry if that is larger.
-pub(super) const MAX_APPEND_BYTES: usize = 1 << 20;
-/// An append every millisecond, across a 70 ms round trip and a slow sync.
-pub(super) const MAX_APPENDS_IN_FLIGHT: usize = 256;
-/// For each follower. It allows over 200 MB/s across a 70 ms round trip.
-const MAX_BYTES_IN_FLIGHT: usize = 16 << 20;
 /// A follower that answers heartbeats but acks nothing for this long may have lost an append.
 const STALLED_TICKS: u32 = 2;
 const OFFER_AGAIN_TICKS: u32 = 5;
@@ -86,12 +78,12 @@ impl Follower {
 impl Replica {
     /// Our term, once we lead and have applied everything that earlier leaders committed.
     pub fn leading(&self) -> Option<u64> {
-        (self.leadership.is_some() && self.applied.entry_term == self.raft.term)
-            .then_some(self.raft.term)
+        (self.leadership.is_some() && self.applied.entry_term == self.raft.term())
+            .then_some(self.raft.term())
     }
 
     pub fn can_propose(&self) -> bool {
-        self.leading().is_some() && self.raft.lead_transferee.is_none()
+        self.leading().is_some() && self.raft.transferee().is_none()
     }
 
     /// Returns where `data` will be committed, unless our term ends first. Nothing here limits how
@@ -106,10 +98,7 @@ impl Replica {
     }
 
     pub(super) fn append(&mut self, command: Command) -> Index {
-        assert!(
-            self.raft.append_entry(&mut [command.into_entry()]),
-            "raft was given no limit to enforce"
-        );
+        self.raft.append(command);
         self.leadership
             .as_mut()
             .expect("only a leader appends")
@@ -126,21 +115,13 @@ impl Replica {
         if !mem::take(&mut leadership.has_unsent) {
             return;
         }
-        let last = self.log().last();
         for member in self
             .applied
             .membership
             .members()
             .filter(|&member| member != self.setup.me)
         {
-            limit_bytes_in_flight(&mut self.raft, member);
-            let mut next = 0;
-            while let Some(progress) = self.raft.prs().get(raft_id(member))
-                && (next + 1..=last).contains(&progress.next_idx)
-            {
-                next = progress.next_idx;
-                self.raft.send_append(raft_id(member));
-            }
+            self.raft.send_entries(member);
         }
         self.collect();
     }
@@ -170,7 +151,7 @@ impl Replica {
     /// prove that a vote which we have forgotten is not about to elect someone else. One that is recovered
     /// already needs an entry too if it is not the last that the log names, or its proofs would be refused.
     fn mark_the_recovering(&mut self) {
-        if self.raft.lead_transferee.is_some() {
+        if self.raft.transferee().is_some() {
             return;
         }
         let own = (
@@ -209,7 +190,7 @@ impl Replica {
         let Some(leadership) = &mut self.leadership else {
             return;
         };
-        if header.term != self.raft.term || !self.applied.membership.has_member(from) {
+        if header.term != self.raft.term() || !self.applied.membership.has_member(from) {
             return;
         }
         let follower = leadership.followers.entry(from).or_default();
@@ -229,7 +210,7 @@ impl Replica {
             Body::HeartbeatReply { round } => {
                 follower.answered_round = follower.answered_round.max(round);
                 self.count_rounds();
-                self.prod_if_stalled(from);
+                self.resend_if_stalled(from);
             }
             _ => {}
         }
@@ -260,26 +241,25 @@ impl Replica {
         let safe = quorum::reached(self.applied.membership.halves(), &self.roster, claim_of)
             .max(self.commit());
         let abandoned = self.abandoned_voters();
-        let news = self.raft.prs().iter().filter_map(|(&id, progress)| {
-            let credit = match claim_of(server_id(id)) {
-                _ if abandoned.contains(&server_id(id)) => safe,
+        let news = self.raft.matched().filter_map(|(server, matched)| {
+            let credit = match claim_of(server) {
+                _ if abandoned.contains(&server) => safe,
                 Claim {
                     reached,
                     recovery: RecoveryState::Recovered,
                 } => reached,
                 Claim { reached, .. } => reached.min(safe),
             };
-            (credit > progress.matched).then_some((server_id(id), credit))
+            (credit > matched).then_some((server, credit))
         });
         for (server, through) in news.collect::<Vec<_>>() {
             if server == self.setup.me {
-                self.progress(server).maybe_update(through);
-                self.raft.maybe_commit();
+                self.raft.ack_own(through);
             } else {
-                limit_bytes_in_flight(&mut self.raft, server);
+                self.raft.limit_bytes_in_flight(server);
                 self.step_raft(
                     server,
-                    self.raft.term,
+                    self.raft.term(),
                     Body::Appended { through },
                     Vec::new(),
                 );
@@ -289,11 +269,8 @@ impl Replica {
 
     /// Recovers from lost messages. Shown heartbeat replies, `raft` would do so itself, but with
     /// one more append for every reply from a follower that is merely a round trip behind.
-    fn prod_if_stalled(&mut self, server: ServerId) {
-        let &mut Progress {
-            state, next_idx, ..
-        } = self.progress(server);
-        let patience = if state == ProgressState::Snapshot {
+    fn resend_if_stalled(&mut self, server: ServerId) {
+        let timeout = if self.raft.is_fetching(server) {
             OFFER_AGAIN_TICKS
         } else {
             STALLED_TICKS
@@ -305,37 +282,21 @@ impl Replica {
         else {
             return;
         };
-        if follower.stalled_ticks < patience {
+        if follower.stalled_ticks < timeout {
             return;
         }
         follower.stalled_ticks = 0;
-        match (state, self.log().id_at(next_idx - 1)) {
-            // This adds nothing to what is in flight, and is refused if any of that was lost.
-            (ProgressState::Replicate, Some(after)) => {
+        match self.raft.resend(server) {
+            Resend::EmptyAppend { after } => {
+                let commit = self.commit();
                 self.send(
                     server,
-                    self.raft.term,
-                    Body::Append {
-                        after,
-                        commit: self.commit(),
-                    },
+                    self.term(),
+                    Body::Append { after, commit },
                     Vec::new(),
                 );
             }
-            _ => {
-                let progress = self.progress(server);
-                if state != ProgressState::Probe {
-                    progress.snapshot_failure();
-                    progress.become_probe();
-                }
-                // A late refusal can push this below what the follower has acked, and the only
-                // answer to such an append is that same ack again.
-                progress.next_idx = progress.next_idx.max(progress.matched + 1);
-                progress.recent_active = true;
-                progress.resume();
-                self.raft.send_append(raft_id(server));
-                self.collect();
-            }
+            Resend::Done => self.collect(),
         }
     }
 
@@ -346,31 +307,8 @@ impl Replica {
         };
         leadership.followers.remove(&server);
         if self.applied.membership.has_member(server) {
-            *self.progress(server) = Progress::new(self.log().last(), MAX_APPENDS_IN_FLIGHT);
-            self.raft.send_append(raft_id(server));
+            self.raft.reset_progress(server);
             self.collect();
         }
     }
-
-    fn progress(&mut self, member: ServerId) -> &mut Progress {
-        self.raft
-            .mut_prs()
-            .get_mut(raft_id(member))
-            .expect("raft tracks every member")
-    }
-}
-
-/// `raft` limits appends in flight by number. Once a follower lacks more than we would have in
-/// flight, allow only as many as would fit if every one were full.
-fn limit_bytes_in_flight(raft: &mut Raft<MemoryLog>, member: ServerId) {
-    let Some(progress) = raft.prs().get(raft_id(member)) else {
-        return;
-    };
-    let all_would_fit = raft.store().bytes_after(progress.matched) <= MAX_BYTES_IN_FLIGHT;
-    let appends = if all_would_fit {
-        MAX_APPENDS_IN_FLIGHT
-    } else {
-        MAX_BYTES_IN_FLIGHT / MAX_APPEND_BYTES
-    };
-    raft.adjust_max_inflight_msgs(raft_id(member), appends);
 }

@@ -1,7 +1,4 @@
 //! The replica: what goes in and what comes out. Each file beside this one adds one of its duties.
-//!
-//! We drive `raft::Raft` itself and not `RawNode`, whose `Ready` will not apply an entry before the
-//! local disk has it, and holds every follower's message until its newest write is synced.
 
 mod applying;
 mod compaction;
@@ -11,20 +8,18 @@ mod failure_detector;
 mod leadership;
 mod peers;
 mod proof;
+mod read_index;
 mod reconfiguration;
 mod recovery;
-mod rounds;
 mod stall;
 mod status;
 mod superseded;
 mod unsafe_recovery;
 
 use std::collections::BTreeMap;
-use std::mem;
 use std::time::Duration;
 
 use directory::ServerId;
-use raft::{Raft, StateRole};
 
 use self::durability::Durability;
 use self::election::Election;
@@ -33,14 +28,13 @@ use self::leadership::Leadership;
 use self::peers::Peer;
 pub use self::proof::Proof;
 use self::superseded::Rebuffs;
+use crate::adapter::{Outgoing, RaftNode, Role};
 use crate::command::Command;
 use crate::lineage::Lineage;
-use crate::membership::{Membership, raft_id, server_id};
+use crate::membership::Membership;
 use crate::memory_log::{EntryId, MemoryLog};
 use crate::message::Body;
-use crate::{
-    Checkpointed, Entry, HardState, Incarnation, Index, LogWrite, Message, Roster, SavedLog,
-};
+use crate::{Checkpointed, Entry, Incarnation, Index, LogWrite, Message, Roster, SavedLog};
 
 /// A follower whose disk is this far behind drops appends. The leader sends them again.
 const MAX_UNSYNCED_BYTES: usize = 64 << 20;
@@ -73,7 +67,7 @@ pub enum Event {
 
 pub struct Replica {
     setup: Setup,
-    raft: Raft<MemoryLog>,
+    raft: RaftNode,
     /// Our share of the state machine, as of the last applied entry.
     applied: Checkpointed,
     /// Where we applied an entry that marks this incarnation, or 0 if it bootstrapped the log.
@@ -124,7 +118,7 @@ impl Replica {
         let mut replica = Self {
             setup,
             durability: Durability::new(&memory_log),
-            raft: start_raft(setup.me, memory_log, &applied, log.hard_state),
+            raft: RaftNode::new(setup.me, memory_log, &applied, log.hard_state),
             checkpointed: applied.index,
             applied,
             marked_at: None,
@@ -161,7 +155,7 @@ impl Replica {
                 commit,
             } => self.on_grant(from, &header, pre_vote, commit),
             Body::Appended { .. } | Body::HeartbeatReply { .. }
-                if header.term <= self.raft.term =>
+                if header.term <= self.raft.term() =>
             {
                 self.on_follower_reply(from, &header)
             }
@@ -175,7 +169,7 @@ impl Replica {
             }
             Body::Offer { base } => {
                 self.step_raft(from, header.term, header.body, entries);
-                if header.term == self.raft.term && self.commit() < base.index {
+                if header.term == self.raft.term() && self.commit() < base.index {
                     self.events.push(Event::NeedsCheckpoint { from });
                 }
             }
@@ -215,59 +209,49 @@ impl Replica {
     }
 
     fn step_raft(&mut self, from: ServerId, term: u64, body: Body, entries: Vec<Entry>) {
-        // To `raft`, term 0 marks a local order, which is obeyed in any term.
-        let Some(mut message) = body.to_raft().filter(|_| term > 0) else {
-            return;
-        };
-        (message.from, message.term, message.entries) = (raft_id(from), term, entries.into());
-        self.raft
-            .step(message)
-            .expect("raft refuses only proposals");
+        self.raft.step(from, term, body, entries);
         self.collect();
     }
 
     /// Takes up what `raft` has just done. Called after every call into it, so that each message
     /// is stamped with the incarnations and the recovery that held when it was made.
     fn collect(&mut self) {
-        self.collect_entries();
-        if self.election.notice_term(self.raft.term) {
+        if let Some(first) = self.raft.store_new_entries() {
+            self.durability.rewind_to(first - 1);
+        }
+        if self.election.notice_term(self.raft.term()) {
             self.durability.drop_held_replies();
         }
-        match (
-            self.raft.state == StateRole::Leader,
-            self.leadership.is_some(),
-        ) {
+        match (self.raft.role() == Role::Leader, self.leadership.is_some()) {
             (true, false) => self.leadership = Some(Leadership::new(self.log().last())),
             (false, true) => self.leadership = None,
             _ => {}
         }
-        let (mut sent, mut request) = (mem::take(&mut self.raft.msgs), None);
-        for mut message in sent.drain(..) {
-            let mut body = self
-                .election
-                .mark_long_shot(Body::from_raft(&message, self.round));
+        let mut request = None;
+        for Outgoing {
+            to,
+            term,
+            body,
+            entries,
+        } in self.raft.take_messages(self.round)
+        {
+            let mut body = self.election.mark_if_unanswered(body);
             match &mut body {
-                Body::VoteRequest { .. } => request = Some((message.term, body)),
+                Body::VoteRequest { .. } => request = Some((term, body)),
                 Body::VoteReply {
                     granted: true,
                     commit,
                     ..
-                } => *commit = self.last_committed(),
+                } => *commit = self.raft.last_committed(),
                 _ => {}
             }
-            self.send(
-                server_id(message.to),
-                message.term,
-                body,
-                message.take_entries().into(),
-            );
+            self.send(to, term, body, entries);
         }
-        self.raft.msgs = sent;
         if let Some((term, request)) = request {
             self.election.note_sent(request);
-            self.witnesses()
+            self.nonvoting_holders()
                 .into_iter()
-                .for_each(|witness| self.send(witness, term, request, Vec::new()));
+                .for_each(|holder| self.send(holder, term, request, Vec::new()));
         }
     }
 
@@ -277,71 +261,27 @@ impl Replica {
     }
 
     pub fn term(&self) -> u64 {
-        self.raft.term
+        self.raft.term()
     }
 
     /// Gives up leading or campaigning.
     fn stand_down(&mut self) {
-        let term = self.raft.term;
-        self.raft.become_follower(term, raft::INVALID_ID);
+        self.raft.become_follower();
         self.collect();
     }
 
     fn log(&self) -> &MemoryLog {
-        self.raft.store()
+        self.raft.log()
     }
 
     fn commit(&self) -> Index {
-        self.raft.raft_log.committed
+        self.raft.commit()
     }
 
     fn last_entry(&self) -> EntryId {
         EntryId {
             index: self.log().last(),
-            term: self.raft.raft_log.last_term(),
+            term: self.raft.last_term(),
         }
     }
-
-    fn last_committed(&self) -> EntryId {
-        self.log()
-            .id_at(self.commit())
-            .expect("the log starts at or before the commit index")
-    }
-}
-
-/// Builds `raft` as a follower that has applied `checkpoint`, which `log` follows.
-fn start_raft(
-    me: ServerId,
-    log: MemoryLog,
-    checkpoint: &Checkpointed,
-    saved: HardState,
-) -> Raft<MemoryLog> {
-    let config = raft::Config {
-        id: raft_id(me),
-        heartbeat_tick: 1,
-        // We run every timer ourselves. To `raft` this is only how long a voter stays loyal.
-        election_tick: failure_detector::LOYAL_TICKS,
-        check_quorum: true,
-        pre_vote: true,
-        skip_bcast_commit: true,
-        max_size_per_msg: leadership::MAX_APPEND_BYTES as u64,
-        max_inflight_msgs: leadership::MAX_APPENDS_IN_FLIGHT,
-        ..raft::Config::default()
-    };
-    let commit = if saved.commit > log.last() {
-        0
-    } else {
-        saved.commit
-    };
-    let mut raft = Raft::new(&config, log, &slog::Logger::root(slog::Discard, slog::o!()))
-        .expect("the settings are fixed, and the membership is one that raft has accepted before");
-    raft.term = saved
-        .term
-        .max(checkpoint.replica_term)
-        .max(raft.raft_log.last_term());
-    raft.vote = election::NOBODY;
-    raft.raft_log.commit_to(commit);
-    // What was read back may have come from the page cache, so it counts only after our first sync.
-    raft.raft_log.persisted = checkpoint.index;
-    raft
 }

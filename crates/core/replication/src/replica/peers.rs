@@ -28,7 +28,7 @@ impl Replica {
             return;
         }
         let before = mem::replace(&mut self.roster, roster);
-        // After an unsafe recovery, any lead that we have was won without the witnesses.
+        // After an unsafe recovery, any lead that we have was won without the holders that do not vote.
         let is_newly_short = before.abandoned != self.roster.abandoned && self.is_short();
         if is_newly_short || self.roster.removed.contains(&self.setup.me) {
             self.stand_down();

@@ -56,7 +56,7 @@ impl Replica {
             last.index < self.log().base() || self.log().id_at(last.index) == Some(last);
         // A disk that lacks that entry but has gone further may have seen it overruled, which is no damage.
         let ours = self.last_entry();
-        let is_behind = (self.raft.term, ours.term, ours.index) < (term, last.term, last.index);
+        let is_behind = (self.raft.term(), ours.term, ours.index) < (term, last.term, last.index);
         if is_behind {
             (self.had_joined, self.inherited) = (false, Some(proof));
         } else if self.had_joined && holds_last {

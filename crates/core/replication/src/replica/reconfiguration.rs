@@ -1,12 +1,11 @@
 //! Moving a group to other servers, and its leadership to another replica.
 
 use directory::{LogPosition, Milestone, ServerId};
-use raft::eraftpb::{Message as RaftMessage, MessageType};
 
 use super::Replica;
 use super::leadership::Leadership;
 use crate::command::Command;
-use crate::membership::{Membership, raft_id, server_id};
+use crate::membership::Membership;
 use crate::quorum::RecoveryState;
 
 /// Proposals stop during a transfer. It takes two round trips and a sync, or is called off.
@@ -39,7 +38,7 @@ impl Replica {
         let Some(leadership) = self
             .leadership
             .as_ref()
-            .filter(|_| !self.raft.has_pending_conf())
+            .filter(|_| !self.raft.has_pending_membership())
         else {
             return;
         };
@@ -52,7 +51,7 @@ impl Replica {
             })
         };
         if let Some(next) = self.applied.membership.towards(target, is_ready) {
-            self.raft.pending_conf_index = self.append(Command::Reconfigure(next));
+            self.append(Command::Reconfigure(next));
         }
     }
 
@@ -90,11 +89,7 @@ impl Replica {
             return false;
         };
         if leadership.transfer.rest_ticks > 0 {
-            return self
-                .raft
-                .lead_transferee
-                .map(server_id)
-                .is_some_and(is_wanted);
+            return self.raft.transferee().is_some_and(is_wanted);
         }
         let recent_commit = leadership.past_commits[SUCCESSOR_LAG_TICKS as usize];
         let fit = leadership.followers.iter().filter(|&(&server, it)| {
@@ -108,12 +103,7 @@ impl Replica {
             return false;
         };
         leadership.transfer.rest_ticks = TRANSFER_REST_TICKS;
-        let order = RaftMessage {
-            msg_type: MessageType::MsgTransferLeader,
-            from: raft_id(successor),
-            ..RaftMessage::default()
-        };
-        self.raft.step(order).expect("raft refuses only proposals");
+        self.raft.transfer_leadership(successor);
         self.collect();
         true
     }
@@ -124,7 +114,7 @@ impl Replica {
         };
         transfer.rest_ticks = transfer.rest_ticks.saturating_sub(1);
         if transfer.rest_ticks == TRANSFER_REST_TICKS - TRANSFER_TICKS {
-            self.raft.abort_leader_transfer();
+            self.raft.abort_transfer();
         }
     }
 }

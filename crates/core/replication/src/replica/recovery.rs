@@ -11,7 +11,7 @@ use crate::quorum::RecoveryState;
 impl Replica {
     /// Our incarnation, if nothing that we hold or have heard shows that the log has begun.
     pub fn untouched_incarnation(&self) -> Option<Incarnation> {
-        let is_untouched = !self.has_joined() && self.raft.term == 0 && self.log().last() == 0;
+        let is_untouched = !self.has_joined() && self.raft.term() == 0 && self.log().last() == 0;
         is_untouched.then_some(self.setup.incarnation)
     }
 
@@ -25,7 +25,7 @@ impl Replica {
         if is_named && self.marked_at.is_none() {
             self.marked_at = Some(0);
             if self.log().last() == 0 {
-                self.raft.election_elapsed = 0;
+                self.raft.set_election_timer(0);
             }
         }
         is_named

@@ -54,7 +54,7 @@ impl Replica {
             recovered: self.is_recovered(),
             short: self.is_short(),
             forked: self.has_forked(),
-            term: self.raft.term,
+            term: self.raft.term(),
             campaigns: self.election.campaigns,
             leader: self.leader(),
             commit: self.commit(),

@@ -6,10 +6,10 @@
 //! for or follow an earlier one, and says so. A replica that hears of one stops leading, and so stops answering.
 
 use directory::{LogPosition, ServerId};
-use raft::StateRole;
 
 use super::Replica;
 use crate::Checkpointed;
+use crate::adapter::Role;
 use crate::memory_log::EntryId;
 use crate::message::{Body, Header};
 
@@ -46,7 +46,7 @@ impl Replica {
     }
 
     pub(super) fn stand_down_if_superseded(&mut self) {
-        if self.raft.state != StateRole::Follower && !self.could_lead() {
+        if self.raft.role() != Role::Follower && !self.could_lead() {
             self.stand_down();
         }
     }
@@ -80,7 +80,7 @@ impl Replica {
     /// Compares our committed entries with one of a leader whose log holds a move that ours lacks. `raft` takes it
     /// on trust that they agree.
     pub(super) fn notices_fork(&mut self, header: &Header, theirs: EntryId) -> bool {
-        let is_comparable = header.term >= self.raft.term
+        let is_comparable = header.term >= self.raft.term()
             && header.generation > self.log().generation()
             && theirs.index <= self.commit();
         if is_comparable

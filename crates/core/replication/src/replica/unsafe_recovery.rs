@@ -23,7 +23,7 @@ impl Replica {
 
     /// The holders that are not voters, but must agree to the leader of a group that is short. One may
     /// have been added, and sent more than we have, by the voters that are lost.
-    pub(super) fn witnesses(&self) -> Vec<ServerId> {
+    pub(super) fn nonvoting_holders(&self) -> Vec<ServerId> {
         if !self.is_short() {
             return Vec::new();
         }

@@ -1,4 +1,4 @@
-//! Proof that we still lead. Heartbeats go out in numbered rounds, and a round that a quorum
+//! ReadIndex, which is proof that we still lead. Heartbeats go out in numbered rounds, and a round that a quorum
 //! answers shows that no later leader had been elected when it was sent. That one fact confirms
 //! reads, dates the lease, and by its absence makes a leader stand down.
 
@@ -88,7 +88,7 @@ impl Replica {
             read: rounds.next_read.take(),
         });
         self.round = rounds.sent;
-        self.raft.ping();
+        self.raft.send_heartbeats();
         self.collect();
         // The last voter left gets no replies.
         self.count_rounds();

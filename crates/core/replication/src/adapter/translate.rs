@@ -4,12 +4,12 @@ use bytes::Bytes;
 use raft::CAMPAIGN_TRANSFER;
 use raft::eraftpb::{Message as RaftMessage, MessageType as Type};
 
-use super::{Ballot, Body};
 use crate::memory_log::EntryId;
+use crate::message::{Ballot, Body};
 
 impl Body {
     /// `round` goes into a heartbeat or its reply: we count rounds ourselves.
-    pub fn from_raft(message: &RaftMessage, round: u64) -> Self {
+    pub(super) fn from_raft(message: &RaftMessage, round: u64) -> Self {
         let entry = EntryId {
             index: message.index,
             term: message.log_term,
@@ -70,7 +70,7 @@ impl Body {
     }
 
     /// Lacks the sender, term and entries. `None` for what `raft` is never shown.
-    pub fn to_raft(self) -> Option<RaftMessage> {
+    pub(super) fn to_raft(self) -> Option<RaftMessage> {
         let of = |msg_type| RaftMessage {
             msg_type,
             ..RaftMessage::default()
@@ -88,7 +88,9 @@ impl Body {
                 commit,
             } => {
                 let (msg_type, context) = match ballot {
-                    Ballot::PreVote | Ballot::LongShot => (Type::MsgRequestPreVote, Bytes::new()),
+                    Ballot::PreVote | Ballot::UnansweredPreVote => {
+                        (Type::MsgRequestPreVote, Bytes::new())
+                    }
                     Ballot::Vote => (Type::MsgRequestVote, Bytes::new()),
                     Ballot::Transfer => {
                         (Type::MsgRequestVote, Bytes::from_static(CAMPAIGN_TRANSFER))
