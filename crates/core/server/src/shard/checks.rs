@@ -108,7 +108,7 @@ impl Shard {
         else {
             return;
         };
-        leader.look_for_room(&view);
+        leader.update_admission(&view);
         let interval = Some(view.time.0 / INTERVAL.as_millis() as u64);
         if checks.probed_in != interval && checks.probe.under_way.is_none() {
             checks.probe_refusal = leader.probe(&view, local).err();

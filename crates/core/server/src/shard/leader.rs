@@ -20,6 +20,7 @@ use wire::{Fingerprint, MAX_REPORTS_PER_TICKET, SessionId, SignedHandshakeKey};
 
 use super::{
     BySession, Command, Forwarded, Index, Ledger, Packet, Verdict,
+    admission::{AdmissionControl, Headroom},
     compression::Compression,
     entry::{Draft, Record},
     epochs::{Epochs, Grace},
@@ -27,7 +28,6 @@ use super::{
     refusals::Refusals,
     reorder::{Held, Reorder},
     retirement::Retirement,
-    room::{Admission, Room},
     session::Session,
     state::State,
 };
@@ -56,7 +56,7 @@ pub(crate) struct Leader {
     draft: Draft,
     /// The length of the draft, if it began with a probe.
     lone_probe_bytes: Option<usize>,
-    pub admission: Admission,
+    pub admission: AdmissionControl,
     compression: Compression,
     /// A session has reported twice in one second, so its vehicle may be waiting for each ack to send more.
     is_pressed: bool,
@@ -84,7 +84,7 @@ pub(crate) struct LeaderView<'a> {
     pub time: GroupTime,
     pub date: WallTime,
     pub epochs: Epochs,
-    pub room: Room,
+    pub headroom: Headroom,
     pub out_of_space: bool,
 }
 
@@ -100,7 +100,7 @@ impl Leader {
             meter: Meter::new(local.directory().quota),
             draft: Draft::after(state.time, state.calendar.offset()),
             lone_probe_bytes: None,
-            admission: Admission::new(local.now),
+            admission: AdmissionControl::new(local.now),
             compression: Compression::default(),
             is_pressed: false,
             drafted: Withheld::default(),
@@ -236,10 +236,10 @@ impl Leader {
     }
 
     /// In a surge, room is taken as soon as it appears. So it is looked for with each batch, and not only on a tick.
-    pub fn look_for_room(&mut self, view: &LeaderView<'_>) {
+    pub fn update_admission(&mut self, view: &LeaderView<'_>) {
         if self.withheld_count < MAX_WITHHELD {
             self.admission
-                .note(&view.room, self.draft.bytes(), view.now);
+                .note(&view.headroom, self.draft.bytes(), view.now);
         }
     }
 
@@ -325,13 +325,13 @@ impl Leader {
         log: LogId,
         local: &mut Local,
     ) {
-        self.look_for_room(view);
+        self.update_admission(view);
         let batch: Vec<_> = Forwarded::all_in(batch).collect();
         view.index.prefetch(batch.iter().map(Forwarded::session));
         let (mut verdicts, mut refusals) = (Vec::with_capacity(batch.len()), Vec::new());
         for forwarded in batch {
             let (list, verdict) = match forwarded {
-                _ if let Err(wait) = self.admit(requester, &forwarded, &view.room, local) => {
+                _ if let Err(wait) = self.admit(requester, &forwarded, &view.headroom, local) => {
                     (&mut refusals, Verdict::overloaded(wait))
                 }
                 Forwarded::Hello {
@@ -364,7 +364,7 @@ impl Leader {
                 requester.origin.server,
                 view.date,
             );
-            self.judge_followers(forwarded.session(), verdict, view);
+            self.drain_reorder_buffer(forwarded.session(), verdict, view);
         }
         if mem::take(&mut self.is_pressed) {
             local.pressed_at = Some(local.now);
@@ -391,7 +391,7 @@ impl Leader {
         &mut self,
         requester: Requester,
         forwarded: &Forwarded<'_>,
-        room: &Room,
+        headroom: &Headroom,
         local: &mut Local,
     ) -> Result<(), Duration> {
         let (class, reports, fits) = match forwarded {
@@ -403,7 +403,7 @@ impl Leader {
                 (
                     class,
                     reports,
-                    self.admission.fits(class, room, self.draft.bytes()),
+                    self.admission.fits(class, headroom, self.draft.bytes()),
                 )
             }
         };
@@ -536,7 +536,12 @@ impl Leader {
     }
 
     /// Judges the held packets that were waiting for the one that got `verdict`.
-    fn judge_followers(&mut self, session: SessionId, verdict: Verdict, view: &LeaderView<'_>) {
+    fn drain_reorder_buffer(
+        &mut self,
+        session: SessionId,
+        verdict: Verdict,
+        view: &LeaderView<'_>,
+    ) {
         let Verdict::Saved { position, now: 1.. } = verdict else {
             return;
         };

@@ -1,5 +1,6 @@
 //! One replica of a shard: its sessions, its recent reports and, while it leads, its judgements.
 
+mod admission;
 mod calendar;
 mod checks;
 mod compression;
@@ -17,7 +18,6 @@ mod reads;
 mod refusals;
 mod reorder;
 mod retirement;
-mod room;
 mod run;
 mod session;
 mod session_snapshot;
@@ -29,6 +29,7 @@ mod verdict;
 
 use std::{sync::Arc, time::Duration};
 
+use admission::{Headroom, Unwritten};
 use bytes::Bytes;
 use checks::Checks;
 pub use compression::decompress;
@@ -50,7 +51,6 @@ use memtable::Memtable;
 pub(crate) use reads::Reads;
 use reads::{Query, Read, Wanted};
 use replication::Replica;
-use room::{Room, Unwritten};
 pub(crate) use run::Run;
 pub use session_snapshot::positions_at;
 pub(crate) use state::State;
@@ -273,7 +273,7 @@ impl Shard {
         replica: &Replica,
         local: &Local,
     ) -> Option<(&mut Leader, LeaderView<'_>)> {
-        let room = Room::with(replica.uncommitted_bytes(), self.unwritten(local));
+        let headroom = Headroom::with(replica.uncommitted_bytes(), self.unwritten(local));
         let leader = self
             .leader
             .as_mut()
@@ -291,7 +291,7 @@ impl Shard {
                 time,
                 date,
                 epochs,
-                room,
+                headroom,
                 out_of_space: self.low_disk.refuses_reports,
             },
         ))

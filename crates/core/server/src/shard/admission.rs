@@ -1,4 +1,4 @@
-//! How much more a leader can take.
+//! Admission control at a leader: how much more its memory and its disk can take.
 //!
 //! Fresh reports are refused only at the bounds of its memory. Backlogs come far faster than any disk flushes them,
 //! so they are admitted at a rate, which falls as half of that memory fills. It settles where the disk's own rate
@@ -41,7 +41,7 @@ impl Unwritten {
     }
 }
 
-pub(crate) struct Room {
+pub(crate) struct Headroom {
     /// The flushes that must end to make more: the shard's own if it is behind, or else any on the server.
     flushes_in_the_way: usize,
     /// How long the next entry may grow with each class of packet.
@@ -51,7 +51,7 @@ pub(crate) struct Room {
     is_disk_behind: bool,
 }
 
-impl Room {
+impl Headroom {
     pub fn with(uncommitted_bytes: usize, unwritten: Unwritten) -> Self {
         let room = |max_bytes: usize| {
             if unwritten.is_too_many() {
@@ -77,8 +77,8 @@ impl Room {
     }
 }
 
-/// Shares out a leader's [`Room`], and remembers when it last had any.
-pub(crate) struct Admission {
+/// Shares out a leader's [`Headroom`], and remembers when it last had any.
+pub(crate) struct AdmissionControl {
     /// A token bucket, in bytes, and when it was last filled. The last packet to be admitted may overdraw it.
     backlog_credit: (f64, Duration),
     waitlists: [Waitlist; 2],
@@ -89,7 +89,7 @@ pub(crate) struct Admission {
     progress: (Duration, usize),
 }
 
-impl Admission {
+impl AdmissionControl {
     pub fn new(now: Duration) -> Self {
         Self {
             backlog_credit: (f64::MAX, now),
@@ -100,28 +100,29 @@ impl Admission {
         }
     }
 
-    pub fn note(&mut self, room: &Room, drafted_bytes: usize, now: Duration) {
-        let ((credit, filled_at), memory) = (self.backlog_credit, room.memory_for_backlogs as f64);
+    pub fn note(&mut self, headroom: &Headroom, drafted_bytes: usize, now: Duration) {
+        let ((credit, filled_at), memory) =
+            (self.backlog_credit, headroom.memory_for_backlogs as f64);
         let earned = memory * now.saturating_sub(filled_at).div_duration_f64(SPEND_OVER);
         self.backlog_credit = (memory.min(credit + earned), now);
 
-        if self.fits(Class::Fresh, room, drafted_bytes) {
+        if self.fits(Class::Fresh, headroom, drafted_bytes) {
             self.had_room_for_fresh = Some(now);
         }
-        if self.fits(Class::Backlog, room, drafted_bytes) && !room.is_disk_behind {
+        if self.fits(Class::Backlog, headroom, drafted_bytes) && !headroom.is_disk_behind {
             self.had_room_for_backlogs = now;
         }
         let (at, flushes) = self.progress;
-        let at = if room.flushes_in_the_way < flushes {
+        let at = if headroom.flushes_in_the_way < flushes {
             now
         } else {
             at.max(self.had_room_for_backlogs)
         };
-        self.progress = (at, room.flushes_in_the_way);
+        self.progress = (at, headroom.flushes_in_the_way);
     }
 
-    pub fn fits(&self, class: Class, room: &Room, drafted_bytes: usize) -> bool {
-        drafted_bytes < room.entry_bytes[class as usize]
+    pub fn fits(&self, class: Class, headroom: &Headroom, drafted_bytes: usize) -> bool {
+        drafted_bytes < headroom.entry_bytes[class as usize]
             && (class == Class::Fresh || self.backlog_credit.0 > 0.0)
     }
 
