@@ -16,6 +16,7 @@ mod encoding;
 #[cfg(fuzzing)]
 pub mod fuzzing;
 mod health;
+mod ingress;
 mod interface;
 mod isolation;
 mod local;

@@ -1,11 +1,13 @@
 //! Turns a shard's verdict into the one datagram that a vehicle gets back.
 
-use keys::{AckSealer, Keyring, steps_behind};
+use directory::Directory;
+use keys::{AckSealer, GroupTime, Keyring, steps_behind};
+use rand::Rng;
 use wire::{Ack, BusyReason, Greeted, KeyId, Outcome, Reply, Welcome};
 
 use super::pending::ToAnswer;
 use crate::{
-    local::Local,
+    Counters,
     shard::{Offer, Verdict},
 };
 
@@ -16,10 +18,12 @@ const DISK_FULL_RETRY_MS: u16 = 5000;
 pub(super) fn to_packet(
     packet: &ToAnswer,
     (verdict, offer): (Verdict, Offer),
+    time: Option<GroupTime>,
+    directory: &Directory,
     sealer: Option<&mut AckSealer>,
-    local: &mut Local,
+    counters: &mut Counters,
 ) -> Option<Reply> {
-    count(verdict, local);
+    count(verdict, counters);
     let outcome = match verdict {
         Verdict::Saved { position, now } => Outcome::Saved {
             position,
@@ -43,7 +47,7 @@ pub(super) fn to_packet(
         Verdict::Stale => Outcome::Stale,
         Verdict::Expired => {
             // The shard may be in a series that we have yet to hear of. Its date is then later than this one.
-            let KeyId { series, date } = local.directory().latest_key().id();
+            let KeyId { series, date } = directory.latest_key().id();
             return Some(Reply::expired(
                 packet.tag,
                 KeyId {
@@ -56,10 +60,7 @@ pub(super) fn to_packet(
     };
 
     // Only these verdicts come with a step that has committed.
-    let clock = local
-        .directory()
-        .schedule
-        .clock(offer.step, local.stamp()?.time());
+    let clock = directory.schedule.clock(offer.step, time?);
     let is_in_force =
         steps_behind(packet.epoch, clock.step) == 0 && packet.epoch.period == clock.period;
     let tells_time = match verdict {
@@ -81,25 +82,22 @@ pub(super) fn to_packet(
 pub(super) fn to_hello(
     greeted: Greeted,
     (verdict, offer): (Verdict, Offer),
+    time: Option<GroupTime>,
     keyring: &mut Keyring,
-    local: &mut Local,
+    rng: &mut impl Rng,
+    counters: &mut Counters,
 ) -> Option<Reply> {
-    count(verdict, local);
+    count(verdict, counters);
     let welcome = match verdict {
         // A fresh rekey may have reached either end since the hello came. The vehicle's retry will find out.
         Verdict::Known {
             generation,
             position,
         } if [offer.series, keyring.series()] == [greeted.key.series; 2] => {
-            let generation = generation.successor(rand::Rng::random(&mut local.rng));
-            let grant = keyring.grant(
-                greeted.session(),
-                generation,
-                position,
-                offer.step,
-                local.stamp()?.time(),
-            )?;
-            local.counters.handshakes += 1;
+            let generation = generation.successor(rng.random());
+            let grant =
+                keyring.grant(greeted.session(), generation, position, offer.step, time?)?;
+            counters.handshakes += 1;
             Welcome::Granted(grant)
         }
         Verdict::Busy { retry_ms } => Welcome::Busy {
@@ -116,11 +114,11 @@ pub(super) fn to_hello(
     Some(greeted.welcome(&welcome))
 }
 
-fn count(verdict: Verdict, local: &mut Local) {
+fn count(verdict: Verdict, counters: &mut Counters) {
     if let Verdict::Saved { now, .. } = verdict {
-        local.counters.acks += 1;
-        local.counters.reports_saved += u64::from(now);
+        counters.acks += 1;
+        counters.reports_saved += u64::from(now);
     } else if let Some(reason) = verdict.refusal() {
-        local.counters.count(reason);
+        counters.count(reason);
     }
 }

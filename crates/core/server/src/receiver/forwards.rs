@@ -2,11 +2,11 @@
 
 use std::collections::BTreeMap;
 
-use directory::LogId;
+use bytes::Bytes;
 use wire::ShardId;
 
-use super::unanswered::Unanswered;
-use crate::{encoding, local::Local, peers::RequestBody, shard::Forwarded};
+use super::Config;
+use crate::{encoding, shard::Forwarded};
 
 /// There is no gain in batching more, so a request this long goes at once.
 const FULL_REQUEST_BYTES: usize = 256 << 10;
@@ -28,19 +28,12 @@ struct Batch {
 }
 
 impl Forwards {
-    pub fn push(&mut self, forwarded: &Forwarded<'_>, local: &Local) {
+    pub fn push(&mut self, forwarded: &Forwarded<'_>, config: &Config) {
         let shard = forwarded.session().shard();
-        let batch = self.0.entry(shard).or_insert_with(|| {
-            let home = local
-                .layout()
-                .placement(LogId::Shard(shard))
-                .map(|placement| placement.home);
-            let here = local.layout().members.get(&local.me).map(|me| me.site);
-            Batch {
-                is_near: home == here,
-                bytes: Vec::new(),
-                last_id: 0,
-            }
+        let batch = self.0.entry(shard).or_insert_with(|| Batch {
+            is_near: config.is_near(shard),
+            bytes: Vec::new(),
+            last_id: 0,
         });
         batch.last_id = forwarded.id();
         encoding::put(forwarded, &mut batch.bytes);
@@ -54,15 +47,14 @@ impl Forwards {
         }
     }
 
-    pub fn send(&mut self, going: Reach, unanswered: &mut Unanswered, local: &mut Local) {
-        let goes = |_: &ShardId, batch: &mut Batch| {
+    /// Removes the batches that are to go now. Each comes with the id of its last packet.
+    pub fn take(&mut self, going: Reach) -> impl Iterator<Item = (ShardId, Bytes, u64)> {
+        let goes = move |_: &ShardId, batch: &mut Batch| {
             (if batch.is_near { going.near } else { going.far })
                 || batch.bytes.len() >= FULL_REQUEST_BYTES
         };
-        for (shard, batch) in self.0.extract_if(.., goes) {
-            let bytes = batch.bytes.into();
-            unanswered.push(shard, &bytes, batch.last_id, local.now);
-            local.request(LogId::Shard(shard), RequestBody::Verdicts(bytes));
-        }
+        self.0
+            .extract_if(.., goes)
+            .map(|(shard, batch)| (shard, batch.bytes.into(), batch.last_id))
     }
 }

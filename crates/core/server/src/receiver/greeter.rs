@@ -3,10 +3,14 @@
 use std::{collections::BTreeSet, net::SocketAddr};
 
 use keys::{Refusal, Responder};
+use rand_chacha::ChaCha12Rng;
 use wire::{Greeted, Hello, Secret, Tag, Unwelcome};
 
-use super::admission::{Admission, Place};
-use crate::{Dropped, Outbox, ReturnPath, local::Local};
+use super::{
+    Now,
+    admission::{Admission, Place},
+};
+use crate::{Dropped, Replies, ReturnPath};
 
 /// The curve arithmetic of one handshake, for another thread to do.
 pub struct Handshake {
@@ -49,16 +53,17 @@ pub(super) struct Greeter {
 impl Greeter {
     pub fn on_hello(
         &mut self,
+        now: Now,
         hello: Hello,
         path: ReturnPath,
         responder: &Responder,
-        local: &mut Local,
-        out: &mut Outbox,
-    ) -> Result<(), Dropped> {
-        let time = local.stamp().ok_or(Dropped::NotReady)?.time();
+        rng: &mut ChaCha12Rng,
+        replies: &mut Replies,
+    ) -> Result<Handshake, Dropped> {
+        let time = now.group.ok_or(Dropped::NotReady)?;
         if let Err(refusal) = responder.check_series(&hello) {
             if refusal == Refusal::OlderSeries {
-                out.replies.push(path, &responder.new_key(&hello));
+                replies.push(path, &responder.new_key(&hello));
             }
             return Err(reason(refusal));
         }
@@ -66,24 +71,22 @@ impl Greeter {
         if self.working_on.contains(&name) {
             return Err(Dropped::Replayed);
         }
-        let admitted = self.admission.admit(path.vehicle, local.now, || {
+        let admitted = self.admission.admit(path.vehicle, now.monotonic, || {
             responder.has_cookie(&hello, path.vehicle, time)
         });
         if admitted == Err(Dropped::NeedsCookie) {
-            out.replies
-                .push(path, &responder.demand_cookie(&hello, path.vehicle, time));
+            replies.push(path, &responder.demand_cookie(&hello, path.vehicle, time));
         }
         let place = admitted?;
         self.working_on.insert(name);
-        let (responder, ephemeral) = (responder.clone(), Secret::random(&mut local.rng));
-        out.handshakes.push(Handshake {
+        let (responder, ephemeral) = (responder.clone(), Secret::random(rng));
+        Ok(Handshake {
             responder,
             hello,
             ephemeral,
             path,
             place,
-        });
-        Ok(())
+        })
     }
 
     pub fn on_worked(

@@ -1,33 +1,35 @@
 //! The part of a server that vehicles talk to: open a packet, put it to its shard, seal the verdict.
 //!
 //! It knows nothing about any session, so it makes no difference which server a route leads to.
+//! Nor does it share any state with the rest of its server: [`ingress`](crate::ingress) connects the two.
 
 mod admission;
 mod answers;
 mod forwards;
 mod greeter;
-mod nonces;
+mod interface;
 mod pending;
 mod unanswered;
 
 use std::{collections::BTreeMap, time::Duration};
 
-use directory::{Directory, LogId};
+use bytes::Bytes;
 use forwards::Forwards;
 pub(crate) use forwards::Reach;
 use greeter::Greeter;
 pub use greeter::{Handshake, WorkedHandshake};
-use keys::{Keyring, Opened, Responder, Sighting, Unopened, Window};
-use nonces::Nonces;
+pub(crate) use interface::{Config, Now, Output};
+use keys::{AckSealer, Keyring, Opened, Responder, Sighting, Unopened, Window};
 use pending::{About, Pending, SHARE_FOR, Slot, ToAnswer};
+use rand::SeedableRng;
+use rand_chacha::ChaCha12Rng;
 use unanswered::Unanswered;
-use wire::{Buffer, Datagram, Fingerprint, Malformed, Reply, SealedPacket, ShardId};
+use wire::{Buffer, Datagram, Fingerprint, Hello, Malformed, Reply, SealedPacket, ShardId};
 
 use crate::{
-    Dropped, Outbox, ReturnPath, encoding,
-    local::Local,
-    overload::Class,
-    peers::{Call, REQUEST_TIMEOUT, RequestBody},
+    Counters, Dropped, ReturnPath, encoding,
+    overload::{Class, Shedder},
+    peers::REQUEST_TIMEOUT,
     shard::{Forwarded, Offer, Packet, Run, Verdict},
 };
 
@@ -38,66 +40,86 @@ const WINDOW_SPAN: Duration = Duration::from_secs(5);
 const MAX_COPIES: usize = 16_384;
 
 pub(crate) struct Receiver {
-    /// `None` while this server lacks the secret of its seeds' series.
+    config: Config,
     keys: Option<(Keyring, Responder)>,
-    pub nonces: Nonces,
+    sealer: Option<AckSealer>,
     window: Window,
     greeter: Greeter,
     pending: Pending,
     /// By the id of the original, then in order of arrival.
     copies: BTreeMap<(u64, u64), ReturnPath>,
+    copies_seen: u64,
     forwards: Forwards,
     unanswered: Unanswered,
     plaintext: Box<Buffer>,
     run: Vec<u8>,
+    rng: ChaCha12Rng,
 }
 
 impl Receiver {
-    pub fn new(local: &Local) -> Self {
+    pub fn new(config: Config, seed: [u8; 32]) -> Self {
         Self {
-            keys: keys_of(local),
-            nonces: Nonces::default(),
+            keys: config.keys(),
+            config,
+            sealer: None,
             window: Window::new(WINDOW_PACKETS, WINDOW_SPAN),
             greeter: Greeter::default(),
             pending: Pending::default(),
             copies: BTreeMap::new(),
+            copies_seen: 0,
             forwards: Forwards::default(),
             unanswered: Unanswered::default(),
             plaintext: Box::new([0; _]),
             run: Vec::new(),
+            rng: ChaCha12Rng::from_seed(seed),
         }
     }
 
-    pub fn use_keys_of(&mut self, local: &Local) {
-        self.keys = keys_of(local);
+    pub fn configure(&mut self, config: Config) {
+        (self.keys, self.config) = (config.keys(), config);
     }
 
+    /// Abandons what is left of the last sealer's.
+    pub fn use_nonces(&mut self, sealer: AckSealer) {
+        self.sealer = Some(sealer);
+    }
+
+    /// `None` until it has been given any.
+    pub fn nonces_left(&self) -> Option<u32> {
+        self.sealer.as_ref().map(AckSealer::remaining)
+    }
+
+    /// Returns the datagram if it is a hello, for [`Self::on_hello`].
     pub fn on_datagram(
         &mut self,
+        now: Now,
         path: ReturnPath,
         bytes: &[u8],
-        local: &mut Local,
-        out: &mut Outbox,
-    ) -> Result<(), Dropped> {
-        match Datagram::parse(bytes) {
-            Ok(Datagram::Packet(packet)) => self.on_packet(path, &packet, local, out),
-            Ok(Datagram::Hello(hello)) => {
-                let (_, responder) = self.keys.as_ref().ok_or(Dropped::NotReady)?;
-                self.greeter.on_hello(hello, path, responder, local, out)
-            }
+        shedder: &mut Shedder,
+        out: &mut Output<'_>,
+    ) -> Option<Hello> {
+        out.counters.datagrams += 1;
+        let handled = match Datagram::parse(bytes) {
+            Ok(Datagram::Packet(packet)) => self.on_packet(now, path, &packet, shedder, out),
+            Ok(Datagram::Hello(hello)) => return Some(hello),
             Err(Malformed::Oversized) => Err(Dropped::Oversized),
             Ok(_) | Err(_) => Err(Dropped::Malformed),
+        };
+        if let Err(reason) = handled {
+            out.counters.count(reason);
         }
+        None
     }
 
     fn on_packet(
         &mut self,
+        now: Now,
         path: ReturnPath,
         sealed: &SealedPacket<'_>,
-        local: &mut Local,
-        out: &mut Outbox,
+        shedder: &mut Shedder,
+        out: &mut Output<'_>,
     ) -> Result<(), Dropped> {
-        let time = local.stamp().ok_or(Dropped::NotReady)?.time();
+        let time = now.group.ok_or(Dropped::NotReady)?;
         let (keyring, _) = self.keys.as_mut().ok_or(Dropped::NotReady)?;
         let opened = keyring
             .open(sealed, time, &mut self.plaintext)
@@ -113,7 +135,7 @@ impl Receiver {
                     Unopened::Malformed(_) => Dropped::Malformed,
                 }
             })?;
-        if self.nonces.sealer.is_none() {
+        if self.sealer.is_none() {
             return Err(Dropped::NotReady);
         }
         let Opened {
@@ -137,23 +159,22 @@ impl Receiver {
             bytes,
         };
         let class = Class::of(reports.into(), bytes.into());
-        if let Err(wait) = local.shedder.admit(class, reports.into(), local.now) {
-            let (verdict, sealer) = (
-                (Verdict::overloaded(wait), Offer::default()),
-                self.nonces.sealer.as_mut(),
-            );
-            out.replies
-                .push_any(path, answers::to_packet(&packet, verdict, sealer, local));
+        if let Err(wait) = shedder.admit(class, reports.into(), now.monotonic) {
+            let verdict = (Verdict::overloaded(wait), Offer::default());
+            let (directory, sealer) = (&self.config.directory, self.sealer.as_mut());
+            let reply =
+                answers::to_packet(&packet, verdict, now.group, directory, sealer, out.counters);
+            out.replies.push_any(path, reply);
             return Ok(());
         }
         let id = self.pending.next_id();
-        if let Sighting::CopyOf(original) = self.window.sight(tag, id, local.now)
+        if let Sighting::CopyOf(original) = self.window.sight(tag, id, now.monotonic)
             && !self
                 .pending
                 .get_mut(original)
                 .is_some_and(|slot| slot.only_shares_a_tag_with(&packet))
         {
-            return self.on_copy(original, path, local, out);
+            return self.on_copy(now, original, path, out);
         }
 
         let supports = body.extras.supports();
@@ -171,10 +192,10 @@ impl Receiver {
                 id,
                 packet: forwarded,
             },
-            local,
+            &self.config,
         );
         self.pending.push(Slot {
-            arrived: local.now,
+            arrived: now.monotonic,
             path,
             about: About::Packet {
                 packet,
@@ -186,39 +207,64 @@ impl Receiver {
 
     fn on_copy(
         &mut self,
+        now: Now,
         original: u64,
         path: ReturnPath,
-        local: &mut Local,
-        out: &mut Outbox,
+        out: &mut Output<'_>,
     ) -> Result<(), Dropped> {
         let slot = self
             .pending
             .get_mut(original)
-            .filter(|slot| local.now < slot.arrived + SHARE_FOR);
+            .filter(|slot| now.monotonic < slot.arrived + SHARE_FOR);
         match slot.map(|slot| &slot.about) {
             Some(About::Packet {
                 packet,
                 verdict: Some(verdict),
             }) => {
-                let sealer = self.nonces.sealer.as_mut();
-                out.replies
-                    .push_any(path, answers::to_packet(packet, *verdict, sealer, local));
+                let (directory, sealer) = (&self.config.directory, self.sealer.as_mut());
+                let reply = answers::to_packet(
+                    packet,
+                    *verdict,
+                    now.group,
+                    directory,
+                    sealer,
+                    out.counters,
+                );
+                out.replies.push_any(path, reply);
             }
             Some(About::Packet { .. }) if self.copies.len() < MAX_COPIES => {
-                self.copies
-                    .insert((original, local.counters.datagrams), path);
+                self.copies_seen += 1;
+                self.copies.insert((original, self.copies_seen), path);
             }
             _ => return Err(Dropped::Replayed),
         }
         Ok(())
     }
 
-    pub fn on_handshake(&mut self, worked: WorkedHandshake, local: &Local) -> Result<(), Dropped> {
+    /// Returns the curve work that the hello needs, if it is to get any.
+    pub fn on_hello(
+        &mut self,
+        now: Now,
+        path: ReturnPath,
+        hello: Hello,
+        out: &mut Output<'_>,
+    ) -> Option<Handshake> {
+        let keys = self.keys.as_ref().ok_or(Dropped::NotReady);
+        keys.and_then(|(_, responder)| {
+            self.greeter
+                .on_hello(now, hello, path, responder, &mut self.rng, out.replies)
+        })
+        .map_err(|reason| out.counters.count(reason))
+        .ok()
+    }
+
+    pub fn on_handshake(&mut self, now: Duration, worked: WorkedHandshake) -> Result<(), Dropped> {
         let (greeted, path) = self.greeter.on_worked(worked)?;
         let (id, session) = (self.pending.next_id(), greeted.session());
         let public_key = Fingerprint::of(session, greeted.certificate().public);
-        let by_root = local
-            .directory()
+        let by_root = self
+            .config
+            .directory
             .takes_the_word_of(greeted.certificate().issuer);
         self.forwards.push(
             &Forwarded::Hello {
@@ -227,10 +273,10 @@ impl Receiver {
                 public_key,
                 by_root,
             },
-            local,
+            &self.config,
         );
         self.pending.push(Slot {
-            arrived: local.now,
+            arrived: now,
             path,
             about: About::Hello(Some(greeted)),
         });
@@ -239,26 +285,26 @@ impl Receiver {
 
     pub fn on_verdicts(
         &mut self,
+        now: Now,
         verdicts: Vec<(u64, Verdict)>,
         offer: Offer,
-        local: &mut Local,
-        out: &mut Outbox,
+        out: &mut Output<'_>,
     ) {
         verdicts
             .iter()
             .for_each(|(id, _)| self.pending.prefetch(*id));
         verdicts
             .into_iter()
-            .for_each(|(id, verdict)| self.on_verdict(id, verdict, offer, local, out));
+            .for_each(|(id, verdict)| self.on_verdict(now, id, verdict, offer, out));
     }
 
     fn on_verdict(
         &mut self,
+        now: Now,
         id: u64,
         verdict: Verdict,
         offer: Offer,
-        local: &mut Local,
-        out: &mut Outbox,
+        out: &mut Output<'_>,
     ) {
         let Some(slot) = self.pending.get_mut(id) else {
             return;
@@ -269,16 +315,20 @@ impl Receiver {
                 verdict: kept @ None,
             } => {
                 if matches!(verdict, Verdict::Saved { .. }) {
-                    local
-                        .counters
-                        .latencies
-                        .ack
-                        .record(local.now.saturating_sub(slot.arrived));
+                    let took = now.monotonic.saturating_sub(slot.arrived);
+                    out.counters.latencies.ack.record(took);
                 }
                 let mut answer = |path, verdict| {
-                    let sealer = self.nonces.sealer.as_mut();
-                    out.replies
-                        .push_any(path, answers::to_packet(packet, verdict, sealer, local));
+                    let (directory, sealer) = (&self.config.directory, self.sealer.as_mut());
+                    let reply = answers::to_packet(
+                        packet,
+                        verdict,
+                        now.group,
+                        directory,
+                        sealer,
+                        out.counters,
+                    );
+                    out.replies.push_any(path, reply);
                 };
                 answer(slot.path, (verdict, offer));
                 // Only one datagram ever says "saved now".
@@ -298,10 +348,17 @@ impl Receiver {
                 let Some((keyring, _)) = &mut self.keys else {
                     return;
                 };
-                let answer =
-                    |greeted: Box<_>| answers::to_hello(*greeted, (verdict, offer), keyring, local);
-                out.replies
-                    .push_any(slot.path, greeted.take().and_then(answer));
+                let reply = greeted.take().and_then(|greeted| {
+                    answers::to_hello(
+                        *greeted,
+                        (verdict, offer),
+                        now.group,
+                        keyring,
+                        &mut self.rng,
+                        out.counters,
+                    )
+                });
+                out.replies.push_any(slot.path, reply);
             }
         }
     }
@@ -310,40 +367,46 @@ impl Receiver {
         self.forwards.waiting()
     }
 
-    pub fn forward(&mut self, going: Reach, local: &mut Local) {
-        self.forwards.send(going, &mut self.unanswered, local);
+    /// The batches that are to be put to their shards now.
+    pub fn forward(
+        &mut self,
+        now: Duration,
+        going: Reach,
+    ) -> impl Iterator<Item = (ShardId, Bytes)> {
+        let unanswered = &mut self.unanswered;
+        self.forwards
+            .take(going)
+            .map(move |(shard, batch, last_id)| {
+                unanswered.push(shard, &batch, last_id, now);
+                (shard, batch)
+            })
     }
 
-    /// Asks again about all that `log` has yet to answer.
-    pub fn resend(&self, log: LogId, local: &mut Local) {
-        let LogId::Shard(shard) = log else { return };
-        for waiting in self.unanswered.of(shard, &self.pending) {
-            let mut batch = Vec::new();
-            waiting.for_each(|forwarded| encoding::put(&forwarded, &mut batch));
-            if !batch.is_empty() {
-                local.request(log, RequestBody::Verdicts(batch.into()));
-            }
-        }
+    /// What `shard` has yet to answer, as batches that can be put to it again.
+    pub fn unanswered(&self, shard: ShardId) -> impl Iterator<Item = Bytes> {
+        self.unanswered
+            .of(shard, &self.pending)
+            .filter_map(|waiting| {
+                let mut batch = Vec::new();
+                waiting.for_each(|forwarded| encoding::put(&forwarded, &mut batch));
+                (!batch.is_empty()).then(|| batch.into())
+            })
     }
 
-    pub fn tick(&mut self, is_isolated: bool, local: &mut Local, out: &mut Outbox) {
-        self.unanswered.forget_the_old(&self.pending, local.now);
+    pub fn tick(&mut self, now: Now, is_isolated: bool, out: &mut Output<'_>) {
+        self.unanswered.forget_the_old(&self.pending, now.monotonic);
         if is_isolated {
             // A vehicle that is refused tries again sooner than one that times out, and by then routes will
             // have moved.
             let shards = self
                 .unanswered
-                .owed_since(local.now.saturating_sub(replication::TICK));
+                .owed_since(now.monotonic.saturating_sub(replication::TICK));
             let waiting =
                 shards.flat_map(|shard| self.unanswered.of(shard, &self.pending).flatten());
             let refusals = waiting
                 .map(|forwarded| (forwarded.id(), Verdict::NO_LEADER))
                 .collect();
-            self.on_verdicts(refusals, Offer::default(), local, out);
-        }
-        // If no other report comes for a silent shard, this is what finds its new leader.
-        for shard in self.overdue_shards(local.now) {
-            local.notify(LogId::Shard(shard), Call::Ping);
+            self.on_verdicts(now, refusals, Offer::default(), out);
         }
     }
 
@@ -352,37 +415,12 @@ impl Receiver {
             .owed_since(now.saturating_sub(REQUEST_TIMEOUT))
     }
 
-    pub fn forget_the_old(&mut self, local: &mut Local) {
-        let unanswered = self.pending.expire(local.now);
+    /// Forgets the packets that need no more answers, or have waited too long for one.
+    pub fn expire(&mut self, now: Duration, counters: &mut Counters) {
+        let unanswered = self.pending.expire(now);
         if unanswered > 0 {
-            *local
-                .counters
-                .dropped
-                .entry(Dropped::Unanswered)
-                .or_default() += unanswered;
+            *counters.dropped.entry(Dropped::Unanswered).or_default() += unanswered;
             self.copies = self.copies.split_off(&(self.pending.first_id, 0));
         }
     }
-}
-
-fn keys_of(local: &Local) -> Option<(Keyring, Responder)> {
-    let Directory {
-        seeds,
-        schedule,
-        signed,
-        ..
-    } = &**local.directory();
-    let secret = &local.gossip.secret_of(seeds.handshake_key())?.secret;
-    // Retired roots and revoked enrollers too: their vehicles that were registered in time go on working.
-    let issuers = local
-        .directory()
-        .roots()
-        .so_far()
-        .map(|(_, root)| root)
-        .chain(signed.credentials.enrollers())
-        .collect();
-    Some((
-        Keyring::new(secret, seeds, *schedule),
-        Responder::trusting(secret, seeds, issuers, signed.rollovers.clone()),
-    ))
 }

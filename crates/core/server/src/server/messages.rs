@@ -162,7 +162,7 @@ impl Server {
             (ResponseBody::Verdicts { .. }, _)
                 if leader.is_none() && local.leaders.refused(log, local.now) => {}
             (ResponseBody::Verdicts { offer, verdicts }, _) => {
-                self.receiver.on_verdicts(verdicts, offer, local, out)
+                self.ingress.on_verdicts(verdicts, offer, local, out)
             }
             (
                 ResponseBody::Reply {
@@ -171,9 +171,7 @@ impl Server {
                 },
                 LogId::Shard(shard),
             ) => {
-                self.receiver
-                    .nonces
-                    .granted(id, NonceRange { shard, grant });
+                self.ingress.on_nonces(id, NonceRange { shard, grant });
             }
             (
                 ResponseBody::Reply {

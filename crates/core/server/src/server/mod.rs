@@ -23,10 +23,10 @@ use crate::{
     batching::BatchTimer,
     clock::Clock,
     health::HealthMonitor,
+    ingress::Ingress,
     local::Local,
     peers::{Detours, Frame, Gossip, Leaders, Message, PeerOutbox},
     raft_group::RaftGroup,
-    receiver::Receiver,
     requests::Requests,
     scrubbed::Scrubbed,
     shard::Reads,
@@ -53,7 +53,7 @@ pub struct Setup {
 /// Every `now` is monotonic, counts through pauses, and is read after the input that it comes with.
 pub struct Server {
     local: Local,
-    receiver: Receiver,
+    ingress: Ingress,
     disk_key: Secret,
     saved_series: u16,
     raft_groups: BTreeMap<LogId, RaftGroup>,
@@ -106,7 +106,7 @@ impl Server {
             PeerOutbox::new(me),
             Counters::default(),
         );
-        let local = Local {
+        let mut local = Local {
             me,
             run,
             now,
@@ -130,7 +130,7 @@ impl Server {
             rng,
         };
         let mut server = Self {
-            receiver: Receiver::new(&local),
+            ingress: Ingress::new(&mut local),
             disk_key,
             saved_series: 0,
             local,
@@ -164,20 +164,13 @@ impl Server {
         out: &mut Outbox,
     ) {
         self.local.now = now;
-        self.local.counters.datagrams += 1;
-        if let Err(reason) = self
-            .receiver
-            .on_datagram(path, datagram, &mut self.local, out)
-        {
-            self.local.counters.count(reason);
-        }
+        self.ingress
+            .on_datagram(path, datagram, &mut self.local, out);
     }
 
     pub fn on_handshake(&mut self, now: Duration, worked: WorkedHandshake) {
         self.local.now = now;
-        if let Err(reason) = self.receiver.on_handshake(worked, &self.local) {
-            self.local.counters.count(reason);
-        }
+        self.ingress.on_handshake(worked, &mut self.local);
     }
 
     /// `time_left` is how long the caller will wait. It is answered by then, or after a few seconds if that is sooner.
@@ -266,7 +259,7 @@ impl Server {
 
     /// For when what was last sent to `log` may have gone to a server that will never answer.
     fn resend(&mut self, log: LogId) {
-        self.receiver.resend(log, &mut self.local);
+        self.ingress.resend(log, &mut self.local);
         self.requests.resend_reads(log, &mut self.local);
     }
 
@@ -353,9 +346,8 @@ impl Server {
 
         let going = self
             .batch_timer
-            .forwards(self.receiver.waiting(), &self.local);
-        self.receiver.forward(going, &mut self.local);
-        self.receiver.forget_the_old(&mut self.local);
+            .forwards(self.ingress.waiting(), &self.local);
+        self.ingress.forward(going, &mut self.local);
         self.handle_messages_to_self(out);
         if self.batch_timer.proposes(self.has_proposal(), &self.local) {
             self.raft_groups
@@ -399,7 +391,7 @@ impl Server {
         }
         self.batch_timer
             .plan_proposal(self.has_proposal(), &self.local);
-        let due = self.batch_timer.next_turn(self.receiver.waiting());
+        let due = self.batch_timer.next_turn(self.ingress.waiting());
         self.slow.checks.ended_turn(due, now);
         due
     }
@@ -412,13 +404,13 @@ impl Server {
     /// Nothing that arrives before this need wake anyone.
     pub fn rests_until(&self) -> Duration {
         self.batch_timer
-            .rests_until(self.receiver.waiting(), self.local.now)
+            .rests_until(self.ingress.waiting(), self.local.now)
     }
 
     pub fn health(&self) -> Health {
         let health = self
             .health_monitor
-            .health(self.receiver.nonces.sealer.is_some(), &self.local);
+            .health(self.ingress.has_nonces(), &self.local);
         match (health, self.slowness()) {
             _ if self.stopping_since.is_some() => Health::Stopping,
             (Health::Healthy | Health::CutOff | Health::CatchingUp, Some(cause))
@@ -592,13 +584,11 @@ impl Server {
             .values()
             .any(|raft_group| raft_group.replica.is_catching_up());
         self.health_monitor
-            .await_answers(self.receiver.overdue_shards(local.now), local.now);
+            .await_answers(self.ingress.overdue_shards(local.now), local.now);
         self.health_monitor.tick(status, is_behind, local);
-        self.receiver
-            .tick(self.health_monitor.isolation.is_isolated(), local, out);
-        self.receiver
-            .nonces
-            .tick(&self.health_monitor.nearby, local);
+        let is_isolated = self.health_monitor.isolation.is_isolated();
+        self.ingress
+            .tick(is_isolated, &self.health_monitor.nearby, local, out);
         self.requests.tick(local, out);
         self.slow.tick(&self.raft_groups, local);
         for raft_group in self.raft_groups.values_mut() {
@@ -630,7 +620,7 @@ impl Server {
             .time_reached()
             .into_iter()
             .for_each(|time| self.local.clock.recall(time));
-        self.receiver.use_keys_of(&self.local);
+        self.ingress.follow_directory(&self.local);
         self.slow
             .follow_layout(self.local.me, &directory.layout, self.local.now);
         self.health_monitor.watch(self.local.me, &directory.layout);

@@ -14,8 +14,7 @@ const ASK_EVERY: Duration = Duration::from_millis(200);
 const RENEW_BELOW: u32 = wire::AckNonce::COUNTERS / 2;
 
 #[derive(Default)]
-pub(crate) struct Nonces {
-    pub sealer: Option<AckSealer>,
+pub(super) struct Nonces {
     /// Requests are numbered from 1. A grant is taken only for a later request than the last one
     /// taken, so a reply that arrives twice cannot start the same range again.
     asked: u64,
@@ -24,16 +23,10 @@ pub(crate) struct Nonces {
 }
 
 impl Nonces {
-    fn is_low(&self) -> bool {
-        self.sealer
-            .as_ref()
-            .is_none_or(|sealer| sealer.remaining() < RENEW_BELOW)
-    }
-
     /// Any shard will do, so a server that could acknowledge anything at all can get a range.
-    pub fn tick(&mut self, nearby: &[ShardId], local: &mut Local) {
+    pub fn tick(&mut self, left: Option<u32>, nearby: &[ShardId], local: &mut Local) {
         // No shard grants anything before there is a time, so until then asking would only delay the next try.
-        if self.is_low() && local.now >= self.next_ask && local.stamp().is_some() {
+        if is_low(left) && local.now >= self.next_ask && local.stamp().is_some() {
             self.next_ask = local.now + ASK_EVERY;
             self.asked += 1;
             let all: Vec<_> = local.layout().shard_ids().collect();
@@ -48,10 +41,20 @@ impl Nonces {
         }
     }
 
-    pub fn granted(&mut self, request: u64, range: NonceRange) {
-        if request > self.taken && self.is_low() {
+    /// Returns a sealer to replace the one that has so many nonces `left`.
+    pub fn granted(
+        &mut self,
+        request: u64,
+        range: NonceRange,
+        left: Option<u32>,
+    ) -> Option<AckSealer> {
+        (request > self.taken && is_low(left)).then(|| {
             self.taken = request;
-            self.sealer = Some(AckSealer::new(range));
-        }
+            AckSealer::new(range)
+        })
     }
+}
+
+fn is_low(left: Option<u32>) -> bool {
+    left.is_none_or(|left| left < RENEW_BELOW)
 }
