@@ -17,7 +17,10 @@ use server::Checkpoint;
 use wire::{Position, SessionId, ShardId};
 
 use crate::{
-    Failure, OpenError, checksummed, data_dir, flush::for_history, log::Log, replica::CHECKPOINT,
+    Failure, OpenError,
+    disk::{checksummed, data_dir, replica::CHECKPOINT},
+    log::Log,
+    pieces::flush::for_history,
 };
 
 #[derive(Clone, Debug, Default, PartialEq)]

@@ -15,13 +15,14 @@ use server::{Checkpoint, Done, Job};
 use wire::ShardId;
 
 use crate::{
-    Failure, Threads, archive, checksummed,
-    fetch::fetch,
-    flush::{self, Priority},
+    Failure, Threads, archive,
+    copy::fetch::fetch,
+    disk::checksummed,
     lock,
+    pacing::Throttle,
+    pieces::flush::{self, Priority},
     reads::Reads,
     shared::Shared,
-    throttle::Throttle,
 };
 
 /// With these and the jobs in hand, the server is close to refusing reports for want of memory.

@@ -1,5 +1,29 @@
 //! Everything that a server keeps on disk, and the threads that keep it.
 //!
+//! This crate decides nothing about history. `server` decides, and sends a [`Job`]; `segments` knows the format
+//! of the files; and `directory` defines the manifest that lists them. A report passes through in this order:
+//!
+//! | Module | What happens there |
+//! |---|---|
+//! | `log` | Its Raft entry is appended to the write-ahead log, and synced |
+//! | `jobs` | Every later step arrives as a job, and is given to a thread |
+//! | `pieces` | Its memtable is flushed to a segment, whose pieces are later compacted and repaired |
+//! | `archive` | The segment's parts are uploaded to an object store, and read back |
+//! | `reads` | A query or the feed finds it, on this disk, on a peer's or in the archive |
+//!
+//! The other modules serve those:
+//!
+//! | Module | What it is for |
+//! |---|---|
+//! | `copy` | Asks peers' disks for checkpoints and pieces, and answers them |
+//! | `scrub` | Reads everything back, to find damage while it can be repaired |
+//! | `pacing` | Keeps background work out of the log's way |
+//! | `disk` | The data directory, its small files and its free space |
+//! | `outage` | Tries a disk again after it has failed |
+//! | `inspect`, `status` | Say what a stopped server's disk holds, and how a running one's is doing |
+//!
+//! The data directory holds:
+//!
 //! ```text
 //! wrenfield-v2.group-….server-7   an empty file, whose name says whose folder this is
 //! directory                       the group's directory, as last heard
@@ -17,30 +41,19 @@
 //! it would after a restart on an old disk. A disk that will not write is a [`Failure`].
 
 mod archive;
-mod cache;
-mod checksummed;
 mod copy;
-mod data_dir;
+mod disk;
 mod error;
-mod fetch;
-mod flush;
-mod forecast;
 mod inspect;
-mod io_pacer;
 mod jobs;
 mod log;
 mod outage;
-mod proof_file;
+mod pacing;
+mod pieces;
 mod reads;
-mod recheck;
-mod replica;
 mod scrub;
 mod shared;
-mod sources;
-mod space;
 mod status;
-mod tasks;
-mod throttle;
 mod tuning;
 
 use std::{
@@ -52,8 +65,9 @@ use std::{
 pub use self::archive::{ArchiveInspection, ArchiveListing};
 use ::archive::Store;
 pub use copy::{CopySource, Dial, Stream};
-pub use data_dir::DataDir;
 use directory::{Directory, DiskUsage};
+pub use disk::data_dir::DataDir;
+pub use disk::proof_file::ProofFile;
 pub use error::{Failure, OpenError};
 use host::{
     fs,
@@ -62,7 +76,6 @@ use host::{
 };
 pub use inspect::{Inspection, ShardOnDisk, checkpoint_in, inspect, inspect_after};
 pub use outage::Outage;
-pub use proof_file::ProofFile;
 use segments::NewFile;
 use server::{Done, Job, LogBatch, Saved, SavedReplica};
 pub use tuning::Tuning;
@@ -72,10 +85,11 @@ pub use types::{
 };
 
 use crate::{
+    disk::{checksummed, data_dir, space},
     jobs::Jobs,
     log::{Log, LogWriter},
+    pieces::tasks::{self, WorkerPool},
     shared::Shared,
-    tasks::WorkerPool,
 };
 
 pub enum Event {
@@ -207,7 +221,7 @@ fn start_upkeep(shared: &Arc<Shared>) -> Threads {
         }),
         ("scrub", scrub::keep_scrubbing),
         ("list", scrub::keep_listing),
-        ("recheck", recheck::keep_rechecking),
+        ("recheck", scrub::keep_rechecking),
         ("archive", archive::keep_checking),
         ("indexes", archive::indexes::keep_fetching),
         ("space", space::keep_measuring),

@@ -21,8 +21,10 @@ use host::{
 use server::{SavedDirectory, manifest_at};
 
 use crate::{
-    DataDir, Dial, Failure, Storage, checksummed, copy::Limits, data_dir::replica_folders,
-    fetch::fetch, shared::Shared,
+    DataDir, Dial, Failure, Storage,
+    copy::{Limits, fetch::fetch},
+    disk::{checksummed, data_dir::replica_folders},
+    shared::Shared,
 };
 
 const RETRY_INTERVAL: Duration = Duration::from_secs(3);

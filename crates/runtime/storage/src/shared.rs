@@ -18,15 +18,12 @@ use wire::ShardId;
 use crate::{
     DataDir, Dial, Event, Failure,
     archive::ArchiveClient,
-    cache::Cache,
     copy::{Limits, Peers},
-    flush::Buffers,
-    io_pacer::IoPacer,
+    disk::{replica::Replica, space::Measured},
     lock,
-    replica::Replica,
+    pacing::IoPacer,
+    pieces::{cache::Cache, flush::Buffers, tasks::Tasks},
     scrub,
-    space::Measured,
-    tasks::Tasks,
 };
 
 pub struct Shared {

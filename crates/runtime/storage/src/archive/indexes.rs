@@ -20,7 +20,7 @@ use host::{fs, thread, time::Instant};
 use segments::{Folder, Part, ReadAt, Source};
 
 use super::{Connection, connect};
-use crate::{lock, replica::Replica, shared::Shared};
+use crate::{disk::replica::Replica, lock, shared::Shared};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
 /// Between passes over a shard whose list of objects has not changed.

@@ -12,7 +12,7 @@ use directory::{LogId, Object, PieceId};
 use segments::{FIRST_KEY, Part};
 use wire::{Position, SessionId, ShardId};
 
-use crate::{Failure, data_dir, list};
+use crate::{Failure, disk::data_dir, list};
 
 /// The objects that were in a store at some moment. They never change, so they can be read later.
 #[derive(Clone, Default)]

@@ -25,7 +25,7 @@ pub use self::{
     sweep::sweep,
     transfer::transfer,
 };
-use crate::{Threads, cache::Cache, lock, shared::Shared, throttle::Throttle};
+use crate::{Threads, lock, pacing::Throttle, pieces::cache::Cache, shared::Shared};
 
 /// For uploads and read-backs together. It is a hundred times what a server of the full fleet needs.
 const TRANSFER_BYTES_PER_S: u64 = 64 << 20;

@@ -8,7 +8,7 @@ use segments::Error;
 use wire::ShardId;
 
 use super::{BRIEF_PING_TIMEOUT, Connection, PING_TIMEOUT};
-use crate::{cache::Fetched, lock};
+use crate::{lock, pieces::cache::Fetched};
 
 impl Connection {
     /// Returns at once, and calls `then` on another thread within a few seconds. What it fetches is cached even

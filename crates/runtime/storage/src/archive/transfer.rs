@@ -9,7 +9,7 @@ use wire::ShardId;
 use xxhash_rust::xxh3::Xxh3;
 
 use super::{Connection, Work, connect, spawn};
-use crate::{lock, shared::Shared, sources::Sources};
+use crate::{lock, pieces::sources::Sources, shared::Shared};
 
 pub(super) const RECEIPT_SUFFIX: &str = ".receipt";
 const READ_BYTES: u64 = 1 << 20;

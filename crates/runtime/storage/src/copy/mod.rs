@@ -4,6 +4,7 @@
 //! A connection carries one request after another, and the answering end keeps nothing between them.
 
 mod client;
+pub mod fetch;
 mod source;
 
 use std::{
@@ -22,8 +23,8 @@ pub use source::{CopySource, read_range};
 use wire::ShardId;
 
 use crate::{
-    checksummed::{self, Unreadable},
-    throttle::Throttle,
+    disk::checksummed::{self, Unreadable},
+    pacing::Throttle,
 };
 
 /// A checkpoint of 25 million sessions. Memory is taken only as the bytes arrive.

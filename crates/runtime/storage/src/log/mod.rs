@@ -21,7 +21,7 @@ use wire::ShardId;
 pub use writer::LogWriter;
 
 use self::{files::Files, synced::SyncedLengths};
-use crate::{Failure, Tuning, checksummed, error::is_unreadable};
+use crate::{Failure, Tuning, disk::checksummed, error::is_unreadable};
 
 /// Old files are reused once the log has this many, by when every shard has normally been flushed and marked durable.
 /// Entries that linger must be picked out and written again. With 768 MiB, a busy disk stalled more often.

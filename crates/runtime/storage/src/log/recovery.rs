@@ -23,7 +23,7 @@ use super::{
     group_of, is_unreadable, log_of,
     synced::SyncedLengths,
 };
-use crate::{Failure, Tuning, checksummed, list, lock};
+use crate::{Failure, Tuning, disk::checksummed, list, lock};
 
 impl Log {
     /// Opens the log, and adds what it holds to `replicas`, whose checkpoints are already there.

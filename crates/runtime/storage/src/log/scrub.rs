@@ -12,7 +12,7 @@ use std::{
 use host::{fs, time::Instant};
 
 use super::{Log, is_unreadable, prefix::Prefix, synced::SyncedLengths};
-use crate::{Failure, lock, shared::Shared, throttle::Throttle};
+use crate::{Failure, lock, pacing::Throttle, shared::Shared};
 
 /// How often it looks for files that have been deleted or cut short. Writes to those would go on succeeding.
 const LISTING_INTERVAL: Duration = Duration::from_secs(2);

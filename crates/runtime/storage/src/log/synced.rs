@@ -21,7 +21,7 @@ use segments::sync_folder;
 use serde::{Deserialize, Serialize};
 
 use super::prefix::Prefix;
-use crate::{Failure, checksummed};
+use crate::{Failure, disk::checksummed};
 
 /// A copy is written in whole blocks, so that it seldom grows, and a full disk seldom refuses it.
 const BLOCK_BYTES: usize = 4096;

@@ -9,9 +9,11 @@ use host::sync::Mutex;
 use segments::{Error, ReadAt};
 
 use crate::{
-    cache::{Cache, Fetched},
     lock,
-    sources::Sources,
+    pieces::{
+        cache::{Cache, Fetched},
+        sources::Sources,
+    },
 };
 
 /// A quarter of a usual row group, so that one block often has all the columns of a page.

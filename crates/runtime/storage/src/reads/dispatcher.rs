@@ -23,7 +23,7 @@ use super::{
     remote::{File, Want},
     workers::{RangeForPeer, Work, Workers},
 };
-use crate::{cache::Fetched, shared::Shared};
+use crate::{pieces::cache::Fetched, shared::Shared};
 
 /// How long new work may wait during an overload, and during a burst.
 const TARGET_DELAY: Duration = Duration::from_millis(50);

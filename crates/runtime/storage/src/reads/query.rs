@@ -14,10 +14,9 @@ use super::{
 };
 use crate::{
     archive::{self, Connection, indexes},
-    cache::Cache,
     lock,
+    pieces::{cache::Cache, sources::Sources},
     shared::Shared,
-    sources::Sources,
 };
 
 /// A page that has taken this long, as one from distant servers or the archive may, is given as far as it goes.

@@ -22,8 +22,7 @@ use super::{
 };
 use crate::{
     archive::{Connection, indexes},
-    cache::Cache,
-    sources::Sources,
+    pieces::{cache::Cache, sources::Sources},
 };
 
 /// The part that a lookup reads, and the flushes that it may need that part of.

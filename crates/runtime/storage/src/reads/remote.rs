@@ -10,7 +10,11 @@ use directory::{Description, Object, Piece, PieceId, SegmentId, ServerId};
 use host::sync::Mutex;
 use segments::{Error, ReadAt};
 
-use crate::{archive::Connection, cache::Fetched, lock, sources::PeerFiles};
+use crate::{
+    archive::Connection,
+    lock,
+    pieces::{cache::Fetched, sources::PeerFiles},
+};
 
 /// A request to the store costs about as long as this many bytes do, so a smaller object is fetched whole.
 const SMALL_OBJECT_BYTES: u64 = 512 << 10;

@@ -7,7 +7,7 @@ use host::{fs, time::Instant};
 use segments::{Error, Folder, file_name, pieces_in};
 use server::Done;
 
-use crate::{Failure, lock, replica::CHECKPOINT, shared::Shared};
+use crate::{Failure, disk::replica::CHECKPOINT, lock, shared::Shared};
 
 const MIN_INTERVAL: Duration = Duration::from_secs(2);
 const MAX_INTERVAL: Duration = Duration::from_secs(30);

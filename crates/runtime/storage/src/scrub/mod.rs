@@ -9,6 +9,7 @@
 //! | In any other way, which may have been the disk's fault or may have harmed it | A whole pass, in a hurry |
 
 mod listing;
+mod recheck;
 
 use std::{path::PathBuf, time::Duration};
 
@@ -18,7 +19,8 @@ use segments::Error;
 use serde::{Deserialize, Serialize};
 
 pub use self::listing::keep_listing;
-use crate::{Failure, Tuning, checksummed, lock, shared::Shared, throttle::Throttle};
+pub use self::recheck::keep_rechecking;
+use crate::{Failure, Tuning, disk::checksummed, lock, pacing::Throttle, shared::Shared};
 
 const DAY_S: u64 = 24 * 3600;
 /// From when a pass began. Two passes and the rest between them fit, with days to spare.

@@ -10,7 +10,8 @@ use segments::{Error, FIRST_KEY, Folder, Pace, Writer, interleave};
 use server::{Task, TaskKind};
 use wire::ShardId;
 
-use crate::{CopyProgress, lock, shared::Shared, sources::Sources, throttle::Throttle};
+use super::sources::Sources;
+use crate::{CopyProgress, lock, pacing::Throttle, shared::Shared};
 
 /// The pace when one compaction is due. It rises with the backlog, so that compaction keeps up with any
 /// load while taking no more of the disk than that load needs.

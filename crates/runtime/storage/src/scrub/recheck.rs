@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use segments::Error;
 
-use crate::{shared::Shared, throttle::Throttle};
+use crate::{pacing::Throttle, shared::Shared};
 
 const INTERVAL: Duration = Duration::from_secs(10);
 /// About the rate of a repair, which this can make needless.

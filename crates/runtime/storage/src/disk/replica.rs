@@ -13,7 +13,8 @@ use host::{
 use segments::{Folder, NewFile, OnChange, create_folder, sync_folder};
 use server::Checkpoint;
 
-use crate::{Failure, checksummed, data_dir::replica_folder, lock};
+use super::{checksummed, data_dir::replica_folder};
+use crate::{Failure, lock};
 
 pub const CHECKPOINT: &str = "checkpoint";
 

@@ -7,11 +7,8 @@ use directory::ServerId;
 use replication::Index;
 use server::Checkpoint;
 
-use crate::{
-    copy::{Reply, Request},
-    replica::Replica,
-    shared::Shared,
-};
+use super::{Reply, Request};
+use crate::{disk::replica::Replica, shared::Shared};
 
 /// The first checkpoint above `after` that `from`, or failing that another holder, can give.
 pub fn fetch(

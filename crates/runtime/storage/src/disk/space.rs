@@ -6,12 +6,8 @@ use directory::DiskUsage;
 use host::time::Instant;
 use types::DiskStatus;
 
-use crate::{
-    Failure,
-    forecast::{Forecast, Growth, Sample},
-    lock,
-    shared::Shared,
-};
+use super::forecast::{Forecast, Growth, Sample};
+use crate::{Failure, lock, shared::Shared};
 
 /// No server writes a gigabyte a second, so with this much to go a look each second is soon enough.
 const FAR_FROM_LOW_BYTES: u64 = 2 << 30;

@@ -14,7 +14,7 @@ use directory::ServerId;
 use rustix::{fs::statfs, process::geteuid};
 use server::Proofs;
 
-use crate::checksummed;
+use super::checksummed;
 
 const TMPFS_MAGIC: u32 = 0x0102_1994;
 const BOOT_ID: &str = "/proc/sys/kernel/random/boot_id";

@@ -9,7 +9,11 @@ use host::sync::Mutex;
 use segments::{Folder, NewFile, Source, WriteError, Writer};
 use server::{Checkpoint, Flush, LoggedReport, reports_in};
 
-use crate::{io_pacer::IoPacer, lock, shared::Shared, throttle::Throttle};
+use crate::{
+    lock,
+    pacing::{IoPacer, Throttle},
+    shared::Shared,
+};
 
 /// A flush is written this many times faster than it filled, so that with its checkpoint it is long
 /// done when the next comes.

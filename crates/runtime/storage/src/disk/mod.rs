@@ -1,0 +1,8 @@
+//! The files and folders that a server owns, and the room that is left for them.
+
+pub mod checksummed;
+pub mod data_dir;
+mod forecast;
+pub mod proof_file;
+pub mod replica;
+pub mod space;
