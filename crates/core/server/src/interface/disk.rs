@@ -61,7 +61,7 @@ pub struct Checkpoint {
     /// The state machine, encoded, but for a shard's sessions.
     pub state: Bytes,
     /// A shard's sessions, in rows of one width.
-    #[serde(with = "crate::shard::snapshot_encoding")]
+    #[serde(with = "crate::shard::state::snapshot_encoding")]
     pub session_snapshot: Bytes,
 }
 

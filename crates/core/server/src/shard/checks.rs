@@ -9,10 +9,10 @@ use rand::{Rng, seq::IndexedRandom};
 use replication::Replica;
 use wire::SessionId;
 
-use super::{Reads, Shard};
+use super::Shard;
 use crate::{
     Check, Found, HistoryRead, Job, Lookup, Outbox, ProbeRefusal, Sample, Scan, ShardEvidence,
-    local::Local,
+    local::Local, shard::read::Reads,
 };
 
 /// Of probes, and of reads of local history. A probe costs a sync on each of five servers.

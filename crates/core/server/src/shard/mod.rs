@@ -1,70 +1,46 @@
-//! One replica of a shard: its sessions, its recent reports and, while it leads, its judgements.
+//! One replica of a shard. This file joins its four parts, of which the other three use only `state`.
+//!
+//! | Module | What it does |
+//! |---|---|
+//! | `write` | The leader accepts or refuses each packet, and drafts the log's next entry |
+//! | `state` | Every replica applies committed entries to its memtable, its sessions and its manifest |
+//! | `history` | Each flush of the memtable becomes a durable segment, which is compacted, repaired and archived |
+//! | `read` | The leader answers queries and the feed |
 
-mod admission;
-mod calendar;
 mod checks;
-mod compression;
-mod entry;
-mod epochs;
-mod feed;
-mod flush;
 mod history;
-mod index;
-mod leader;
-mod ledger;
-mod memtable;
-mod meter;
-mod reads;
-mod refusals;
-mod reorder;
-mod retirement;
-mod run;
-mod session;
-mod session_snapshot;
-pub(crate) mod snapshot_encoding;
-mod state;
-mod table;
-mod timeline;
-mod verdict;
+mod read;
+pub(crate) mod state;
+mod write;
 
 use std::{sync::Arc, time::Duration};
 
-use admission::{Headroom, Unwritten};
 use bytes::Bytes;
 use checks::Checks;
-pub use compression::decompress;
 use directory::{LogId, Manifest, ManifestChange, Object, ObjectFault};
-use entry::Records;
-pub use entry::reports_in;
-use epochs::Epochs;
-pub(crate) use epochs::Offer;
-use feed::Feed;
-pub use flush::Flush;
 use history::{Archiver, Coordinator, Flushes, LocalPieces};
 pub(crate) use history::{Inventory, InventoryReply};
 pub use history::{manifest_at, released_by};
-use index::Index;
 use keys::GroupTime;
-use leader::{Leader, LeaderView};
-use ledger::{Aim, Command, Ledger};
-use memtable::Memtable;
-pub(crate) use reads::Reads;
-use reads::{Query, Read, Wanted};
+pub(crate) use read::Reads;
+use read::{Query, Read, Wanted, feed::Feed};
 use replication::Replica;
-pub(crate) use run::Run;
-pub use session_snapshot::positions_at;
-pub(crate) use state::State;
-pub(crate) use verdict::{Forwarded, Packet, Verdict};
+use state::{Command, Index, Memtable, entry::Records, ledger::Aim};
+pub use state::{Flush, decompress, positions_at, reports_in};
+pub(crate) use state::{Offer, Run, State};
 use wire::{SessionId, ShardId};
+pub(crate) use write::{Forwarded, Packet, Verdict};
+use write::{
+    admission::{Headroom, Unwritten},
+    epochs::Epochs,
+    leader::{Leader, LeaderView},
+};
 
 use crate::{
     Checkpoint, Found, HistoryRead, LogStatus, Outbox,
     local::Local,
     peers::{Call, LowDiskPolicy, Reply, RequestBody, Requester, ResponseBody},
 };
-
-/// Session ids are certified by the root, so nobody can choose them to collide.
-type BySession<T> = std::collections::HashMap<SessionId, T, foldhash::fast::FixedState>;
 
 /// How often to tell the control group that a move is complete, until the directory shows it.
 const REPORT_SETTLED_EVERY: Duration = Duration::from_secs(1);
@@ -598,7 +574,8 @@ impl Shard {
         status.epoch = local
             .stamp()
             .map(|stamp| Epochs::new(ledger, 0, schedule, stamp.time()).current());
-        let as_of_last_flush = session_snapshot::rows(self.memtable.session_snapshot()).len();
+        let as_of_last_flush =
+            state::session_snapshot::rows(self.memtable.session_snapshot()).len();
         status.sessions = self
             .index
             .as_ref()

@@ -474,7 +474,7 @@ pub fn payload(seq: u64) -> Vec<u8> {
     payload
 }
 
-/// A shard's entry, laid out as in `server`'s `shard/entry.rs`, that holds the reports of flush `flush`.
+/// A shard's entry, laid out as in `server`'s `shard/state/entry.rs`, that holds the reports of flush `flush`.
 pub fn reports_of(flush: u64) -> Bytes {
     let mut entry = vec![8];
     entry.put_u64_le(time_of(flush).0);
@@ -549,7 +549,7 @@ pub fn durable_manifest(disks: &[&Disk], flushes: u64) -> Manifest {
 }
 
 pub fn flush_job(flush: u64, pieces: Pieces) -> Job {
-    // The session's row, laid out as in `server`'s `shard/session_snapshot.rs`.
+    // The session's row, laid out as in `server`'s `shard/state/session_snapshot.rs`.
     let mut session_snapshot = [SESSION.0, flush * REPORTS_IN_A_FLUSH]
         .map(u64::to_le_bytes)
         .concat();

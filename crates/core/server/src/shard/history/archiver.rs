@@ -18,7 +18,10 @@ use super::{Coordinator, bad_objects::BadObjects, compaction, upload::Upload};
 use crate::{
     ArchiveProgress, Job, Outbox, Sweep, SweptAsOf, Transferred,
     local::Local,
-    shard::{Command, Shard, State},
+    shard::{
+        Shard,
+        state::{Command, State},
+    },
 };
 
 /// Sweeps are as far apart as the archive's age, within these. Each lists the shard's objects and reads one.

@@ -10,7 +10,10 @@ use crate::{
     Checkpoint, Gap, HistoryStatus, Job, Outbox, Scrub,
     local::Local,
     peers::{Call, Reply},
-    shard::{Command, Shard, State, entry::Records},
+    shard::{
+        Shard,
+        state::{Command, State, entry::Records},
+    },
 };
 
 const MAX_LOSSES_IN_AN_ENTRY: usize = 256;

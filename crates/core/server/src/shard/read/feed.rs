@@ -7,8 +7,11 @@
 use directory::Manifest;
 use keys::{GroupTime, WallTime};
 
-use super::{calendar::Calendar, memtable::Memtable, reports_in, timeline::Timeline};
-use crate::{Batch, Cursor, FeedPage, Refusal, ReportKey, Scan, interface::PartlyRead};
+use crate::{
+    Batch, Cursor, FeedPage, Refusal, ReportKey, Scan,
+    interface::PartlyRead,
+    shard::state::{calendar::Calendar, memtable::Memtable, reports_in, timeline::Timeline},
+};
 
 #[derive(Clone, Copy)]
 pub(crate) struct Feed<'a> {
@@ -207,7 +210,7 @@ mod tests {
     use wire::ShardId;
 
     use super::*;
-    use crate::shard::{
+    use crate::shard::state::{
         Command,
         entry::{Draft, Record, Records},
     };

@@ -1,4 +1,23 @@
-//! The part of a shard's replicated state that every replica keeps up to date: all but the sessions.
+//! What a shard's log means: every replica applies the same entries, and so comes to the same state.
+//!
+//! An `entry` holds reports and commands. The reports stay in the `memtable` until a `flush` merges them into a
+//! segment and the next `session_snapshot`. Only a leader keeps the sessions up to date meanwhile, in its `index`.
+//! [`State`] is all the rest, which every replica keeps up to date.
+
+pub mod calendar;
+pub mod compression;
+pub mod entry;
+mod flush;
+pub mod index;
+pub mod ledger;
+pub mod memtable;
+pub mod retirement;
+mod run;
+pub mod session;
+pub mod session_snapshot;
+pub mod snapshot_encoding;
+mod table;
+pub mod timeline;
 
 use std::{ops::Range, sync::Arc};
 
@@ -8,11 +27,19 @@ use keys::{GroupTime, WallTime};
 use serde::{Deserialize, Serialize};
 use wire::ShardId;
 
-use super::{
-    Command, Ledger,
+use self::{
     calendar::Calendar,
     entry::{Records, dated_from},
     timeline::Timeline,
+};
+pub use self::{
+    compression::decompress, entry::reports_in, flush::Flush, session_snapshot::positions_at,
+};
+pub(crate) use self::{
+    index::Index,
+    ledger::{Command, Ledger, Offer},
+    memtable::Memtable,
+    run::Run,
 };
 use crate::{Checkpoint, Gap, encoding};
 
@@ -41,8 +68,7 @@ pub(crate) struct Effects {
 impl State {
     /// Returns the entry as it is to be kept, and what else it calls for.
     pub fn apply(&mut self, entry: &Bytes) -> (Bytes, Effects) {
-        let entry =
-            super::decompress(entry).expect("a log entry is unreadable; upgrade this server");
+        let entry = decompress(entry).expect("a log entry is unreadable; upgrade this server");
         let entry = dated_from(self.time.max(self.timeline.last_flush_end()), &entry);
         let mut header =
             Records::of(&entry).expect("a log entry is of an unknown version; upgrade this server");

@@ -7,7 +7,7 @@ use keys::GroupTime;
 use serde::{Deserialize, Serialize};
 use wire::{MAX_STEPS_PER_TICKET, SignedHandshakeKey};
 
-use super::{Offer, retirement::Retirement};
+use super::retirement::Retirement;
 use crate::clock::Era;
 
 /// More than a period may have. A rekey is repeated to every shard for as long as any is down,
@@ -172,6 +172,13 @@ impl Ledger {
             Command::Expire { before } => self.expire_before = before,
         }
     }
+}
+
+/// What a receiver needs, besides the time, to name a shard's epoch to a vehicle.
+#[derive(Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Offer {
+    pub series: u16,
+    pub step: u16,
 }
 
 #[cfg(test)]

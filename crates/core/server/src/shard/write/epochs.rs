@@ -15,10 +15,10 @@
 use std::{collections::VecDeque, ops::RangeInclusive, time::Duration};
 
 use keys::{GroupTime, Schedule, steps_behind};
-use serde::{Deserialize, Serialize};
 use wire::Epoch;
 
-use super::{Verdict, ledger::Ledger};
+use super::Verdict;
+use crate::shard::state::{Ledger, Offer};
 
 /// A vehicle has its time from a server whose group time may be a little ahead of ours.
 const EARLY: Duration = Duration::from_secs(1);
@@ -33,13 +33,6 @@ pub(crate) struct Epochs {
     pub period: u32,
     periods: RangeInclusive<u32>,
     steps_in_grace: u16,
-}
-
-/// What a receiver needs, besides the time, to name a shard's epoch to a vehicle.
-#[derive(Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Offer {
-    pub series: u16,
-    pub step: u16,
 }
 
 impl Epochs {
@@ -96,8 +89,8 @@ impl Grace {
 mod tests {
     use wire::MAX_STEPS_PER_TICKET;
 
-    use super::{super::Command, *};
-    use crate::clock::Era;
+    use super::*;
+    use crate::{clock::Era, shard::state::Command};
 
     const SCHEDULE: Schedule = Schedule::new(GroupTime(0), 60_000);
 

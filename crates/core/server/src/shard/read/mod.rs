@@ -1,6 +1,8 @@
 //! Linearizable queries. A read is served only after a quorum has confirmed, since the read arrived,
 //! that this replica still leads; so it sees every report acknowledged before it began.
 
+pub mod feed;
+
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
     time::Duration,
@@ -11,17 +13,14 @@ use keys::GroupTime;
 use replication::Replica;
 use wire::{SessionId, ShardId};
 
-use super::{
-    feed::{Feed, Next, Window},
-    index::Index,
-    state::State,
-};
+use self::feed::{Feed, Next, Window};
 use crate::{
     Answer, Batch, Cursor, Found, HistoryRead, Job, Kept, Lookup, Outbox, Page, Refusal, Refused,
     Scan, Start,
     local::Local,
     overload::Queue,
     peers::{Origin, Reply, Requester},
+    shard::state::{State, index::Index},
 };
 
 /// Small enough that a page does not hold up the heartbeats behind it on a link.

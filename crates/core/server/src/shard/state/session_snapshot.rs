@@ -8,7 +8,7 @@ use crate::Checkpoint;
 
 pub(super) type Row = [u8; 59];
 
-pub(super) fn rows(session_snapshot: &[u8]) -> &[Row] {
+pub fn rows(session_snapshot: &[u8]) -> &[Row] {
     session_snapshot.as_chunks().0
 }
 

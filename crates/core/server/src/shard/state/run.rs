@@ -24,7 +24,7 @@ impl<'a> Run<'a> {
 
     /// Takes a run of `count` reports from the front of `bytes`.
     #[inline(always)]
-    pub(super) fn take(count: u64, bytes: &mut &'a [u8]) -> Option<Self> {
+    pub(in crate::shard) fn take(count: u64, bytes: &mut &'a [u8]) -> Option<Self> {
         let mut after = Self(bytes);
         (0..count).try_for_each(|_| after.next().map(drop))?;
         bytes.split_off(..bytes.len() - after.0.len()).map(Self)

@@ -19,17 +19,12 @@ use replication::Replica;
 use wire::{Fingerprint, MAX_REPORTS_PER_TICKET, SessionId, SignedHandshakeKey};
 
 use super::{
-    BySession, Command, Forwarded, Index, Ledger, Packet, Verdict,
+    BySession, Forwarded, Packet, Verdict,
     admission::{AdmissionControl, Headroom},
-    compression::Compression,
-    entry::{Draft, Record},
     epochs::{Epochs, Grace},
     meter::Meter,
     refusals::Refusals,
     reorder::{Held, Reorder},
-    retirement::Retirement,
-    session::Session,
-    state::State,
 };
 use crate::{
     ProbeRefusal, Refusal,
@@ -37,6 +32,13 @@ use crate::{
     local::Local,
     overload::Class,
     peers::{Call, Reply, Requester, ResponseBody},
+    shard::state::{
+        Command, Index, Ledger, State,
+        compression::Compression,
+        entry::{Draft, Record},
+        retirement::Retirement,
+        session::Session,
+    },
 };
 
 /// Replays add no bytes to the log, so what waits for a commit needs a bound of its own.

@@ -5,8 +5,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use wire::{Epoch, Fingerprint, Generation, Position, SessionId, ShortSeq};
 
-use super::Run;
-use crate::Dropped;
+use crate::{Dropped, shard::state::Run};
 
 /// `id` is the receiver's, and comes back with the verdict.
 #[derive(Clone, Copy, Serialize, Deserialize)]

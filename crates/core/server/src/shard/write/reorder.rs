@@ -8,8 +8,8 @@ use std::{
 
 use wire::{Epoch, Generation, SessionId, ShortSeq};
 
-use super::{Packet, Run};
-use crate::peers::Requester;
+use super::Packet;
+use crate::{peers::Requester, shard::state::Run};
 
 /// About the spread of delays between routes. A packet later than that is better sent again.
 const HOLD: Duration = Duration::from_millis(100);

@@ -159,7 +159,7 @@ mod tests {
     use wire::{Generation, ShardId};
 
     use super::*;
-    use crate::shard::{Command, Index, Memtable, Run, entry::Draft};
+    use crate::shard::state::{Command, Index, Memtable, Run, entry::Draft};
 
     const SESSIONS: u64 = 40;
 
