@@ -4,7 +4,7 @@
 #   site lisbon 38.7 -9.1     a site and its location; the servers listed after it are in it
 #   server 192.0.2.11         IPv4; it listens on 7100 (vehicles), 7101 (peers) and 7102 (API)
 #   server 192.0.2.11 7110    another on the same machine, on three ports from this one
-#   router 192.0.2.1          a machine that runs `wrenfield load`, or a router; on real anycast list none
+#   router 192.0.2.1          a machine that runs `wrenfield-lab load`, or a router; on real anycast list none
 set -eu
 awk '
 $1 == "site" && NF == 4 {

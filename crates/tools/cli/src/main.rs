@@ -1,4 +1,4 @@
-//! The command line: every part of Wrenfield Ingest in one binary.
+//! The command line: the server, and all that an operator needs, in one binary.
 
 mod archiving;
 mod commands;

@@ -4,7 +4,7 @@ use std::net::{Ipv4Addr, SocketAddr, UdpSocket};
 
 use anyhow::Context;
 use authority::RouterPlan;
-use daemon::Listen;
+use config::server::Listen;
 use workload::ServerName;
 
 use crate::network::Node;

@@ -7,7 +7,6 @@ use std::{
 
 use serde_json::json;
 use wire::SessionId;
-use workload::{ServerName, Workload};
 
 use crate::text::{count, number};
 
@@ -21,27 +20,11 @@ pub struct Inspect {
     /// Print one JSON object a session: {shard, session, first, next, hash}
     #[arg(long)]
     json: bool,
-    #[command(flatten)]
-    evidence: Option<Evidence>,
-}
-
-#[derive(clap::Args)]
-#[group(requires_all = ["record", "workload", "server"], conflicts_with = "json")]
-struct Evidence {
-    /// Print nothing, and write what the disk holds as a record, for `check` to judge with those of `load`
-    #[arg(long, value_name = "DIR", required = false)]
-    record: PathBuf,
-    /// The workload that `load` has played
-    #[arg(long, value_name = "FILE", required = false)]
-    workload: PathBuf,
-    /// Whose disk it is, as the workload names servers: 3.2 is the second in site 3
-    #[arg(long, value_name = "SITE.NUMBER", required = false)]
-    server: ServerName,
 }
 
 impl Inspect {
     pub fn run(self) -> anyhow::Result<()> {
-        let mut disk = storage::inspect(&self.data_dir)?;
+        let disk = storage::inspect(&self.data_dir)?;
         for (shard, _) in disk
             .shards
             .iter()
@@ -52,17 +35,6 @@ impl Inspect {
             );
         }
         let first_held = |session: SessionId| disk.shards[&session.shard()].first_held(session);
-        if let Some(Evidence {
-            record,
-            workload,
-            server,
-        }) = self.evidence
-        {
-            // A record says that a disk holds a session from its first report.
-            disk.sessions
-                .retain(|(session, _)| first_held(*session) == 0);
-            return drill::record_disk(&record, &Workload::read(&workload)?, server, disk.sessions);
-        }
         let mut out = BufWriter::new(io::stdout().lock());
         let mut reports = 0;
         for (session, position) in &disk.sessions {

@@ -1,12 +1,10 @@
 //! One file for each command, or small family of them. `--help` lists them in this order.
 
-mod age;
 mod archive;
 mod bootstrap;
 mod compact;
 mod completions;
 mod credential;
-mod drill;
 mod enroll;
 mod export;
 mod feed;
@@ -71,14 +69,12 @@ pub enum Command {
     Recover(recover::Recover),
     Root(root::Root),
     Inspect(inspect::Inspect),
-    Drill(drill::Drill),
-    Load(drill::Load),
-    Check(drill::Check),
-    Age(age::Age),
     Completions(completions::Completions),
-    /// Carry traffic between servers for the drill that started it
-    #[command(hide = true)]
-    DrillRelay,
+    #[command(hide = true, aliases = ["load", "check", "age"], disable_help_flag = true)]
+    Drill {
+        #[arg(allow_hyphen_values = true)]
+        _arguments: Vec<String>,
+    },
 }
 
 impl Command {
@@ -117,11 +113,10 @@ impl Command {
             Self::Remove(command) => command.run(paths),
             Self::UnsafeRecovery(command) => command.run(paths),
             Self::Inspect(command) => command.run(),
-            Self::Drill(command) => return Ok(drill::or_cannot_run(command.run())),
-            Self::Load(command) => return Ok(drill::or_cannot_run(command.run(paths))),
-            Self::Check(command) => return Ok(drill::or_cannot_run(command.run())),
-            Self::Age(command) => command.run(),
-            Self::DrillRelay => ::drill::relay(),
+            Self::Drill { .. } => anyhow::bail!(
+                "`drill`, `load`, `check` and `age` are commands of `wrenfield-lab`, which takes the same arguments; \
+                 `cargo build --release` builds it"
+            ),
         }?;
         Ok(ExitCode::SUCCESS)
     }

@@ -56,7 +56,7 @@ pub struct Server {
     pub name: ServerName,
     pub id: ServerId,
     pub member: Member,
-    listen: daemon::Listen,
+    listen: config::server::Listen,
     /// With an administrator's credentials.
     pub api: api::Client,
     pub dials: Option<Dials>,
@@ -71,7 +71,6 @@ impl<'a> Group<'a> {
             workload,
             needs,
             scratch,
-            program,
             ..
         } = founding;
         let file_limit = host::raise_file_limit()?;
@@ -79,7 +78,7 @@ impl<'a> Group<'a> {
         let (authority, servers) = founding.found(&addresses)?;
         let network = needs.network.then(|| {
             let map = map(workload, servers.values(), &addresses);
-            Network::start(scratch, program, &map, file_limit).map(Mutex::new)
+            Network::start(scratch, &map, file_limit).map(Mutex::new)
         });
         let network = network.transpose()?;
         let router = Mutex::new(start_router(founding, &authority, &servers)?);

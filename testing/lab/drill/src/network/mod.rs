@@ -13,7 +13,7 @@ mod uplink;
 use std::{
     io::{BufRead, BufReader, Write},
     net::SocketAddr,
-    path::{Path, PathBuf},
+    path::PathBuf,
     process::{Child, Command, Stdio},
     thread,
     time::Duration,
@@ -65,13 +65,8 @@ impl Map {
 }
 
 impl Network {
-    /// `program` is the `wrenfield` binary, and `file_limit` is how many files a process may open.
-    pub fn start(
-        scratch: &Scratch,
-        program: &Path,
-        map: &Map,
-        file_limit: u64,
-    ) -> anyhow::Result<Self> {
+    /// Each relay is this program again. `file_limit` is how many files a process may open.
+    pub fn start(scratch: &Scratch, map: &Map, file_limit: u64) -> anyhow::Result<Self> {
         let nodes = map.nodes.len();
         // Two sockets a connection, one from every peer, and as many again for copies and redials.
         let files_per_node = 4 * nodes as u64 + 32;
@@ -89,7 +84,7 @@ impl Network {
 
         let mut relays = Vec::new();
         for first in 0..count {
-            let mut command = Command::new(program);
+            let mut command = Command::new(std::env::current_exe()?);
             let mut relay = scratch.spawn(
                 command
                     .arg("drill-relay")

@@ -34,7 +34,7 @@ pub fn serve_standard_input() -> anyhow::Result<()> {
     let setup = io::stdin()
         .lines()
         .next()
-        .context("a relay is started by `wrenfield drill`")??;
+        .context("a relay is started by `wrenfield-lab drill`")??;
     let (map, serves): (Map, Vec<usize>) = serde_json::from_str(&setup)?;
     let relay = Relay::listen(map, &serves)?;
     println!("listening");

@@ -10,8 +10,8 @@ use std::{
 
 use rustix::process::{Signal, geteuid, kill_process};
 
-use super::running::{Running, command, event, program, workload};
-use crate::rig::wait_until;
+use super::running::{Running, command, event, workload};
+use crate::rig::{BINARY, lab, wait_until};
 
 #[test]
 fn a_kept_record_is_judged_the_same_alone() {
@@ -33,7 +33,7 @@ fn a_kept_record_is_judged_the_same_alone() {
     }
 
     fs::remove_file(drill.out().join("result.json")).unwrap();
-    let mut check = Command::new(program());
+    let mut check = Command::new(lab());
     check
         .arg("check")
         .arg(drill.out().join("record"))
@@ -107,7 +107,7 @@ fn a_killed_drill_takes_even_its_paused_servers_with_it() {
 fn a_file_with_an_unknown_key_is_not_run() {
     let dir = tempfile::tempdir().unwrap();
     assert_cannot_run(
-        command(program(), dir.path(), &workload(1, "sights = 3"))
+        command(&lab(), dir.path(), &workload(1, "sights = 3"))
             .output()
             .unwrap(),
         "sights",
@@ -122,11 +122,12 @@ fn without_root_a_power_loss_is_refused_rather_than_softened() {
         .tempdir()
         .unwrap();
     // The build may be somewhere that another user cannot reach.
-    let copy = dir.path().join("wrenfield");
+    let copy = dir.path().join("wrenfield-lab");
     assert!(
         Command::new("cp")
-            .arg(program())
-            .arg(&copy)
+            .arg(lab())
+            .arg(BINARY)
+            .arg(dir.path())
             .status()
             .unwrap()
             .success()

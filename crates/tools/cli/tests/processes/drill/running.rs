@@ -13,6 +13,8 @@ use directory::ServerId;
 use rustix::process::{Pid, Signal, kill_process};
 use tempfile::TempDir;
 
+use crate::rig::lab;
+
 /// Three sites of two, so server 2.1 has id 3. Whatever follows it in a file is in `[cluster]`.
 const SMALL_GROUP: &str = "[[group]]\nname = 'vans'\ncount = 30\nperiod_s = 0.5\n\
                            [[query]]\nper_s = 5\n\
@@ -33,16 +35,13 @@ pub fn command(program: &Path, dir: &Path, workload: &str) -> Command {
     let file = dir.join("workload.toml");
     fs::write(&file, workload).unwrap();
     let mut command = Command::new(program);
+    command.env_remove("WRENFIELD");
     command
         .arg("drill")
         .arg(file)
         .arg("--out")
         .arg(dir.join("out"));
     command
-}
-
-pub fn program() -> &'static Path {
-    Path::new(env!("CARGO_BIN_EXE_wrenfield"))
 }
 
 /// An `[[event]]`, from keys with commas between them.
@@ -58,7 +57,7 @@ impl Running {
     /// Returns just before time 0.
     pub fn play(workload: &str) -> Self {
         let dir = tempfile::tempdir().unwrap();
-        let mut drill = command(program(), dir.path(), workload)
+        let mut drill = command(&lab(), dir.path(), workload)
             .stdout(Stdio::null())
             .stderr(Stdio::piped())
             .spawn()

@@ -13,7 +13,7 @@ use std::{
 
 pub use group::Group;
 pub use manual_group::{INITIAL_VOTERS, ManualGroup};
-pub use process::{BINARY, Process, Shell, is_running, signal, watch};
+pub use process::{BINARY, Process, Shell, is_running, lab, signal, watch};
 pub use van::{Route, Van};
 
 /// Far longer than anything takes, even on two busy cores.

@@ -18,6 +18,16 @@ use super::{DEADLINE, wait_for};
 
 pub const BINARY: &str = env!("CARGO_BIN_EXE_wrenfield");
 
+/// `wrenfield-lab`. Cargo names only this package's binaries, and builds the lab only if its tests are selected too.
+pub fn lab() -> PathBuf {
+    let lab = Path::new(BINARY).with_file_name("wrenfield-lab");
+    assert!(
+        lab.is_file(),
+        "the lab is not built; run `cargo test --test processes` at the top of the repository, without -p"
+    );
+    lab
+}
+
 /// A user's terminal, in an empty directory. Commands find the group in its default place.
 pub struct Shell {
     dir: TempDir,
@@ -62,6 +72,11 @@ impl Shell {
     /// `line` is the arguments, with spaces between them.
     pub fn start(&self, line: &str, input: &str) -> Process {
         self.start_with(Command::new(BINARY), line, input)
+    }
+
+    /// Likewise, for `wrenfield-lab`.
+    pub fn start_lab(&self, line: &str) -> Process {
+        self.start_with(Command::new(lab()), line, "")
     }
 
     /// `command` is to run the binary with the arguments that it is given.

@@ -1,6 +1,8 @@
 //! `age`: the benchmark of a shard with a long history.
 
-use std::{env, path::PathBuf};
+use std::path::PathBuf;
+
+use crate::product::Product;
 
 /// Fill one shard on this machine as a month would, and time its queries, restarts and rebuilding
 #[derive(clap::Args)]
@@ -16,6 +18,8 @@ pub struct Age {
     /// Move all but the last day to an S3-compatible server, which is started for the run
     #[arg(long)]
     archive: bool,
+    #[command(flatten)]
+    product: Product,
 }
 
 impl Age {
@@ -25,13 +29,14 @@ impl Age {
             reports,
             hours,
             archive,
+            product,
         } = self;
         drill::Age {
             reports,
             hours,
             archive,
             out,
-            program: env::current_exe()?,
+            program: product.find()?,
         }
         .run()
     }

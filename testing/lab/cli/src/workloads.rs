@@ -2,7 +2,6 @@
 //! could not tell.
 
 use std::{
-    env,
     path::PathBuf,
     process::ExitCode,
     time::{Duration, SystemTime},
@@ -13,7 +12,7 @@ use check::Verdict;
 use load::Slice;
 use workload::Workload;
 
-use super::seconds;
+use crate::{product::Product, seconds};
 
 /// Run a workload on this machine with real faults, and judge the run against every promise
 #[derive(clap::Args)]
@@ -26,6 +25,8 @@ pub struct Drill {
     /// Delete the record once it is judged; a large run's is gigabytes
     #[arg(long)]
     drop_record: bool,
+    #[command(flatten)]
+    product: Product,
 }
 
 /// Drive a workload's vehicles against the running group in --dir, and write a record for `check`
@@ -61,8 +62,9 @@ impl Drill {
             file,
             out,
             drop_record,
+            product,
         } = self;
-        let (workload, program) = (Workload::read(&file)?, env::current_exe()?);
+        let (program, workload) = (product.find()?, Workload::read(&file)?);
         let drill = drill::Drill {
             workload,
             out,
@@ -88,7 +90,7 @@ impl Load {
         };
         load.run()?;
         println!(
-            "recorded; judge it, with any other slices, by `wrenfield check {}`",
+            "recorded; judge it, with any other slices, by `wrenfield-lab check {}`",
             load.record.display()
         );
         Ok(ExitCode::SUCCESS)
@@ -101,14 +103,6 @@ impl Check {
         self.out.map(|out| verdict.write(&out)).transpose()?;
         Ok(announce(&verdict))
     }
-}
-
-/// Keeps an error apart from a broken promise, which exits 1.
-pub fn or_cannot_run(outcome: anyhow::Result<ExitCode>) -> ExitCode {
-    outcome.unwrap_or_else(|error| {
-        eprintln!("error: {error:#}");
-        drill::CANNOT_RUN.into()
-    })
 }
 
 fn announce(verdict: &Verdict) -> ExitCode {
