@@ -29,6 +29,7 @@
 mod adapter;
 mod checkpoint;
 mod command;
+mod commit_queue;
 mod disk;
 pub mod lineage;
 mod membership;
@@ -41,6 +42,7 @@ use std::time::Duration;
 
 pub use checkpoint::Checkpointed;
 pub use command::proposal_in;
+pub use commit_queue::{CommitQueue, Committed};
 pub use disk::{Discard, Entry, HardState, LogWrite, SavedLog};
 pub use message::{Malformed, Message};
 pub use quorum::Roster;

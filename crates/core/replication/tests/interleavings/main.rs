@@ -1,6 +1,7 @@
 //! Orders of events too exact for the random simulation to find, played one message at a time.
 
 mod bench;
+mod commit_queue;
 mod former_voters;
 mod proofs;
 mod unsafe_recovery;

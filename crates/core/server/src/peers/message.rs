@@ -9,6 +9,7 @@ use std::{collections::BTreeSet, sync::Arc, time::Duration};
 use bytes::Bytes;
 use directory::{CredentialList, Directory, LogId, LogPosition, Member, ServerId, Site};
 use keys::SeriesSecret;
+use replication::Committed;
 use serde::{Deserialize, Serialize};
 use wire::{Fingerprint, SessionId, ShardId};
 
@@ -16,7 +17,7 @@ use super::Detoured;
 use crate::{
     Answer, Cursor, LogStatus, Refusal, ServerStatus, Start,
     clock::TimeAnswer,
-    shard::{Inventory, InventoryReply, Offer, Verdict},
+    shard::{Inventory, InventoryReply, Offer, Uncommitted, Verdict},
     slow::{Pulse, Suspicion},
     wall_clocks::Reading,
 };
@@ -106,10 +107,10 @@ pub(crate) struct PeerResponse {
 }
 
 #[derive(Serialize, Deserialize)]
-pub(crate) enum ResponseBody {
+pub(crate) enum ResponseBody<Proof = Committed> {
     Verdicts {
         offer: Offer,
-        verdicts: Vec<(u64, Verdict)>,
+        verdicts: Vec<(u64, Verdict<Proof>)>,
     },
     Reply {
         id: u64,
@@ -234,6 +235,23 @@ impl ResponseBody {
         Self::Verdicts {
             offer: Offer::default(),
             verdicts: ids.map(|id| (id, Verdict::NO_LEADER)).collect(),
+        }
+    }
+}
+
+impl ResponseBody<Uncommitted> {
+    pub fn committed(self, proof: Committed) -> ResponseBody {
+        match self {
+            Self::Verdicts { offer, verdicts } => {
+                let verdicts = verdicts
+                    .into_iter()
+                    .map(|(id, verdict)| (id, verdict.committed(proof)));
+                ResponseBody::Verdicts {
+                    offer,
+                    verdicts: verdicts.collect(),
+                }
+            }
+            Self::Reply { id, reply } => ResponseBody::Reply { id, reply },
         }
     }
 

@@ -25,7 +25,7 @@ pub(super) fn to_packet(
 ) -> Option<Reply> {
     count(verdict, counters);
     let outcome = match verdict {
-        Verdict::Saved { position, now } => Outcome::Saved {
+        Verdict::Saved { position, now, .. } => Outcome::Saved {
             position,
             saved_now: now,
         },

@@ -333,7 +333,16 @@ impl Receiver {
                 answer(slot.path, (verdict, offer));
                 // Only one datagram ever says "saved now".
                 let for_copies = *kept.insert(match verdict {
-                    Verdict::Saved { position, .. } => (Verdict::Saved { position, now: 0 }, offer),
+                    Verdict::Saved {
+                        position, proof, ..
+                    } => (
+                        Verdict::Saved {
+                            position,
+                            now: 0,
+                            proof,
+                        },
+                        offer,
+                    ),
                     other => (other, offer),
                 });
                 if !self.copies.is_empty() {

@@ -29,7 +29,7 @@ use state::{Command, Index, Memtable, entry::Records, ledger::Aim};
 pub use state::{Flush, decompress, positions_at, reports_in};
 pub(crate) use state::{Offer, Run, State};
 use wire::{SessionId, ShardId};
-pub(crate) use write::{Forwarded, Packet, Verdict};
+pub(crate) use write::{Forwarded, Packet, Uncommitted, Verdict};
 use write::{
     admission::{Headroom, Unwritten},
     epochs::Epochs,
@@ -538,7 +538,7 @@ impl Shard {
         if let Some(leader) = self.leader.as_mut().filter(|_| !replica.is_short())
             && let Some(index) = &self.index
         {
-            leader.release(replica.applied(), log, local);
+            leader.release(replica, log, local);
             let State {
                 time,
                 timeline,

@@ -17,7 +17,7 @@ use std::{collections::VecDeque, ops::RangeInclusive, time::Duration};
 use keys::{GroupTime, Schedule, steps_behind};
 use wire::Epoch;
 
-use super::Verdict;
+use super::{Uncommitted, Verdict};
 use crate::shard::state::{Ledger, Offer};
 
 /// A vehicle has its time from a server whose group time may be a little ahead of ours.
@@ -54,7 +54,7 @@ impl Epochs {
     }
 
     /// `None` if a packet under this epoch may be accepted.
-    pub fn refusal(&self, epoch: Epoch) -> Option<Verdict> {
+    pub fn refusal(&self, epoch: Epoch) -> Option<Verdict<Uncommitted>> {
         if epoch.series != self.offer.series {
             // If the receiver is ahead, the new seeds are about to reach this leader too.
             return Some(if epoch.series < self.offer.series {

@@ -5,21 +5,18 @@
 //! judges against that. A replay therefore never reaches the log.
 //!
 //! One rule makes that safe: **nothing is told to anyone until everything accepted before it has
-//! committed**, that is, until it is on three servers in two sites.
+//! committed**, that is, until it is on three servers in two sites. The compiler checks it: a
+//! [`Verdict::Saved`] cannot be sent without the proof that the [`CommitQueue`] gives.
 
-use std::{
-    collections::{VecDeque, hash_map::Entry},
-    mem,
-    time::Duration,
-};
+use std::{collections::hash_map::Entry, mem, time::Duration};
 
 use directory::LogId;
 use keys::{ClockOffset, GroupTime, WallTime};
-use replication::Replica;
+use replication::{CommitQueue, Replica};
 use wire::{Fingerprint, MAX_REPORTS_PER_TICKET, SessionId, SignedHandshakeKey};
 
 use super::{
-    BySession, Forwarded, Packet, Verdict,
+    BySession, Forwarded, Packet, Uncommitted, Verdict,
     admission::{AdmissionControl, Headroom},
     epochs::{Epochs, Grace},
     meter::Meter,
@@ -63,8 +60,7 @@ pub(crate) struct Leader {
     /// A session has reported twice in one second, so its vehicle may be waiting for each ack to send more.
     is_pressed: bool,
     /// What waits for the draft, and for each entry before it that has yet to commit.
-    drafted: Withheld,
-    proposed: VecDeque<(replication::Index, Withheld)>,
+    withheld: CommitQueue<Withheld>,
     withheld_count: usize,
 }
 
@@ -74,7 +70,7 @@ struct Withheld {
     /// `None` if there was no entry to propose.
     proposed_at: Option<Duration>,
     sessions: Vec<SessionId>,
-    responses: Vec<(Requester, ResponseBody)>,
+    responses: Vec<(Requester, ResponseBody<Uncommitted>)>,
 }
 
 /// What a judgement depends on, besides the packet.
@@ -105,8 +101,7 @@ impl Leader {
             admission: AdmissionControl::new(local.now),
             compression: Compression::default(),
             is_pressed: false,
-            drafted: Withheld::default(),
-            proposed: VecDeque::new(),
+            withheld: CommitQueue::new(term),
             withheld_count: 0,
         }
     }
@@ -332,19 +327,16 @@ impl Leader {
         view.index.prefetch(batch.iter().map(Forwarded::session));
         let (mut verdicts, mut refusals) = (Vec::with_capacity(batch.len()), Vec::new());
         for forwarded in batch {
-            let (list, verdict) = match forwarded {
+            let decided = match forwarded {
                 _ if let Err(wait) = self.admit(requester, &forwarded, &view.headroom, local) => {
-                    (&mut refusals, Verdict::overloaded(wait))
+                    Err(Verdict::overloaded(wait))
                 }
                 Forwarded::Hello {
                     session,
                     public_key,
                     by_root,
                     ..
-                } => (
-                    &mut verdicts,
-                    self.greet(session, public_key, by_root, view),
-                ),
+                } => Ok(self.greet(session, public_key, by_root, view)),
                 Forwarded::Packet { id, packet } => {
                     match self.judge_packet(requester, packet, view) {
                         Verdict::Gap { next }
@@ -353,20 +345,22 @@ impl Leader {
                             continue;
                         }
                         Verdict::Stale if view.epochs.offer == view.state.ledger.offer() => {
-                            (&mut refusals, Verdict::Stale)
+                            Err(Verdict::Stale)
                         }
-                        verdict => (&mut verdicts, verdict),
+                        verdict => Ok(verdict),
                     }
                 }
             };
-            list.push((forwarded.id(), verdict));
-            self.refusals.note(
-                forwarded.session(),
-                verdict,
-                requester.origin.server,
-                view.date,
-            );
-            self.drain_reorder_buffer(forwarded.session(), verdict, view);
+            let why = decided.map_or_else(Verdict::refusal, Verdict::refusal);
+            self.refusals
+                .note(forwarded.session(), why, requester.origin.server, view.date);
+            match decided {
+                Ok(verdict) => {
+                    verdicts.push((forwarded.id(), verdict));
+                    self.drain_reorder_buffer(forwarded.session(), verdict, view);
+                }
+                Err(refusal) => refusals.push((forwarded.id(), refusal)),
+            }
         }
         if mem::take(&mut self.is_pressed) {
             local.pressed_at = Some(local.now);
@@ -426,7 +420,7 @@ impl Leader {
         public_key: Fingerprint,
         by_root: bool,
         view: &LeaderView<'_>,
-    ) -> Verdict {
+    ) -> Verdict<Uncommitted> {
         let Session {
             revoked,
             public_key: registered,
@@ -456,7 +450,7 @@ impl Leader {
         requester: Requester,
         packet: Packet<'_>,
         view: &LeaderView<'_>,
-    ) -> Verdict {
+    ) -> Verdict<Uncommitted> {
         let Packet {
             session: id,
             generation,
@@ -532,6 +526,7 @@ impl Leader {
             Some(_) => Verdict::Saved {
                 position: session.position,
                 now: new,
+                proof: Uncommitted,
             },
             None => Verdict::Gap { next },
         }
@@ -541,10 +536,13 @@ impl Leader {
     fn drain_reorder_buffer(
         &mut self,
         session: SessionId,
-        verdict: Verdict,
+        verdict: Verdict<Uncommitted>,
         view: &LeaderView<'_>,
     ) {
-        let Verdict::Saved { position, now: 1.. } = verdict else {
+        let Verdict::Saved {
+            position, now: 1.., ..
+        } = verdict
+        else {
             return;
         };
         let mut next = position.next;
@@ -562,11 +560,11 @@ impl Leader {
         }
     }
 
-    fn judge_held(&mut self, held: &Held, view: &LeaderView<'_>) -> Verdict {
+    fn judge_held(&mut self, held: &Held, view: &LeaderView<'_>) -> Verdict<Uncommitted> {
         let verdict = self.judge_packet(held.requester, held.packet(), view);
         self.refusals.note(
             held.packet().session,
-            verdict,
+            verdict.refusal(),
             held.requester.origin.server,
             view.date,
         );
@@ -588,23 +586,24 @@ impl Leader {
     }
 
     fn change(&mut self, id: SessionId, session: Session) {
-        self.sessions.insert(id, (session, self.drafted.draft));
-        self.drafted.sessions.push(id);
+        self.sessions
+            .insert(id, (session, self.withheld.next.draft));
+        self.withheld.next.sessions.push(id);
     }
 
     /// Tells `requester` once all that has been accepted so far has committed.
-    pub fn withhold(&mut self, requester: Requester, body: ResponseBody) {
+    pub fn withhold(&mut self, requester: Requester, body: ResponseBody<Uncommitted>) {
         self.withheld_count += body.count();
-        self.drafted.responses.push((requester, body));
+        self.withheld.next.responses.push((requester, body));
     }
 
     pub fn has_draft(&self) -> bool {
-        !self.draft.is_empty() || !self.drafted.responses.is_empty()
+        !self.draft.is_empty() || !self.withheld.next.responses.is_empty()
     }
 
     /// Whether all that it has accepted has been applied.
     pub fn is_at_rest(&self) -> bool {
-        self.draft.is_empty() && self.proposed.is_empty()
+        self.draft.is_empty() && !self.withheld.has_proposed()
     }
 
     pub fn has_full_draft(&self) -> bool {
@@ -613,33 +612,28 @@ impl Leader {
 
     /// Proposes the draft. If the replica cannot take it just now, it stays for the next batch interval.
     pub fn propose(&mut self, replica: &mut Replica, local: &mut Local) {
-        let index = if !self.draft.is_empty() {
+        let next_draft = self.withheld.next.draft + 1;
+        if !self.draft.is_empty() {
             let is_work = self.lone_probe_bytes != Some(self.draft.bytes());
-            let Some(index) = replica.propose(self.compression.apply(self.draft.finish())) else {
+            let entry = self.compression.apply(self.draft.finish());
+            let Some(withheld) = self.withheld.propose(entry, replica) else {
                 return;
             };
+            withheld.proposed_at = Some(local.now);
             local.counters.entries_proposed += u64::from(is_work);
             self.lone_probe_bytes = None;
             self.draft.clear();
-            self.drafted.proposed_at = Some(local.now);
-            index
-        } else if !self.drafted.responses.is_empty() {
-            // They wait only for what is queued ahead of them.
-            0
+        } else if !self.withheld.next.responses.is_empty() {
+            self.withheld.propose_nothing();
         } else {
             return;
-        };
-        let next = Withheld {
-            draft: self.drafted.draft + 1,
-            ..Withheld::default()
-        };
-        self.proposed
-            .push_back((index, mem::replace(&mut self.drafted, next)));
+        }
+        self.withheld.next.draft = next_draft;
     }
 
-    /// Tells all that was waiting for entries up to `applied`. While our term lasts, they are ours.
-    pub fn release(&mut self, applied: replication::Index, log: LogId, local: &mut Local) {
-        while let Some((_, withheld)) = self.proposed.pop_front_if(|(index, _)| *index <= applied) {
+    /// Sends the responses whose entries have committed.
+    pub fn release(&mut self, replica: &Replica, log: LogId, local: &mut Local) {
+        while let Some((withheld, proof)) = self.withheld.pop_committed(replica) {
             if let Some(proposed_at) = withheld.proposed_at {
                 local
                     .counters
@@ -656,18 +650,14 @@ impl Leader {
             }
             for (requester, body) in withheld.responses {
                 self.withheld_count -= body.count();
-                local.respond(log, requester, body);
+                local.respond(log, requester, body.committed(proof));
             }
         }
     }
 
     /// Our entries may or may not commit now. Either way the vehicles' retries will find out.
     pub fn resign(self, log: LogId, local: &mut Local) {
-        let withheld = self
-            .proposed
-            .into_iter()
-            .map(|(_, withheld)| withheld)
-            .chain([self.drafted]);
+        let withheld = self.withheld.abandon();
         for (requester, body) in withheld.flat_map(|withheld| withheld.responses) {
             if let ResponseBody::Verdicts { verdicts, .. } = body {
                 local.respond_without_leader(

@@ -11,7 +11,7 @@ mod refusals;
 mod reorder;
 pub mod verdict;
 
-pub(crate) use verdict::{Forwarded, Packet, Verdict};
+pub(crate) use verdict::{Forwarded, Packet, Uncommitted, Verdict};
 use wire::SessionId;
 
 /// Session ids are certified by the root, so nobody can choose them to collide.

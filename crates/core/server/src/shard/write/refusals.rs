@@ -7,8 +7,7 @@ use directory::ServerId;
 use keys::WallTime;
 use wire::SessionId;
 
-use super::Verdict;
-use crate::Refused;
+use crate::{Dropped, Refused};
 
 /// About as many as a shard of the full fleet has sessions: 96 KiB, taken only at the first refusal.
 const SLOTS: usize = 4096;
@@ -17,10 +16,10 @@ const SLOTS: usize = 4096;
 pub(crate) struct Refusals(Vec<Option<(SessionId, Refused)>>);
 
 impl Refusals {
-    /// Does nothing unless `verdict` is a refusal.
+    /// `why` is `None` if nothing was refused.
     #[inline]
-    pub fn note(&mut self, session: SessionId, verdict: Verdict, via: ServerId, at: WallTime) {
-        let Some(why) = verdict.refusal() else { return };
+    pub fn note(&mut self, session: SessionId, why: Option<Dropped>, via: ServerId, at: WallTime) {
+        let Some(why) = why else { return };
         self.0.resize(SLOTS, None);
         self.0[slot(session)] = Some((session, Refused { why, at, via }));
     }
@@ -39,14 +38,13 @@ fn slot(session: SessionId) -> usize {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::Dropped;
 
     #[test]
     fn a_session_is_never_given_the_refusal_of_another_that_shares_its_slot() {
         let (first, second) = (SessionId(7), SessionId(7 + SLOTS as u64));
         let mut refusals = Refusals::default();
-        refusals.note(first, Verdict::Expired, ServerId(1), WallTime(1));
-        refusals.note(second, Verdict::Revoked, ServerId(2), WallTime(2));
+        refusals.note(first, Some(Dropped::Expired), ServerId(1), WallTime(1));
+        refusals.note(second, Some(Dropped::Revoked), ServerId(2), WallTime(2));
 
         assert_eq!(refusals.last(first), None);
         assert_eq!(

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use replication::Committed;
 use serde::{Deserialize, Serialize};
 use wire::{Epoch, Fingerprint, Generation, Position, SessionId, ShortSeq};
 
@@ -61,12 +62,18 @@ impl<'a> Forwarded<'a> {
     }
 }
 
+/// Stands where the proof will go, in a verdict that its leader must still withhold. It cannot be encoded.
+#[derive(Clone, Copy)]
+pub(crate) struct Uncommitted;
+
+/// A leader decides on a `Verdict<Uncommitted>`. Only a `Verdict<Committed>` fits in a message or an ack.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) enum Verdict {
+pub(crate) enum Verdict<Proof = Committed> {
     /// All up to `position` is committed. The packet's last `now` reports were new.
     Saved {
         position: Position,
         now: u8,
+        proof: Proof,
     },
     /// Reports between `next` and the packet's are missing.
     Gap {
@@ -94,7 +101,34 @@ pub(crate) enum Verdict {
     Revoked,
 }
 
-impl Verdict {
+impl Verdict<Uncommitted> {
+    pub fn committed(self, proof: Committed) -> Verdict {
+        match self {
+            Self::Saved { position, now, .. } => Verdict::Saved {
+                position,
+                now,
+                proof,
+            },
+            Self::Gap { next } => Verdict::Gap { next },
+            Self::Known {
+                generation,
+                position,
+            } => Verdict::Known {
+                generation,
+                position,
+            },
+            Self::Busy { retry_ms } => Verdict::Busy { retry_ms },
+            Self::OverQuota { retry_ms } => Verdict::OverQuota { retry_ms },
+            Self::DiskFull => Verdict::DiskFull,
+            Self::Expired => Verdict::Expired,
+            Self::Stale => Verdict::Stale,
+            Self::Superseded => Verdict::Superseded,
+            Self::Revoked => Verdict::Revoked,
+        }
+    }
+}
+
+impl<Proof> Verdict<Proof> {
     /// Vehicles get this only when a failover is overdue, or when routes are about to take them elsewhere.
     pub const NO_LEADER: Self = Self::Busy { retry_ms: 150 };
 
