@@ -1,12 +1,13 @@
-//! A blocking client.
+//! A client. Its calls block, but for [`Client::reports_async`].
 
 use std::{io, iter, num::NonZeroU64, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use directory::{CredentialList, Member, ServerId, Site};
 use keys::GroupTime;
-use reqwest::{Method, StatusCode, blocking::RequestBuilder, header::ACCEPT};
+use reqwest::{Method, RequestBuilder, StatusCode, header::ACCEPT};
 use serde::de::{DeserializeOwned, Error as _};
+use tokio::runtime::{self, Runtime};
 use wire::{SessionId, ShardId};
 
 use crate::{
@@ -31,7 +32,9 @@ pub const TIMEOUT_HEADER: &str = "wrenfield-timeout-ms";
 /// themselves if they already have 200 under way at that server.
 #[derive(Clone)]
 pub struct Client {
-    http: reqwest::blocking::Client,
+    http: reqwest::Client,
+    /// Serves the connections that blocking calls have opened.
+    runtime: Arc<Runtime>,
     address: Arc<str>,
     timeout: Duration,
     restraint: Arc<Restraint>,
@@ -92,15 +95,22 @@ impl Client {
         let (verifier, revoked) = (credentials.server_verifier(), credentials.revoked().clone());
         tls.dangerous()
             .set_certificate_verifier(Arc::new(AnyServer { verifier, revoked }));
-        let http = reqwest::blocking::Client::builder()
+        let http = reqwest::Client::builder()
             .use_preconfigured_tls(tls)
             .no_proxy()
             .pool_idle_timeout(IDLE_TIMEOUT)
             .build()
-            .expect("the settings are valid, and a thread can be started");
+            .expect("the settings are valid");
+        let runtime = runtime::Builder::new_multi_thread()
+            .worker_threads(1)
+            .thread_name("api-client")
+            .enable_all()
+            .build()
+            .expect("a thread can be started");
         let restraint = Arc::new(Restraint::new());
         Self {
             http,
+            runtime: Arc::new(runtime),
             address: address.to_string().into(),
             timeout: DEFAULT_TIMEOUT,
             restraint,
@@ -142,43 +152,47 @@ impl Client {
 
     /// A session's reports from `start` on, including all that were acknowledged before the call.
     pub fn reports(&self, session: SessionId, start: Start) -> Result<Vec<Report>, Error> {
-        let mut reports = Vec::new();
-        for page in self.pages(session, start) {
-            reports.extend(page?.reports);
+        self.runtime.block_on(self.reports_async(session, start))
+    }
+
+    /// The same, for a caller that has many queries under way. It needs a Tokio runtime.
+    pub async fn reports_async(
+        &self,
+        session: SessionId,
+        start: Start,
+    ) -> Result<Vec<Report>, Error> {
+        let (mut reports, mut paging) = (Vec::new(), Paging::from(start));
+        while let Some(start) = paging.next.take() {
+            let page = self.page_async(session, start.into()).await?;
+            paging.advance(&page);
+            reports.extend(page.reports);
         }
         Ok(reports)
     }
 
-    /// The same a page at a time. It stops at the end that the first page gave, or it could chase a
-    /// busy vehicle for ever.
+    /// The same a page at a time.
     pub fn pages(
         &self,
         session: SessionId,
         start: Start,
     ) -> impl Iterator<Item = Result<Page, Error>> {
-        let (mut next, mut first_end) = (Some(start), None);
+        let mut paging = Paging::from(start);
         iter::from_fn(move || {
-            let page = self.page(session, next.take()?.into());
-            if let Ok(page) = &page {
-                let end = *first_end.get_or_insert(page.end);
-                let after = page
-                    .reports
-                    .last()
-                    .and_then(|report| report.seq.checked_add(1));
-                next = after.filter(|&after| after < end).map(Start::From);
-            }
-            Some(page)
+            let page = self.page(session, paging.next.take()?.into());
+            Some(page.inspect(|page| paging.advance(page)))
         })
     }
 
     pub fn page(&self, session: SessionId, query: ReportsQuery) -> Result<Page, Error> {
-        self.read(
-            || {
-                self.request(Method::GET, &format!("sessions/{session}/reports"))
-                    .query(&query)
-            },
-            from_json,
-        )
+        self.runtime.block_on(self.page_async(session, query))
+    }
+
+    async fn page_async(&self, session: SessionId, query: ReportsQuery) -> Result<Page, Error> {
+        let request = || {
+            self.request(Method::GET, &format!("sessions/{session}/reports"))
+                .query(&query)
+        };
+        self.read_async(request, from_json).await
     }
 
     /// `None` if the session has never connected, nor been registered or revoked.
@@ -402,7 +416,8 @@ impl Client {
     }
 
     fn fetch(&self, request: RequestBuilder) -> Result<Bytes, Error> {
-        self.fetch_within(request, self.timeout)
+        self.runtime
+            .block_on(self.fetch_within(request, self.timeout))
     }
 
     /// Makes one of the calls that an overloaded group refuses.
@@ -411,28 +426,42 @@ impl Client {
         request: impl Fn() -> RequestBuilder,
         decode: impl FnOnce(Bytes) -> serde_json::Result<T>,
     ) -> Result<T, Error> {
+        self.runtime.block_on(self.read_async(request, decode))
+    }
+
+    async fn read_async<T>(
+        &self,
+        request: impl Fn() -> RequestBuilder,
+        decode: impl FnOnce(Bytes) -> serde_json::Result<T>,
+    ) -> Result<T, Error> {
         let fetch = |time_left| self.fetch_within(request(), time_left);
         let body = self
             .restraint
-            .read(&self.address, self.timeout, self.is_patient, fetch)?;
+            .read(&self.address, self.timeout, self.is_patient, fetch)
+            .await?;
         decode(body).map_err(|cause| self.unreadable(cause))
     }
 
-    fn fetch_within(&self, request: RequestBuilder, timeout: Duration) -> Result<Bytes, Error> {
+    async fn fetch_within(
+        &self,
+        request: RequestBuilder,
+        timeout: Duration,
+    ) -> Result<Bytes, Error> {
         let request = request
             .timeout(timeout)
             .header(TIMEOUT_HEADER, timeout.as_millis().to_string());
         let address = || self.address.to_string();
-        let (status, body) = request
-            .send()
-            .and_then(|response| Ok((response.status(), response.bytes()?)))
-            .map_err(|error| match root_cause(&error) {
-                cause if is_revocation(cause) => Error::Distrusted { address: address() },
-                cause => Error::Unreachable {
-                    address: address(),
-                    cause: cause.to_string(),
-                },
-            })?;
+        let exchange = async {
+            let response = request.send().await?;
+            Ok::<_, reqwest::Error>((response.status(), response.bytes().await?))
+        };
+        let (status, body) = exchange.await.map_err(|error| match root_cause(&error) {
+            cause if is_revocation(cause) => Error::Distrusted { address: address() },
+            cause => Error::Unreachable {
+                address: address(),
+                cause: cause.to_string(),
+            },
+        })?;
         if status.is_success() {
             return Ok(body);
         }
@@ -449,6 +478,31 @@ impl Client {
             status: status.as_u16(),
             message,
         })
+    }
+}
+
+/// Where a session's next page starts. It stops at the end that the first page gave, or it could chase a busy
+/// vehicle for ever.
+struct Paging {
+    next: Option<Start>,
+    first_end: Option<u64>,
+}
+
+impl Paging {
+    fn from(start: Start) -> Self {
+        Self {
+            next: Some(start),
+            first_end: None,
+        }
+    }
+
+    fn advance(&mut self, page: &Page) {
+        let end = *self.first_end.get_or_insert(page.end);
+        let after = page
+            .reports
+            .last()
+            .and_then(|report| report.seq.checked_add(1));
+        self.next = after.filter(|&after| after < end).map(Start::From);
     }
 }
 

@@ -3,7 +3,6 @@
 use std::{
     collections::HashMap,
     sync::{Arc, Mutex},
-    thread,
     time::{Duration, Instant},
 };
 
@@ -35,20 +34,21 @@ impl Restraint {
     }
 
     /// Tries `read`, which is given the time left, until it is not refused for overload or may not be retried.
-    pub fn read<T>(
+    pub async fn read<T, F: Future<Output = Result<T, Error>>>(
         &self,
         address: &str,
         timeout: Duration,
         is_patient: bool,
-        mut read: impl FnMut(Duration) -> Result<T, Error>,
+        mut read: impl FnMut(Duration) -> F,
     ) -> Result<T, Error> {
         let (began, retries) = (Instant::now(), || self.retries.lock().expect(POISONED));
         let time_left = || timeout.saturating_sub(began.elapsed());
         retries().on_first_try();
         loop {
-            let outcome = self
-                .take_place(address)
-                .and_then(|_place| read(time_left()));
+            let outcome = match self.take_place(address) {
+                Ok(_place) => read(time_left()).await,
+                Err(refusal) => Err(refusal),
+            };
             let Some(wait) = outcome.as_ref().err().and_then(Error::retry_after) else {
                 return outcome;
             };
@@ -58,7 +58,7 @@ impl Restraint {
             if wait * 2 >= time_left() || !(is_patient || retries().spend(now)) {
                 return outcome;
             }
-            thread::sleep(wait);
+            tokio::time::sleep(wait).await;
         }
     }
 
@@ -74,36 +74,42 @@ impl Restraint {
 
 #[cfg(test)]
 mod tests {
+    use std::future::ready;
+
     use super::*;
 
     const MINUTE: Duration = Duration::from_secs(60);
 
-    #[test]
-    fn only_a_patient_caller_outlasts_the_budget() {
+    #[tokio::test]
+    async fn only_a_patient_caller_outlasts_the_budget() {
         for is_patient in [false, true] {
             let mut refusals = 0..5000;
-            let outcome =
-                Restraint::new().read("a", MINUTE, is_patient, |_| match refusals.next() {
-                    Some(_) => Err(Error::Refused(Refusal::Overloaded { retry_after_ms: 0 })),
-                    None => Ok(()),
-                });
+            let outcome = Restraint::new()
+                .read("a", MINUTE, is_patient, |_| {
+                    ready(match refusals.next() {
+                        Some(_) => Err(Error::Refused(Refusal::Overloaded { retry_after_ms: 0 })),
+                        None => Ok(()),
+                    })
+                })
+                .await;
             assert_eq!(outcome.is_ok(), is_patient);
         }
     }
 
-    #[test]
-    fn a_read_that_would_need_one_connection_too_many_is_refused_without_being_sent() {
+    #[tokio::test]
+    async fn a_read_that_would_need_one_connection_too_many_is_refused_without_being_sent() {
         let restraint = Restraint::new();
         let mut places =
             Vec::from_iter(std::iter::from_fn(|| restraint.take_place("a").ok()).take(1000));
-        let is_sent = |address| {
+        let is_sent = async |address| {
             restraint
-                .read(address, Duration::ZERO, false, |_| Ok(()))
+                .read(address, Duration::ZERO, false, |_| ready(Ok(())))
+                .await
                 .is_ok()
         };
 
-        assert_eq!([is_sent("a"), is_sent("b")], [false, true]);
+        assert_eq!([is_sent("a").await, is_sent("b").await], [false, true]);
         places.pop();
-        assert!(is_sent("a"));
+        assert!(is_sent("a").await);
     }
 }

@@ -118,7 +118,7 @@ impl<'a> Fleet<'a> {
         } = &mut self;
         let (world, remote) = (&**world, &world.remote);
         let (busy, is_over) = (&AtomicUsize::new(convoys.len()), &AtomicBool::new(false));
-        let readers = &Readers { world, record };
+        let readers = &Readers::new(world, record)?;
         lock(record).note(Note::Began { at: zero });
 
         let mut jobs: Vec<Box<dyn FnOnce() -> Result<(), Error> + Send>> = Vec::new();
@@ -160,11 +160,7 @@ impl Drained<'_> {
             .remote
             .sleep(world.workload.cluster.converge + CONFER_EVERY)?;
         world.remote.confer(&mut router)?;
-        Readers {
-            world: &world,
-            record: &record,
-        }
-        .audit()?;
+        Readers::new(&world, &record)?.audit()?;
         record
             .into_inner()
             .expect("no reader has panicked")

@@ -1,23 +1,19 @@
 //! The readers: a workload's query streams while it runs, and the audit after it.
 
 use std::{
-    sync::{
-        Mutex,
-        atomic::{AtomicUsize, Ordering},
-        mpsc,
-    },
-    thread,
+    sync::{Mutex, mpsc},
     time::Duration,
 };
 
 use api::Start;
 use check::record::{Asked, Query, Returned, Seen, Time, Writer};
 use rand::{Rng, rngs::SmallRng, seq::IndexedRandom};
+use tokio::runtime::{self, Runtime};
 use wire::SessionId;
 use workload::{QueryStream, Vehicle};
 
 use crate::{
-    Error, Progress,
+    Error, Progress, Remote,
     draws::{Stream, exponential, seconds},
     fleet::{World, in_parallel},
     remote::lock,
@@ -25,10 +21,11 @@ use crate::{
 
 /// The audit is untimed. This only keeps a hung server from hanging the driver.
 const AUDIT_TIMEOUT: Duration = Duration::from_secs(60);
-/// Each query under way has a thread. One that finds this many waits, and its time shows that.
-const MAX_READERS_PER_STREAM: usize = 1024;
-/// One that has waited this long for a thread fails. Or once the driver had fallen behind, it would send every
-/// query with no time left.
+/// Queries hold no thread while they wait. The client bounds their connections, and refuses any more at once.
+const THREADS: usize = 4;
+/// A stream sends all that has fallen due this often, since a wake-up for each would cost as much as the query.
+const TICK: Duration = Duration::from_millis(1);
+/// One that is this late fails. Or once the driver had fallen behind, it would send every query with no time left.
 const MAX_LATENESS: Duration = Duration::from_secs(1);
 /// A read waits for a batch and two round trips, so it is latency that limits the audit.
 const AUDITORS: usize = 256;
@@ -36,10 +33,12 @@ const AUDITORS: usize = 256;
 const MAX_DRAWS: usize = 1000;
 
 pub struct Readers<'a> {
-    pub world: &'a World<'a>,
+    world: &'a World<'a>,
     pub record: &'a Mutex<Writer>,
+    runtime: Runtime,
 }
 
+#[derive(Clone, Copy)]
 struct Errand {
     due: Time,
     vehicle: Vehicle,
@@ -48,7 +47,20 @@ struct Errand {
     audit: bool,
 }
 
-impl Readers<'_> {
+impl<'a> Readers<'a> {
+    pub fn new(world: &'a World<'a>, record: &'a Mutex<Writer>) -> Result<Self, Error> {
+        let runtime = runtime::Builder::new_multi_thread()
+            .worker_threads(THREADS)
+            .thread_name("query")
+            .enable_all()
+            .build()?;
+        Ok(Self {
+            world,
+            record,
+            runtime,
+        })
+    }
+
     /// Plays the `index`th stream, open loop: a slow answer delays no other query.
     pub fn stream(&self, index: usize, zero: Time) -> Result<(), Error> {
         let World {
@@ -76,43 +88,38 @@ impl Readers<'_> {
         let mut chance =
             Stream::Queries.rng(workload, (index as u64) << 32 | u64::from(slice.index));
 
-        let (send, errands) = mpsc::sync_channel(MAX_READERS_PER_STREAM);
-        let (errands, under_way) = (&Mutex::new(errands), &AtomicUsize::new(0));
-        thread::scope(move |scope| {
-            let (mut due, mut readers) = (zero, 0);
-            loop {
-                due = due + seconds(mean_gap * exponential(chance.random()));
-                if due >= zero + workload.duration {
-                    return Ok(());
-                }
-                remote.sleep(due.since(Time::now()))?;
-                let Some((vehicle, session)) = self.draw_session(&ours, &mut chance) else {
-                    continue;
-                };
-                if under_way.fetch_add(1, Ordering::Relaxed) >= readers
-                    && readers < MAX_READERS_PER_STREAM
-                {
-                    readers += 1;
-                    thread::Builder::new()
-                        .name("query".into())
-                        .spawn_scoped(scope, move || {
-                            let next = || lock(errands).recv();
-                            while let Ok(errand) = next() {
-                                self.run(errand);
-                                under_way.fetch_sub(1, Ordering::Relaxed);
-                            }
-                        })?;
-                }
-                send.send(Errand {
-                    due,
-                    vehicle,
-                    session,
-                    asked,
-                    audit: false,
-                })
-                .expect("the receiver is ours");
+        let (finish, finished) = mpsc::channel();
+        let mut due = zero;
+        loop {
+            due = due + seconds(mean_gap * exponential(chance.random()));
+            if due >= zero + workload.duration {
+                break;
             }
-        })
+            if due > Time::now() {
+                finished
+                    .try_iter()
+                    .for_each(|(errand, query)| self.note(errand, query));
+                remote.sleep(due.since(Time::now()).max(TICK))?;
+            }
+            let Some((vehicle, session)) = self.draw_session(&ours, &mut chance) else {
+                continue;
+            };
+            let errand = Errand {
+                due,
+                vehicle,
+                session,
+                asked,
+                audit: false,
+            };
+            let (finish, remote) = (finish.clone(), remote.clone());
+            self.runtime
+                .spawn(async move { finish.send((errand, errand.run(&remote).await)) });
+        }
+        drop(finish);
+        finished
+            .iter()
+            .for_each(|(errand, query)| self.note(errand, query));
+        Ok(())
     }
 
     fn draw_session(
@@ -141,65 +148,63 @@ impl Readers<'_> {
         let auditors = in_parallel("audit", remote, 0..AUDITORS, |_| {
             while let Some((vehicle, session)) = next() {
                 remote.carry_on()?;
-                self.run(Errand {
+                let errand = Errand {
                     due: Time::now(),
                     vehicle,
                     session,
                     asked: Asked::From(0),
                     audit: true,
-                });
+                };
+                self.note(errand, self.runtime.block_on(errand.run(remote)));
             }
             Ok(())
         });
         auditors.map(drop)
     }
 
-    fn run(&self, errand: Errand) {
-        let Errand {
-            due,
-            vehicle,
-            asked,
-            audit,
-            ..
-        } = errand;
-        let answer = self.ask(
-            &errand,
-            due + if audit { AUDIT_TIMEOUT } else { Query::TIMEOUT },
-        );
-        let took_us = Time::now().since(due).as_micros() as u64;
+    fn note(&self, errand: Errand, query: Query) {
         self.world.remote.count(Progress {
-            queries: (!audit).into(),
-            query_errors: answer.is_err().into(),
-            audited: audit.into(),
+            queries: (!query.audit).into(),
+            query_errors: query.answer.is_err().into(),
+            audited: query.audit.into(),
             ..Progress::default()
         });
-        lock(self.record).vehicle(
-            due,
-            vehicle,
-            &Seen::Query(Box::new(Query {
-                audit,
-                asked,
-                took_us,
-                answer,
-            })),
-        );
+        lock(self.record).vehicle(errand.due, errand.vehicle, &Seen::Query(Box::new(query)));
+    }
+}
+
+impl Errand {
+    async fn run(self, remote: &Remote) -> Query {
+        let answer = self.ask(remote).await;
+        Query {
+            audit: self.audit,
+            asked: self.asked,
+            took_us: Time::now().since(self.due).as_micros() as u64,
+            answer,
+        }
     }
 
-    fn ask(&self, errand: &Errand, deadline: Time) -> Result<Vec<Returned>, String> {
-        let remote = &self.world.remote;
+    async fn ask(self, remote: &Remote) -> Result<Vec<Returned>, String> {
         remote.carry_on().map_err(|error| error.to_string())?;
-        if !errand.audit && Time::now().since(errand.due) > MAX_LATENESS {
-            return Err("every reader was busy, so it was never sent".into());
+        if !self.audit && Time::now().since(self.due) > MAX_LATENESS {
+            return Err("the driver was behind, so it was never sent".into());
         }
         let server = remote
             .announced_server(&mut rand::rng())
             .ok_or("no server is announced")?;
-        let start = match errand.asked {
+        let start = match self.asked {
             Asked::From(seq) => Start::From(seq),
             Asked::Last(count) => Start::Last(count),
         };
+        let deadline = self.due
+            + if self.audit {
+                AUDIT_TIMEOUT
+            } else {
+                Query::TIMEOUT
+            };
         let api = server.api.with_timeout(deadline.since(Time::now()));
-        let reports = if errand.audit { api.patient() } else { api }.reports(errand.session, start);
+        let api = if self.audit { api.patient() } else { api };
+        let reports = api.reports_async(self.session, start).await;
         let reports = reports.map_err(|error| format!("server {}: {error}", server.name))?;
         Ok(reports
             .iter()

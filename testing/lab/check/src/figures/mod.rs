@@ -64,6 +64,8 @@ pub struct Queries {
     pub errors: u64,
     pub p50: Option<f64>,
     pub p99: Option<f64>,
+    /// How many were answered, by the second in which they were due.
+    pub answers_by_second: BTreeMap<u64, u64>,
 }
 
 #[derive(Clone, Debug, Serialize)]
@@ -165,6 +167,7 @@ impl Tally {
                 errors: traffic.query_errors,
                 p50: queries.p50,
                 p99: queries.p99,
+                answers_by_second: traffic.answers,
             },
             driver_lag_ms: traffic.lag.summary(),
             per_report: PerReport {

@@ -23,6 +23,8 @@ pub(super) struct Traffic {
     pub(super) queries: u64,
     pub(super) query_times: Distribution,
     pub(super) query_errors: u64,
+    /// By the second in which they were due.
+    pub(super) answers: BTreeMap<u64, u64>,
     pub(super) attacks: BTreeMap<AttackKind, u64>,
     pub(super) bytes_from_attackers: u64,
     pub(super) bytes_to_attackers: u64,
@@ -58,14 +60,17 @@ impl Traffic {
                         self.ack_sizes.add(datagram.bytes.into());
                     }
                 }
-                Seen::Query(query) if !query.audit => self.add_query(query),
+                Seen::Query(query) if !query.audit => {
+                    self.add_query(item.at.since(scene.zero), query)
+                }
                 _ => {}
             }
         }
     }
 
     /// Leaving out those that timed out would flatter the percentiles, and so would counting quick refusals.
-    fn add_query(&mut self, query: &Query) {
+    fn add_query(&mut self, due: Duration, query: &Query) {
+        *self.answers.entry(due.as_secs()).or_default() += u64::from(query.answer.is_ok());
         self.queries += 1;
         self.query_errors += u64::from(query.answer.is_err());
         if query.answer.is_ok() || query.took() >= Query::TIMEOUT {
@@ -103,6 +108,9 @@ impl Traffic {
         self.queries += other.queries;
         self.query_times.merge(&other.query_times);
         self.query_errors += other.query_errors;
+        for (second, answers) in other.answers {
+            *self.answers.entry(second).or_default() += answers;
+        }
         other
             .attacks
             .into_iter()
