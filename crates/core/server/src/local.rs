@@ -73,7 +73,7 @@ impl Local {
     pub fn holds_lease(&self, replica: &Replica) -> bool {
         replica.leading().is_some()
             && replica
-                .confirmed_at()
+                .quorum_heard_at()
                 .is_some_and(|sent| self.now < sent + LEASE)
     }
 

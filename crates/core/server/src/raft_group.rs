@@ -441,8 +441,8 @@ impl RaftGroup {
         }
         for event in output.events.drain(..) {
             match (event, &mut self.machine) {
-                (Event::Confirmed { token, index }, Machine::Shard(shard)) => {
-                    shard.reads.confirmed(token, index)
+                (Event::ReadIndex { token, index }, Machine::Shard(shard)) => {
+                    shard.reads.on_read_index(token, index)
                 }
                 (Event::NeedsCheckpoint { from }, _) if matches!(self.fetch, Fetch::Idle) => {
                     self.fetch = Fetch::Asking;

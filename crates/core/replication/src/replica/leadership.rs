@@ -8,7 +8,7 @@ use bytes::Bytes;
 use directory::ServerId;
 
 use super::Replica;
-use super::read_index::Rounds;
+use super::read_index::ReadIndex;
 use super::reconfiguration::Transfer;
 use super::stall::CommitProgress;
 use crate::Index;
@@ -32,7 +32,7 @@ pub(super) struct Leadership {
     /// The commit index at each recent tick, newest first.
     pub past_commits: [Index; CAUGHT_UP_TICKS],
     pub commit_progress: Option<CommitProgress>,
-    pub rounds: Rounds,
+    pub read_index: ReadIndex,
     pub transfer: Transfer,
     has_unsent: bool,
     is_marked: bool,
@@ -57,7 +57,7 @@ impl Leadership {
             followers: BTreeMap::new(),
             past_commits: [first_index; CAUGHT_UP_TICKS],
             commit_progress: None,
-            rounds: Rounds::default(),
+            read_index: ReadIndex::default(),
             transfer: Transfer::default(),
             has_unsent: false,
             is_marked: false,

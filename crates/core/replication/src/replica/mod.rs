@@ -60,7 +60,7 @@ pub struct Output {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Event {
     /// Whatever was committed when `token` or a lower one was asked about is at or below `index`.
-    Confirmed { token: u64, index: Index },
+    ReadIndex { token: u64, index: Index },
     /// The leader no longer has the entries that we need. Repeats until [`Replica::install`].
     NeedsCheckpoint { from: ServerId },
 }

@@ -13,13 +13,13 @@ use crate::quorum::{self, Claim};
 const UNANSWERED_TICKS: u32 = 10;
 
 #[derive(Default)]
-pub(super) struct Rounds {
+pub(super) struct ReadIndex {
     sent: u64,
     /// At most one a turn, and a leader whose rounds go unanswered soon stands down.
     unanswered: VecDeque<Round>,
     /// The newest read that waits for a round to be sent.
     next_read: Option<Read>,
-    confirmed_at: Option<Duration>,
+    quorum_heard_at: Option<Duration>,
     unanswered_ticks: u32,
 }
 
@@ -35,30 +35,30 @@ struct Read {
 }
 
 impl Replica {
-    /// Asks for an [`Event::Confirmed`] with this token or a later one. Tokens must rise. None comes
+    /// Asks for an [`Event::ReadIndex`] with this token or a later one. Tokens must rise. None comes
     /// if we are not [`Self::leading`], or stop leading first.
-    pub fn confirm(&mut self, token: u64) {
+    pub fn read_index(&mut self, token: u64) {
         let read = self.leading().map(|_| Read {
             token,
             index: self.commit(),
         });
         if let Some(leadership) = &mut self.leadership {
-            leadership.rounds.next_read = read;
+            leadership.read_index.next_read = read;
         }
     }
 
     /// The latest moment at which we are sure that no later leader had been elected. It is when the
     /// heartbeats were sent, so replies that waited out a pause cannot make it look recent.
-    pub fn confirmed_at(&self) -> Option<Duration> {
-        self.leadership.as_ref()?.rounds.confirmed_at
+    pub fn quorum_heard_at(&self) -> Option<Duration> {
+        self.leadership.as_ref()?.read_index.quorum_heard_at
     }
 
     pub(super) fn tick_rounds(&mut self, now: Duration) {
         let Some(leadership) = &mut self.leadership else {
             return;
         };
-        leadership.rounds.unanswered_ticks += 1;
-        if leadership.rounds.unanswered_ticks > UNANSWERED_TICKS {
+        leadership.read_index.unanswered_ticks += 1;
+        if leadership.read_index.unanswered_ticks > UNANSWERED_TICKS {
             self.stand_down();
         } else {
             self.send_round(now);
@@ -70,7 +70,7 @@ impl Replica {
         if self
             .leadership
             .as_ref()
-            .is_some_and(|it| it.rounds.next_read.is_some() || it.rounds.sent == 0)
+            .is_some_and(|it| it.read_index.next_read.is_some() || it.read_index.sent == 0)
         {
             self.send_round(now);
         }
@@ -80,7 +80,7 @@ impl Replica {
         let Some(leadership) = &mut self.leadership else {
             return;
         };
-        let rounds = &mut leadership.rounds;
+        let rounds = &mut leadership.read_index;
         rounds.sent += 1;
         rounds.unanswered.push_back(Round {
             number: rounds.sent,
@@ -100,7 +100,7 @@ impl Replica {
         let Some(leadership) = &mut self.leadership else {
             return;
         };
-        let rounds = &mut leadership.rounds;
+        let rounds = &mut leadership.read_index;
         let answered = quorum::reached(self.applied.membership.halves(), &self.roster, |server| {
             match leadership.followers.get(&server) {
                 Some(follower) => Claim {
@@ -118,12 +118,12 @@ impl Replica {
             .unanswered
             .pop_front_if(|round| round.number <= answered)
         {
-            rounds.confirmed_at = Some(round.sent_at);
+            rounds.quorum_heard_at = Some(round.sent_at);
             rounds.unanswered_ticks = 0;
             self.events.extend(
                 round
                     .read
-                    .map(|Read { token, index }| Event::Confirmed { token, index }),
+                    .map(|Read { token, index }| Event::ReadIndex { token, index }),
             );
         }
     }

@@ -21,7 +21,7 @@ impl Replica {
             .filter(|&member| member != self.setup.me);
         let is_stuck = match &self.leadership {
             Some(_) => self
-                .confirmed_at()
+                .quorum_heard_at()
                 .is_none_or(|at| now.saturating_sub(at) > STUCK_AFTER),
             None => self.leader().is_none(),
         };

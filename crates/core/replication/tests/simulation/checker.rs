@@ -87,10 +87,10 @@ impl Checker {
         }
     }
 
-    pub fn on_lease(&self, term: u64, confirmed_at: Duration) {
+    pub fn on_lease(&self, term: u64, quorum_heard_at: Duration) {
         for (later, &(.., elected_at)) in self.leaders.range(term + 1..) {
             assert!(
-                elected_at >= confirmed_at,
+                elected_at >= quorum_heard_at,
                 "stale lease: term {term} was confirmed after {later} began"
             );
         }

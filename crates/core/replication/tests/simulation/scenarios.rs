@@ -155,7 +155,7 @@ fn a_lease_is_renewed_while_every_disk_is_stuck() {
         .into_iter()
         .for_each(|id| world.server(id).sync_ms = 60_000..60_001);
     world.run_for(secs(10));
-    assert!(world.now - world.process(LEADER).replica.confirmed_at().unwrap() < ms(200));
+    assert!(world.now - world.process(LEADER).replica.quorum_heard_at().unwrap() < ms(200));
 }
 
 #[test]

@@ -207,7 +207,7 @@ impl World {
         if process.replica.leading().is_some() && self.rng.random_bool(self.workload.chance) {
             process.tokens += 1;
             process.reads.push_back((process.tokens, applied));
-            process.replica.confirm(process.tokens);
+            process.replica.read_index(process.tokens);
         }
         if self.rng.random_bool(self.workload.chance) && !self.process(me).replica.is_short() {
             self.propose(me);
@@ -303,7 +303,7 @@ impl World {
 
     fn on_event(&mut self, me: ServerId, event: Event) {
         match event {
-            Event::Confirmed { token, index } => {
+            Event::ReadIndex { token, index } => {
                 while let Some((_, applied)) =
                     self.process(me).reads.pop_front_if(|read| read.0 <= token)
                 {
@@ -332,8 +332,8 @@ impl World {
         if replica.leader() == Some(me) {
             let term = replica.status(self.now).term;
             self.checker.on_leader(term, me, *incarnation, self.now);
-            if let Some(confirmed_at) = replica.confirmed_at() {
-                self.checker.on_lease(term, confirmed_at);
+            if let Some(quorum_heard_at) = replica.quorum_heard_at() {
+                self.checker.on_lease(term, quorum_heard_at);
             }
         }
     }

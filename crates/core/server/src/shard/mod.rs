@@ -378,7 +378,7 @@ impl Shard {
         );
         // Someone is waiting for a query. The feed's readers ask again at once, so they keep to the batch interval.
         if !matches!(wanted, Wanted::Feed { .. }) {
-            self.reads.ask_to_confirm(replica);
+            self.reads.request_read_index(replica);
         }
         Ok(())
     }
@@ -521,14 +521,14 @@ impl Shard {
     pub fn has_proposal(&self) -> bool {
         self.leader
             .as_ref()
-            .is_some_and(|leader| leader.has_draft() || self.reads.need_confirming())
+            .is_some_and(|leader| leader.has_draft() || self.reads.needs_read_index())
     }
 
     /// Hands the replica all that has been accepted since the last time, as one entry.
     pub fn propose(&mut self, replica: &mut Replica, local: &mut Local) {
         if let Some(leader) = &mut self.leader {
             leader.propose(replica, local);
-            self.reads.ask_to_confirm(replica);
+            self.reads.request_read_index(replica);
         }
     }
 

@@ -1,6 +1,6 @@
 //! A durable part that is not on this disk, read through a cache of its blocks.
 //!
-//! While a holder is away, most queries want the same few recent parts. Each would otherwise take some twenty
+//! While a holder is away, most lookups want the same few recent parts. Each would otherwise take some twenty
 //! round trips, and fetch three bytes for every one that it reads.
 
 use bytes::Bytes;

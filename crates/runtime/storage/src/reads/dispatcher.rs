@@ -19,7 +19,7 @@ use server::{
 
 use super::{
     peers::{CALL_TIMEOUT, Calls},
-    query::{Outcome, Query},
+    pending::{Outcome, PendingLookup},
     remote::{File, Want},
     workers::{RangeForPeer, Work, Workers},
 };
@@ -28,7 +28,7 @@ use crate::{pieces::cache::Fetched, shared::Shared};
 /// How long new work may wait during an overload, and during a burst.
 const TARGET_DELAY: Duration = Duration::from_millis(50);
 const MAX_DELAY: Duration = Duration::from_millis(500);
-/// Queries that may be reading from peers at once. Each holds about a megabyte, and may take twenty round trips.
+/// Lookups that may be reading from peers at once. Each holds about a megabyte, and may take twenty round trips.
 const SLOTS_FOR_PEERS: usize = 128;
 /// Likewise from the archive. At 30 ms a request, that is 4,000 requests a second.
 const SLOTS_FOR_ARCHIVE: usize = 128;
@@ -50,7 +50,7 @@ pub enum Input {
     },
     Worked {
         worker: usize,
-        query: Option<(Outcome, Box<Query>)>,
+        pending: Option<(Outcome, Box<PendingLookup>)>,
     },
     FromArchive {
         key: u64,
@@ -65,24 +65,24 @@ pub struct Dispatcher {
     inputs: Arc<mpsc::Sender<Input>>,
     started: Instant,
     workers: Workers,
-    /// Queries whose bytes have come, and the bytes that peers' queries lack. Slots bound both.
+    /// Lookups whose bytes have come, and the bytes that peers' lookups lack. Slots bound both.
     nearly_done: VecDeque<Work>,
-    new: Queue<Box<Query>>,
+    new: Queue<Box<PendingLookup>>,
     /// For peers, and for the archive. So a store in trouble holds up nothing else.
     slots: [Slots; 2],
-    /// The queries that are fetching, each with how many answers it awaits.
-    fetching: BTreeMap<u64, (Box<Query>, usize)>,
+    /// The lookups that are fetching, each with how many answers it awaits.
+    fetching: BTreeMap<u64, (Box<PendingLookup>, usize)>,
     last_key: u64,
     calls: Calls<Purpose>,
 }
 
 struct Slots {
     free: usize,
-    waiting: Queue<(Box<Query>, Vec<Want>)>,
+    waiting: Queue<(Box<PendingLookup>, Vec<Want>)>,
 }
 
 enum Purpose {
-    Lookup(Box<Query>),
+    Lookup(Box<PendingLookup>),
     Fetch { key: u64, want: Want },
 }
 
@@ -116,7 +116,7 @@ impl Dispatcher {
             match input {
                 Some(Input::Stop) => return,
                 Some(Input::Read { id, read, came }) => {
-                    self.route(Query::new(id, None, read, came))
+                    self.route(PendingLookup::new(id, None, read, came))
                 }
                 Some(Input::Message {
                     from,
@@ -132,14 +132,14 @@ impl Dispatcher {
                         self.on_reply(from, purpose, Some(reply));
                     }
                 }
-                Some(Input::Worked { worker, query }) => {
+                Some(Input::Worked { worker, pending }) => {
                     self.workers.on_idle(worker);
-                    query
+                    pending
                         .into_iter()
-                        .for_each(|(outcome, query)| self.on_outcome(query, outcome));
+                        .for_each(|(outcome, pending)| self.on_outcome(pending, outcome));
                 }
                 Some(Input::FromArchive { key, file, fetched }) => {
-                    self.on_fetched(key, |query| query.remote.on_fetched(file, fetched))
+                    self.on_fetched(key, |pending| pending.remote.on_fetched(file, fetched))
                 }
                 None => {}
             }
@@ -164,23 +164,26 @@ impl Dispatcher {
             || are_slots_awaited
     }
 
-    fn route(&mut self, mut query: Box<Query>) {
-        query.silent.extend(self.calls.avoided());
-        let time_left = query.deadline - Instant::now();
+    fn route(&mut self, mut pending: Box<PendingLookup>) {
+        pending.silent.extend(self.calls.avoided());
+        let time_left = pending.deadline - Instant::now();
         let is_stuck = self.workers.is_any_stuck();
-        query
+        pending
             .silent
             .extend(is_stuck.then(|| self.shared.data_dir.server()));
         // Any peer can decode what this disk cannot give.
-        let stand_in = || is_stuck.then(|| query.untried_peers(&self.shared).next())?;
-        match query
+        let stand_in = || is_stuck.then(|| pending.untried_peers(&self.shared).next())?;
+        match pending
             .next_holder(&self.shared)
             .or_else(stand_in)
-            .filter(|_| query.asker.is_none() && !time_left.is_zero())
+            .filter(|_| pending.asker.is_none() && !time_left.is_zero())
         {
             Some(holder) => {
-                let (shard, mut lookup, silent) =
-                    (query.shard, query.lookup.clone(), query.silent.clone());
+                let (shard, mut lookup, silent) = (
+                    pending.shard,
+                    pending.lookup.clone(),
+                    pending.silent.clone(),
+                );
                 if let Lookup::Scan(scan) = &mut lookup {
                     scan.most_bytes = scan.most_bytes.min(MAX_PAGE_BYTES_ON_A_LINK);
                 }
@@ -192,13 +195,13 @@ impl Dispatcher {
                 };
                 self.calls.make(
                     holder,
-                    query.id,
+                    pending.id,
                     ReadRequest::Lookup(read),
-                    Purpose::Lookup(query),
+                    Purpose::Lookup(pending),
                 );
             }
-            None if self.workers.are_all_stuck() => self.finish(query, None),
-            None => self.new.push(query, self.started.elapsed()),
+            None if self.workers.are_all_stuck() => self.finish(pending, None),
+            None => self.new.push(pending, self.started.elapsed()),
         }
     }
 
@@ -214,7 +217,7 @@ impl Dispatcher {
             // Unlike a refusal, this sends the asker to other disks.
             _ if self.workers.are_all_stuck() => self.reply(asker, ReadReply::Nothing),
             ReadRequest::Lookup(read) => {
-                self.route(Query::new(asker.1.read, Some(asker), read, came))
+                self.route(PendingLookup::new(asker.1.read, Some(asker), read, came))
             }
             ReadRequest::Describe { shard, segment } => {
                 let describe = |piece| {
@@ -251,17 +254,17 @@ impl Dispatcher {
     fn on_reply(&mut self, peer: ServerId, purpose: Purpose, reply: Option<ReadReply>) {
         match (purpose, reply) {
             // Even if it is a refusal. To decode round a busy holder would ask three servers for much more.
-            (Purpose::Lookup(query), Some(ReadReply::Found(found)))
-                if query.is_answered_by(&found) =>
+            (Purpose::Lookup(pending), Some(ReadReply::Found(found)))
+                if pending.is_answered_by(&found) =>
             {
-                self.finish(query, Some(found))
+                self.finish(pending, Some(found))
             }
-            (Purpose::Lookup(mut query), _) => {
-                query.tried.push(peer);
-                self.route(query);
+            (Purpose::Lookup(mut pending), _) => {
+                pending.tried.push(peer);
+                self.route(pending);
             }
             (Purpose::Fetch { key, .. }, None) => {
-                self.on_fetched(key, |query| query.silent.push(peer))
+                self.on_fetched(key, |pending| pending.silent.push(peer))
             }
             (
                 Purpose::Fetch {
@@ -275,8 +278,8 @@ impl Dispatcher {
                 } else {
                     Vec::new()
                 };
-                self.on_fetched(key, |query| {
-                    query.remote.on_described(segment, peer, pieces)
+                self.on_fetched(key, |pending| {
+                    pending.remote.on_described(segment, peer, pieces)
                 });
             }
             (
@@ -301,20 +304,20 @@ impl Dispatcher {
                     }
                     _ => Err(Error::Unavailable(id)),
                 };
-                self.on_fetched(key, |query| query.remote.on_fetched(file, fetched));
+                self.on_fetched(key, |pending| pending.remote.on_fetched(file, fetched));
             }
         }
     }
 
     fn give_out_work(&mut self) {
         let (now, elapsed) = (Instant::now(), self.started.elapsed());
-        while let Some(query) = self.new.shed(elapsed) {
-            self.finish(query, Some(Found::Overloaded));
+        while let Some(pending) = self.new.shed(elapsed) {
+            self.finish(pending, Some(Found::Overloaded));
         }
         while let Some(work) = self.next_work(now) {
             match work {
                 work if now < work.deadline() => self.workers.give(work),
-                Work::Query(query) => self.finish(query, None),
+                Work::Lookup(pending) => self.finish(pending, None),
                 Work::Range(_) => {}
             }
         }
@@ -326,59 +329,59 @@ impl Dispatcher {
             true => self
                 .nearly_done
                 .pop_front()
-                .or_else(|| self.new.pop().map(Work::Query)),
+                .or_else(|| self.new.pop().map(Work::Lookup)),
             false => self.nearly_done.pop_front_if(|work| now >= work.deadline()),
         }
     }
 
-    fn on_outcome(&mut self, query: Box<Query>, outcome: Outcome) {
+    fn on_outcome(&mut self, pending: Box<PendingLookup>, outcome: Outcome) {
         match outcome {
-            Outcome::Finished(found) => self.finish(query, found),
-            Outcome::Lacks(wants) if query.has_slot => self.fetch(query, wants),
+            Outcome::Finished(found) => self.finish(pending, found),
+            Outcome::Lacks(wants) if pending.has_slot => self.fetch(pending, wants),
             Outcome::Lacks(wants) => {
-                let slots = &mut self.slots[usize::from(query.is_in_archive)];
-                slots.waiting.push((query, wants), self.started.elapsed());
+                let slots = &mut self.slots[usize::from(pending.is_in_archive)];
+                slots.waiting.push((pending, wants), self.started.elapsed());
             }
         }
     }
 
     fn give_out_slots(&mut self, kind: usize) {
-        while let Some((mut query, _)) = self.slots[kind].waiting.shed(self.started.elapsed()) {
-            let found = query.gathered.take().unwrap_or(Found::Overloaded);
-            self.finish(query, Some(found));
+        while let Some((mut pending, _)) = self.slots[kind].waiting.shed(self.started.elapsed()) {
+            let found = pending.gathered.take().unwrap_or(Found::Overloaded);
+            self.finish(pending, Some(found));
         }
         while self.slots[kind].free > 0
-            && let Some((mut query, wants)) = self.slots[kind].waiting.pop()
+            && let Some((mut pending, wants)) = self.slots[kind].waiting.pop()
         {
             self.slots[kind].free -= 1;
-            query.has_slot = true;
-            self.fetch(query, wants);
+            pending.has_slot = true;
+            self.fetch(pending, wants);
         }
     }
 
-    fn fetch(&mut self, query: Box<Query>, wants: Vec<Want>) {
-        if Instant::now() >= query.deadline {
-            return self.finish(query, None);
+    fn fetch(&mut self, pending: Box<PendingLookup>, wants: Vec<Want>) {
+        if Instant::now() >= pending.deadline {
+            return self.finish(pending, None);
         }
         self.last_key += 1;
         let key = self.last_key;
         match wants
             .into_iter()
-            .map(|want| self.ask_for(want, key, &query))
+            .map(|want| self.ask_for(want, key, &pending))
             .sum()
         {
-            0 => self.finish(query, None),
-            awaited => drop(self.fetching.insert(key, (query, awaited))),
+            0 => self.finish(pending, None),
+            awaited => drop(self.fetching.insert(key, (pending, awaited))),
         }
     }
 
     /// Returns how many answers will come.
-    fn ask_for(&mut self, want: Want, key: u64, query: &Query) -> usize {
-        let shard = query.shard;
+    fn ask_for(&mut self, want: Want, key: u64, pending: &PendingLookup) -> usize {
+        let shard = pending.shard;
         match want.clone() {
             Want::Descriptions(segment) => {
                 let mut peers = self.shared.peers_of(LogId::Shard(shard));
-                peers.retain(|peer| !query.silent.contains(peer));
+                peers.retain(|peer| !pending.silent.contains(peer));
                 for &peer in &peers {
                     let purpose = Purpose::Fetch {
                         key,
@@ -386,7 +389,7 @@ impl Dispatcher {
                     };
                     self.calls.make(
                         peer,
-                        query.id,
+                        pending.id,
                         ReadRequest::Describe { shard, segment },
                         purpose,
                     );
@@ -401,10 +404,10 @@ impl Dispatcher {
                     len: (end - start) as u32,
                 };
                 self.calls
-                    .make(peer, query.id, request, Purpose::Fetch { key, want });
+                    .make(peer, pending.id, request, Purpose::Fetch { key, want });
             }
             Want::Range(file @ File::Archived(object), range) => {
-                let (connection, inputs) = (query.connection.clone(), self.inputs.clone());
+                let (connection, inputs) = (pending.connection.clone(), self.inputs.clone());
                 let then =
                     move |fetched| drop(inputs.send(Input::FromArchive { key, file, fetched }));
                 connection
@@ -415,28 +418,28 @@ impl Dispatcher {
         1
     }
 
-    fn on_fetched(&mut self, key: u64, take: impl FnOnce(&mut Query)) {
-        let (mut query, awaited) = self
+    fn on_fetched(&mut self, key: u64, take: impl FnOnce(&mut PendingLookup)) {
+        let (mut pending, awaited) = self
             .fetching
             .remove(&key)
             .expect("it waits for every answer");
-        take(&mut query);
+        take(&mut pending);
         match awaited - 1 {
-            0 => self.nearly_done.push_back(Work::Query(query)),
-            awaited => drop(self.fetching.insert(key, (query, awaited))),
+            0 => self.nearly_done.push_back(Work::Lookup(pending)),
+            awaited => drop(self.fetching.insert(key, (pending, awaited))),
         }
     }
 
-    fn finish(&mut self, mut query: Box<Query>, found: Option<Found>) {
-        self.slots[usize::from(query.is_in_archive)].free +=
-            usize::from(std::mem::take(&mut query.has_slot));
-        match (query.asker, found) {
-            (None, Some(Found::ArchiveUnavailable)) if !query.is_in_archive => {
-                query.turn_to_archive();
-                self.new.push(query, self.started.elapsed());
+    fn finish(&mut self, mut pending: Box<PendingLookup>, found: Option<Found>) {
+        self.slots[usize::from(pending.is_in_archive)].free +=
+            usize::from(std::mem::take(&mut pending.has_slot));
+        match (pending.asker, found) {
+            (None, Some(Found::ArchiveUnavailable)) if !pending.is_in_archive => {
+                pending.turn_to_archive();
+                self.new.push(pending, self.started.elapsed());
             }
             (None, found) => self.shared.done(Done::Read {
-                id: query.id,
+                id: pending.id,
                 found,
             }),
             (Some(asker), found) => {

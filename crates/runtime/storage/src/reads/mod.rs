@@ -6,12 +6,12 @@
 //! - A lookup concerns one part of each segment. It is sent whole, as a message, to a server that holds that part.
 //! - If none answers, or the part is archived, it is done here. A worker goes as far as it can with the
 //!   [bytes to hand](remote), and names those that it lacks. The dispatcher asks for them, and has the
-//!   [query] run again when they have come.
+//!   [lookup](pending) run again when they have come.
 
 mod decoded;
 mod dispatcher;
 mod peers;
-mod query;
+mod pending;
 mod reader;
 mod remote;
 mod workers;

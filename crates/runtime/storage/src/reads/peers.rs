@@ -10,7 +10,7 @@ use host::time::Instant;
 use server::{CallId, ReadMessage, ReadRequest};
 
 /// Longer than a round trip and the longest wait in a peer's queue, so a peer that is only busy says so in time.
-/// It leaves a query the time to find another way.
+/// It leaves a lookup the time to find another way.
 pub const CALL_TIMEOUT: Duration = Duration::from_secs(1);
 /// By then the leader names the peer as silent itself, or else it gets another chance.
 const AVOID_FOR: Duration = Duration::from_millis(1500);

@@ -85,7 +85,7 @@ enum Obstacle {
 }
 
 impl<'a> Reader<'a> {
-    /// A missing segment need not fail a query, whose reports may all be in others.
+    /// A missing segment need not fail a lookup, whose reports may all be in others.
     fn open(&self, place: usize) -> Result<Result<Part<'a>, Obstacle>, Error> {
         let segment = &self.segments[place];
         if segment.lost.contains(self.piece) {

@@ -1,4 +1,4 @@
-//! The bytes that one query has had from peers and from the archive, as sources like any file.
+//! The bytes that one lookup has had from peers and from the archive, as sources like any file.
 //!
 //! A read of anything else fails with [`Error::WouldBlock`], and is noted as a [`Want`]. So the readers of parts
 //! stay plain functions, which check every byte, and yet none of them waits.

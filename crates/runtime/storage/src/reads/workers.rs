@@ -1,4 +1,4 @@
-//! The threads that read the disk and decode for queries, and for peers' queries.
+//! The threads that read the disk and decode for lookups, and for peers' lookups.
 
 use std::{sync::Arc, time::Duration};
 
@@ -7,7 +7,7 @@ use host::{sync::mpsc, thread, time::Instant};
 use server::{CallId, Done, ReadMessage, ReadReply};
 use wire::ShardId;
 
-use super::{dispatcher::Input, query::Query};
+use super::{dispatcher::Input, pending::PendingLookup};
 use crate::{Threads, copy::read_range, shared::Shared};
 
 /// Enough to keep a disk's queue full when history is not in the page cache.
@@ -16,7 +16,7 @@ const WORKERS: usize = 8;
 const STUCK_AFTER: Duration = Duration::from_secs(2);
 
 pub enum Work {
-    Query(Box<Query>),
+    Lookup(Box<PendingLookup>),
     Range(RangeForPeer),
 }
 
@@ -32,7 +32,7 @@ pub struct RangeForPeer {
 impl Work {
     pub fn deadline(&self) -> Instant {
         match self {
-            Self::Query(query) => query.deadline,
+            Self::Lookup(pending) => pending.deadline,
             Self::Range(range) => range.deadline,
         }
     }
@@ -54,14 +54,14 @@ impl Workers {
             threads.spawn("read", move || {
                 thread::lower_priority();
                 for work in given.iter() {
-                    let query = match work {
-                        Work::Query(mut query) => Some((query.run(&shared), query)),
+                    let pending = match work {
+                        Work::Lookup(mut pending) => Some((pending.run(&shared), pending)),
                         Work::Range(range) => {
                             range.answer(&shared);
                             None
                         }
                     };
-                    inputs.send(Input::Worked { worker, query }).ok();
+                    inputs.send(Input::Worked { worker, pending }).ok();
                 }
             });
             channel

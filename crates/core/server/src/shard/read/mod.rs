@@ -1,4 +1,4 @@
-//! Linearizable queries. A read is served only after a quorum has confirmed, since the read arrived,
+//! Linearizable queries, by Raft's ReadIndex. A read is served only after a quorum has confirmed, since the read arrived,
 //! that this replica still leads; so it sees every report acknowledged before it began.
 
 pub mod feed;
@@ -35,10 +35,10 @@ const MAX_CATCHING_UP: usize = 256;
 const BYTES_A_TURN: usize = 2 << 20;
 /// What a read counts for, besides its page.
 const BYTES_A_READ: usize = 2 << 10;
-/// How long a confirmed read may wait for its turn during an overload, and during a burst.
+/// How long a read that has its index may wait for its turn during an overload, and during a burst.
 const TARGET_DELAY: Duration = Duration::from_millis(50);
 const MAX_DELAY: Duration = Duration::from_millis(500);
-/// A feed's reader that is further behind needs no confirmation, and so need not wait for the batch interval.
+/// A feed's reader that is further behind needs no ReadIndex, and so need not wait for the batch interval.
 /// What has committed is right whoever leads.
 const FAR_BEHIND: Duration = Duration::from_millis(100);
 /// Their pages are copied on the loop, between reports.
@@ -86,17 +86,17 @@ pub(crate) struct Reads {
     shard: ShardId,
     /// The holders of history that the disk should not wait for.
     pub silent: Vec<ServerId>,
-    /// Each with the token of the confirmation that it needs.
+    /// Each with the token of the ReadIndex that it needs.
     waiting: VecDeque<(u64, Read)>,
-    /// Confirmed, and waiting for a turn with time to spare.
+    /// These have their index, and are waiting for a turn with time to spare.
     ready: Queue<Read>,
     catching_up: VecDeque<Read>,
     /// Of the pages given in this turn.
     bytes_given: usize,
-    /// The last token that the replica was asked to confirm.
+    /// The token of the last ReadIndex requested.
     token: u64,
-    /// The last token confirmed, and how much of the log its reads must see.
-    confirmed: (u64, replication::Index),
+    /// The token of the last one answered, and how much of the log its reads must see.
+    read_index: (u64, replication::Index),
     on_disk: BTreeMap<u64, (Read, OnDisk)>,
     /// The calls that those are for.
     calls_on_disk: BTreeSet<(Origin, u64)>,
@@ -112,7 +112,7 @@ impl Reads {
             catching_up: VecDeque::new(),
             bytes_given: 0,
             token: 0,
-            confirmed: (0, 0),
+            read_index: (0, 0),
             on_disk: BTreeMap::new(),
             calls_on_disk: BTreeSet::new(),
         }
@@ -155,22 +155,22 @@ impl Reads {
         }
     }
 
-    pub fn need_confirming(&self) -> bool {
+    pub fn needs_read_index(&self) -> bool {
         self.waiting
             .back()
             .is_some_and(|(token, _)| *token > self.token)
     }
 
-    /// One confirmation serves all the reads that are waiting.
-    pub fn ask_to_confirm(&mut self, replica: &mut Replica) {
-        if self.need_confirming() {
+    /// One ReadIndex serves all the reads that are waiting.
+    pub fn request_read_index(&mut self, replica: &mut Replica) {
+        if self.needs_read_index() {
             self.token += 1;
-            replica.confirm(self.token);
+            replica.read_index(self.token);
         }
     }
 
-    pub fn confirmed(&mut self, token: u64, index: replication::Index) {
-        self.confirmed = self.confirmed.max((token, index));
+    pub fn on_read_index(&mut self, token: u64, index: replication::Index) {
+        self.read_index = self.read_index.max((token, index));
     }
 
     pub fn abandon(&mut self) {
@@ -187,10 +187,10 @@ impl Reads {
         local: &mut Local,
         out: &mut Outbox,
     ) {
-        let (confirmed, must_see) = self.confirmed;
+        let (answered, must_see) = self.read_index;
         while let Some((_, read)) = self
             .waiting
-            .pop_front_if(|(token, _)| *token <= confirmed && must_see <= applied)
+            .pop_front_if(|(token, _)| *token <= answered && must_see <= applied)
         {
             self.ready.push(read, local.now);
         }

@@ -24,7 +24,7 @@ const PAGE_TIMEOUT: Duration = Duration::from_millis(700);
 /// A file may turn out damaged, or be compacted away, and each try after that finds another.
 const MAX_TRIES: usize = 8;
 
-pub struct Query {
+pub struct PendingLookup {
     /// The leader's, which is random.
     pub id: u64,
     /// The peer that passed it on. Without one it is this server's own.
@@ -38,7 +38,7 @@ pub struct Query {
     /// The archive is read only once the servers' disks are known not to have what comes first.
     pub is_in_archive: bool,
     pub connection: Option<Arc<Connection>>,
-    /// Whether it holds one of the dispatcher's slots for queries that fetch.
+    /// Whether it holds one of the dispatcher's slots for lookups that fetch.
     pub has_slot: bool,
     pub remote: Remote,
     pub gathered: Gathered,
@@ -56,7 +56,7 @@ pub enum Outcome {
     Lacks(Vec<Want>),
 }
 
-impl Query {
+impl PendingLookup {
     pub fn new(
         id: u64,
         asker: Option<(ServerId, CallId)>,
