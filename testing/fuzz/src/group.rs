@@ -8,8 +8,8 @@ use keys::{GroupSecret, GroupTime, HandshakeSeed, Schedule, Seeds};
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 use server::{
-    Checkpoint, Done, Job, LogBatch, Outbox, Request, RequestId, ReturnPath, Saved, Server, Setup,
-    Start,
+    Checkpoint, Done, Job, LogBatch, Outbox, Query, Request, RequestId, ReturnPath, Saved, Server,
+    Setup, Start,
 };
 use wire::{
     Credentials, Datagram, Epoch, Grant, Header, Initiator, PacketWriter, RootKey, Secret,
@@ -136,17 +136,17 @@ impl Group {
         }
         let (session, start) = (SESSION, Start::From(0));
         let requests = [
-            Request::Reports {
+            Request::Query(Query::Reports {
                 session,
                 start,
                 limit: 10,
-            },
-            Request::Summary { session },
-            Request::Find { name: "van".into() },
-            Request::Feed {
+            }),
+            Request::Query(Query::Summary { session }),
+            Request::Query(Query::find("van")),
+            Request::Query(Query::Feed {
                 cursor: server::Cursor::new(session.shard(), Default::default()),
                 most_bytes: 100,
-            },
+            }),
             Request::Status,
             Request::Rekey { id: 1 },
             Request::Register {

@@ -8,7 +8,7 @@ use std::{
 
 use directory::{LayoutError, ServerId};
 use rand::{Rng, seq::IteratorRandom};
-use server::{Answer, GroupStatus, Refusal, Request, RequestId, Start};
+use server::{Answer, GroupStatus, Query, Refusal, Request, RequestId, Start};
 use wire::SessionId;
 
 use crate::{
@@ -141,11 +141,11 @@ impl World {
             self.promises.acked(session),
         );
         self.ask(
-            Request::Reports {
+            Request::Query(Query::Reports {
                 session,
                 start,
                 limit: 3,
-            },
+            }),
             Purpose::Query {
                 session,
                 start,
@@ -166,11 +166,11 @@ impl World {
             acked: self.promises.acked(session),
         };
         self.ask(
-            Request::Reports {
+            Request::Query(Query::Reports {
                 session,
                 start,
                 limit: 500,
-            },
+            }),
             purpose,
         );
     }
@@ -200,11 +200,11 @@ impl World {
         self.operator.not_current.remove(&server);
         self.ask_at(
             server,
-            Request::Reports {
+            Request::Query(Query::Reports {
                 session,
                 start,
                 limit: 1,
-            },
+            }),
             purpose,
         );
         self.run_for(ROUND);

@@ -6,7 +6,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use keys::{GroupTime, WallTime};
 use rand::{Rng, seq::IndexedRandom};
-use server::{Cursor, FeedPage, Refusal, Request};
+use server::{Cursor, FeedPage, Query, Refusal, Request};
 use wire::{SessionId, ShardId};
 
 use crate::{World, agenda::ms, operator::Purpose, promises::report};
@@ -89,7 +89,10 @@ impl World {
             };
             // As text, which is all that a real reader keeps.
             let cursor = cursor.to_string().parse().expect("it is a cursor");
-            self.ask(Request::Feed { cursor, most_bytes }, Purpose::Feed(asked));
+            self.ask(
+                Request::Query(Query::Feed { cursor, most_bytes }),
+                Purpose::Feed(asked),
+            );
         }
     }
 

@@ -10,11 +10,11 @@ use std::{
 
 use directory::{Directory, Invalid, LogId, ServerId};
 use keys::SeriesSecret;
-use wire::{SessionId, ShardId};
+use wire::SessionId;
 
 use crate::{
-    Answer, GroupStatus, HistoryRead, LogStatus, Outbox, Refusal, Request, RequestId, ServerStatus,
-    Start, control,
+    Answer, GroupStatus, HistoryRead, LogStatus, Outbox, Query, QueryKind, Refusal, Request,
+    RequestId, ServerStatus, control,
     local::Local,
     overload::{RetryBudget, Throttle},
     peers::{Call, Change, Gossip, Reply, RequestBody},
@@ -35,34 +35,7 @@ pub(crate) struct Requests {
     last_call: u64,
     /// For reads. Each log has its own, so that one that is down leaves the others theirs.
     retries: BTreeMap<LogId, RetryBudget>,
-    throttles: BTreeMap<(LogId, ReadKind), Throttle>,
-}
-
-/// These tend to use different things: memory, disks or the archive. An excess of one must not throttle the others.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-enum ReadKind {
-    Session,
-    Latest,
-    Older,
-    Feed,
-}
-
-impl ReadKind {
-    fn of(call: &Call) -> Option<Self> {
-        match call {
-            Call::Summary { .. } | Call::Find { .. } => Some(Self::Session),
-            Call::Reports {
-                start: Start::Last(_),
-                ..
-            } => Some(Self::Latest),
-            Call::Reports {
-                start: Start::From(_),
-                ..
-            } => Some(Self::Older),
-            Call::Feed { .. } => Some(Self::Feed),
-            _ => None,
-        }
-    }
+    throttles: BTreeMap<(LogId, QueryKind), Throttle>,
 }
 
 struct Open {
@@ -97,7 +70,7 @@ impl Requests {
             GIVE_UP_AFTER
         };
         // A command is carried out even if its caller has gone.
-        let patience = if ReadKind::of(&call).is_some() {
+        let patience = if call.query_kind().is_some() {
             patience.min(time_left)
         } else {
             patience
@@ -121,7 +94,7 @@ impl Requests {
         let Some(&log) = logs.first() else {
             return Ok(());
         };
-        let Some(kind) = ReadKind::of(call) else {
+        let Some(kind) = call.query_kind() else {
             return (self.open.len() < MAX_OPEN)
                 .then_some(())
                 .ok_or(Refusal::Unavailable(log));
@@ -159,7 +132,7 @@ impl Requests {
             return;
         };
         open.unanswered.remove(&log);
-        if let Some(kind) = ReadKind::of(&open.call) {
+        if let Some(kind) = open.call.query_kind() {
             let throttle = self.throttles.entry((log, kind)).or_default();
             match reply {
                 Reply::Answer(Err(Refusal::Overloaded { .. })) => throttle.on_refused(),
@@ -207,7 +180,7 @@ impl Requests {
             .iter_mut()
             .filter(|(_, open)| now >= open.retry_at)
         {
-            let is_read = ReadKind::of(&open.call).is_some();
+            let is_read = open.call.query_kind().is_some();
             open.send(id, local, |log| {
                 !is_read || self.retries.entry(log).or_default().spend(now)
             });
@@ -217,7 +190,7 @@ impl Requests {
     /// For when `log`'s leader has changed. That is rare, and these were lost, so they need no budget.
     pub fn resend_reads(&mut self, log: LogId, local: &mut Local) {
         let is_lost =
-            |open: &Open| ReadKind::of(&open.call).is_some() && open.unanswered.contains(&log);
+            |open: &Open| open.call.query_kind().is_some() && open.unanswered.contains(&log);
         for (&id, open) in self.open.iter_mut().filter(|(_, open)| is_lost(open)) {
             open.send(id, local, |to| to == log);
         }
@@ -236,27 +209,16 @@ fn plan(request: Request, local: &mut Local) -> Result<(Call, BTreeSet<LogId>), 
     let to_all_shards = |call| Ok((call, layout.shard_ids().map(LogId::Shard).collect()));
     let to_control = |change| Ok((Call::Change(Box::new(change)), [LogId::Control].into()));
     match request {
-        Request::Reports {
-            session,
-            start,
-            limit,
-        } => to_shard(
-            session,
-            Call::Reports {
-                session,
-                start,
-                limit,
-            },
-        ),
-        Request::Summary { session } => to_shard(session, Call::Summary { session }),
-        // A name gives all of a session's id but its shard. Enrolment keeps those bits unique.
-        Request::Find { name } => to_all_shards(Call::Find {
-            within_shard: SessionId::of_name(ShardId(0), &name).0,
-        }),
-        Request::Feed { cursor, most_bytes } => {
-            let call = Call::Feed { cursor, most_bytes };
-            to_shard(SessionId::new(cursor.shard, 0), call).map_err(|_| Refusal::ForeignCursor)
-        }
+        Request::Query(query) => match query {
+            Query::Reports { session, .. } | Query::Summary { session } => {
+                to_shard(session, Call::Query(query))
+            }
+            Query::Find { .. } => to_all_shards(Call::Query(query)),
+            Query::Feed { cursor, .. } => {
+                to_shard(SessionId::new(cursor.shard, 0), Call::Query(query))
+                    .map_err(|_| Refusal::ForeignCursor)
+            }
+        },
         Request::Register { vehicles, by_admin } => {
             let logs = vehicles
                 .iter()
@@ -362,7 +324,7 @@ fn check_is_current(request: &Request, gossip: &Gossip) -> Result<(), Refusal> {
         | Request::UnsafeRecovery { .. }
         | Request::Credentials(_)
         | Request::Status => true,
-        _ if request.is_read() => gossip.may_serve_data(),
+        Request::Query(_) => gossip.may_serve_data(),
         _ => gossip.may_take_commands(),
     };
     is_current.then_some(()).ok_or(Refusal::NotCurrent)
@@ -419,10 +381,22 @@ fn begin_series(
     })
 }
 
+impl Call {
+    fn query_kind(&self) -> Option<QueryKind> {
+        let Self::Query(query) = self else {
+            return None;
+        };
+        Some(query.kind())
+    }
+}
+
 impl Open {
     fn send(&mut self, id: u64, local: &mut Local, mut may_send: impl FnMut(LogId) -> bool) {
         self.retry_at = local.now + RETRY_AFTER;
-        let time_left = ReadKind::of(&self.call).map(|_| self.give_up_at.saturating_sub(local.now));
+        let time_left = self
+            .call
+            .query_kind()
+            .map(|_| self.give_up_at.saturating_sub(local.now));
         for &log in self.unanswered.iter().filter(|log| may_send(**log)) {
             local.request(
                 log,
@@ -453,11 +427,8 @@ impl Open {
                     .map(|(log, _)| (log, self.logs.remove(&log)))
                     .collect(),
             }))),
-            (
-                Call::Reports { .. } | Call::Summary { .. } | Call::Find { .. } | Call::Feed { .. },
-                Some(&log),
-            ) => Err(Refusal::Unavailable(log)),
-            (Call::Find { .. }, None) => Ok(Answer::Found(None)),
+            (Call::Query(_), Some(&log)) => Err(Refusal::Unavailable(log)),
+            (Call::Query(Query::Find { .. }), None) => Ok(Answer::Found(None)),
             _ => Ok(Answer::WaitingFor(self.unanswered.into_iter().collect())),
         }
     }

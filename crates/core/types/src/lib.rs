@@ -6,6 +6,7 @@ mod counters;
 mod evidence;
 mod feed;
 mod latencies;
+mod query;
 mod raft;
 mod request;
 mod retry_budget;
@@ -18,8 +19,9 @@ pub use feed::{
     BadCursor, Batch, BatchedReport, Cursor, FeedPage, LoggedReport, PartlyRead, ReportKey,
 };
 pub use latencies::{Histogram, Latencies};
+pub use query::{Query, QueryKind, Start};
 pub use raft::{FollowerStatus, Incarnation, RaftStatus};
-pub use request::{Answer, Page, Refusal, Refused, Report, Request, RequestId, Start, Summary};
+pub use request::{Answer, Page, Refusal, Refused, Report, Request, RequestId, Summary};
 pub use retry_budget::RetryBudget;
 pub use status::{
     ArchiveProgress, Gap, GroupStatus, Health, HistoryStatus, LogStatus, ServerStatus, Slowness,

@@ -12,7 +12,7 @@ use keys::{GroupTime, WallTime};
 use serde::{Deserialize, Serialize};
 use wire::{Fingerprint, SessionId, ShardId};
 
-use crate::{Cursor, Dropped, FeedPage, Gap, GroupStatus, Incarnation};
+use crate::{Cursor, Dropped, FeedPage, Gap, GroupStatus, Incarnation, Query};
 
 /// Chosen by the caller, to match an answer to its request.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -22,24 +22,7 @@ pub struct RequestId(pub u64);
 /// until it is empty.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Request {
-    /// One page of a session's reports, of at most `limit` and about 256 KiB. Linearizable.
-    Reports {
-        session: SessionId,
-        start: Start,
-        limit: u32,
-    },
-    Summary {
-        session: SessionId,
-    },
-    /// The session of the vehicle enrolled under `name`.
-    Find {
-        name: String,
-    },
-    /// One page of a shard's feed, of about `most_bytes`, or less: 256 KiB, or 1 MiB at the shard's leader.
-    Feed {
-        cursor: Cursor,
-        most_bytes: u32,
-    },
+    Query(Query),
     Status,
     /// This server's own replicas, unless it has any sign that the group has run.
     InitialVoters,
@@ -126,14 +109,6 @@ pub enum Request {
         unsafe_recoveries: Signed<UnsafeRecoveries>,
         secret: Box<SeriesSecret>,
     },
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Start {
-    /// At this sequence number.
-    From(u64),
-    /// This many before the end.
-    Last(u64),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -262,16 +237,6 @@ pub enum Refusal {
         "the group has more reads than it can serve; try again in {retry_after_ms} ms, and ask less often"
     )]
     Overloaded { retry_after_ms: u32 },
-}
-
-impl Request {
-    /// Whether it only reads reports or sessions. Those are what is refused in an overload.
-    pub fn is_read(&self) -> bool {
-        matches!(
-            self,
-            Self::Reports { .. } | Self::Summary { .. } | Self::Find { .. } | Self::Feed { .. }
-        )
-    }
 }
 
 impl Refusal {

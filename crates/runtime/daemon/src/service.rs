@@ -6,7 +6,9 @@ use api::{Replicas, Revoked};
 use bytes::Bytes;
 use directory::{Directory, ServerId};
 use rand::{Rng, TryRngCore};
-use server::{Answer, Health, Outbox, Refusal, RequestId, Server, Setup, overload::QueueDelay};
+use server::{
+    Answer, Health, Outbox, Refusal, Request, RequestId, Server, Setup, overload::QueueDelay,
+};
 use storage::Storage;
 use tracing::info;
 
@@ -240,7 +242,9 @@ impl<'p> Service<'p> {
                 self.call_delay
                     .observe(now.saturating_sub(responder.made_at), now);
                 let time_left = responder.time_left(now);
-                if request.is_read() && (time_left.is_zero() || self.call_delay.is_standing(now)) {
+                if matches!(request, Request::Query(_))
+                    && (time_left.is_zero() || self.call_delay.is_standing(now))
+                {
                     return responder.answer(Err(Refusal::OVERLOADED));
                 }
                 self.requests += 1;

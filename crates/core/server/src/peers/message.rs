@@ -15,7 +15,7 @@ use wire::{Fingerprint, SessionId, ShardId};
 
 use super::Detoured;
 use crate::{
-    Answer, Cursor, LogStatus, Refusal, ServerStatus, Start,
+    Answer, LogStatus, Query, Refusal, ServerStatus,
     clock::TimeAnswer,
     shard::{Inventory, InventoryReply, Offer, Uncommitted, Verdict},
     slow::{Pulse, Suspicion},
@@ -128,22 +128,8 @@ pub(crate) enum Call {
     // To a shard.
     Ping,
     GrantNonces,
-    Reports {
-        session: SessionId,
-        start: Start,
-        limit: u32,
-    },
-    Summary {
-        session: SessionId,
-    },
-    /// Whether the shard has a session whose id ends in these bits. [`Reply::Done`] means no.
-    Find {
-        within_shard: u64,
-    },
-    Feed {
-        cursor: Cursor,
-        most_bytes: u32,
-    },
+    /// To [`Query::Find`], [`Reply::Done`] means "not in this shard".
+    Query(Query),
     Rekey {
         id: u64,
     },

@@ -23,12 +23,12 @@ pub(crate) use history::{Inventory, InventoryReply};
 pub use history::{manifest_at, released_by};
 use keys::GroupTime;
 pub(crate) use read::Reads;
-use read::{Query, Read, Wanted, feed::Feed};
+use read::{Read, feed::Feed};
 use replication::Replica;
 use state::{Command, Index, Memtable, entry::Records, ledger::Aim};
 pub use state::{Flush, decompress, positions_at, reports_in};
 pub(crate) use state::{Offer, Run, State};
-use wire::{SessionId, ShardId};
+use wire::ShardId;
 pub(crate) use write::{Forwarded, Packet, Uncommitted, Verdict};
 use write::{
     admission::{Headroom, Unwritten},
@@ -37,7 +37,7 @@ use write::{
 };
 
 use crate::{
-    Checkpoint, Found, HistoryRead, LogStatus, Outbox,
+    Checkpoint, Found, HistoryRead, LogStatus, Outbox, Query,
     local::Local,
     peers::{Call, LowDiskPolicy, Reply, RequestBody, Requester, ResponseBody},
 };
@@ -303,20 +303,8 @@ impl Shard {
                 return Ok(());
             }
         };
-        let wanted = match call {
-            Call::Reports {
-                session,
-                start,
-                limit,
-            } => Wanted::Reports(Query {
-                session,
-                start,
-                limit,
-                kept_from: None,
-            }),
-            Call::Summary { session } => Wanted::Summary(session, leader.refusals.last(session)),
-            Call::Find { within_shard } => Wanted::Presence(SessionId::new(shard, within_shard)),
-            Call::Feed { cursor, most_bytes } => Wanted::Feed { cursor, most_bytes },
+        let query = match call {
+            Call::Query(query) => query,
             Call::Register {
                 mut vehicles,
                 by_admin,
@@ -362,6 +350,10 @@ impl Shard {
                 return Ok(());
             }
         };
+        let last_refusal = match query {
+            Query::Summary { session } => leader.refusals.last(session),
+            _ => None,
+        };
         let deadline = local.now
             + time_left
                 .unwrap_or_default()
@@ -370,14 +362,16 @@ impl Shard {
             Read {
                 requester,
                 call: id,
-                wanted,
+                query,
+                last_refusal,
+                kept_from: None,
                 deadline,
             },
             self.state.timeline.end,
             local,
         );
         // Someone is waiting for a query. The feed's readers ask again at once, so they keep to the batch interval.
-        if !matches!(wanted, Wanted::Feed { .. }) {
+        if !matches!(query, Query::Feed { .. }) {
             self.reads.request_read_index(replica);
         }
         Ok(())

@@ -7,7 +7,7 @@ use api::{
 use axum::{
     Extension, Json,
     body::Body,
-    extract::{Path, Query},
+    extract::{Path, Query as Parameters},
     http::{
         HeaderMap, StatusCode,
         header::{ACCEPT, CONTENT_TYPE},
@@ -15,7 +15,7 @@ use axum::{
     response::IntoResponse,
 };
 use futures_util::stream;
-use server::{Answer, Refusal, Request};
+use server::{Answer, Query, Refusal, Request};
 use tokio::time;
 use wire::SessionId;
 
@@ -32,7 +32,7 @@ const MAX_WAITS: usize = 40;
 pub async fn of_session(
     Extension(caller): Api,
     Session(session): Session,
-    Query(query): Query<ReportsQuery>,
+    Parameters(query): Parameters<ReportsQuery>,
     headers: HeaderMap,
 ) -> Reply {
     let invalid = |why| Failure::new(StatusCode::BAD_REQUEST, why);
@@ -93,11 +93,11 @@ impl Pages {
             u64::MAX
         };
         let limit = self.left.min(in_range).try_into().unwrap_or(u32::MAX);
-        let request = Request::Reports {
+        let request = Request::Query(Query::Reports {
             session: self.session,
             start,
             limit,
-        };
+        });
         let answer = loop {
             let answer = self
                 .caller
@@ -143,7 +143,7 @@ fn as_lines(page: &Page) -> Vec<u8> {
 
 pub async fn feed_cursors(
     Extension(caller): Api,
-    Query(CursorsQuery { since_ms }): Query<CursorsQuery>,
+    Parameters(CursorsQuery { since_ms }): Parameters<CursorsQuery>,
 ) -> Reply {
     let directory = caller.call(Call::Look).await?.directory;
     let cursor = |shard| CursorText(Cursor::since(shard, since_ms.unwrap_or_default()));
@@ -156,16 +156,16 @@ pub async fn feed_cursors(
 pub async fn feed_page(
     Extension(caller): Api,
     Path(cursor): Path<String>,
-    Query(FeedQuery { page_bytes }): Query<FeedQuery>,
+    Parameters(FeedQuery { page_bytes }): Parameters<FeedQuery>,
     headers: HeaderMap,
 ) -> Reply {
     let cursor = cursor
         .parse()
         .map_err(|bad| Failure::new(StatusCode::BAD_REQUEST, bad))?;
-    let request = Request::Feed {
+    let request = Request::Query(Query::Feed {
         cursor,
         most_bytes: page_bytes.unwrap_or(u32::MAX),
-    };
+    });
     let Answer::Feed(page) = caller
         .call(|responder| Call::Ask(request, responder))
         .await??

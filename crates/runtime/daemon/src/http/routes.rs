@@ -6,7 +6,7 @@ use api::{
 };
 use axum::{
     Extension, Json, Router, body,
-    extract::{DefaultBodyLimit, FromRequestParts, Path, Query},
+    extract::{DefaultBodyLimit, FromRequestParts, Path, Query as Parameters},
     http::{
         HeaderValue, StatusCode,
         header::{CONNECTION, CONTENT_TYPE, RETRY_AFTER},
@@ -17,7 +17,7 @@ use axum::{
     routing::{MethodRouter, get, post, put},
 };
 use directory::{CredentialList, ServerId};
-use server::{Answer, Refusal, Request};
+use server::{Answer, Query, Refusal, Request};
 use tracing::info;
 use wire::{Fingerprint, SessionId};
 
@@ -111,7 +111,9 @@ pub fn routes() -> Vec<(&'static str, MethodRouter)> {
         ),
         (
             "/v1/sessions/{session}",
-            get(async |api, Session(session)| ask(api, Request::Summary { session }).await),
+            get(async |api, Session(session)| {
+                ask(api, Request::Query(Query::Summary { session })).await
+            }),
         ),
         (
             "/v1/redundancy",
@@ -125,7 +127,9 @@ pub fn routes() -> Vec<(&'static str, MethodRouter)> {
         ("/v1/archive/probe", post(probe_archive)),
         (
             "/v1/vehicles/{name}",
-            get(async |api, Path(name)| ask(api, Request::Find { name }).await),
+            get(async |api, Path::<String>(name)| {
+                ask(api, Request::Query(Query::find(&name))).await
+            }),
         ),
         (
             "/v1/status",
@@ -342,7 +346,7 @@ async fn replace_key(
     Session(session): Session,
     Json(public): Json<wire::PublicKey>,
 ) -> Reply {
-    let look_up = |responder| Call::Ask(Request::Summary { session }, responder);
+    let look_up = |responder| Call::Ask(Request::Query(Query::Summary { session }), responder);
     if matches!(api.call(look_up).await??, Answer::Summary(None)) {
         return Err(Refusal::UnknownSession(session).into());
     }
@@ -356,9 +360,13 @@ async fn replace_key(
     .await
 }
 
-async fn revoke(api: Api, Session(session): Session, Query(query): Query<RevokeQuery>) -> Reply {
+async fn revoke(
+    api: Api,
+    Session(session): Session,
+    Parameters(query): Parameters<RevokeQuery>,
+) -> Reply {
     // A shard never forgets a session, so nothing can come between this check and the revocation.
-    let look_up = |responder| Call::Ask(Request::Summary { session }, responder);
+    let look_up = |responder| Call::Ask(Request::Query(Query::Summary { session }), responder);
     if !query.unregistered && matches!(api.call(look_up).await??, Answer::Summary(None)) {
         return Err(Refusal::UnknownSession(session).into());
     }

@@ -15,7 +15,7 @@ use rustls::{
     ClientConfig, ClientConnection, RootCertStore, StreamOwned,
     pki_types::{CertificateDer, pem::PemObject},
 };
-use server::{Answer, Page, Refusal, Report, Request};
+use server::{Answer, Page, Query, Refusal, Report, Request};
 use wire::SessionId;
 
 use super::*;
@@ -266,11 +266,11 @@ fn a_client_follows_pages_but_does_not_chase_a_growing_session() {
 
     let two_a_page = |call| {
         let Call::Ask(
-            Request::Reports {
+            Request::Query(Query::Reports {
                 session: SESSION,
                 start,
                 ..
-            },
+            }),
             responder,
         ) = call
         else {
@@ -312,7 +312,7 @@ fn a_read_carries_its_callers_timeout_and_is_made_again_after_the_wait_that_a_re
     let mut timeouts = Vec::new();
 
     let refuse_once = |call| {
-        let Call::Ask(Request::Summary { .. }, responder) = call else {
+        let Call::Ask(Request::Query(Query::Summary { .. }), responder) = call else {
             panic!()
         };
         timeouts.push(responder.timeout);
@@ -419,7 +419,7 @@ fn a_stream_spans_pages_and_keeps_to_the_range_that_was_asked_for() {
     let group = TestGroup::found();
     let served = Served::by(&group.server(1));
     let three_a_page = |call| {
-        let Call::Ask(Request::Reports { start, limit, .. }, responder) = call else {
+        let Call::Ask(Request::Query(Query::Reports { start, limit, .. }), responder) = call else {
             panic!()
         };
         let asked = match start {

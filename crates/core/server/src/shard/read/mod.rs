@@ -5,6 +5,7 @@ pub mod feed;
 
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
+    ops::Range,
     time::Duration,
 };
 
@@ -15,7 +16,7 @@ use wire::{SessionId, ShardId};
 
 use self::feed::{Feed, Next, Window};
 use crate::{
-    Answer, Batch, Cursor, Found, HistoryRead, Job, Kept, Lookup, Outbox, Page, Refusal, Refused,
+    Answer, Batch, Found, HistoryRead, Job, Kept, Lookup, Outbox, Page, Query, Refusal, Refused,
     Scan, Start,
     local::Local,
     overload::Queue,
@@ -48,33 +49,19 @@ const MAX_CATCHING_UP_PER_TURN: usize = 2;
 pub(crate) struct Read {
     pub requester: Requester,
     pub call: u64,
-    pub wanted: Wanted,
-    /// After this its caller has given up.
-    pub deadline: Duration,
-}
-
-#[derive(Clone, Copy)]
-pub(crate) enum Wanted {
-    Reports(Query),
-    Summary(SessionId, Option<Refused>),
-    Presence(SessionId),
-    Feed { cursor: Cursor, most_bytes: u32 },
-}
-
-#[derive(Clone, Copy)]
-pub(crate) struct Query {
-    pub session: SessionId,
-    pub start: Start,
-    pub limit: u32,
+    pub query: Query,
+    /// For a summary. The leader remembers it, and the log does not.
+    pub last_refusal: Option<Refused>,
     /// Set once the disk has said that the reports first asked for have expired.
     pub kept_from: Option<u64>,
+    /// After this its caller has given up.
+    pub deadline: Duration,
 }
 
 /// What to do with the disk's answer.
 enum OnDisk {
     /// `rest` follows the `count` reports asked of the disk.
     Reports {
-        query: Query,
         count: u64,
         rest: Page,
         first_in_memory: u64,
@@ -120,7 +107,7 @@ impl Reads {
 
     /// `reports_end` is just after the shard's last report.
     pub fn admit(&mut self, read: Read, reports_end: GroupTime, local: &mut Local) {
-        match read.wanted {
+        match read.query {
             // A caller repeats its call while it waits, and a slow read would only be slower for being done twice.
             _ if self
                 .calls_on_disk
@@ -128,7 +115,7 @@ impl Reads {
             _ if self.waiting.len() + self.ready.len() + self.on_disk.len() >= MAX_WAITING => {
                 self.answer(read, Err(Refusal::OVERLOADED), local)
             }
-            Wanted::Feed { cursor, .. } if cursor.from + FAR_BEHIND < reports_end => {
+            Query::Feed { cursor, .. } if cursor.from + FAR_BEHIND < reports_end => {
                 match self.catching_up.len() < MAX_CATCHING_UP {
                     true => self.catching_up.push_back(read),
                     false => self.answer(read, Err(Refusal::OVERLOADED), local),
@@ -229,29 +216,43 @@ impl Reads {
         local: &mut Local,
         out: &mut Outbox,
     ) {
-        match read.wanted {
+        match read.query {
             _ if local.now >= read.deadline => {}
-            Wanted::Reports(query) => self.serve_reports(read, query, index, feed, local, out),
-            Wanted::Summary(id, last_refusal) => {
+            Query::Reports {
+                session,
+                start,
+                limit,
+            } => {
+                let end = index.session(session).unwrap_or_default().position.next;
+                let from = match start {
+                    Start::From(seq) => seq.min(end),
+                    Start::Last(count) => end.saturating_sub(count),
+                };
+                let to = end.min(from + u64::from(limit.clamp(1, PAGE_REPORTS)));
+                self.serve_reports(read, (session, from..to), index, feed, local, out)
+            }
+            Query::Summary { session: id } => {
                 let summary = index
                     .session(id)
-                    .map(|session| session.summary(last_refusal, feed.calendar));
+                    .map(|session| session.summary(read.last_refusal, feed.calendar));
                 self.answer(read, Ok(Answer::Summary(summary)), local);
             }
-            Wanted::Presence(id)
-                if index
+            Query::Find { within_shard } => {
+                let id = SessionId::new(self.shard, within_shard);
+                match index
                     .session(id)
-                    .is_some_and(|session| session.is_a_vehicles()) =>
-            {
-                self.answer(read, Ok(Answer::Found(Some(id))), local)
+                    .is_some_and(|session| session.is_a_vehicles())
+                {
+                    true => self.answer(read, Ok(Answer::Found(Some(id))), local),
+                    false => local.reply(
+                        LogId::Shard(self.shard),
+                        read.requester,
+                        read.call,
+                        Reply::Done,
+                    ),
+                }
             }
-            Wanted::Presence(_) => local.reply(
-                LogId::Shard(self.shard),
-                read.requester,
-                read.call,
-                Reply::Done,
-            ),
-            Wanted::Feed { cursor, most_bytes } => {
+            Query::Feed { cursor, most_bytes } => {
                 let is_local = read.requester.origin.server == local.me;
                 let page_bytes = if is_local {
                     LOCAL_FEED_PAGE_BYTES
@@ -275,7 +276,13 @@ impl Reads {
     fn serve_reports(
         &mut self,
         read: Read,
-        query: Query,
+        (
+            id,
+            Range {
+                start: from,
+                end: to,
+            },
+        ): (SessionId, Range<u64>),
         index: &Index,
         &Feed {
             timeline, memtable, ..
@@ -283,19 +290,14 @@ impl Reads {
         local: &mut Local,
         out: &mut Outbox,
     ) {
-        let session = index.session(query.session).unwrap_or_default();
+        let session = index.session(id).unwrap_or_default();
         let end = session.position.next;
-        let from = match query.start {
-            Start::From(seq) => seq.min(end),
-            Start::Last(count) => end.saturating_sub(count),
-        };
-        let to = end.min(from + u64::from(query.limit.clamp(1, PAGE_REPORTS)));
-        let (reports, first_in_memory) = index.read(query.session, from..to, memtable);
+        let (reports, first_in_memory) = index.read(id, from..to, memtable);
         let (rest, first_in_memory) = (
             Page {
                 reports,
                 end,
-                kept_from: query.kept_from,
+                kept_from: read.kept_from,
             },
             first_in_memory.unwrap_or(end),
         );
@@ -304,7 +306,6 @@ impl Reads {
             return self.answer_page(read, rest, local);
         }
         let on_disk = OnDisk::Reports {
-            query,
             count: seqs.end - seqs.start,
             rest,
             first_in_memory,
@@ -318,7 +319,7 @@ impl Reads {
             since: timeline.starts,
         };
         let lookup = Lookup::Session {
-            session: query.session,
+            session: id,
             seqs,
             kept,
             most_bytes: PAGE_BYTES,
@@ -389,22 +390,19 @@ impl Reads {
             }
             (
                 OnDisk::Reports {
-                    query,
-                    first_in_memory,
-                    ..
+                    first_in_memory, ..
                 },
                 Found::Expired { first_kept },
             ) => {
                 let first = first_kept.unwrap_or(first_in_memory);
-                let query = Query {
-                    start: Start::From(first),
+                let mut read = Read {
                     kept_from: Some(first),
-                    ..query
-                };
-                self.push(Read {
-                    wanted: Wanted::Reports(query),
                     ..read
-                });
+                };
+                if let Query::Reports { start, .. } = &mut read.query {
+                    *start = Start::From(first);
+                }
+                self.push(read);
             }
             (
                 OnDisk::Feed(window),
