@@ -10,7 +10,7 @@ from pathlib import Path
 from typing import NamedTuple
 
 import notes
-from drivers import FarHauler
+from drivers import FarBulkSender
 from group import Group, Stalled, set_flush_bytes, wait_until
 from record import Answered, Record, Tried
 from verdict import collect_errors_of_threads, examine, exit_with, report
@@ -27,7 +27,7 @@ class Machine(NamedTuple):
 
 
 class FarWatch(Watch):
-    hauler_type = FarHauler
+    bulk_sender_type = FarBulkSender
 
 
 class Watched(NamedTuple):
@@ -53,7 +53,7 @@ def main():
     watching.add_argument(
         "--router", metavar="HOST", help="run the group's router, here, and send through it"
     )
-    watching.add_argument("--haulers", type=int, default=30, help="vehicles that send up to 30 KiB a second")
+    watching.add_argument("--bulk-senders", type=int, default=30, help="vehicles that send up to 30 KiB a second")
     step(judge, "out").add_argument("notes", type=Path, nargs="+", help="each machine's folder of notes")
     options = parser.parse_args()
     return options.function(options)
@@ -79,7 +79,7 @@ def watch(options):
         group.sites, group.router = list(dict.fromkeys(m.site for m in machines)), options.router
         if group.router:
             group.spawn("router", "router")
-        fleet = FarWatch(group, record, haulers=options.haulers, hoarders=16)
+        fleet = FarWatch(group, record, bulk_senders=options.bulk_senders, hoarders=16)
         try:
             Operator(fleet).follow(options.timeline, began)
             group.wait_until_repaired()

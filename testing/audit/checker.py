@@ -38,7 +38,7 @@ OLD_KEY_LIMIT_S = 10
 # From docs/health.md: how old the evidence for `healthy` may be. An archive's is older.
 EVIDENCE_AGE_S, ARCHIVE_EVIDENCE_AGE_S = 8, 35
 FAULT_TAKES_S = 2  # from being noted to being in force
-ACK_PATIENCE_S = 15  # several of a vehicle's longest waits between tries
+ACK_TIMEOUT_S = 15  # several of a vehicle's longest waits between tries
 SHORT_ACK_BYTES, BARE_LONG_ACK_BYTES = 26, 29
 
 
@@ -212,7 +212,7 @@ class Checker:
             if verdict.condition == "healthy" and verdict.routes_are_right:
                 for session, times in made.items():
                     if (offered := first_from(times, verdict.at)) < inf:
-                        due = offered + ACK_PATIENCE_S
+                        due = offered + ACK_TIMEOUT_S
                         acked = first_from(saved[session], offered)
                         if self.is_binding(verdict.began, min(acked, due)):
                             yield acked <= due, (f"session {session:016x} got no ack after", verdict)

@@ -4,7 +4,7 @@ import os
 import threading
 import time
 
-from group import PATIENCE_S, Stalled, shard_of
+from group import TIMEOUT_S, Stalled, shard_of
 
 LATEST_BLOW_S = 0.03
 
@@ -12,7 +12,7 @@ LATEST_BLOW_S = 0.03
 def cuts(found, dice):
     """Each blow lands as the leader's files change, just after a revocation or a rekey."""
     stage = found(
-        [2, 2, 2], period_s=30, can_lose_power=True, honest=4, stragglers=2, haulers=12, hoarders=16
+        [2, 2, 2], period_s=30, can_lose_power=True, honest=4, stragglers=2, bulk_senders=12, hoarders=16
     )
     faults, group = stage.faults, stage.group
     to_revoke = stage.hoarders[:8]
@@ -47,7 +47,7 @@ def cuts(found, dice):
     rounds = [(blow, by_call) for blow in blows for by_call in (False, True)]
     for number, (blow, by_call) in enumerate(dice.sample(rounds, len(rounds))):
         revoked = to_revoke.pop() if number % 2 else None
-        session = (revoked or dice.choice(stage.haulers)).session
+        session = (revoked or dice.choice(stage.bulk_senders)).session
         leader = group.leader_of(session)
         if revoked:
             stage.revoke(revoked)
@@ -78,6 +78,6 @@ def files_in(folder):
 def wait_for_a_change(folder, files):
     began = time.monotonic()
     while files_in(folder) == files:
-        if time.monotonic() - began > PATIENCE_S:
-            raise Stalled(f"waited {PATIENCE_S} s for a cut")
+        if time.monotonic() - began > TIMEOUT_S:
+            raise Stalled(f"waited {TIMEOUT_S} s for a cut")
         time.sleep(0.001)

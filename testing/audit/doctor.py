@@ -3,7 +3,7 @@
 from dataclasses import replace
 from itertools import pairwise
 
-from checker import ACK_PATIENCE_S, OLD_KEY_LIMIT_S, Checker
+from checker import ACK_TIMEOUT_S, OLD_KEY_LIMIT_S, Checker
 from group import shard_of
 from record import (
     Answered,
@@ -153,8 +153,8 @@ def healthy_is_said_during_a_stall(record):
     acks = [a.at for a in checker.positions_ever if a.session == session and a.ack.saved_now]
     _, ended = max(pairwise(acks), key=lambda pair: pair[1] - pair[0])
     began = last(at for at in acks if at < ended)
-    offered = last(m.at for m in record[Made] if m.session == session and m.at < ended - ACK_PATIENCE_S)
-    if offered < began or not checker.is_binding(offered - 0.01, offered + ACK_PATIENCE_S):
+    offered = last(m.at for m in record[Made] if m.session == session and m.at < ended - ACK_TIMEOUT_S)
+    if offered < began or not checker.is_binding(offered - 0.01, offered + ACK_TIMEOUT_S):
         raise NothingToAlter
     verdict = last(record[Verdict])
     return record.replacing(verdict, Verdict(offered - 0.01, offered, "healthy", True))

@@ -54,7 +54,7 @@ class Driver:
 
 class Honest(Driver):
     REPORTS_PER_S = 8
-    MOST_HELD = float("inf")
+    MAX_HELD = float("inf")
     WEIGHTS_BY_SIZE = {1: 1, 40: 16, 300: 2, 1024: 1}
 
     def __init__(self, credentials, record, reboots):
@@ -63,7 +63,7 @@ class Honest(Driver):
         self._reboot_due = self._report_due + random.uniform(5, 40) if reboots else float("inf")
 
     def step(self, now):
-        if self.working and now >= self._report_due and len(self.vehicle.held) < self.MOST_HELD:
+        if self.working and now >= self._report_due and len(self.vehicle.held) < self.MAX_HELD:
             self._report_due = now + random.expovariate(self.REPORTS_PER_S)
             report = os.urandom(random.choices(*zip(*self.WEIGHTS_BY_SIZE.items(), strict=True))[0])
             self._record.add(Made(now, self.session, report))
@@ -76,18 +76,18 @@ class Honest(Driver):
         return datagrams
 
 
-class Hauler(Honest):
+class BulkSender(Honest):
     """Sends enough that its shard makes and merges segments all the time."""
 
     REPORTS_PER_S = 14
     WEIGHTS_BY_SIZE = {1024: 1}
 
 
-class FarHauler(Hauler):
+class FarBulkSender(BulkSender):
     """For a real network, whose round trip may not allow a fixed rate: sends as fast as its acks come."""
 
     REPORTS_PER_S = 30
-    MOST_HELD = 8
+    MAX_HELD = 8
 
 
 class Stubborn(Vehicle):
@@ -104,7 +104,7 @@ class Straggler(Driver):
     """Goes on using a key until well after it should have died, and only then handshakes."""
 
     vehicle_type = Stubborn
-    PATIENCE_S = 13
+    TIMEOUT_S = 13
     BETWEEN_PACKETS_S = 0.1
 
     def __init__(self, credentials, record):
@@ -120,7 +120,7 @@ class Straggler(Driver):
         if self.asleep or not self.working:
             self._last_saved = now
             return []
-        if self.starts_over or (now - self._last_saved > self.PATIENCE_S and not self.clings):
+        if self.starts_over or (now - self._last_saved > self.TIMEOUT_S and not self.clings):
             self.vehicle, self._last_saved, self.starts_over = Stubborn(self.vehicle.credentials), now, False
         if not self.vehicle.is_open():
             return self.poll(now)
@@ -146,7 +146,7 @@ class Straggler(Driver):
 class Equivocator(Straggler):
     """Offers each server a different report for one sequence number, all at once."""
 
-    PATIENCE_S = 2
+    TIMEOUT_S = 2
     BETWEEN_PACKETS_S = 0.15
     sprays = True
 

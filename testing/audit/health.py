@@ -6,7 +6,7 @@ import time
 from time import sleep
 
 from api import Connection
-from group import PATIENCE_S, Stalled, wait_until
+from group import TIMEOUT_S, Stalled, wait_until
 from harms import delete
 from pasts import with_a_past
 from record import Queried, Verdict
@@ -19,7 +19,7 @@ class Watcher(threading.Thread):
     """Asks for `status` throughout every scenario. After each `healthy` it queries until it is answered."""
 
     BETWEEN_S = 1.5
-    QUERY_PATIENCE_S = 15
+    QUERY_TIMEOUT_S = 15
 
     def __init__(self, stage):
         super().__init__(daemon=True)
@@ -45,7 +45,7 @@ class Watcher(threading.Thread):
         stage, read = self._stage, None
         server, driver = random.choice(stage.group.servers), random.choice(stage.honest)
         first = random.randint(len(stage.lost_beginnings.get(driver.session, [])), driver.acknowledged + 1)
-        until = time.monotonic() + self.QUERY_PATIENCE_S
+        until = time.monotonic() + self.QUERY_TIMEOUT_S
         while not read and time.monotonic() < until:
             if self.stopping or server not in stage.group.servers:
                 return
@@ -74,7 +74,7 @@ def wipe_two_once_healthy(stage, dice, suspects, when, fresh=False):
     group, faults = stage.group, stage.faults
     lost = dice.sample([server for server in group.servers if server not in suspects], 2)
     if fresh:
-        group.command("status", "--wait", "--timeout", f"{PATIENCE_S - 5}s")
+        group.command("status", "--wait", "--timeout", f"{TIMEOUT_S - 5}s")
     else:
         wait_until("`healthy`", lambda: (group.status() or {}).get("condition") == "healthy", every_s=0.05)
     faults.kill(*lost)

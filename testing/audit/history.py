@@ -15,7 +15,7 @@ OVER_QUOTA, DISKS_FULL = 1, 2
 
 def coded(found, dice):
     """Two disks are lost at a time, again and again, and everything is read while they are gone."""
-    stage, _ = with_a_past(found, dice, can_lose_power=True, haulers=8)
+    stage, _ = with_a_past(found, dice, can_lose_power=True, bulk_senders=8)
     faults, servers = stage.faults, stage.group.servers
 
     def site(number):
@@ -159,7 +159,7 @@ def full(found, dice):
         stage.tried("room", True, what)
 
     for reserves_left in (1.5, 0):
-        leader = stage.group.leader_of(stage.haulers[0].session)
+        leader = stage.group.leader_of(stage.bulk_senders[0].session)
         faults.fill(reserves_left, leader, dice.choice([s for s in servers if s is not leader]))
         sleep(8)
         stage.expect_progress(f"with {reserves_left} reserves left on two disks")
@@ -183,6 +183,6 @@ def full(found, dice):
 
     stage.operate("quota", "--reports-per-s", 3, "--backlog", 10)
     wait_for_busy(OVER_QUOTA, "vehicles to be told that they are over their quota")
-    faults.kill(stage.group.leader_of(stage.haulers[0].session))
+    faults.kill(stage.group.leader_of(stage.bulk_senders[0].session))
     stage.expect_progress("under a tight quota")
     stage.operate("quota", "--reports-per-s", 200, "--backlog", 50000)

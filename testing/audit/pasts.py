@@ -6,7 +6,7 @@ from time import sleep
 from api import Connection
 from record import Answered
 
-FLEET = {"honest": 6, "stragglers": 2, "equivocators": 1, "haulers": 4, "hoarders": 2}
+FLEET = {"honest": 6, "stragglers": 2, "equivocators": 1, "bulk_senders": 4, "hoarders": 2}
 
 
 def with_a_past(found, dice, retiring=3, **settings):
@@ -111,7 +111,7 @@ def failovers(found, dice):
         faults.cut_off(server, deaf_only=True)
 
     for blow in (faults.kill, faults.terminate, faults.pause, faults.cut_off, deafen, faults.lose_power):
-        session = dice.choice(stage.haulers).session
+        session = dice.choice(stage.bulk_senders).session
         leader = group.leader_of(session)
         blow(leader)
         stage.expect_progress("after a leader failed")
@@ -119,5 +119,5 @@ def failovers(found, dice):
         stage.expect_progress("after its heir failed too")
         stage.recover()
     for asleep_s in (0.3, 0.5, 0.8, 2):  # about as long as its followers wait
-        stage.read_as_it_wakes(group.leader_of(stage.haulers[0].session), lambda s=asleep_s: sleep(s - 0.3))
+        stage.read_as_it_wakes(group.leader_of(stage.bulk_senders[0].session), lambda s=asleep_s: sleep(s - 0.3))
     stage.recover()

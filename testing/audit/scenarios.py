@@ -42,7 +42,7 @@ def routes(found, dice):
 
 
 def spray(found, dice):
-    """The brief's attacker, against 50 servers."""
+    """An attacker who sprays one packet, against 50 servers."""
     stage = found([5] * 10, honest=8, stragglers=1)
     sleep(10)
     victims = dice.sample(stage.group.servers, 2)

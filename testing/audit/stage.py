@@ -18,8 +18,8 @@ class Stage(Watch):
 
     def bound_backlogs(self):
         """For long outages on purpose: a vehicle with one packet in flight would take minutes to catch up."""
-        for hauler in self.haulers:
-            hauler.MOST_HELD = 200
+        for bulk_sender in self.bulk_senders:
+            bulk_sender.MAX_HELD = 200
 
     def recover(self):
         """Ends every fault, and waits until the group may lose two more disks."""

@@ -26,7 +26,7 @@ def hung(found, dice):
         ("reads fail", ONLY_HISTORY),
         ("reads hang", ONLY_HISTORY),
     ):
-        leader = group.leader_of(stage.haulers[0].session)
+        leader = group.leader_of(stage.bulk_senders[0].session)
         faults.kill(dice.choice([server for server in group.servers if server is not leader]))
         faults.afflict(how, where, leader)
         expect_to_strike(stage, leader)
@@ -50,7 +50,7 @@ def all_hung(found, dice):
         (5, "reads hang", ONLY_HISTORY),
         (5, "reads fail", ONLY_HISTORY),
     ):
-        leader = group.leader_of(stage.haulers[0].session)
+        leader = group.leader_of(stage.bulk_senders[0].session)
         others = dice.sample([server for server in group.servers if server is not leader], count - 1)
         faults.afflict(how, where, leader, *others)
         expect_to_strike(stage, leader)
@@ -63,7 +63,7 @@ def all_hung(found, dice):
 
 def expect_to_strike(stage, server):
     def has_struck():
-        Connection(server.host, stage.reader_tls).read(stage.haulers[0].session, limit=200)
+        Connection(server.host, stage.reader_tls).read(stage.bulk_senders[0].session, limit=200)
         return server.dials.has_struck()
 
     wait_until("the fault to strike", has_struck)

@@ -11,7 +11,7 @@ from record import Answered, Granted, Abandoned
 
 PERIOD_S = 45
 HOARDING_S = 8
-FLEET = {"honest": 8, "stragglers": 4, "haulers": 4, "hoarders": 10}
+FLEET = {"honest": 8, "stragglers": 4, "bulk_senders": 4, "hoarders": 10}
 
 
 def lost_twice(found, dice):

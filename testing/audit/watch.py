@@ -4,20 +4,20 @@ import random
 import time
 
 from api import Connection, Reader, tls_context
-from drivers import Equivocator, Hauler, Hoarder, Honest, Straggler
+from drivers import Equivocator, BulkSender, Hoarder, Honest, Straggler
 from feed import Feed
 from fleet import Fleet
 from group import asking, shard_of, wait_until
 from record import Fault, Fed, History, Rekeyed, Revoked, Tried, Abandoned
 
-MOST_READERS = 7
+MAX_READERS = 7
 
 
 class Watch:
-    hauler_type = Hauler
+    bulk_sender_type = BulkSender
 
     def __init__(
-        self, group, record, honest=16, stragglers=4, equivocators=2, haulers=0, hoarders=0, reboots=True
+        self, group, record, honest=16, stragglers=4, equivocators=2, bulk_senders=0, hoarders=0, reboots=True
     ):
         self.group, self.record = group, record
         self.reader_tls = tls_context(group.dir / "reader", group.dir / "reader")
@@ -27,11 +27,11 @@ class Watch:
         self.stragglers = [Straggler(self.enroll(), record) for _ in range(stragglers)]
         equivocators = [Equivocator(self.enroll(), record) for _ in range(equivocators)]
         # These share a home, so that the shards that flush most often hold the sessions that try dead keys.
-        self.haulers = [
-            self.hauler_type(self.enroll(group.sites[0]), record, reboots) for _ in range(haulers)
+        self.bulk_senders = [
+            self.bulk_sender_type(self.enroll(group.sites[0]), record, reboots) for _ in range(bulk_senders)
         ]
         self.hoarders = [Hoarder(self.enroll(group.sites[0]), record) for _ in range(hoarders)]
-        self.honest += self.haulers
+        self.honest += self.bulk_senders
         self.drivers = self.honest + self.stragglers + equivocators + self.hoarders
 
         group.wait_until_repaired()
@@ -39,7 +39,7 @@ class Watch:
         self._fleet = Fleet(group, self.drivers)
         self._readers = [
             Reader(Connection(server.host, self.reader_tls), self.drivers, record)
-            for server in random.sample(group.servers, min(MOST_READERS, len(group.servers)))
+            for server in random.sample(group.servers, min(MAX_READERS, len(group.servers)))
         ]
         for thread in (self._fleet, *self._readers):
             thread.start()

@@ -17,7 +17,7 @@ pub(crate) struct Bootstrap {
 impl World {
     /// In place of the staggered starts that a new world has planned.
     pub fn start_all_now(&mut self) {
-        self.agenda = Default::default();
+        self.event_queue = Default::default();
         self.operate();
         self.servers().into_iter().for_each(|id| self.start(id));
     }

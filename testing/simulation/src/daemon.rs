@@ -15,8 +15,8 @@ use storage::{DataDir, OpenError, Outage, Storage, Tuning};
 
 use crate::{
     Fault, OnDisk, World,
-    agenda::ms,
     disk::Mounted,
+    event_queue::ms,
     holdings::shard_of,
     machine::Input,
     stores::Stores,
@@ -310,7 +310,7 @@ impl World {
     fn on_failure(&mut self, id: ServerId, failure: &storage::Failure) {
         self.trace(format_args!("server {id} is out of service: {failure}"));
         self.machine(id).disk_failures += 1;
-        self.verdicts.excuse_until(self.agenda.now);
+        self.verdicts.excuse_until(self.event_queue.now);
         let pipes = self.end_service(id, Ended::DiskFailed);
         self.close_connections(id, pipes);
     }

@@ -11,8 +11,8 @@ use wire::ShardId;
 
 use crate::{
     Capacity, Damage, DiskFault, SlowNet, StoreFault, World,
-    agenda::Event,
     disk::Disk,
+    event_queue::Event,
     holdings::path_of,
     machine::Machine,
     network::Cut,
@@ -116,7 +116,7 @@ impl World {
     pub fn inflict(&mut self, fault: Fault) {
         self.trace(format_args!("{fault:?}"));
         self.excuse_verdicts(&fault);
-        let now = self.agenda.now;
+        let now = self.event_queue.now;
         match fault {
             Fault::Kill(id) => {
                 let pipes = self.kill(id);
@@ -254,11 +254,11 @@ impl World {
                     });
                 }
                 self.network.cuts.push(cut);
-                self.agenda.after(lasts, Event::Fault(Fault::Heal));
+                self.event_queue.after(lasts, Event::Fault(Fault::Heal));
             }
             Fault::Store(fault, lasts) => {
                 self.stores.state().faults.push(fault);
-                self.agenda.after(lasts, Event::StoreRecovers(fault));
+                self.event_queue.after(lasts, Event::StoreRecovers(fault));
             }
             Fault::Reset(a, b) => [(a, b), (b, a)]
                 .into_iter()
@@ -339,7 +339,7 @@ impl World {
             Fault::Spray(back) => {
                 if let Some(datagram) = self.promises.captured.len().checked_sub(back + 1) {
                     for &server in self.machines.keys() {
-                        self.agenda.at(
+                        self.event_queue.at(
                             now,
                             Event::ToServer {
                                 server,
@@ -384,6 +384,6 @@ impl World {
     }
 
     pub(crate) fn inflict_after(&mut self, delay: Duration, fault: Fault) {
-        self.agenda.after(delay, Event::Fault(fault));
+        self.event_queue.after(delay, Event::Fault(fault));
     }
 }

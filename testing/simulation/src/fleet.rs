@@ -13,7 +13,7 @@ use vehicle::{MemoryOutbox, Sent, Vehicle};
 
 use crate::{
     World,
-    agenda::{Event, ms},
+    event_queue::{Event, ms},
     machine::Input,
     promises::{Captured, Moment, report},
 };
@@ -39,7 +39,7 @@ impl World {
             .period
             .mul_f64(self.rng.random_range(0.5..1.5))
             / self.pace;
-        self.agenda.after(gap, Event::ReportDue(index));
+        self.event_queue.after(gap, Event::ReportDue(index));
     }
 
     pub fn push_reports(&mut self, index: usize, count: u64) {
@@ -50,17 +50,17 @@ impl World {
                 .expect("the outbox is never full");
             van.due += 1;
             self.promises
-                .fell_due(van.vehicle.session(), self.agenda.now);
+                .fell_due(van.vehicle.session(), self.event_queue.now);
         }
         self.transmit(index);
     }
 
     pub(crate) fn on_reply(&mut self, index: usize, datagram: &[u8]) {
         let van = &mut self.fleet[index];
-        if self.agenda.now >= van.offline_until {
+        if self.event_queue.now >= van.offline_until {
             let event = van
                 .vehicle
-                .handle_datagram(self.agenda.now, &mut self.rng, datagram);
+                .handle_datagram(self.event_queue.now, &mut self.rng, datagram);
             let event = event.expect("memory does not fail");
             if let vehicle::Event::Welcomed { .. } = event {
                 van.welcomed_at = self.promises.welcomes[datagram];
@@ -77,7 +77,7 @@ impl World {
                     .clone()
                     .map(|seq| self.promises.due_at(van.vehicle.session(), seq));
                 self.waits
-                    .extend(dues.map(|due| (index, due, self.agenda.now - due)));
+                    .extend(dues.map(|due| (index, due, self.event_queue.now - due)));
             }
             if self.shape.trace.vehicle == Some(index) {
                 self.trace(format_args!("vehicle got {event:?}"));
@@ -118,7 +118,7 @@ impl World {
     pub(crate) fn wake(&mut self, index: usize) {
         if self.fleet[index]
             .wakes_at
-            .take_if(|at| *at == self.agenda.now)
+            .take_if(|at| *at == self.event_queue.now)
             .is_some()
         {
             self.transmit(index);
@@ -126,7 +126,7 @@ impl World {
     }
 
     pub(crate) fn transmit(&mut self, index: usize) {
-        let (now, mut buffer) = (self.agenda.now, [0; _]);
+        let (now, mut buffer) = (self.event_queue.now, [0; _]);
         while let Some(transmit) =
             self.fleet[index]
                 .vehicle
@@ -162,7 +162,7 @@ impl World {
                 .flatten()
             {
                 for delay in self.link_delays() {
-                    self.agenda.after(
+                    self.event_queue.after(
                         delay,
                         Event::ToServer {
                             server,
@@ -181,13 +181,13 @@ impl World {
             && van.wakes_at.is_none_or(|at| deadline < at)
         {
             van.wakes_at = Some(deadline);
-            self.agenda.at(deadline, Event::VehicleWakes(index));
+            self.event_queue.at(deadline, Event::VehicleWakes(index));
         }
     }
 
     /// Routes lead to servers that were healthy a moment ago or, if none was, to any that is up.
     fn route(&mut self, index: usize) -> Option<ServerId> {
-        let (route, now) = (&mut self.fleet[index].route, self.agenda.now);
+        let (route, now) = (&mut self.fleet[index].route, self.event_queue.now);
         let is_announced = |id: &ServerId| {
             self.machines[id]
                 .healthy_at
@@ -230,7 +230,9 @@ impl World {
     }
 
     pub(crate) fn deliver(&mut self, server: ServerId, datagram: usize, replayed: bool) {
-        let (delivery, captured) = self.promises.delivered(datagram, replayed, self.agenda.now);
+        let (delivery, captured) =
+            self.promises
+                .delivered(datagram, replayed, self.event_queue.now);
         // The address that it was sent to comes back with the reply, so it can name the delivery.
         let address = |number: usize| SocketAddr::from((Ipv6Addr::from(number as u128), 0));
         let path = ReturnPath {
@@ -252,18 +254,18 @@ impl World {
         let sent = Moment::on(server).expect("it replies only with the time");
         self.promises
             .check_opened(delivery, reply, server.directory(), sent);
-        if let Some(vehicle) = self.promises.replied(delivery, reply, self.agenda.now) {
+        if let Some(vehicle) = self.promises.replied(delivery, reply, self.event_queue.now) {
             let uplink = &mut self
                 .machines
                 .get_mut(&from)
                 .expect("it is a machine")
                 .uplink;
-            let Some(late) = uplink.send_datagram(reply.len(), self.agenda.now, &mut self.rng)
+            let Some(late) = uplink.send_datagram(reply.len(), self.event_queue.now, &mut self.rng)
             else {
                 return;
             };
             for delay in self.link_delays() {
-                self.agenda.after(
+                self.event_queue.after(
                     late + delay,
                     Event::ToVehicle {
                         vehicle,

@@ -1,7 +1,7 @@
 //! The real server, storage and vehicle code, on a simulated network, disks and clocks.
 //!
 //! A [`World`] is a group and its fleet. Whatever is done to it, every datagram and every answer is
-//! held to the brief's promises as it leaves a server, and a broken one panics. [`storm()`] draws a
+//! held to the five promises as it leaves a server, and a broken one panics. [`storm()`] draws a
 //! whole run from a seed: random overlapping faults, and then a check that the group heals.
 //!
 //! ```text
@@ -9,11 +9,11 @@
 //! cargo run --profile simulation -p wrenfield-simulation -- --first 4711 --seeds 1 --trace --vehicle 2
 //! ```
 
-mod agenda;
 mod bootstrap;
 mod capacity;
 mod daemon;
 mod disk;
+mod event_queue;
 mod faults;
 mod fleet;
 mod holdings;

@@ -13,10 +13,10 @@ use wire::ShardId;
 
 use crate::{
     Capacity, World,
-    agenda::{Event, ms},
     capacity::Socket,
     daemon::{Daemon, Ended, Opened},
     disk::{Disk, Image},
+    event_queue::{Event, ms},
     fleet,
     threads::Pid,
     uplink::Uplink,
@@ -140,7 +140,7 @@ impl World {
             seed: self.rng.random(),
             replace_after,
         };
-        let (now, uptime_offset) = (self.agenda.now, ms(self.rng.random_range(0..1 << 32)));
+        let (now, uptime_offset) = (self.event_queue.now, ms(self.rng.random_range(0..1 << 32)));
         let machine = self.machines.get_mut(&me).expect("it is a machine");
         saved.add_proofs(&machine.proofs);
         machine.process = Some(Process {
@@ -156,7 +156,7 @@ impl World {
             stalled_until: now,
             cpu_used: Duration::ZERO,
         });
-        self.agenda.at(now, Event::Turn(me));
+        self.event_queue.at(now, Event::Turn(me));
     }
 
     fn process(&mut self, id: ServerId) -> Option<&mut Process> {
@@ -164,7 +164,7 @@ impl World {
     }
 
     pub(crate) fn feed(&mut self, id: ServerId, input: Input) {
-        let (true_now, turn) = (self.agenda.now, self.shape.turn);
+        let (true_now, turn) = (self.event_queue.now, self.shape.turn);
         let Some(Machine {
             process: Some(process),
             capacity,
@@ -179,7 +179,7 @@ impl World {
         let until = process.stalled_until;
         let has_a_buffer = capacity.is_some() && matches!(input, Input::Datagram(..));
         if true_now < until && !has_a_buffer {
-            return self.agenda.at(
+            return self.event_queue.at(
                 until,
                 Event::Input {
                     server: id,
@@ -209,12 +209,12 @@ impl World {
         let turn_at = true_now.max(process.last_turn + turn);
         if turn_at < process.turn_at {
             process.turn_at = turn_at;
-            self.agenda.at(turn_at, Event::Turn(id));
+            self.event_queue.at(turn_at, Event::Turn(id));
         }
     }
 
     pub(crate) fn resume(&mut self, id: ServerId) {
-        let now = self.agenda.now;
+        let now = self.event_queue.now;
         self.machines[&id]
             .daemon
             .iter()
@@ -225,11 +225,11 @@ impl World {
         let waiting = process.paused.take().unwrap_or_default();
         process.turn_at = now;
         waiting.into_iter().for_each(|input| self.feed(id, input));
-        self.agenda.at(now, Event::Turn(id));
+        self.event_queue.at(now, Event::Turn(id));
     }
 
     pub(crate) fn turn(&mut self, id: ServerId) {
-        let now = self.agenda.now;
+        let now = self.event_queue.now;
         let machine = self.machines.get_mut(&id).expect("it is a machine");
         let Some(process) = machine
             .process
@@ -280,7 +280,7 @@ impl World {
         process.last_turn = process.stalled_until;
         let due = if process.socket.is_empty() { due } else { now };
         process.turn_at = due.max(process.last_turn + self.shape.turn);
-        self.agenda.at(process.turn_at, Event::Turn(id));
+        self.event_queue.at(process.turn_at, Event::Turn(id));
 
         let (out, life, has_stopped) = (
             mem::take(&mut process.out),
@@ -315,7 +315,7 @@ impl World {
             .into_iter()
             .for_each(|(request, answer)| self.on_answer(request, answer));
         for handshake in out.handshakes {
-            self.agenda.after(
+            self.event_queue.after(
                 ms(1),
                 Event::Input {
                     server: id,

@@ -11,7 +11,7 @@ use rand::Rng;
 
 use crate::{
     World,
-    agenda::{Event, ms},
+    event_queue::{Event, ms},
     machine::Input,
 };
 
@@ -88,7 +88,7 @@ impl World {
         let leaves = self
             .network
             .cut(from, to)
-            .map_or(self.agenda.now, |cut| cut.until);
+            .map_or(self.event_queue.now, |cut| cut.until);
         Some(leaves + delay + Duration::from_micros(self.rng.random_range(50..500)))
     }
 
@@ -97,7 +97,7 @@ impl World {
         if from == to || self.network.cut(from, to).is_some() {
             return;
         }
-        let arrives = self.agenda.now
+        let arrives = self.event_queue.now
             + self.delay_between(self.machines[&from].site, self.machines[&to].site);
         let last_frame = self
             .network
@@ -106,7 +106,7 @@ impl World {
             .copied()
             .unwrap_or_default();
         let (life, input) = (self.machines[&to].life, Input::Closed(from));
-        self.agenda.at(
+        self.event_queue.at(
             arrives.max(last_frame),
             Event::Input {
                 server: to,
@@ -117,7 +117,7 @@ impl World {
     }
 
     pub(crate) fn send_frame(&mut self, from: ServerId, to: ServerId, frame: Bytes) {
-        let now = self.agenda.now;
+        let now = self.event_queue.now;
         let leaves = match self.network.cut(from, to) {
             Some(Cut { stalls: false, .. }) => return,
             Some(Cut { until, .. }) => *until,
@@ -145,7 +145,7 @@ impl World {
             // Late and out of order, which a second connection can cause; or twice; or never.
             for _ in 0..self.rng.random_range(0..=2) {
                 let late = ms(self.rng.random_range(0..3000));
-                self.agenda.at(
+                self.event_queue.at(
                     arrives + late,
                     Event::Frame {
                         from,
@@ -157,7 +157,7 @@ impl World {
         } else {
             let busy_until = self.network.busy_until.entry((from, to)).or_default();
             *busy_until = arrives.max(*busy_until);
-            self.agenda
+            self.event_queue
                 .at(*busy_until, Event::Frame { from, to, frame });
         }
     }

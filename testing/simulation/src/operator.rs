@@ -13,8 +13,8 @@ use wire::SessionId;
 
 use crate::{
     Fault, World,
-    agenda::{Event, ms},
     bootstrap::Bootstrap,
+    event_queue::{Event, ms},
     machine::Input,
     readers,
 };
@@ -74,7 +74,7 @@ pub(crate) enum Purpose {
 
 impl World {
     pub fn command(&mut self, request: Request) {
-        let now = self.agenda.now;
+        let now = self.event_queue.now;
         self.operator.last_id += 1;
         self.operator.rekeys_issued += u64::from(matches!(request, Request::Rekey { .. }));
         self.operator.commands.insert(
@@ -94,7 +94,7 @@ impl World {
 
     pub(crate) fn operate(&mut self) {
         self.bootstrap();
-        let now = self.agenda.now;
+        let now = self.event_queue.now;
         let due = self
             .operator
             .commands
@@ -112,7 +112,7 @@ impl World {
         if self.is_reading {
             self.read_at_random();
         }
-        self.agenda.after(ROUND, Event::Operator);
+        self.event_queue.after(ROUND, Event::Operator);
     }
 
     fn read_at_random(&mut self) {
@@ -254,7 +254,7 @@ impl World {
                 Ok(Answer::Reports(page)),
             ) => {
                 self.promises
-                    .check_page(session, start, acked, &page, self.agenda.now);
+                    .check_page(session, start, acked, &page, self.event_queue.now);
                 self.operator.queries_answered += 1;
                 self.operator.queries.answered += 1;
                 self.on_query_answered(session, start);
@@ -314,7 +314,7 @@ impl World {
         }: Command,
         through: ServerId,
     ) {
-        let now = self.agenda.now;
+        let now = self.event_queue.now;
         self.trace(format_args!("done: {request:?}"));
         match request {
             Request::Rekey { .. } | Request::FreshRekey { .. } => {

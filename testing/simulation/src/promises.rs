@@ -1,4 +1,4 @@
-//! Holds everything that leaves a server to the brief's promises, the moment that it leaves.
+//! Holds everything that leaves a server to the five promises, the moment that it leaves.
 //!
 //! No vehicle's storage is rolled back here, so a session's n-th report is known in advance.
 

@@ -9,7 +9,7 @@ use rand::{Rng, seq::IndexedRandom};
 use server::{Cursor, FeedPage, Query, Refusal, Request};
 use wire::{SessionId, ShardId};
 
-use crate::{World, agenda::ms, operator::Purpose, promises::report};
+use crate::{World, event_queue::ms, operator::Purpose, promises::report};
 
 pub(crate) struct Reader {
     cursor: Cursor,
@@ -65,7 +65,7 @@ impl World {
             0 => self.readers[index].start_again(),
             1..4 => {
                 self.readers[index].naps_until =
-                    self.agenda.now + ms(self.rng.random_range(0..20_000))
+                    self.event_queue.now + ms(self.rng.random_range(0..20_000))
             }
             _ => self.read_feed(index),
         }
@@ -78,7 +78,7 @@ impl World {
             naps_until,
             ..
         } = self.readers[index];
-        if self.agenda.now >= naps_until {
+        if self.event_queue.now >= naps_until {
             let most_bytes = *[1, 500, 4000, 4000, u32::MAX]
                 .choose(&mut self.rng)
                 .expect("some");
@@ -109,7 +109,7 @@ impl World {
 
     pub(crate) fn on_feed(&mut self, asked: Asked, answer: Result<FeedPage, Refusal>) {
         let has_abandoned = self.directory().layout.unsafe_recoveries.count > 0;
-        let (reader, now) = (&mut self.readers[asked.reader], self.agenda.now);
+        let (reader, now) = (&mut self.readers[asked.reader], self.event_queue.now);
         reader.last_refusal = answer.as_ref().err().cloned();
         let page = match answer {
             _ if reader.pages_read != asked.pages_read => return,

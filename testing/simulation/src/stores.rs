@@ -16,7 +16,7 @@ use rand_chacha::ChaCha8Rng;
 use server::Request;
 use wire::ShardId;
 
-use crate::{World, agenda::ms};
+use crate::{World, event_queue::ms};
 
 const USUAL_REQUEST_MS: f64 = 50.0;
 /// Long enough for a leader, or the archive's settings, to change while a request is on its way.

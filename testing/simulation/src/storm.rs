@@ -25,7 +25,7 @@ use rand_chacha::ChaCha8Rng;
 use rayon::prelude::*;
 use server::Request;
 
-use crate::{Capacity, Fault, OnDisk, Shape, SlowNet, StoreFault, Trace, World, agenda::ms};
+use crate::{Capacity, Fault, OnDisk, Shape, SlowNet, StoreFault, Trace, World, event_queue::ms};
 
 const SPELLS: usize = 2;
 const SPELL: Duration = Duration::from_secs(25);

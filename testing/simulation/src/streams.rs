@@ -16,8 +16,8 @@ use host::{
 
 use crate::{
     World,
-    agenda::Event,
     daemon::{Notice, Notices},
+    event_queue::Event,
     machine::Process,
 };
 
@@ -193,7 +193,7 @@ impl World {
         };
         let mut received = pipe.state.lock();
         received.busy_until = arrives.max(received.busy_until);
-        self.agenda
+        self.event_queue
             .at(received.busy_until, Event::Packet(pipe.clone(), packet));
     }
 

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use rand::Rng;
 
-use crate::agenda::ms;
+use crate::event_queue::ms;
 
 /// A datagram that would queue for longer is dropped.
 const MAX_DATAGRAM_BACKLOG: Duration = Duration::from_secs(1);

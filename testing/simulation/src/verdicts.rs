@@ -92,7 +92,7 @@ impl World {
 
     pub(crate) fn excuse_verdicts(&mut self, fault: &Fault) {
         if can_do_harm(fault) {
-            self.verdicts.excuse_until(self.agenda.now);
+            self.verdicts.excuse_until(self.event_queue.now);
         }
         // A listing finds a deleted file, so that needs no read.
         if let Fault::DamageFile(id, _, damage) = fault
@@ -247,7 +247,7 @@ impl World {
             verdicts,
             promises,
             fleet,
-            agenda,
+            event_queue,
             ..
         } = self;
         verdicts
@@ -270,7 +270,7 @@ impl World {
                 ACKED_WITHIN
             };
             assert!(
-                agenda.now < *since + limit,
+                event_queue.now < *since + limit,
                 "healthy at {since:?}, but {sent} datagrams from vehicle {index} have since saved nothing"
             );
         }

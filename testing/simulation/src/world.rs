@@ -18,9 +18,9 @@ use vehicle::{MemoryOutbox, Outbox, Vehicle};
 use wire::{RootKey, Secret, SessionId};
 
 use crate::{
-    agenda::{Agenda, Event, ms},
     daemon::Inbox,
     disk::Disk,
+    event_queue::{Event, EventQueue, ms},
     fleet::Van,
     holdings::Decoder,
     machine::{Input, Machine},
@@ -109,7 +109,7 @@ impl Shape {
 pub struct World {
     pub(crate) shape: Shape,
     pub(crate) rng: ChaCha8Rng,
-    pub(crate) agenda: Agenda,
+    pub(crate) event_queue: EventQueue,
     pub(crate) threads: Rc<Threads>,
     pub(crate) inbox: Inbox,
     /// How many have been started.
@@ -259,7 +259,7 @@ impl World {
             },
             promises: Promises::default(),
             verdicts: Verdicts::default(),
-            agenda: Agenda::default(),
+            event_queue: EventQueue::default(),
             network: Network::default(),
             threads: Threads::new(),
             inbox: Inbox::default(),
@@ -317,7 +317,7 @@ impl World {
     }
 
     pub fn now(&self) -> Duration {
-        self.agenda.now
+        self.event_queue.now
     }
 
     /// Those that have been neither removed nor drained.
@@ -330,12 +330,12 @@ impl World {
     }
 
     pub fn run_for(&mut self, span: Duration) {
-        let until = self.agenda.now + span;
+        let until = self.event_queue.now + span;
         loop {
             self.run_threads();
             let timer = self.threads.next_timer().filter(|at| *at <= until);
-            let event = self.agenda.next(timer.unwrap_or(until));
-            self.threads.advance_to(self.agenda.now);
+            let event = self.event_queue.next(timer.unwrap_or(until));
+            self.threads.advance_to(self.event_queue.now);
             let Some(event) = event else {
                 if timer.is_none() { return } else { continue }
             };

@@ -1,4 +1,4 @@
-//! The brief's failures, one at a time. The world checks every promise throughout; each story adds
+//! The three failures that the design targets, one at a time. The world checks every promise throughout; each story adds
 //! what is special to it.
 
 use std::time::Duration;

@@ -10,13 +10,13 @@
 //! ```
 
 mod clock;
+mod credentials;
 mod error;
 mod handshakes;
 mod http;
 mod inbox;
 mod mesh;
 mod pacer;
-mod papers;
 mod process;
 mod service;
 mod signals;
@@ -32,7 +32,7 @@ pub use process::allow_many_files;
 /// Finds the mistakes that [`run`] would find in the files that `config` names. It touches no port and
 /// no data, so a running server does not notice.
 pub fn check(config: &Config) -> Result<(), Error> {
-    papers::Papers::read(config).map(drop)
+    credentials::ServerCredentials::read(config).map(drop)
 }
 
 /// Runs one server until the process gets SIGTERM or SIGINT. It outlives failures of its disk.

@@ -19,11 +19,12 @@ use storage::{DataDir, Failure, OpenError, Outage, ProofFile, Storage};
 use tracing::{error, info, warn};
 
 use crate::{
-    Config, Error, clock, http,
+    Config, Error, clock,
+    credentials::ServerCredentials,
+    http,
     inbox::{Inbox, Input},
     mesh::{Endpoint, copies::Dialler},
     pacer::{NextTurn, Pacer},
-    papers::Papers,
     service::{Ended, Service},
     vehicles::VehicleSocket,
 };
@@ -57,12 +58,12 @@ pub struct Process {
 impl Process {
     pub fn start(config: Config) -> Result<Self, Error> {
         let Config { id, listen, .. } = config;
-        let Papers {
+        let ServerCredentials {
             credentials,
             secret,
             disk_key,
             founding,
-        } = Papers::read(&config)?;
+        } = ServerCredentials::read(&config)?;
         // Before the ports, since it says more about a server that was started twice.
         let capacity_bytes = config
             .tuning

@@ -47,7 +47,7 @@ impl VehicleSocket {
         let packet_info = address.ip().is_unspecified() && routers.is_none();
         let options = udp::Options {
             packet_info,
-            send_trains: routers.is_some(),
+            gso: routers.is_some(),
             ..udp::Options::default()
         };
         let socket = udp::Socket::bind(address, options)?;

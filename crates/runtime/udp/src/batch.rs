@@ -6,12 +6,12 @@ use std::{
     ops::Range,
 };
 
-/// The most datagrams, or trains, that one system call moves. A receive that yields fewer has emptied the socket.
+/// The most buffers that one system call moves. A receive that yields fewer has emptied the socket.
 pub const BATCH: usize = 64;
 
-/// The kernel's limits on a train: datagrams of one size and destination, which cross it as one.
-const TRAIN_DATAGRAMS: usize = 64;
-const TRAIN_BYTES: usize = 65_000;
+/// The kernel's limits on a GSO buffer: datagrams of one size and destination, which cross it as one.
+const MAX_GSO_DATAGRAMS: usize = 64;
+const MAX_GSO_BYTES: usize = 65_000;
 
 /// The datagrams of the latest receive.
 pub struct Incoming {
@@ -45,8 +45,8 @@ impl Incoming {
         Self::with_slots(max_datagram_bytes, max_datagram_bytes)
     }
 
-    /// Room for what a socket that [receives trains](crate::Options::receive_trains) may yield.
-    pub fn for_trains(max_datagram_bytes: usize) -> Self {
+    /// Room for what a socket that [uses GRO](crate::Options::gro) may yield.
+    pub fn for_gro(max_datagram_bytes: usize) -> Self {
         Self::with_slots(max_datagram_bytes, u16::MAX.into())
     }
 
@@ -76,15 +76,15 @@ impl Incoming {
 #[derive(Default)]
 pub struct Outgoing {
     pub(crate) bytes: Vec<u8>,
-    pub(crate) departures: Vec<Departure>,
+    pub(crate) transmits: Vec<Transmit>,
     spare: Vec<u8>,
 }
 
-pub(crate) struct Departure {
+pub(crate) struct Transmit {
     pub to: SocketAddr,
     pub from: Option<IpAddr>,
     pub bytes: Range<usize>,
-    /// More than one makes it a train.
+    /// More than one makes it a GSO buffer.
     pub datagrams: usize,
 }
 
@@ -96,7 +96,7 @@ impl Outgoing {
         for part in parts {
             self.bytes.extend_from_slice(part);
         }
-        self.departures.push(Departure {
+        self.transmits.push(Transmit {
             to,
             from,
             bytes: start..self.bytes.len(),
@@ -105,38 +105,38 @@ impl Outgoing {
     }
 
     pub fn len(&self) -> usize {
-        self.departures.len()
+        self.transmits.len()
     }
 
     pub fn is_empty(&self) -> bool {
-        self.departures.is_empty()
+        self.transmits.is_empty()
     }
 
-    /// Couples neighbours of one size into trains. Each destination's datagrams keep their order.
-    pub(crate) fn couple(&mut self) {
-        self.departures.sort_by_key(|departure| departure.to);
+    /// Coalesces neighbours of one size into GSO buffers. Each destination's datagrams keep their order.
+    pub(crate) fn coalesce(&mut self) {
+        self.transmits.sort_by_key(|transmit| transmit.to);
         self.spare.clear();
-        for departure in &mut self.departures {
+        for transmit in &mut self.transmits {
             let start = self.spare.len();
             self.spare
-                .extend_from_slice(&self.bytes[departure.bytes.clone()]);
-            departure.bytes = start..self.spare.len();
+                .extend_from_slice(&self.bytes[transmit.bytes.clone()]);
+            transmit.bytes = start..self.spare.len();
         }
         mem::swap(&mut self.bytes, &mut self.spare);
-        self.departures.dedup_by(|next, train| {
-            let joins = (train.to, train.from, next.from) == (next.to, None, None)
-                && train.bytes.len() == train.datagrams * next.bytes.len()
-                && train.datagrams < TRAIN_DATAGRAMS
-                && (1..=TRAIN_BYTES).contains(&(train.bytes.len() + next.bytes.len()));
+        self.transmits.dedup_by(|next, buffer| {
+            let joins = (buffer.to, buffer.from, next.from) == (next.to, None, None)
+                && buffer.bytes.len() == buffer.datagrams * next.bytes.len()
+                && buffer.datagrams < MAX_GSO_DATAGRAMS
+                && (1..=MAX_GSO_BYTES).contains(&(buffer.bytes.len() + next.bytes.len()));
             if joins {
-                (train.bytes.end, train.datagrams) = (next.bytes.end, train.datagrams + 1);
+                (buffer.bytes.end, buffer.datagrams) = (next.bytes.end, buffer.datagrams + 1);
             }
             joins
         });
     }
 }
 
-impl Departure {
+impl Transmit {
     pub fn datagram_bytes(&self) -> usize {
         self.bytes.len() / self.datagrams
     }

@@ -10,7 +10,7 @@ use std::{
 use mio::{Interest, Registry, Token, event::Source, unix::SourceFd};
 use socket2::{Domain, Type};
 
-use crate::{BATCH, Incoming, Outgoing, batch::Departure, sys};
+use crate::{BATCH, Incoming, Outgoing, batch::Transmit, sys};
 
 #[derive(Clone, Copy, Debug)]
 pub struct Options {
@@ -21,11 +21,11 @@ pub struct Options {
     pub packet_info: bool,
     /// Hear only the loopback interface, even when bound to every address.
     pub loopback_only: bool,
-    /// Hand the kernel datagrams of one size and destination as one *train* (`UDP_SEGMENT`). They are
+    /// Hand the kernel datagrams of one size and destination as one buffer (GSO, `UDP_SEGMENT`). They are
     /// still separate on the wire. Worth it towards a few peers, such as routers.
-    pub send_trains: bool,
-    /// Take trains from the kernel whole (`UDP_GRO`), into an [`Incoming::for_trains`]. Not with `packet_info`.
-    pub receive_trains: bool,
+    pub gso: bool,
+    /// Take such buffers from the kernel whole (`UDP_GRO`), into an [`Incoming::for_gro`]. Not with `packet_info`.
+    pub gro: bool,
 }
 
 impl Default for Options {
@@ -35,8 +35,8 @@ impl Default for Options {
             buffer_bytes: 16 << 20,
             packet_info: false,
             loopback_only: false,
-            send_trains: false,
-            receive_trains: false,
+            gso: false,
+            gro: false,
         }
     }
 }
@@ -53,7 +53,7 @@ pub struct Sent {
 pub struct Socket {
     inner: socket2::Socket,
     address: SocketAddr,
-    send_trains: bool,
+    gso: bool,
 }
 
 impl Socket {
@@ -93,9 +93,9 @@ impl Socket {
         sys::never_fragment_ipv4(inner.as_fd())?;
         if options.packet_info {
             sys::ask_for_packet_info(inner.as_fd(), address)?;
-        } else if options.receive_trains {
+        } else if options.gro {
             // A kernel that cannot do this delivers the same datagrams one by one.
-            sys::ask_for_trains(inner.as_fd()).ok();
+            sys::enable_gro(inner.as_fd()).ok();
         }
         if options.loopback_only {
             inner.bind_device(Some(b"lo"))?;
@@ -108,7 +108,7 @@ impl Socket {
         Ok(Self {
             inner,
             address,
-            send_trains: options.send_trains,
+            gso: options.gso,
         })
     }
 
@@ -133,34 +133,34 @@ impl Socket {
     /// Sends and empties `outgoing`. What the kernel refuses is dropped, as the network might have
     /// done, so one bad destination never holds up the others.
     pub fn send(&self, outgoing: &mut Outgoing) -> Sent {
-        if self.send_trains && outgoing.len() > 1 {
-            outgoing.couple();
+        if self.gso && outgoing.len() > 1 {
+            outgoing.coalesce();
         }
         let mut sent = Sent::default();
-        self.send_all(&outgoing.departures, &outgoing.bytes, &mut sent);
-        outgoing.departures.clear();
+        self.send_all(&outgoing.transmits, &outgoing.bytes, &mut sent);
+        outgoing.transmits.clear();
         outgoing.bytes.clear();
         sent
     }
 
-    fn send_all(&self, mut departures: &[Departure], bytes: &[u8], sent: &mut Sent) {
+    fn send_all(&self, mut transmits: &[Transmit], bytes: &[u8], sent: &mut Sent) {
         let datagrams =
-            |departures: &[Departure]| departures.iter().map(|it| it.datagrams).sum::<usize>();
-        while let [first, rest @ ..] = departures {
-            departures = match sys::send(
+            |transmits: &[Transmit]| transmits.iter().map(|it| it.datagrams).sum::<usize>();
+        while let [first, rest @ ..] = transmits {
+            transmits = match sys::send(
                 self.as_fd(),
-                &departures[..departures.len().min(BATCH)],
+                &transmits[..transmits.len().min(BATCH)],
                 bytes,
             ) {
                 Ok(count) => {
-                    sent.datagrams += datagrams(&departures[..count]);
-                    &departures[count..]
+                    sent.datagrams += datagrams(&transmits[..count]);
+                    &transmits[count..]
                 }
                 Err(error) if error.kind() == io::ErrorKind::WouldBlock => {
-                    sent.dropped += datagrams(departures);
+                    sent.dropped += datagrams(transmits);
                     &[]
                 }
-                // Some network devices take no trains.
+                // Some network devices cannot do GSO.
                 Err(_) if first.datagrams > 1 => {
                     self.send_all(&first.uncoupled(), bytes, sent);
                     rest

@@ -11,7 +11,7 @@ use std::{
 
 use libc::c_int;
 
-use crate::batch::{Arrival, BATCH, Departure, Incoming};
+use crate::batch::{Arrival, BATCH, Incoming, Transmit};
 
 /// `recvmmsg(2)`: appends what is waiting to `incoming.arrivals`.
 pub fn receive(socket: BorrowedFd<'_>, incoming: &mut Incoming) -> io::Result<()> {
@@ -55,35 +55,35 @@ pub fn receive(socket: BorrowedFd<'_>, incoming: &mut Incoming) -> io::Result<()
     Ok(())
 }
 
-/// `sendmmsg(2)`: says how many of the first departures left, or why the very first could not.
-pub fn send(socket: BorrowedFd<'_>, departures: &[Departure], bytes: &[u8]) -> io::Result<usize> {
-    assert!(departures.len() <= BATCH);
+/// `sendmmsg(2)`: says how many of the first transmits left, or why the very first could not.
+pub fn send(socket: BorrowedFd<'_>, transmits: &[Transmit], bytes: &[u8]) -> io::Result<usize> {
+    assert!(transmits.len() <= BATCH);
     let Batch { headers, envelopes } = &mut Batch::zeroed();
-    for ((header, envelope), departure) in
-        headers.iter_mut().zip(envelopes.iter_mut()).zip(departures)
+    for ((header, envelope), transmit) in
+        headers.iter_mut().zip(envelopes.iter_mut()).zip(transmits)
     {
-        let payload = &bytes[departure.bytes.clone()];
+        let payload = &bytes[transmit.bytes.clone()];
         envelope.payload = libc::iovec {
             iov_base: payload.as_ptr().cast_mut().cast(),
             iov_len: payload.len(),
         };
-        let address_bytes = envelope.address.write(departure.to);
-        let control_bytes = match departure.from {
+        let address_bytes = envelope.address.write(transmit.to);
+        let control_bytes = match transmit.from {
             Some(from) => envelope.control.write_source(from),
-            None if departure.datagrams > 1 => envelope
-                .control
-                .write_train(departure.datagram_bytes() as u16),
+            None if transmit.datagrams > 1 => {
+                envelope.control.write_gso(transmit.datagram_bytes() as u16)
+            }
             None => 0,
         };
         envelope.attach(header, address_bytes, control_bytes);
     }
-    // SAFETY: the first `departures.len()` headers point to envelopes and payloads that outlive the
+    // SAFETY: the first `transmits.len()` headers point to envelopes and payloads that outlive the
     // call, and the kernel only reads the payloads.
     check(unsafe {
         libc::sendmmsg(
             socket.as_raw_fd(),
             headers.as_mut_ptr(),
-            departures.len() as _,
+            transmits.len() as _,
             0,
         )
     })
@@ -118,7 +118,7 @@ pub fn ask_for_packet_info(socket: BorrowedFd<'_>, family_of: SocketAddr) -> io:
     }
 }
 
-pub fn ask_for_trains(socket: BorrowedFd<'_>) -> io::Result<()> {
+pub fn enable_gro(socket: BorrowedFd<'_>) -> io::Result<()> {
     set_option(socket, libc::SOL_UDP, libc::UDP_GRO, 1)
 }
 
@@ -245,8 +245,8 @@ struct Control {
 union ControlData {
     v4: libc::in_pktinfo,
     v6: libc::in6_pktinfo,
-    received_train: c_int,
-    sent_train: u16,
+    gro_segment_bytes: c_int,
+    gso_segment_bytes: u16,
 }
 
 // SAFETY: `CMSG_LEN` is only arithmetic.
@@ -254,10 +254,10 @@ const _: () = assert!(offset_of!(Control, info) == unsafe { libc::CMSG_LEN(0) } 
 
 impl Control {
     fn train_datagram_bytes(&self) -> Option<usize> {
-        let is_train =
+        let is_gro =
             (self.header.cmsg_level, self.header.cmsg_type) == (libc::SOL_UDP, libc::UDP_GRO);
         // SAFETY: every variant is plain integers, and every byte began as zero.
-        is_train.then_some(unsafe { self.info.received_train } as usize)
+        is_gro.then_some(unsafe { self.info.gro_segment_bytes } as usize)
     }
 
     fn destination(&self) -> Option<IpAddr> {
@@ -308,8 +308,8 @@ impl Control {
         self.write_header(level, kind, info_bytes)
     }
 
-    fn write_train(&mut self, datagram_bytes: u16) -> usize {
-        self.info.sent_train = datagram_bytes;
+    fn write_gso(&mut self, datagram_bytes: u16) -> usize {
+        self.info.gso_segment_bytes = datagram_bytes;
         self.write_header(libc::SOL_UDP, libc::UDP_SEGMENT, size_of::<u16>())
     }
 

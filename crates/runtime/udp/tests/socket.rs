@@ -114,21 +114,21 @@ fn shared_sockets_do_not_join_those_already_on_the_port() {
 }
 
 #[test]
-fn trains_change_nothing_that_a_receiver_sees() {
+fn gso_buffers_change_nothing_that_a_receiver_sees() {
     let any_port = "127.0.0.1:0".parse().unwrap();
     let sender = Socket::bind(
         any_port,
         Options {
-            send_trains: true,
+            gso: true,
             ..Options::default()
         },
     )
     .unwrap();
-    let receivers = [false, true].map(|receive_trains| {
+    let receivers = [false, true].map(|gro| {
         Socket::bind(
             any_port,
             Options {
-                receive_trains,
+                gro,
                 ..Options::default()
             },
         )
@@ -156,7 +156,7 @@ fn trains_change_nothing_that_a_receiver_sees() {
     );
 
     for receiver in receivers {
-        let (mut incoming, mut received) = (Incoming::for_trains(100), Vec::new());
+        let (mut incoming, mut received) = (Incoming::for_gro(100), Vec::new());
         while received.len() < datagrams.len() && receive(&receiver, &mut incoming) > 0 {
             received.extend(incoming.iter().map(|datagram| datagram.bytes.to_vec()));
         }

@@ -14,7 +14,7 @@ use crate::{
     Compact, Counters, Credentials, Cursor, FeedPage, FreshRekey, GroupStatus, Health,
     InitialVoters, NewServer, Page, Problem, Progress, PublicDirectory, Recover, Refusal,
     Registration, Rekey, Replicas, Report, ReportsQuery, Retain, RevokeQuery, ServerStatus, Start,
-    Summary, UnsafeRecovery, Vehicle, any_server::AnyServer, feed, restraint::Restraint,
+    Summary, UnsafeRecovery, Vehicle, any_server::AnyServer, feed, limiter::Limiter,
 };
 
 /// Longer than a server takes to give up on a shard, so that its reason is heard.
@@ -37,7 +37,7 @@ pub struct Client {
     runtime: Arc<Runtime>,
     address: Arc<str>,
     timeout: Duration,
-    restraint: Arc<Restraint>,
+    limiter: Arc<Limiter>,
     is_patient: bool,
 }
 
@@ -107,13 +107,13 @@ impl Client {
             .enable_all()
             .build()
             .expect("a thread can be started");
-        let restraint = Arc::new(Restraint::new());
+        let limiter = Arc::new(Limiter::new());
         Self {
             http,
             runtime: Arc::new(runtime),
             address: address.to_string().into(),
             timeout: DEFAULT_TIMEOUT,
-            restraint,
+            limiter,
             is_patient: false,
         }
     }
@@ -436,7 +436,7 @@ impl Client {
     ) -> Result<T, Error> {
         let fetch = |time_left| self.fetch_within(request(), time_left);
         let body = self
-            .restraint
+            .limiter
             .read(&self.address, self.timeout, self.is_patient, fetch)
             .await?;
         decode(body).map_err(|cause| self.unreadable(cause))

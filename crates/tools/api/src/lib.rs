@@ -12,7 +12,7 @@ mod client;
 mod counters;
 pub mod credentials;
 pub mod feed;
-mod restraint;
+mod limiter;
 mod trust;
 
 pub use bodies::{

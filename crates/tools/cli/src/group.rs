@@ -60,7 +60,7 @@ pub struct Group {
 }
 
 /// Why nothing came of asking, when that may yet change.
-enum Setback {
+enum Transient {
     NobodyAnswers(api::Error),
     NotNow(api::Error),
 }
@@ -252,7 +252,9 @@ impl Group {
         loop {
             match self.try_each(&mut call)? {
                 Ok(answer) => return Ok(answer),
-                Err(Setback::NotNow(_)) if Instant::now() < deadline => thread::sleep(RETRY_AFTER),
+                Err(Transient::NotNow(_)) if Instant::now() < deadline => {
+                    thread::sleep(RETRY_AFTER)
+                }
                 Err(setback) => return Err(self.explain(setback)),
             }
         }
@@ -369,7 +371,7 @@ impl Group {
                     }
                     format!("waiting for {}", text::logs(&progress.waiting_for))
                 }
-                Err(Setback::NotNow(error)) => format!("waiting: {error}"),
+                Err(Transient::NotNow(error)) => format!("waiting: {error}"),
                 Err(setback) => return Err(self.explain(setback)),
             };
             if news != said && said_at.elapsed() > PROGRESS_EVERY {
@@ -384,7 +386,7 @@ impl Group {
     fn try_each<T>(
         &mut self,
         call: &mut impl FnMut(&Client) -> Result<T, api::Error>,
-    ) -> Result<Result<T, Setback>, api::Error> {
+    ) -> Result<Result<T, Transient>, api::Error> {
         let (deadline, mut untried) = (Instant::now() + TIMEOUT, self.servers.len());
         loop {
             untried -= 1;
@@ -400,8 +402,8 @@ impl Group {
                 Some(Err(
                     error @ (api::Error::Unreachable { .. } | api::Error::Distrusted { .. }),
                 )) => (untried == 0 || Instant::now() > deadline)
-                    .then_some(Setback::NobodyAnswers(error)),
-                Some(Err(error)) => Some(Setback::NotNow(error)),
+                    .then_some(Transient::NobodyAnswers(error)),
+                Some(Err(error)) => Some(Transient::NotNow(error)),
             };
             self.servers.rotate_left(1);
             if let Some(setback) = setback {
@@ -410,9 +412,9 @@ impl Group {
         }
     }
 
-    fn explain(&self, setback: Setback) -> anyhow::Error {
+    fn explain(&self, setback: Transient) -> anyhow::Error {
         match setback {
-            Setback::NobodyAnswers(api::Error::Unreachable { address, cause })
+            Transient::NobodyAnswers(api::Error::Unreachable { address, cause })
                 if self.servers.len() > 1 =>
             {
                 anyhow!(
@@ -420,7 +422,7 @@ impl Group {
                  start them with `wrenfield up` or `wrenfield server`, and check that the credentials are theirs"
                 )
             }
-            Setback::NobodyAnswers(error) | Setback::NotNow(error) => error.into(),
+            Transient::NobodyAnswers(error) | Transient::NotNow(error) => error.into(),
         }
     }
 }

@@ -1,11 +1,10 @@
 //! The command line: the server, and all that an operator needs, in one binary.
 
 mod archiving;
+mod atomic_file;
 mod commands;
 mod consent;
 mod delivery;
-mod dossier;
-mod draft;
 mod escape;
 mod group;
 mod harm;
@@ -16,6 +15,7 @@ mod page;
 mod readers;
 mod safety;
 mod text;
+mod vehicle_status;
 mod waiting;
 
 use std::{io, path::PathBuf, process::ExitCode};

@@ -80,7 +80,7 @@ impl Forwarder {
             vehicles,
             servers,
             poll,
-            incoming: Incoming::for_trains(MAX_DATAGRAM_BYTES),
+            incoming: Incoming::for_gro(MAX_DATAGRAM_BYTES),
             switch,
         })
     }

@@ -67,8 +67,8 @@ impl Router {
         let packet_info = config.listen.ip().is_unspecified();
         let options = Options {
             packet_info,
-            send_trains: true,
-            receive_trains: true,
+            gso: true,
+            gro: true,
             ..Options::default()
         };
         let vehicle_sockets =
@@ -210,7 +210,7 @@ impl Shared {
         self.table_mut().add_server(server)
     }
 
-    fn socket_towards_servers(&self, trains: bool) -> io::Result<Socket> {
+    fn socket_towards_servers(&self, offload: bool) -> io::Result<Socket> {
         let any: IpAddr = if self.servers_use_ipv4 {
             Ipv4Addr::UNSPECIFIED.into()
         } else {
@@ -219,8 +219,8 @@ impl Shared {
         Socket::bind(
             (any, 0).into(),
             Options {
-                send_trains: trains,
-                receive_trains: trains,
+                gso: offload,
+                gro: offload,
                 ..Options::default()
             },
         )

@@ -17,7 +17,7 @@ use workload::{Timeline, Workload};
 
 use crate::{
     driver::{enroller, with_progress},
-    events::{Clock, Crew, Stage, Work},
+    events::{Clock, Spawner, Stage, Work},
     group::{Founding, Group, Spent},
     host::{PrivateMounts, Scratch, disk_totals},
     logbook::Logbook,
@@ -190,7 +190,7 @@ impl Drill {
             let load = scope.spawn(|| fleet.run(stage.clock.zero.into()));
             stage.clock.sleep_until(Duration::ZERO);
             let before = stage.group.spent();
-            stage.perform(Crew { scope, work: &work });
+            stage.perform(Spawner { scope, work: &work });
 
             let watched = self.watch(stage, &work, || load.is_finished());
             stage.clock.end();

@@ -38,7 +38,7 @@ impl<'a> Flaps<'a> {
         let mut moved = Vec::new();
         while let Some(step) = self.steps.next_if(|step| step.at <= elapsed) {
             if let Target::Vehicle(vehicle) = step.target
-                && self.world.census.is_ours(vehicle)
+                && self.world.assignment.is_ours(vehicle)
             {
                 self.take(step, vehicle);
                 moved.push(vehicle);
@@ -48,7 +48,7 @@ impl<'a> Flaps<'a> {
         for vehicle in moved {
             pins.entry(self.routes[&vehicle].current())
                 .or_default()
-                .push(self.world.census.address(vehicle));
+                .push(self.world.assignment.address(vehicle));
         }
         Ok(pins
             .into_iter()
@@ -90,7 +90,7 @@ impl<'a> Flaps<'a> {
             .iter()
             .filter(|(_, routes)| routes.current().is_some());
         let sources: Vec<_> = away
-            .map(|(&vehicle, _)| self.world.census.address(vehicle))
+            .map(|(&vehicle, _)| self.world.assignment.address(vehicle))
             .collect();
         Ok(router.pin(&sources, None)?)
     }

@@ -17,13 +17,13 @@ use check::record::{Note, Time, Writer};
 use workload::{Timeline, Workload};
 
 use crate::{
-    Error, Phase, Remote, Setup, Slice, census::Census, convoy::Convoy, flaps::Flaps,
-    queries::Readers, remote::lock,
+    Error, Phase, Remote, Setup, Slice, assignment::Assignment, flaps::Flaps, queries::Readers,
+    remote::lock, worker::Worker,
 };
 
-const MAX_CONVOYS: u32 = 16;
+const MAX_WORKERS: u32 = 16;
 /// Fewer would not be worth a thread's wake-ups.
-const VEHICLES_PER_CONVOY: u32 = 10_000;
+const VEHICLES_PER_WORKER: u32 = 10_000;
 /// How late a vehicle's flap may be.
 const FLAP_EVERY: Duration = Duration::from_millis(5);
 /// How late the readers learn what the router knows.
@@ -32,7 +32,7 @@ const CONFER_EVERY: Duration = Duration::from_millis(100);
 /// Vehicles that are enrolled and, unless they start later, connected.
 pub struct Fleet<'a> {
     world: Arc<World<'a>>,
-    convoys: Vec<Convoy<'a>>,
+    workers: Vec<Worker<'a>>,
     router: router::Client,
     record: Mutex<Writer>,
 }
@@ -47,7 +47,7 @@ pub struct World<'a> {
     pub workload: &'a Workload,
     pub timeline: &'a Timeline,
     pub slice: Slice,
-    pub census: Census,
+    pub assignment: Assignment,
     /// The anycast address.
     pub router: SocketAddr,
     pub remote: Remote,
@@ -73,11 +73,11 @@ impl<'a> Fleet<'a> {
             return Err(Error::RouterNotLocal(address));
         }
         let cores = thread::available_parallelism().map_or(1, NonZero::get) as u32;
-        let convoys = (workload.vehicle_count() / slice.of / VEHICLES_PER_CONVOY)
+        let workers = (workload.vehicle_count() / slice.of / VEHICLES_PER_WORKER)
             .min(cores / 2)
-            .clamp(1, MAX_CONVOYS);
-        let census = Census::new(workload, slice, convoys);
-        router.set_geography(census.geography(workload))?;
+            .clamp(1, MAX_WORKERS);
+        let assignment = Assignment::new(workload, slice, workers);
+        router.set_geography(assignment.geography(workload))?;
         servers
             .into_iter()
             .for_each(|server| remote.add_server(server));
@@ -87,22 +87,22 @@ impl<'a> Fleet<'a> {
             workload,
             timeline,
             slice,
-            census,
+            assignment,
             router: address,
             remote,
             record,
         });
         let (remote, record) = (&world.remote, Mutex::new(world.writer("readers")?));
-        let mut convoys = in_parallel("enrol", remote, 0..convoys, |number| {
-            Convoy::enroll(world.clone(), number, enroll)
+        let mut workers = in_parallel("enrol", remote, 0..workers, |number| {
+            Worker::enroll(world.clone(), number, enroll)
         })?;
         remote.enter(Phase::Handshaking);
         await_routes(&world, &mut router)?;
-        in_parallel("convoy", remote, &mut convoys, Convoy::warm_up)?;
+        in_parallel("worker", remote, &mut workers, Worker::warm_up)?;
         remote.enter(Phase::Ready);
         Ok(Self {
             world,
-            convoys,
+            workers,
             router,
             record,
         })
@@ -112,20 +112,20 @@ impl<'a> Fleet<'a> {
     pub fn run(mut self, zero: Time) -> Result<Drained<'a>, Error> {
         let Self {
             world,
-            convoys,
+            workers,
             router,
             record,
         } = &mut self;
         let (world, remote) = (&**world, &world.remote);
-        let (busy, is_over) = (&AtomicUsize::new(convoys.len()), &AtomicBool::new(false));
+        let (busy, is_over) = (&AtomicUsize::new(workers.len()), &AtomicBool::new(false));
         let readers = &Readers::new(world, record)?;
         lock(record).note(Note::Began { at: zero });
 
         let mut jobs: Vec<Box<dyn FnOnce() -> Result<(), Error> + Send>> = Vec::new();
-        for convoy in convoys {
+        for worker in workers {
             let drained = || _ = busy.fetch_sub(1, Ordering::Relaxed);
             jobs.push(Box::new(move || {
-                convoy.run(zero, drained, || is_over.load(Ordering::Relaxed))
+                worker.run(zero, drained, || is_over.load(Ordering::Relaxed))
             }));
         }
         for index in 0..world.workload.queries.len() {
@@ -140,7 +140,7 @@ impl<'a> Fleet<'a> {
             lock(readers.record).note(Note::Drained { at: Time::now() });
             steered.and(flaps.send_home(router))
         }));
-        in_parallel("convoy", remote, jobs, |job| job())?;
+        in_parallel("worker", remote, jobs, |job| job())?;
         Ok(Drained { fleet: self })
     }
 }
@@ -149,12 +149,12 @@ impl Drained<'_> {
     pub fn audit(self) -> Result<(), Error> {
         let Fleet {
             world,
-            convoys,
+            workers,
             mut router,
             record,
         } = self.fleet;
         world.remote.enter(Phase::Auditing);
-        in_parallel("finish", &world.remote, convoys, Convoy::finish)?;
+        in_parallel("finish", &world.remote, workers, Worker::finish)?;
         // The audit may not fail, so it must not ask a server that the last event stopped.
         world
             .remote
@@ -228,13 +228,13 @@ impl World<'_> {
         )
     }
 
-    /// A number below [`Self::lanes`] that no other convoy has, in any driver.
-    pub fn lane(&self, convoy: u32) -> u32 {
-        self.slice.index * MAX_CONVOYS + convoy
+    /// A number below [`Self::lanes`] that no other worker has, in any driver.
+    pub fn lane(&self, worker: u32) -> u32 {
+        self.slice.index * MAX_WORKERS + worker
     }
 
     pub fn lanes(&self) -> u32 {
-        self.slice.of * MAX_CONVOYS
+        self.slice.of * MAX_WORKERS
     }
 }
 

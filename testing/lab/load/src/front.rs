@@ -1,8 +1,8 @@
-//! A convoy's sockets. It speaks to the router as a front: each datagram carries its vehicle's address in a
+//! A worker's sockets. It speaks to the router as a front: each datagram carries its vehicle's address in a
 //! PROXY header.
 //!
 //! Real source addresses would work too, but datagrams that share both ends and a size can cross the kernel
-//! as one train, and the kernel is most of the driver's cost (`journal/load-driver.md`).
+//! as one GSO buffer, and the kernel is most of the driver's cost (`journal/load-driver.md`).
 
 use std::{
     io,
@@ -30,8 +30,8 @@ pub struct Front {
 impl Front {
     pub fn new(router: SocketAddr) -> io::Result<Self> {
         let options = Options {
-            send_trains: true,
-            receive_trains: true,
+            gso: true,
+            gro: true,
             ..Options::default()
         };
         let sockets = (0..SOCKETS).map(|_| Socket::bind((Ipv4Addr::LOCALHOST, 0).into(), options));

@@ -7,9 +7,9 @@
 //! The vehicles are the real library. Each has a source address of its own, and sends to a router on this
 //! machine, so several machines need only the same files and the same time 0.
 
+mod assignment;
 mod attack;
-mod census;
-mod convoy;
+mod decoder;
 mod draws;
 mod flaps;
 mod fleet;
@@ -21,7 +21,7 @@ mod remote;
 mod schedule;
 mod setup;
 mod wheel;
-mod witness;
+mod worker;
 
 pub use fleet::{Drained, Fleet};
 pub use remote::{Phase, Progress, Remote};

@@ -1,4 +1,4 @@
-//! The network between a convoy's vehicles and the router: its delays and losses.
+//! The network between a worker's vehicles and the router: its delays and losses.
 
 use std::{collections::BTreeMap, net::SocketAddr, time::Duration};
 
@@ -6,9 +6,9 @@ use check::record::Time;
 use rand::{Rng, rngs::SmallRng};
 use workload::Link;
 
-use crate::census::Seat;
+use crate::assignment::Seat;
 
-/// A second of a convoy's traffic at 15 times the fleet's load, each way. The link drops any more.
+/// A second of a worker's traffic at 15 times the fleet's load, each way. The link drops any more.
 const MAX_IN_FLIGHT: usize = 1 << 20;
 
 /// The delay of each copy of a datagram that arrives: none if it is lost, two if it is duplicated.

@@ -39,7 +39,7 @@ pub struct Readers<'a> {
 }
 
 #[derive(Clone, Copy)]
-struct Errand {
+struct Job {
     due: Time,
     vehicle: Vehicle,
     session: SessionId,
@@ -65,7 +65,7 @@ impl<'a> Readers<'a> {
     pub fn stream(&self, index: usize, zero: Time) -> Result<(), Error> {
         let World {
             workload,
-            census,
+            assignment,
             remote,
             slice,
             ..
@@ -78,7 +78,7 @@ impl<'a> Readers<'a> {
         let everyone =
             (0..workload.vehicle_count()).filter(|&vehicle| workload.matches(vehicles, vehicle));
         let (ours, others): (Vec<_>, Vec<_>) =
-            everyone.partition(|&vehicle| census.is_ours(vehicle));
+            everyone.partition(|&vehicle| assignment.is_ours(vehicle));
         let mean_gap = (ours.len() + others.len()) as f64 / ours.len() as f64 / per_s;
         let asked = if *last == 0 {
             Asked::From(0)
@@ -98,13 +98,13 @@ impl<'a> Readers<'a> {
             if due > Time::now() {
                 finished
                     .try_iter()
-                    .for_each(|(errand, query)| self.note(errand, query));
+                    .for_each(|(job, query)| self.note(job, query));
                 remote.sleep(due.since(Time::now()).max(TICK))?;
             }
             let Some((vehicle, session)) = self.draw_session(&ours, &mut chance) else {
                 continue;
             };
-            let errand = Errand {
+            let job = Job {
                 due,
                 vehicle,
                 session,
@@ -113,12 +113,12 @@ impl<'a> Readers<'a> {
             };
             let (finish, remote) = (finish.clone(), remote.clone());
             self.runtime
-                .spawn(async move { finish.send((errand, errand.run(&remote).await)) });
+                .spawn(async move { finish.send((job, job.run(&remote).await)) });
         }
         drop(finish);
         finished
             .iter()
-            .for_each(|(errand, query)| self.note(errand, query));
+            .for_each(|(job, query)| self.note(job, query));
         Ok(())
     }
 
@@ -131,7 +131,7 @@ impl<'a> Readers<'a> {
     }
 
     fn with_session(&self, vehicle: Vehicle) -> Option<(Vehicle, SessionId)> {
-        Some((vehicle, *self.world.census.session(vehicle).get()?))
+        Some((vehicle, *self.world.assignment.session(vehicle).get()?))
     }
 
     /// Reads back the whole session of each audited vehicle that has had one.
@@ -148,32 +148,32 @@ impl<'a> Readers<'a> {
         let auditors = in_parallel("audit", remote, 0..AUDITORS, |_| {
             while let Some((vehicle, session)) = next() {
                 remote.carry_on()?;
-                let errand = Errand {
+                let job = Job {
                     due: Time::now(),
                     vehicle,
                     session,
                     asked: Asked::From(0),
                     audit: true,
                 };
-                self.note(errand, self.runtime.block_on(errand.run(remote)));
+                self.note(job, self.runtime.block_on(job.run(remote)));
             }
             Ok(())
         });
         auditors.map(drop)
     }
 
-    fn note(&self, errand: Errand, query: Query) {
+    fn note(&self, job: Job, query: Query) {
         self.world.remote.count(Progress {
             queries: (!query.audit).into(),
             query_errors: query.answer.is_err().into(),
             audited: query.audit.into(),
             ..Progress::default()
         });
-        lock(self.record).vehicle(errand.due, errand.vehicle, &Seen::Query(Box::new(query)));
+        lock(self.record).vehicle(job.due, job.vehicle, &Seen::Query(Box::new(query)));
     }
 }
 
-impl Errand {
+impl Job {
     async fn run(self, remote: &Remote) -> Query {
         let answer = self.ask(remote).await;
         Query {

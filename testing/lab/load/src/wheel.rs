@@ -7,7 +7,7 @@ use std::{collections::VecDeque, mem, time::Duration};
 
 use check::record::Time;
 
-use crate::census::Seat;
+use crate::assignment::Seat;
 
 pub const TICK: Duration = Duration::from_millis(1);
 /// A lap is longer than the usual 5 s between reports, so most entries are looked at once.

@@ -19,8 +19,8 @@ use rand::Rng;
 
 use super::{Calls, Disk, Effect, State, tree::Inode};
 use crate::{
-    agenda::ms,
     daemon::{Notice, Notices},
+    event_queue::ms,
     threads,
 };
 

@@ -4,7 +4,7 @@ use directory::ServerId;
 use rand::{Rng, seq::SliceRandom};
 
 use super::Spell;
-use crate::{Fault, OnDisk, agenda::ms};
+use crate::{Fault, OnDisk, event_queue::ms};
 
 impl Spell<'_> {
     /// Three of a shard's voters go on without the other two. One of the three is then rolled back, with a

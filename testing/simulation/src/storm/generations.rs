@@ -14,7 +14,7 @@ use rand::{
 use rand_chacha::ChaCha8Rng;
 
 use super::{ACKED_WITHIN, Kind, Spell, WHOLE_WITHIN};
-use crate::{Fault, OnDisk, World, agenda::ms};
+use crate::{Fault, OnDisk, World, event_queue::ms};
 
 /// As many as a log can move without.
 const MAX_ABSENT: usize = 2;

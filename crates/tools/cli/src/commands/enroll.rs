@@ -18,7 +18,7 @@ use wire::PublicKey;
 
 use super::register::{register, register_if_reachable};
 use crate::{
-    draft::Draft,
+    atomic_file::AtomicFile,
     group::{Group, Target, unknown_vehicle},
     text::{self, count},
 };
@@ -212,7 +212,7 @@ fn enroll_fleet(
         out.display()
     );
     let applicants = read_csv(sites, csv, usual_home).with_context(|| csv.display().to_string())?;
-    let mut draft = Draft::of(out)?;
+    let mut draft = AtomicFile::of(out)?;
 
     let style =
         ProgressStyle::with_template("{wide_bar} {human_pos} of {human_len} vehicles, {eta} left")?;

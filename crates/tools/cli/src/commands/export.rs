@@ -6,7 +6,7 @@ use authority::Paths;
 use indicatif::{ProgressBar, ProgressStyle};
 
 use crate::{
-    draft::Draft,
+    atomic_file::AtomicFile,
     group::Target,
     readers::{self, Selection, Until},
     text::count,
@@ -26,7 +26,7 @@ pub struct Export {
 
 impl Export {
     pub fn run(self, paths: &Paths) -> anyhow::Result<()> {
-        let mut export = segments::Export::new(Draft::of(&self.file)?)?;
+        let mut export = segments::Export::new(AtomicFile::of(&self.file)?)?;
         let style = ProgressStyle::with_template("{spinner} {human_pos} reports in {elapsed}")?;
         let progress = ProgressBar::no_length().with_style(style);
         let mut group = self.target.connect(paths)?;

@@ -20,8 +20,8 @@ use signal_hook::consts::{SIGINT, SIGTERM};
 use wire::ShardId;
 
 use crate::{
+    atomic_file::AtomicFile,
     delivery::Delivery,
-    draft::Draft,
     group::Target,
     readers::{self, Selection, Until},
 };
@@ -193,7 +193,7 @@ impl Progress {
         let Some((file, _)) = &self.file else {
             return Ok(());
         };
-        let mut draft = Draft::of(file)?;
+        let mut draft = AtomicFile::of(file)?;
         self.confirmed
             .values()
             .try_for_each(|cursor| writeln!(draft, "{cursor}"))?;

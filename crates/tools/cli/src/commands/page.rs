@@ -23,7 +23,7 @@ impl Page {
         let page = page::Page {
             group: self.target.connect(paths)?,
             paths: paths.clone(),
-            stage: None,
+            controls: None,
         };
         println!("status page: {}", page.serve(self.listen)?);
         loop {

@@ -30,7 +30,7 @@ use crate::{
         ticker::{Ticker, say},
     },
     overview::Overview,
-    page::{self, Kill, Page, Stage},
+    page::{self, Controls, Kill, Page},
     text::count,
 };
 
@@ -91,12 +91,12 @@ impl Up {
         );
         let router = router::Config::load(&paths.router_config())?;
         let fleet = self.enroll_fleet(&authority)?;
-        let (stage, kills) = Stage::new();
+        let (controls, kills) = Controls::new();
         let group = Target::default().connect(paths)?;
         let page = Page {
             group,
             paths: paths.clone(),
-            stage: Some(stage.clone()),
+            controls: Some(controls.clone()),
         }
         .serve(self.page)?;
 
@@ -113,7 +113,7 @@ impl Up {
             ));
             say(&format!("status page: {page}"));
             say(&suggestions(paths)?);
-            running.watch(&router, fleet, &stage, &kills)?;
+            running.watch(&router, fleet, &controls, &kills)?;
         }
         drop(running);
         say(&format!(
@@ -248,7 +248,7 @@ impl Running<'_> {
         &mut self,
         router: &router::Config,
         fleet: Vec<Credentials>,
-        stage: &Stage,
+        controls: &Controls,
         kills: &Receiver<Kill>,
     ) -> anyhow::Result<()> {
         let tallies =
@@ -274,7 +274,7 @@ impl Running<'_> {
             self.obey(kills)?;
             if let Ok(tally) = tallies.try_recv() {
                 let tally = tally.context("the demo vehicles' socket failed")?;
-                stage.record(&tally);
+                controls.record(&tally);
                 self.follow_plan()?;
                 let routes =
                     router::Client::connect(router.control).and_then(|mut router| router.status());

@@ -2,7 +2,7 @@
 
 use authority::{Name, Paths};
 
-use crate::{dossier::Dossier, group::Target};
+use crate::{group::Target, vehicle_status::VehicleStatus};
 
 /// Show what the group knows of one vehicle: its last report, its key, and what it was last refused
 ///
@@ -20,7 +20,7 @@ pub struct Vehicle {
 
 impl Vehicle {
     pub fn run(self, paths: &Paths) -> anyhow::Result<()> {
-        let known = Dossier::gather(&mut self.target.connect(paths)?, paths, &self.name, 1)?;
+        let known = VehicleStatus::gather(&mut self.target.connect(paths)?, paths, &self.name, 1)?;
         if self.json {
             println!("{}", serde_json::to_string_pretty(&known)?);
         } else {

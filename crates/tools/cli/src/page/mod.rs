@@ -3,7 +3,7 @@
 //! It shows what its runner's credentials can read, so it is served only on loopback, and only under a
 //! random path. That path is what keeps out this machine's other users, and other sites open in the browser.
 
-mod stage;
+mod controls;
 
 use std::{
     net::{SocketAddr, TcpListener},
@@ -23,12 +23,12 @@ use axum::{
 use serde_json::{Value, json};
 use tokio::{runtime, task};
 
-use self::stage::Button;
-pub use self::stage::{Kill, Stage};
+use self::controls::Button;
+pub use self::controls::{Controls, Kill};
 use crate::{
-    dossier::{Dossier, excerpt},
     group::Group,
     overview::Overview,
+    vehicle_status::{VehicleStatus, excerpt},
 };
 
 pub const ANY_PORT: &str = "127.0.0.1:0";
@@ -42,7 +42,7 @@ pub struct Page {
     pub group: Group,
     pub paths: Paths,
     /// Only `up` has one. Without it the page can change nothing.
-    pub stage: Option<Arc<Stage>>,
+    pub controls: Option<Arc<Controls>>,
 }
 
 impl Page {
@@ -122,25 +122,28 @@ impl Page {
 
     /// Only vehicles know how long they wait, so this is `null` where they are not ours.
     fn seconds(&self) -> anyhow::Result<Value> {
-        Ok(json!(self.stage.as_ref().map(|stage| stage.seconds())))
+        Ok(json!(
+            self.controls.as_ref().map(|controls| controls.seconds())
+        ))
     }
 
     fn vehicle(&self, name: &Name) -> anyhow::Result<Value> {
-        let dossier = Dossier::gather(&mut self.group.clone(), &self.paths, name, REPORTS_SHOWN)?;
-        let reports = dossier
+        let status =
+            VehicleStatus::gather(&mut self.group.clone(), &self.paths, name, REPORTS_SHOWN)?;
+        let reports = status
             .reports
             .iter()
             .rev()
             .map(|it| (it.seq, it.received, excerpt(it)));
-        Ok(json!({ "lines": dossier.lines(), "reports": Vec::from_iter(reports) }))
+        Ok(json!({ "lines": status.lines(), "reports": Vec::from_iter(reports) }))
     }
 
     fn press(&self, button: Button) -> anyhow::Result<Value> {
-        let stage = self
-            .stage
+        let controls = self
+            .controls
             .as_ref()
             .context("only the page of `wrenfield up` has buttons")?;
-        Ok(stage
+        Ok(controls
             .press(button, &mut self.group.clone(), &self.paths)?
             .into())
     }

@@ -104,7 +104,7 @@ async function drawWaits() {
 }
 
 function showVehicle(lines, reports = []) {
-  byId("dossier").replaceChildren(...terms(lines));
+  byId("vehicle-status").replaceChildren(...terms(lines));
   byId("reports").replaceChildren(...reports.map(([seq, ms, text]) => row(seq, new Date(ms).toLocaleTimeString("en-GB"), text)));
 }
 
@@ -122,12 +122,12 @@ async function press({ target: button }) {
 }
 
 if (await ask("seconds")) {
-  byId("stage").hidden = false;
+  byId("controls").hidden = false;
   byId("name").value = "demo-1";
   document.querySelectorAll("button").forEach((button) => button.addEventListener("click", press));
   everySecond(drawWaits);
 } else {
-  byId("stage").remove();
+  byId("controls").remove();
 }
 everySecond(drawGroup, (error) => showCondition("unknown", error.message));
 everySecond(drawVehicle, (error) => showVehicle([["unknown", error.message]]));

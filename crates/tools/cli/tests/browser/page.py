@@ -51,7 +51,7 @@ def rates_by_site():
 def the_page_shows_a_working_group():
     see("condition", "healthy")
     see("now", r"[1-9]\d* acked/s")
-    see("dossier", r"through server \d in site \d")
+    see("vehicle-status", r"through server \d in site \d")
     see("reports", '"lat"')
     until("traffic at every site", lambda: len(rates_by_site()) == 3 and all(rates_by_site()))
 

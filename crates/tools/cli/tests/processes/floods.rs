@@ -37,7 +37,7 @@ fn vehicles_are_served_through_junk_and_hellos_from_forged_addresses() {
     let mut van = group.enroll("victim");
     van.report(group.server(VICTIM));
     let (packet, stranger) = (van.capture().bytes, written(&strangers_hello(&group)));
-    let mut gun = Gun::new(&group);
+    let mut injector = Injector::new(&group);
 
     survives(&group, DATAGRAMS, datagrams_taken, || {
         let mut junk = vec![0; rand::random_range(0..1400)];
@@ -45,7 +45,7 @@ fn vehicles_are_served_through_junk_and_hellos_from_forged_addresses() {
         let mut forged = packet.clone();
         forged[rand::random_range(0..packet.len())] ^= 1;
         for datagram in [&junk, &forged, &stranger] {
-            gun.fire(
+            injector.inject(
                 (
                     Ipv4Addr::from_bits(0x7f01_0000 | rand::random_range(0..1 << 16)),
                     9,
@@ -79,16 +79,16 @@ fn vehicles_are_served_through_strangers_and_replayed_hellos_with_valid_cookies(
     let mut hellos: Vec<_> = (0..256)
         .flat_map(|nth| [strangers_hello(&group), overheard(nth)])
         .collect();
-    let (mut gun, source) = (Gun::new(&group), ([127, 1, 0, 1], 9).into());
+    let (mut injector, source) = (Injector::new(&group), ([127, 1, 0, 1], 9).into());
 
     survives(&group, DATAGRAMS, datagrams_taken, || {
         for hello in &mut hellos {
-            hello.cookie = gun.cookie;
-            gun.fire(source, &written(hello));
+            hello.cookie = injector.cookie;
+            injector.inject(source, &written(hello));
         }
     });
     assert_ne!(
-        gun.cookie,
+        injector.cookie,
         wire::Cookie::default(),
         "the flood was too weak to be asked for a cookie"
     );
@@ -104,8 +104,8 @@ fn junk_hellos_from_a_carriers_address_do_not_shut_out_the_vehicles_behind_it() 
     );
     let mut junk = Vec::from_iter((0..512).map(|_| strangers_hello(&group)));
     // Vans have this address too, and ports that the system chooses, which are higher.
-    let mut guns =
-        Vec::from_iter((1..=16).map(|port| (Gun::new(&group), ([127, 0, 0, 1], port).into())));
+    let mut injectors =
+        Vec::from_iter((1..=16).map(|port| (Injector::new(&group), ([127, 0, 0, 1], port).into())));
     let turned_away = || {
         group
             .api(VICTIM)
@@ -121,10 +121,10 @@ fn junk_hellos_from_a_carriers_address_do_not_shut_out_the_vehicles_behind_it() 
         let (_flooding, ended) = mpsc::channel::<()>();
         scope.spawn(move || {
             while ended.try_recv() != Err(mpsc::TryRecvError::Disconnected) {
-                for (gun, source) in &mut guns {
+                for (injector, source) in &mut injectors {
                     for hello in &mut junk {
-                        hello.cookie = gun.cookie;
-                        gun.fire(*source, &written(hello));
+                        hello.cookie = injector.cookie;
+                        injector.inject(*source, &written(hello));
                     }
                 }
             }
@@ -271,7 +271,7 @@ fn datagrams_taken(group: &Group) -> u64 {
 }
 
 /// Stands in the router's place, so it can claim any source address and still hear the replies.
-struct Gun {
+struct Injector {
     socket: UdpSocket,
     victim: SocketAddr,
     cookie: wire::Cookie,
@@ -280,7 +280,7 @@ struct Gun {
     credit: usize,
 }
 
-impl Gun {
+impl Injector {
     fn new(group: &Group) -> Self {
         let socket = UdpSocket::bind("127.0.0.1:0").unwrap();
         socket.set_nonblocking(true).unwrap();
@@ -294,7 +294,7 @@ impl Gun {
     }
 
     /// At most 64,000 a second, which is several times the hellos that a server can work through.
-    fn fire(&mut self, source: SocketAddr, datagram: &[u8]) {
+    fn inject(&mut self, source: SocketAddr, datagram: &[u8]) {
         let header = proxy::Header {
             source,
             destination: self.victim,

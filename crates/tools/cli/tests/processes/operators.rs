@@ -31,11 +31,11 @@ fn vehicle_says_where_it_was_last_heard_and_why_it_was_then_refused() {
     group.run("revoke van");
     van.queue();
     let refused = "through server 3 in site 2: it has been revoked";
-    let dossier = wait_for("the refusal", || {
+    let status = wait_for("the refusal", || {
         van.step(group.server(3));
-        Some(group.run("vehicle van")).filter(|dossier| dossier.contains(refused))
+        Some(group.run("vehicle van")).filter(|status| status.contains(refused))
     });
-    assert_mentions(&dossier, &["REVOKED", "through server 5 in site 3"]);
+    assert_mentions(&status, &["REVOKED", "through server 5 in site 3"]);
 }
 
 #[test]

@@ -2,13 +2,13 @@
 
 use super::{Check, Findings, finding::Victim};
 use crate::{
+    context::RunContext,
+    history::History,
     record::{Attack, Item},
-    scene::Scene,
-    story::Story,
 };
 
-pub(super) fn check_vehicle(scene: &Scene, story: &Story, findings: &mut Findings) {
-    for answer in &story.answers {
+pub(super) fn check_vehicle(context: &RunContext, history: &History, findings: &mut Findings) {
+    for answer in &history.answers {
         let Some((_, packet)) = answer.packet else {
             continue;
         };
@@ -17,16 +17,20 @@ pub(super) fn check_vehicle(scene: &Scene, story: &Story, findings: &mut Finding
         if got > sent {
             let evidence = format!(
                 "a packet of {sent} bytes drew an ack of {got} at {}",
-                scene.clock(answer.at)
+                context.clock(answer.at)
             );
-            findings.fail(Check::NoAmplification, story, evidence);
+            findings.fail(Check::NoAmplification, history, evidence);
         }
     }
 }
 
 /// `attacks` is all that happened at one address. Its balance must never go into profit, which also
 /// catches two short replies to one datagram.
-pub(super) fn check_attacker(scene: &Scene, attacks: &[Item<Attack>], findings: &mut Findings) {
+pub(super) fn check_attacker(
+    context: &RunContext,
+    attacks: &[Item<Attack>],
+    findings: &mut Findings,
+) {
     let (mut sent, mut got) = (0, 0);
     for item in attacks {
         match item.what {
@@ -37,7 +41,7 @@ pub(super) fn check_attacker(scene: &Scene, attacks: &[Item<Attack>], findings: 
             Attack::Answered(datagram) => got += u64::from(datagram.bytes),
         }
         if got > sent {
-            let (address, at) = (item.subject, scene.clock(item.at));
+            let (address, at) = (item.subject, context.clock(item.at));
             let evidence = format!(
                 "by {at} the attacker's address {address} had sent {sent} bytes and got {got}"
             );

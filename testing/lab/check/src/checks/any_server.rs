@@ -10,9 +10,9 @@ use wire::{Epoch, ShardId};
 
 use super::{Check, Findings, finding::Victim, old_keys::GRACE};
 use crate::{
+    context::RunContext,
+    history::History,
     record::{Ack, Key, Outcome, Reply, Seen, Time},
-    scene::Scene,
-    story::Story,
 };
 
 /// A nonce starts with the range that its server process was granted.
@@ -32,10 +32,15 @@ struct Refusal {
 }
 
 impl Epochs {
-    pub(super) fn vehicle(&mut self, scene: &Scene, story: &Story, findings: &mut Findings) {
-        let shard = story.session.shard();
+    pub(super) fn vehicle(
+        &mut self,
+        context: &RunContext,
+        history: &History,
+        findings: &mut Findings,
+    ) {
+        let shard = history.session.shard();
         let mut takers = Vec::new();
-        for answer in story.answers.iter().filter(|answer| answer.took_key()) {
+        for answer in history.answers.iter().filter(|answer| answer.took_key()) {
             if let Some((sent, _)) = answer.packet {
                 self.note_taken((shard, answer.ack.key.epoch), [answer.at, sent]);
             }
@@ -58,7 +63,7 @@ impl Epochs {
         );
 
         let mut handshakes = 0;
-        for item in story.seen {
+        for item in history.seen {
             match item.what {
                 Seen::Welcomed => handshakes += 1,
                 Seen::Reply(_, Reply::Expired(epoch))
@@ -73,7 +78,7 @@ impl Epochs {
                     self.refusals.push(Refusal {
                         at: item.at,
                         epoch: (shard, epoch),
-                        victim: story.into(),
+                        victim: history.into(),
                     });
                 }
                 Seen::Reply(
@@ -83,10 +88,10 @@ impl Epochs {
                         ..
                     }),
                 ) if handshakes <= 1 => {
-                    let at = scene.clock(item.at);
+                    let at = context.clock(item.at);
                     let evidence =
                         format!("at {at} a server called the key of its only handshake superseded");
-                    findings.fail(Check::AnyServer, story, evidence);
+                    findings.fail(Check::AnyServer, history, evidence);
                 }
                 _ => {}
             }
@@ -106,7 +111,7 @@ impl Epochs {
         self.refusals.extend(other.refusals);
     }
 
-    pub(super) fn conclude(mut self, scene: &Scene, findings: &mut Findings) {
+    pub(super) fn conclude(mut self, context: &RunContext, findings: &mut Findings) {
         self.refusals
             .sort_unstable_by_key(|refusal| (refusal.at, refusal.victim.0));
         for Refusal {
@@ -119,7 +124,7 @@ impl Epochs {
                 && first < at
                 && at + GRACE < last
             {
-                let [at, first, last] = [at, first, last].map(|time| scene.clock(time));
+                let [at, first, last] = [at, first, last].map(|time| context.clock(time));
                 let evidence = format!(
                     "at {at} a server called epoch {epoch} expired, which shard {shard} took from {first} to {last}"
                 );

@@ -4,7 +4,7 @@ use serde::Serialize;
 use wire::SessionId;
 use workload::Vehicle;
 
-use crate::story::Story;
+use crate::history::History;
 
 /// One bug can fail millions of sessions. The first few show it, and the rest are only counted.
 const FAILURES_KEPT: usize = 10;
@@ -88,9 +88,9 @@ pub struct Failure {
 #[derive(Clone, Copy)]
 pub(super) struct Victim(pub(super) Option<(Vehicle, SessionId)>);
 
-impl From<&Story<'_>> for Victim {
-    fn from(story: &Story) -> Self {
-        Self(Some((story.vehicle, story.session)))
+impl From<&History<'_>> for Victim {
+    fn from(history: &History) -> Self {
+        Self(Some((history.vehicle, history.session)))
     }
 }
 

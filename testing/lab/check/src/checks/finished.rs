@@ -3,43 +3,43 @@
 
 use super::{Check, Findings, finding::Victim};
 use crate::{
+    context::RunContext,
+    history::History,
     record::{Note, Seen},
-    scene::Scene,
-    story::Story,
 };
 
-pub(super) fn check_vehicle(scene: &Scene, story: &Story, findings: &mut Findings) {
+pub(super) fn check_vehicle(context: &RunContext, history: &History, findings: &mut Findings) {
     let (mut due, mut acked) = (Vec::new(), 0);
-    for item in story.seen {
+    for item in history.seen {
         match item.what {
             Seen::Due { .. } => due.push(item.at),
-            Seen::Acked { reports } if item.at <= scene.end => acked = reports.max(acked),
+            Seen::Acked { reports } if item.at <= context.end => acked = reports.max(acked),
             _ => {}
         }
     }
     findings.examined(Check::AllAcknowledged, due.len());
     if let Some(&oldest) = due.get(acked as usize) {
-        let (left, oldest) = (due.len() as u64 - acked, scene.clock(oldest));
+        let (left, oldest) = (due.len() as u64 - acked, context.clock(oldest));
         let evidence = format!(
             "it still held {left} of its reports when the drain ended, the oldest due at {oldest}"
         );
-        findings.fail(Check::AllAcknowledged, story, evidence);
+        findings.fail(Check::AllAcknowledged, history, evidence);
     }
 }
 
-pub(super) fn check_run(scene: &Scene, vehicles: u64, findings: &mut Findings) {
-    let fleet = scene.workload.vehicle_count();
-    if scene.founded && vehicles < fleet.into() {
+pub(super) fn check_run(context: &RunContext, vehicles: u64, findings: &mut Findings) {
+    let fleet = context.workload.vehicle_count();
+    if context.founded && vehicles < fleet.into() {
         let evidence = format!("only {vehicles} of the {fleet} vehicles are in the record");
         findings.fail(Check::AllAcknowledged, Victim(None), evidence);
     }
-    for note in scene.notes {
+    for note in context.notes {
         match note {
             Note::Usage(_) => findings.examined(Check::NoSurprises, 1),
             Note::Exited { at, server, how } => {
                 let evidence = format!(
                     "server {server} exited unasked at {}: {how}",
-                    scene.clock(*at)
+                    context.clock(*at)
                 );
                 findings.fail(Check::NoSurprises, Victim(None), evidence);
             }

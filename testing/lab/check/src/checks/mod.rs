@@ -16,9 +16,9 @@ pub use finding::{Check, Failure, Finding, Status};
 use finding::Findings;
 
 use crate::{
+    context::RunContext,
+    history::History,
     record::{Attack, Item},
-    scene::Scene,
-    story::Story,
 };
 
 /// What the checks have gathered from some part of a record.
@@ -32,22 +32,22 @@ pub(crate) struct Evidence {
 }
 
 impl Evidence {
-    pub(crate) fn vehicle(&mut self, scene: &Scene, story: &Story) {
+    pub(crate) fn vehicle(&mut self, context: &RunContext, history: &History) {
         self.vehicles += 1;
         let findings = &mut self.findings;
-        saved::check(scene, story, findings);
-        once::check(scene, story, findings);
-        self.nonces.vehicle(story);
-        self.epochs.vehicle(scene, story, findings);
-        old_keys::check(scene, story, findings);
-        order::check(scene, story, findings);
-        amplification::check_vehicle(scene, story, findings);
-        finished::check_vehicle(scene, story, findings);
+        saved::check(context, history, findings);
+        once::check(context, history, findings);
+        self.nonces.vehicle(history);
+        self.epochs.vehicle(context, history, findings);
+        old_keys::check(context, history, findings);
+        order::check(context, history, findings);
+        amplification::check_vehicle(context, history, findings);
+        finished::check_vehicle(context, history, findings);
     }
 
-    pub(crate) fn attacker(&mut self, scene: &Scene, attacks: &[Item<Attack>]) {
+    pub(crate) fn attacker(&mut self, context: &RunContext, attacks: &[Item<Attack>]) {
         self.nonces.attacker(attacks);
-        amplification::check_attacker(scene, attacks, &mut self.findings);
+        amplification::check_attacker(context, attacks, &mut self.findings);
     }
 
     pub(crate) fn merge(&mut self, other: Self) {
@@ -57,16 +57,16 @@ impl Evidence {
         self.epochs.merge(other.epochs);
     }
 
-    pub(crate) fn conclude(self, scene: &Scene) -> Vec<Finding> {
+    pub(crate) fn conclude(self, context: &RunContext) -> Vec<Finding> {
         let Self {
             mut findings,
             vehicles,
             nonces,
             epochs,
         } = self;
-        nonces.conclude(scene, &mut findings);
-        epochs.conclude(scene, &mut findings);
-        finished::check_run(scene, vehicles, &mut findings);
+        nonces.conclude(context, &mut findings);
+        epochs.conclude(context, &mut findings);
+        finished::check_run(context, vehicles, &mut findings);
         findings.into_list()
     }
 }

@@ -12,9 +12,9 @@ use workload::Vehicle;
 
 use super::{Check, Findings, finding::Victim};
 use crate::{
+    context::RunContext,
+    history::History,
     record::{Attack, Datagram, Item, Nonce, Seen, Time},
-    scene::Scene,
-    story::Story,
 };
 
 /// Every sealed datagram, in a pile for each value of its nonce's last byte, so that the piles can be
@@ -46,11 +46,11 @@ impl Default for Sealed {
 }
 
 impl Sealed {
-    pub(super) fn vehicle(&mut self, story: &Story) {
-        self.sessions.push((story.vehicle, story.session));
-        for item in story.seen {
+    pub(super) fn vehicle(&mut self, history: &History) {
+        self.sessions.push((history.vehicle, history.session));
+        for item in history.seen {
             if let Seen::Reply(datagram, _) | Seen::ReplayAnswered { datagram, .. } = &item.what {
-                self.add(item.at, story.vehicle, datagram);
+                self.add(item.at, history.vehicle, datagram);
             }
         }
     }
@@ -82,11 +82,11 @@ impl Sealed {
             .for_each(|(ours, theirs)| ours.extend(theirs));
     }
 
-    pub(super) fn conclude(mut self, scene: &Scene, findings: &mut Findings) {
+    pub(super) fn conclude(mut self, context: &RunContext, findings: &mut Findings) {
         self.sessions.par_sort_unstable();
         let findings = Mutex::new(findings);
         self.piles.into_par_iter().for_each(|pile| {
-            let found = search(scene, &self.sessions, pile);
+            let found = search(context, &self.sessions, pile);
             findings
                 .lock()
                 .expect("no search has panicked")
@@ -95,7 +95,7 @@ impl Sealed {
     }
 }
 
-fn search(scene: &Scene, sessions: &[(Vehicle, SessionId)], mut pile: Vec<Use>) -> Findings {
+fn search(context: &RunContext, sessions: &[(Vehicle, SessionId)], mut pile: Vec<Use>) -> Findings {
     let mut findings = Findings::default();
     pile.sort_unstable_by_key(|used| (used.nonce, used.at, used.vehicle));
     for uses in pile.chunk_by(|a, b| a.nonce == b.nonce) {
@@ -105,8 +105,8 @@ fn search(scene: &Scene, sessions: &[(Vehicle, SessionId)], mut pile: Vec<Use>) 
             continue;
         };
         let describe = |&Use { at, vehicle, .. }: &Use| match vehicle {
-            ATTACKER => format!("to an attacker at {}", scene.clock(at)),
-            _ => format!("to vehicle {vehicle} at {}", scene.clock(at)),
+            ATTACKER => format!("to an attacker at {}", context.clock(at)),
+            _ => format!("to vehicle {vehicle} at {}", context.clock(at)),
         };
         let (nonce, first_use, second_use) =
             (hex::encode(first.nonce), describe(first), describe(second));

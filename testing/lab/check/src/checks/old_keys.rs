@@ -8,9 +8,9 @@ use std::time::Duration;
 
 use super::{Check, Findings};
 use crate::{
+    context::RunContext,
+    history::History,
     record::{Key, Packet, Seen, Time},
-    scene::Scene,
-    story::Story,
 };
 
 pub(super) const GRACE: Duration = Duration::from_secs(10);
@@ -21,8 +21,8 @@ struct Life {
     replaced_by: &'static str,
 }
 
-pub(super) fn check(scene: &Scene, story: &Story, findings: &mut Findings) {
-    let lives = lives(scene, story);
+pub(super) fn check(context: &RunContext, history: &History, findings: &mut Findings) {
+    let lives = lives(context, history);
     let outlived = |key: Key, reached: Time| {
         lives
             .iter()
@@ -31,7 +31,7 @@ pub(super) fn check(scene: &Scene, story: &Story, findings: &mut Findings) {
     };
 
     let mut offline = false;
-    for item in story.seen {
+    for item in history.seen {
         let tried = match &item.what {
             Seen::Sent(packet) if !offline => outlived(packet.key, arrival(item.at, packet)),
             Seen::Replayed(key) => outlived(*key, item.at),
@@ -44,7 +44,7 @@ pub(super) fn check(scene: &Scene, story: &Story, findings: &mut Findings) {
         findings.examined(Check::OldKeys, tried.iter().count());
     }
 
-    for answer in story.answers.iter().filter(|answer| answer.took_key()) {
+    for answer in history.answers.iter().filter(|answer| answer.took_key()) {
         if let Some(reached) = answer
             .replayed
             .or(answer.packet.map(|(sent, packet)| arrival(sent, packet)))
@@ -53,7 +53,7 @@ pub(super) fn check(scene: &Scene, story: &Story, findings: &mut Findings) {
             let evidence = format!(
                 "its key of epoch {} was replaced at {} by {}, yet a {} that came {:.3} s later was acknowledged",
                 life.key.epoch,
-                scene.clock(life.replaced),
+                context.clock(life.replaced),
                 life.replaced_by,
                 if answer.replayed.is_some() {
                     "replay"
@@ -62,7 +62,7 @@ pub(super) fn check(scene: &Scene, story: &Story, findings: &mut Findings) {
                 },
                 reached.since(life.replaced).as_secs_f64(),
             );
-            findings.fail(Check::OldKeys, story, evidence);
+            findings.fail(Check::OldKeys, history, evidence);
         }
     }
 }
@@ -73,24 +73,24 @@ fn arrival(sent: Time, packet: &Packet) -> Time {
 }
 
 /// The session's keys, oldest first.
-fn lives(scene: &Scene, story: &Story) -> Vec<Life> {
+fn lives(context: &RunContext, history: &History) -> Vec<Life> {
     let mut lives: Vec<Life> = Vec::new();
-    for item in story.seen {
+    for item in history.seen {
         if let Seen::Sent(Packet { key, .. }) = item.what
             && !lives.iter().rev().any(|life| life.key == key)
         {
             let mut life = Life {
                 key,
-                replaced: item.at + scene.workload.cluster.rekey_period,
+                replaced: item.at + context.workload.cluster.rekey_period,
                 replaced_by: "age",
             };
-            for rekey in scene.rekeys.iter().filter(|rekey| rekey.start > item.at) {
+            for rekey in context.rekeys.iter().filter(|rekey| rekey.start > item.at) {
                 life.replace(rekey.end, "a forced rekey");
             }
             lives.push(life);
         }
     }
-    for answer in story.answers.iter().filter(|answer| answer.took_key()) {
+    for answer in history.answers.iter().filter(|answer| answer.took_key()) {
         let older = lives
             .iter()
             .rposition(|life| life.key == answer.ack.key)

@@ -4,16 +4,16 @@
 //! who won the race. And no report may be read back under two sequence numbers.
 
 use super::{Check, Findings};
-use crate::{record::Outcome, scene::Scene, story::Story};
+use crate::{context::RunContext, history::History, record::Outcome};
 
-pub(super) fn check(scene: &Scene, story: &Story, findings: &mut Findings) {
-    check_acks(scene, story, findings);
-    check_queries(scene, story, findings);
+pub(super) fn check(context: &RunContext, history: &History, findings: &mut Findings) {
+    check_acks(context, history, findings);
+    check_queries(context, history, findings);
 }
 
-fn check_acks(scene: &Scene, story: &Story, findings: &mut Findings) {
+fn check_acks(context: &RunContext, history: &History, findings: &mut Findings) {
     let mut claims = Vec::new();
-    for answer in &story.answers {
+    for answer in &history.answers {
         if let Outcome::Saved { first_now, now, .. } = answer.ack.outcome {
             claims
                 .extend((first_now..first_now.saturating_add(now.into())).map(|seq| (seq, answer)));
@@ -28,23 +28,23 @@ fn check_acks(scene: &Scene, story: &Story, findings: &mut Findings) {
             .iter()
             .find(|(_, other)| other.datagram != first.datagram)
         {
-            let (first, second) = (scene.clock(first.at), scene.clock(second.at));
+            let (first, second) = (context.clock(first.at), context.clock(second.at));
             let evidence = format!(
                 "report {seq} was \"saved now\" at {first}, and by another datagram at {second}"
             );
-            findings.fail(Check::SavedOnce, story, evidence);
+            findings.fail(Check::SavedOnce, history, evidence);
         }
     }
 }
 
-fn check_queries(scene: &Scene, story: &Story, findings: &mut Findings) {
-    for (began, query) in story.queries() {
+fn check_queries(context: &RunContext, history: &History, findings: &mut Findings) {
+    for (began, query) in history.queries() {
         // An earlier run's reports may well have had the same counters.
         let ours = query
             .answer
             .iter()
             .flatten()
-            .filter(|report| report.seq >= story.first_seq());
+            .filter(|report| report.seq >= history.first_seq());
         let mut reports: Vec<_> = ours
             .map(|report| ((report.counter, report.digest), report.seq))
             .collect();
@@ -53,9 +53,9 @@ fn check_queries(scene: &Scene, story: &Story, findings: &mut Findings) {
         if let Some([(_, first), (_, second)]) = reports.array_windows().find(|[a, b]| a.0 == b.0) {
             let evidence = format!(
                 "a query at {} has one report as both {first} and {second}",
-                scene.clock(began)
+                context.clock(began)
             );
-            findings.fail(Check::StoredOnce, story, evidence);
+            findings.fail(Check::StoredOnce, history, evidence);
         }
     }
 }

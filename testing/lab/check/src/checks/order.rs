@@ -2,26 +2,26 @@
 
 use super::{Check, Findings};
 use crate::{
+    context::RunContext,
+    history::History,
     record::{self, Asked, Returned, Time},
-    scene::Scene,
-    story::Story,
 };
 
-pub(super) fn check(scene: &Scene, story: &Story, findings: &mut Findings) {
-    for (began, query) in story.queries() {
+pub(super) fn check(context: &RunContext, history: &History, findings: &mut Findings) {
+    for (began, query) in history.queries() {
         let Ok(reports) = &query.answer else { continue };
         findings.examined(Check::InOrder, reports.len());
         let ended = began + query.took();
         let problem = out_of_sequence(query.asked, reports).or_else(|| {
             reports
                 .iter()
-                .find_map(|report| not_as_sent(scene, story, report, ended))
+                .find_map(|report| not_as_sent(context, history, report, ended))
         });
         if let Some(problem) = problem {
             findings.fail(
                 Check::InOrder,
-                story,
-                format!("a query at {} {problem}", scene.clock(began)),
+                history,
+                format!("a query at {} {problem}", context.clock(began)),
             );
         }
     }
@@ -46,8 +46,8 @@ fn out_of_sequence(asked: Asked, reports: &[Returned]) -> Option<String> {
 }
 
 fn not_as_sent(
-    scene: &Scene,
-    story: &Story,
+    context: &RunContext,
+    history: &History,
     &Returned {
         seq,
         counter,
@@ -55,15 +55,20 @@ fn not_as_sent(
     }: &Returned,
     by: Time,
 ) -> Option<String> {
-    let expected = seq.checked_sub(story.first_seq())?;
+    let expected = seq.checked_sub(history.first_seq())?;
     let mut buffer = [0; _];
     match counter.filter(|&counter| {
-        digest == record::digest(scene.workload.payload(story.vehicle, counter, &mut buffer))
+        digest
+            == record::digest(
+                context
+                    .workload
+                    .payload(history.vehicle, counter, &mut buffer),
+            )
     }) {
         Some(counter) if counter != expected => Some(format!(
             "has the vehicle's report {counter} as number {seq}, where its report {expected} belongs"
         )),
-        Some(_) if seq < story.sent.by(by) => None,
+        Some(_) if seq < history.sent.by(by) => None,
         _ => Some(format!(
             "has bytes as report {seq} that the vehicle never sent"
         )),

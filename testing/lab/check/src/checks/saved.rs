@@ -9,54 +9,54 @@ use workload::ServerName;
 
 use super::{Check, Findings};
 use crate::{
+    context::RunContext,
+    history::History,
     record::{Asked, Outcome, Returned, Seen},
-    scene::Scene,
-    story::Story,
 };
 
 const COPIES: usize = 3;
 
-pub(super) fn check(scene: &Scene, story: &Story, findings: &mut Findings) {
-    check_queries(scene, story, findings);
-    check_disks(scene, story, findings);
-    check_acks(scene, story, findings);
+pub(super) fn check(context: &RunContext, history: &History, findings: &mut Findings) {
+    check_queries(context, history, findings);
+    check_disks(context, history, findings);
+    check_acks(context, history, findings);
 }
 
-fn check_queries(scene: &Scene, story: &Story, findings: &mut Findings) {
+fn check_queries(context: &RunContext, history: &History, findings: &mut Findings) {
     let mut audited = false;
-    for (began, query) in story.queries() {
+    for (began, query) in history.queries() {
         audited |= query.audit;
         let what = || {
             format!(
                 "{} at {}",
                 if query.audit { "the audit" } else { "a query" },
-                scene.clock(began)
+                context.clock(began)
             )
         };
         match &query.answer {
             Ok(reports) => {
                 findings.examined(Check::ReadBack, 1);
-                let acknowledged = story.acknowledged.before(began);
+                let acknowledged = history.acknowledged.before(began);
                 if let Some(seq) = first_omitted(query.asked, reports, acknowledged) {
                     let evidence = format!(
                         "{} omits report {seq}, though {acknowledged} were acknowledged",
                         what()
                     );
-                    findings.fail(Check::ReadBack, story, evidence);
+                    findings.fail(Check::ReadBack, history, evidence);
                 }
             }
             Err(error) if query.audit => findings.fail(
                 Check::ReadBack,
-                story,
+                history,
                 format!("{} failed: {error}", what()),
             ),
             Err(_) => {}
         }
     }
-    if !audited && story.acknowledged.last() > 0 && scene.workload.is_audited(story.vehicle) {
+    if !audited && history.acknowledged.last() > 0 && context.workload.is_audited(history.vehicle) {
         findings.fail(
             Check::ReadBack,
-            story,
+            history,
             "the audit never read it back".to_owned(),
         );
     }
@@ -77,20 +77,20 @@ fn first_omitted(asked: Asked, reports: &[Returned], acknowledged: u64) -> Optio
     (from..acknowledged).find(|seq| returned.binary_search(seq).is_err())
 }
 
-fn check_disks(scene: &Scene, story: &Story, findings: &mut Findings) {
-    for survey in &scene.surveys {
-        let acknowledged = story.acknowledged.before(survey.at);
+fn check_disks(context: &RunContext, history: &History, findings: &mut Findings) {
+    for survey in &context.surveys {
+        let acknowledged = history.acknowledged.before(survey.at);
         let mut holders = Vec::new();
-        for copy in scene
-            .copies_of(story.session)
+        for copy in context
+            .copies_of(history.session)
             .filter(|copy| copy.survey == survey.id)
         {
-            if !story.could_be_at(copy.position, scene.end.max(survey.at)) {
+            if !history.could_be_at(copy.position, context.end.max(survey.at)) {
                 let (server, reports) = (copy.server, copy.position.next);
                 let evidence = format!(
                     "server {server} holds {reports} reports that are not those that were sent"
                 );
-                findings.fail(Check::OnDisks, story, evidence);
+                findings.fail(Check::OnDisks, history, evidence);
             } else if copy.position.next >= acknowledged {
                 holders.push(copy.server);
             }
@@ -103,10 +103,10 @@ fn check_disks(scene: &Scene, story: &Story, findings: &mut Findings) {
             let names: Vec<_> = holders.iter().map(ServerName::to_string).collect();
             let evidence = format!(
                 "{acknowledged} reports were acknowledged by {}, and the disks that held them were [{}]",
-                scene.clock(survey.at),
+                context.clock(survey.at),
                 names.join(", ")
             );
-            findings.fail(Check::OnDisks, story, evidence);
+            findings.fail(Check::OnDisks, history, evidence);
         }
     }
 }
@@ -116,17 +116,17 @@ fn are_enough<'a>(servers: impl Iterator<Item = &'a ServerName> + Clone) -> bool
     sites().count() >= COPIES && sites().min() != sites().max()
 }
 
-fn check_acks(scene: &Scene, story: &Story, findings: &mut Findings) {
-    for answer in &story.answers {
+fn check_acks(context: &RunContext, history: &History, findings: &mut Findings) {
+    for answer in &history.answers {
         if let (Outcome::Gap, Some((sent, packet))) = (answer.ack.outcome, answer.packet)
-            && packet.first_seq <= story.acknowledged.before(sent)
+            && packet.first_seq <= history.acknowledged.before(sent)
         {
-            let (at, acknowledged) = (scene.clock(answer.at), story.acknowledged.before(sent));
+            let (at, acknowledged) = (context.clock(answer.at), history.acknowledged.before(sent));
             let evidence = format!(
                 "an ack at {at} finds a gap before report {}, but {acknowledged} were acknowledged before its packet was sent",
                 packet.first_seq
             );
-            findings.fail(Check::TrueAcks, story, evidence);
+            findings.fail(Check::TrueAcks, history, evidence);
         }
         let Some(position) = answer.position() else {
             continue;
@@ -137,13 +137,13 @@ fn check_acks(scene: &Scene, story: &Story, findings: &mut Findings) {
                 "it answers packet {}, which was never sent",
                 answer.ack.packet
             ),
-            Some(_) if !story.could_be_at(position, answer.at) => {
+            Some(_) if !history.could_be_at(position, answer.at) => {
                 "they are not those that were sent".to_owned()
             }
-            Some((sent, _)) if position.next < story.acknowledged.before(sent) => {
+            Some((sent, _)) if position.next < history.acknowledged.before(sent) => {
                 format!(
                     "{} were acknowledged before its packet was sent",
-                    story.acknowledged.before(sent)
+                    history.acknowledged.before(sent)
                 )
             }
             Some((_, packet)) => {
@@ -156,22 +156,22 @@ fn check_acks(scene: &Scene, story: &Story, findings: &mut Findings) {
         };
         let evidence = format!(
             "an ack at {} counts {} reports, but {problem}",
-            scene.clock(answer.at),
+            context.clock(answer.at),
             position.next
         );
-        findings.fail(Check::TrueAcks, story, evidence);
+        findings.fail(Check::TrueAcks, history, evidence);
     }
 
     // The vehicle's library is part of the product too: it must keep a report until it has the ack.
-    for item in story.seen {
+    for item in history.seen {
         if let Seen::Acked { reports } = item.what
-            && story.first_seq().saturating_add(reports) > story.acknowledged.by(item.at)
+            && history.first_seq().saturating_add(reports) > history.acknowledged.by(item.at)
         {
             let evidence = format!(
                 "at {} the vehicle let go of {reports} reports with no ack",
-                scene.clock(item.at)
+                context.clock(item.at)
             );
-            return findings.fail(Check::TrueAcks, story, evidence);
+            return findings.fail(Check::TrueAcks, history, evidence);
         }
     }
 }

@@ -6,7 +6,7 @@ use serde::Serialize;
 use workload::{Action, ClockOf, Disk, Event, Run, ServerName, Workload};
 
 use super::Second;
-use crate::scene::Scene;
+use crate::context::RunContext;
 
 /// A queue is normal if it holds no more than the reports of this long, plus a round trip. The run's own usual
 /// queue would be no yardstick: a group that is behind from start to finish would pass for recovered at once.
@@ -32,19 +32,19 @@ pub struct Fault {
     pub worst_second_p99_ms: Option<f64>,
 }
 
-pub(super) fn list(scene: &Scene, seconds: &[Second]) -> Vec<Fault> {
-    let normal = normal_queue(scene.workload, seconds);
-    let runs = scene.timeline.runs.iter().zip(&scene.spans);
+pub(super) fn list(context: &RunContext, seconds: &[Second]) -> Vec<Fault> {
+    let normal = normal_queue(context.workload, seconds);
+    let runs = context.timeline.runs.iter().zip(&context.spans);
     runs.map(|(run, span)| {
-        let event = &scene.workload.events[run.event];
-        let until_s = scene.seconds(span.end);
+        let event = &context.workload.events[run.event];
+        let until_s = context.seconds(span.end);
         // The record ends when the queue does, so its last second stands for all later ones.
         let after = &seconds[(until_s as usize).min(seconds.len().saturating_sub(1))..];
         let recovered = after
             .iter()
             .find(|second| online_queue(second) <= normal)
             .filter(|_| event.lasts.is_some());
-        let felt = scene.seconds(span.start) as usize..(until_s + AFTERMATH_S) as usize;
+        let felt = context.seconds(span.start) as usize..(until_s + AFTERMATH_S) as usize;
         let p99s = seconds
             .iter()
             .filter(|it| felt.contains(&it.second))
@@ -53,7 +53,7 @@ pub(super) fn list(scene: &Scene, seconds: &[Second]) -> Vec<Fault> {
             worst_second_p99_ms: p99s.reduce(f64::max),
             event: run.event + 1,
             what: describe(event, run),
-            from_s: scene.seconds(span.start),
+            from_s: context.seconds(span.start),
             until_s,
             healed: event.lasts.is_some(),
             queue_normal_after_s: recovered

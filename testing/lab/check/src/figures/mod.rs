@@ -17,9 +17,9 @@ pub(crate) use waits::{ByClass, Second};
 
 use crate::{
     Check, Finding,
+    context::RunContext,
+    history::History,
     record::{Attack, AttackKind, Item, Note, Usage},
-    scene::Scene,
-    story::Story,
 };
 
 /// Scripts rely on the names of these fields, as the keys of `result.json`.
@@ -95,9 +95,9 @@ pub(crate) struct Tally {
 }
 
 impl Tally {
-    pub(crate) fn vehicle(&mut self, scene: &Scene, story: &Story) {
-        self.waits.vehicle(scene, story);
-        self.traffic.vehicle(scene, story);
+    pub(crate) fn vehicle(&mut self, context: &RunContext, history: &History) {
+        self.waits.vehicle(context, history);
+        self.traffic.vehicle(context, history);
     }
 
     pub(crate) fn attacker(&mut self, attacks: &[Item<Attack>]) {
@@ -109,13 +109,13 @@ impl Tally {
         self.traffic.merge(other.traffic);
     }
 
-    pub(crate) fn conclude(self, scene: &Scene, findings: &[Finding]) -> Figures {
+    pub(crate) fn conclude(self, context: &RunContext, findings: &[Finding]) -> Figures {
         let Self { waits, traffic } = self;
         let per_second = waits.per_second();
         let due = per_second.iter().map(|second| second.due).sum();
         let acked = per_second.iter().map(|second| second.acks).sum();
         let usages = || {
-            scene.notes.iter().filter_map(|note| {
+            context.notes.iter().filter_map(|note| {
                 if let Note::Usage(it) = note {
                     Some(it)
                 } else {
@@ -128,7 +128,7 @@ impl Tally {
             usages().map(field).reduce(|a, b| a?.checked_add(b?))?
         };
         let per_report = |total: Option<u64>| ratio(total?, acked);
-        let in_archive = scene.notes.iter().find_map(|note| match *note {
+        let in_archive = context.notes.iter().find_map(|note| match *note {
             Note::Archive {
                 reports,
                 bytes,
@@ -188,14 +188,14 @@ impl Tally {
                 stored_bytes: per_report(stored_bytes),
                 archived_bytes: per_report(stored_bytes.map(|_| only_in_archive_bytes)),
             },
-            disk: disk::Disk::from_notes(scene.notes),
+            disk: disk::Disk::from_notes(context.notes),
             packet_overhead_bytes: traffic.overheads.median(),
             ack_bytes: traffic.ack_sizes.median(),
             stored_under_two_sessions: findings[Check::StoredOnce as usize].failed,
             attacks: traffic.attacks,
             bytes_from_attackers: traffic.bytes_from_attackers,
             bytes_to_attackers: traffic.bytes_to_attackers,
-            faults: faults::list(scene, &per_second),
+            faults: faults::list(context, &per_second),
             per_second,
         }
     }

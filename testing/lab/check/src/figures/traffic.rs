@@ -4,9 +4,9 @@ use std::{collections::BTreeMap, time::Duration};
 
 use super::distribution::Distribution;
 use crate::{
+    context::RunContext,
+    history::History,
     record::{Attack, AttackKind, Item, Outcome, Packet, Query, Reply, Seen},
-    scene::Scene,
-    story::Story,
 };
 
 #[derive(Default)]
@@ -31,10 +31,10 @@ pub(super) struct Traffic {
 }
 
 impl Traffic {
-    pub(super) fn vehicle(&mut self, scene: &Scene, story: &Story) {
+    pub(super) fn vehicle(&mut self, context: &RunContext, history: &History) {
         self.vehicles += 1;
-        self.payload_bytes += story.payload_bytes;
-        for item in story.seen.iter().filter(|item| item.at >= scene.zero) {
+        self.payload_bytes += history.payload_bytes;
+        for item in history.seen.iter().filter(|item| item.at >= context.zero) {
             match &item.what {
                 Seen::Due { lag_us } => self.lag.add_time(Duration::from_micros((*lag_us).into())),
                 Seen::Hello { bytes } => self.add_datagram(*bytes),
@@ -47,8 +47,8 @@ impl Traffic {
                 }) => {
                     self.add_datagram(bytes);
                     if reports == 1 {
-                        let counter = first_seq.saturating_sub(story.first_seq());
-                        let report = scene.workload.payload_len(story.vehicle, counter);
+                        let counter = first_seq.saturating_sub(history.first_seq());
+                        let report = context.workload.payload_len(history.vehicle, counter);
                         self.overheads
                             .add(u32::from(bytes).saturating_sub(report as u32));
                     }
@@ -61,7 +61,7 @@ impl Traffic {
                     }
                 }
                 Seen::Query(query) if !query.audit => {
-                    self.add_query(item.at.since(scene.zero), query)
+                    self.add_query(item.at.since(context.zero), query)
                 }
                 _ => {}
             }

@@ -6,9 +6,9 @@ use serde::Serialize;
 
 use super::distribution::{Distribution, Summary};
 use crate::{
+    context::RunContext,
+    history::History,
     record::{Seen, Time},
-    scene::Scene,
-    story::Story,
 };
 
 #[derive(Clone, Debug, Default, Serialize)]
@@ -57,7 +57,7 @@ struct SecondTally {
     handshakes: u64,
 }
 
-/// One vehicle's queue, as its story is replayed.
+/// One vehicle's queue, as its history is replayed.
 #[derive(Default)]
 struct Queue {
     due: VecDeque<Time>,
@@ -69,9 +69,13 @@ struct Queue {
 }
 
 impl Waits {
-    pub(super) fn vehicle(&mut self, scene: &Scene, story: &Story) {
+    pub(super) fn vehicle(&mut self, context: &RunContext, history: &History) {
         let mut queue = Queue::default();
-        for item in story.seen.iter().take_while(|item| item.at <= scene.end) {
+        for item in history
+            .seen
+            .iter()
+            .take_while(|item| item.at <= context.end)
+        {
             let (at, held_offline) = (item.at, queue.held_offline());
             match item.what {
                 Seen::Due { .. } => {
@@ -79,18 +83,18 @@ impl Waits {
                     queue.in_backlog &=
                         queue.offline || !queue.due.is_empty() || at <= queue.returned;
                     queue.due.push_back(at);
-                    self.second(scene, at).due += 1;
+                    self.second(context, at).due += 1;
                 }
                 Seen::Acked { reports } => {
                     while queue.acked < reports
                         && let Some(due) = queue.due.pop_front()
                     {
                         queue.acked += 1;
-                        self.second(scene, at).acks += 1;
-                        self.add_wait(scene, &queue, due, at);
+                        self.second(context, at).acks += 1;
+                        self.add_wait(context, &queue, due, at);
                     }
                 }
-                Seen::Welcomed if at >= scene.zero => self.second(scene, at).handshakes += 1,
+                Seen::Welcomed if at >= context.zero => self.second(context, at).handshakes += 1,
                 Seen::Lost => queue.last_loss = Some(at),
                 Seen::Offline => (queue.offline, queue.in_backlog) = (true, true),
                 Seen::Online => {
@@ -100,31 +104,32 @@ impl Waits {
                 _ => continue,
             }
             if queue.held_offline() != held_offline {
-                self.second(scene, at).offline_growth += queue.held_offline() - held_offline;
+                self.second(context, at).offline_growth += queue.held_offline() - held_offline;
             }
         }
         // Leaving out the reports that were never acknowledged would flatter the worst runs most.
         queue
             .due
             .iter()
-            .for_each(|&due| self.add_wait(scene, &queue, due, scene.end));
+            .for_each(|&due| self.add_wait(context, &queue, due, context.end));
         self.backlog_remains |= queue.in_backlog && !queue.due.is_empty();
     }
 
-    fn add_wait(&mut self, scene: &Scene, queue: &Queue, due: Time, until: Time) {
+    fn add_wait(&mut self, context: &RunContext, queue: &Queue, due: Time, until: Time) {
         let from = if queue.in_backlog {
             due.max(queue.returned)
         } else {
             due
         };
         let wait = until.since(from);
-        let class =
-            |classes: &mut ByClass<Distribution>| match (queue.in_backlog, scene.is_disturbed(due))
-            {
-                (true, _) => classes.backlog.add_time(wait),
-                (false, true) => classes.disturbed.add_time(wait),
-                (false, false) => classes.calm.add_time(wait),
-            };
+        let class = |classes: &mut ByClass<Distribution>| match (
+            queue.in_backlog,
+            context.is_disturbed(due),
+        ) {
+            (true, _) => classes.backlog.add_time(wait),
+            (false, true) => classes.disturbed.add_time(wait),
+            (false, false) => classes.calm.add_time(wait),
+        };
         class(&mut self.all);
         if queue.last_loss.is_none_or(|lost| lost < from) {
             class(&mut self.without_loss);
@@ -132,12 +137,12 @@ impl Waits {
         if queue.in_backlog {
             self.last_backlog_ack = self.last_backlog_ack.max(Some(until));
         } else {
-            self.second(scene, due).waits.add_time(wait);
+            self.second(context, due).waits.add_time(wait);
         }
     }
 
-    fn second(&mut self, scene: &Scene, at: Time) -> &mut SecondTally {
-        self.nth_second(at.since(scene.zero).as_secs() as usize)
+    fn second(&mut self, context: &RunContext, at: Time) -> &mut SecondTally {
+        self.nth_second(at.since(context.zero).as_secs() as usize)
     }
 
     fn nth_second(&mut self, nth: usize) -> &mut SecondTally {

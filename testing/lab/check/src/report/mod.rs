@@ -9,7 +9,7 @@ use std::{fs, io, path::Path};
 
 use serde::Serialize;
 
-use crate::{Check, Failure, Figures, Finding, scene::Scene};
+use crate::{Check, Failure, Figures, Finding, context::RunContext};
 
 /// Displays as the text for a terminal, and serialises as `result.json`.
 #[derive(Clone, Debug, Serialize)]
@@ -26,14 +26,14 @@ pub struct Verdict {
 }
 
 impl Verdict {
-    pub(crate) fn new(scene: &Scene, checks: Vec<Finding>, figures: Figures) -> Self {
+    pub(crate) fn new(context: &RunContext, checks: Vec<Finding>, figures: Figures) -> Self {
         let failures: Vec<_> = checks
             .iter()
             .flat_map(|finding| finding.failures.clone())
             .collect();
         Self {
-            workload: scene.workload.name.clone(),
-            fleet: scene.workload.vehicle_count().into(),
+            workload: context.workload.name.clone(),
+            fleet: context.workload.vehicle_count().into(),
             passed: failures.is_empty(),
             failures,
             checks,

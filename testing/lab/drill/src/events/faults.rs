@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use workload::{Action, Disk, Newest, Phase, SlowNet, Step, StopHow};
 
-use super::{Crew, Stage};
+use super::{Spawner, Stage};
 use crate::{Locked, group::Server, needs::undoes_unsynced_writes};
 
 /// A server's counters are read this long before it is stopped, and what it sends after its last answer goes
@@ -25,7 +25,7 @@ impl<'env> Stage<'env> {
         &'env self,
         server: &'env Server,
         steps: Vec<Step>,
-        crew: Crew<'_, 'env>,
+        spawner: Spawner<'_, 'env>,
     ) -> anyhow::Result<()> {
         let mut settings = Settings::default();
         for Step { at, run, phase, .. } in steps {
@@ -40,14 +40,14 @@ impl<'env> Stage<'env> {
                 break;
             }
             match (action, phase) {
-                (Action::Rekey, _) => crew.hire(move || self.rekey(run, server)),
-                (Action::Remove, _) => crew.hire(move || self.drain_and_remove(run, server)),
-                (_, Phase::RemoveDead) => crew.hire(move || self.remove(run, server)),
+                (Action::Rekey, _) => spawner.hire(move || self.rekey(run, server)),
+                (Action::Remove, _) => spawner.hire(move || self.drain_and_remove(run, server)),
+                (_, Phase::RemoveDead) => spawner.hire(move || self.remove(run, server)),
                 _ => self.strike(server, run, phase, &mut settings)?,
             }
             if let Action::Add { .. } = action {
                 self.remote.add_server(server.for_load());
-                crew.hire(move || self.join(run, server));
+                spawner.hire(move || self.join(run, server));
             }
         }
         Ok(())

@@ -39,14 +39,14 @@ pub struct Work {
 
 /// Starts threads whose work counts towards a [`Work`].
 #[derive(Clone, Copy)]
-pub struct Crew<'scope, 'env> {
+pub struct Spawner<'scope, 'env> {
     pub scope: &'scope Scope<'scope, 'env>,
     pub work: &'env Work,
 }
 
 impl<'env> Stage<'env> {
     /// Returns at once. The threads end when their steps do, or soon after the clock does.
-    pub fn perform(&'env self, crew: Crew<'_, 'env>) {
+    pub fn perform(&'env self, spawner: Spawner<'_, 'env>) {
         let mut by_server = BTreeMap::<ServerName, Vec<Step>>::new();
         let (mut partitions, mut archive_outages) = (Vec::new(), Vec::new());
         for step in self.timeline.steps(befalls_servers) {
@@ -59,10 +59,10 @@ impl<'env> Stage<'env> {
             }
         }
         for (name, steps) in by_server {
-            crew.hire(move || self.befall(&self.group.servers[&name], steps, crew));
+            spawner.hire(move || self.befall(&self.group.servers[&name], steps, spawner));
         }
-        crew.hire(move || self.partition(partitions));
-        crew.hire(move || self.silence_the_archive(archive_outages));
+        spawner.hire(move || self.partition(partitions));
+        spawner.hire(move || self.silence_the_archive(archive_outages));
     }
 
     fn silence_the_archive(&self, steps: Vec<Step>) -> anyhow::Result<()> {
@@ -154,7 +154,7 @@ impl Work {
     }
 }
 
-impl<'scope> Crew<'scope, '_> {
+impl<'scope> Spawner<'scope, '_> {
     pub fn hire(self, job: impl FnOnce() -> anyhow::Result<()> + Send + 'scope) {
         self.work.unfinished.fetch_add(1, SeqCst);
         self.scope.spawn(move || {

@@ -24,11 +24,11 @@ const WATCHDOG: &str = "trap '' HUP; read -r _; kill -s KILL 0";
 
 /// Dropping it kills every process that it started, and deletes the directory.
 pub struct Scratch {
-    litter: Arc<Litter>,
+    cleanup: Arc<Cleanup>,
     _lock: File,
 }
 
-struct Litter {
+struct Cleanup {
     dir: PathBuf,
     memory_dir: PathBuf,
     /// `None` once swept, so that nothing can start afterwards.
@@ -60,7 +60,7 @@ impl Scratch {
             .context("cannot run `sh`")?;
         let memory_dir = format!("/dev/shm/wrenfield-drill-{}", process::id()).into();
         Ok(Self {
-            litter: Arc::new(Litter {
+            cleanup: Arc::new(Cleanup {
                 dir,
                 memory_dir,
                 watchdog: RwLock::new(Some(watchdog)),
@@ -70,18 +70,18 @@ impl Scratch {
     }
 
     pub fn dir(&self) -> &Path {
-        &self.litter.dir
+        &self.cleanup.dir
     }
 
     /// In a tmpfs. It does not exist until something creates it.
     pub fn memory_dir(&self) -> &Path {
-        &self.litter.memory_dir
+        &self.cleanup.memory_dir
     }
 
     /// Starts a process that cannot outlive the drill, and that a Ctrl-C does not reach first.
     pub fn spawn(&self, command: &mut Command) -> io::Result<Child> {
         let watchdog = self
-            .litter
+            .cleanup
             .watchdog
             .read()
             .unwrap_or_else(PoisonError::into_inner);
@@ -94,17 +94,17 @@ impl Scratch {
     /// Covers the exits that run no destructors: a signal, and a panic on any thread.
     pub fn sweep_on_abrupt_exit(&self, code_on_panic: u8) -> io::Result<()> {
         let mut signals = Signals::new([signal::SIGINT, signal::SIGTERM, signal::SIGHUP])?;
-        let litter = Arc::clone(&self.litter);
+        let cleanup = Arc::clone(&self.cleanup);
         thread::spawn(move || {
             if let Some(signal) = signals.forever().next() {
                 // The code that a shell gives a process that a signal ended.
-                litter.sweep_then(|| process::exit(128 + signal));
+                cleanup.sweep_then(|| process::exit(128 + signal));
             }
         });
-        let (litter, print) = (Arc::clone(&self.litter), panic::take_hook());
+        let (cleanup, print) = (Arc::clone(&self.cleanup), panic::take_hook());
         panic::set_hook(Box::new(move |panic| {
             print(panic);
-            litter.sweep_then(|| process::exit(code_on_panic.into()));
+            cleanup.sweep_then(|| process::exit(code_on_panic.into()));
         }));
         Ok(())
     }
@@ -112,11 +112,11 @@ impl Scratch {
 
 impl Drop for Scratch {
     fn drop(&mut self) {
-        self.litter.sweep_then(|| ());
+        self.cleanup.sweep_then(|| ());
     }
 }
 
-impl Litter {
+impl Cleanup {
     /// `then` runs under the lock, so a thread that finds its processes gone cannot exit ahead of it.
     fn sweep_then(&self, then: impl FnOnce()) {
         let mut watchdog = self

@@ -1,10 +1,10 @@
-//! Performs one convoy's share of `replay` and `junk` events.
+//! Performs one worker's share of `replay` and `junk` events.
 //!
 //! Attackers live beside the vehicles that they overhear, so that a copy really races its original. They
 //! choose their servers, so they bypass the router, and write its PROXY header themselves.
 
-mod barrage;
-mod gun;
+mod injector;
+mod run;
 
 use std::{collections::VecDeque, io, sync::Arc, time::Duration};
 
@@ -18,8 +18,8 @@ use udp::{BATCH, Incoming};
 use wire::{Initiator, MAX_DATAGRAM_BYTES, RootKey, Secret, SessionId, SignedHandshakeKey};
 use workload::Vehicle;
 
-use self::{barrage::Barrage, gun::Gun};
-use crate::{Remote, draws::Stream, fleet::World, witness::AckKey};
+use self::{injector::Injector, run::AttackRun};
+use crate::{Remote, decoder::AckKey, draws::Stream, fleet::World};
 
 const MAX_JUNK_BYTES: usize = 1400;
 /// Hellos are made beforehand and reused, since making one costs as much as refusing it.
@@ -28,10 +28,10 @@ const STRANGERS: usize = 2048;
 pub struct Attackers<'a> {
     remote: Remote,
     /// In the order in which they start to listen.
-    upcoming: VecDeque<Barrage<'a>>,
-    active: Vec<Barrage<'a>>,
+    upcoming: VecDeque<AttackRun<'a>>,
+    active: Vec<AttackRun<'a>>,
     strangers: Vec<Vec<u8>>,
-    gun: Gun,
+    injector: Injector,
     chance: SmallRng,
 }
 
@@ -47,25 +47,25 @@ pub struct Overheard {
 impl<'a> Attackers<'a> {
     pub fn new(
         world: &World<'a>,
-        convoy: u32,
+        worker: u32,
         handshake_key: Option<SignedHandshakeKey>,
     ) -> io::Result<Self> {
-        let mut chance = Stream::Attacks.rng(world.workload, world.lane(convoy).into());
-        let upcoming = Barrage::plan(world, convoy, &mut chance);
+        let mut chance = Stream::Attacks.rng(world.workload, world.lane(worker).into());
+        let upcoming = AttackRun::plan(world, worker, &mut chance);
         let has_strangers = upcoming
             .iter()
-            .any(|barrage| barrage.kind == AttackKind::Stranger);
+            .any(|attack| attack.kind == AttackKind::Stranger);
         let strangers = match handshake_key.filter(|_| has_strangers) {
             Some(key) => (0..STRANGERS).map(|_| strangers_hello(key)).collect(),
             None => Vec::new(),
         };
-        let gun = Gun::new(world, convoy)?;
+        let injector = Injector::new(world, worker)?;
         Ok(Self {
             remote: world.remote.clone(),
             upcoming,
             active: Vec::new(),
             strangers,
-            gun,
+            injector,
             chance,
         })
     }
@@ -79,10 +79,10 @@ impl<'a> Attackers<'a> {
         ack_key: Option<&AckKey>,
     ) {
         let mut overheard = None;
-        for barrage in self
+        for attack in self
             .active
             .iter_mut()
-            .filter(|barrage| barrage.listens_to(vehicle))
+            .filter(|attack| attack.listens_to(vehicle))
         {
             let copy = || {
                 Arc::new(Overheard {
@@ -92,48 +92,48 @@ impl<'a> Attackers<'a> {
                     ack_key: ack_key.cloned(),
                 })
             };
-            barrage.overhear(overheard.get_or_insert_with(copy).clone());
+            attack.overhear(overheard.get_or_insert_with(copy).clone());
         }
     }
 
-    /// Fires a batch of what is due and records a batch of answers. Returns the size of the larger.
+    /// Sends a batch of what is due and records a batch of answers. Returns the size of the larger.
     pub fn turn(
         &mut self,
         elapsed: Option<Duration>,
         incoming: &mut Incoming,
         record: &mut Writer,
     ) -> io::Result<usize> {
-        while let Some(barrage) = self
+        while let Some(attack) = self
             .upcoming
             .pop_front_if(|next| next.listens_from() <= elapsed.unwrap_or_default())
         {
-            self.active.push(barrage);
+            self.active.push(attack);
         }
         let Some(elapsed) = elapsed else { return Ok(0) };
         let mut largest = 0;
         for index in 0..self.active.len() {
             let shots = (0..BATCH).map_while(|_| {
                 let overheard = self.active[index].next_shot(elapsed)?;
-                self.fire(index, overheard, record);
+                self.inject(index, overheard, record);
                 Some(())
             });
             largest = largest.max(shots.count());
         }
-        self.active.retain(|barrage| !barrage.is_over());
-        Ok(largest.max(self.gun.exchange(incoming, record)?))
+        self.active.retain(|attack| !attack.is_over());
+        Ok(largest.max(self.injector.exchange(incoming, record)?))
     }
 
-    fn fire(&mut self, index: usize, overheard: Option<Arc<Overheard>>, record: &mut Writer) {
+    fn inject(&mut self, index: usize, overheard: Option<Arc<Overheard>>, record: &mut Writer) {
         let Self {
             active,
             strangers,
-            gun,
+            injector,
             chance,
             remote,
             ..
         } = self;
-        let barrage = &mut active[index];
-        let (kind, copies) = (barrage.kind, barrage.copies);
+        let attack = &mut active[index];
+        let (kind, copies) = (attack.kind, attack.copies);
         let mut junk = Vec::new();
         let bytes = match (kind, &overheard) {
             (AttackKind::Replay, Some(overheard)) => &overheard.bytes,
@@ -148,7 +148,7 @@ impl<'a> Attackers<'a> {
             }
             (AttackKind::Stranger, _) => strangers
                 .choose(chance)
-                .expect("they were made for this barrage"),
+                .expect("they were made for this attack"),
             // None of its vehicles has sent anything yet.
             (AttackKind::Replay | AttackKind::Mutated, None) => return,
         };
@@ -163,9 +163,9 @@ impl<'a> Attackers<'a> {
         {
             record.vehicle(Time::now(), *vehicle, &Seen::Replayed(key.name));
         }
-        let (shuffled, _) = barrage.targets(remote).partial_shuffle(chance, copies);
+        let (shuffled, _) = attack.targets(remote).partial_shuffle(chance, copies);
         for &server in shuffled.iter().cycle().take(copies) {
-            gun.fire(server, kind, bytes, overheard.clone(), record);
+            injector.inject(server, kind, bytes, overheard.clone(), record);
         }
     }
 }

@@ -9,9 +9,9 @@ use wire::Credentials;
 use workload::{Link, Newest, Workload};
 
 use crate::{
+    decoder::Decoder,
     outbox::CountingOutbox,
     schedule::{self, Schedule},
-    witness::Witness,
 };
 
 const FIRST_PORT: u16 = 1024;
@@ -24,7 +24,7 @@ pub struct Member<'a> {
     pub starts: Option<Duration>,
     pub has_connected: bool,
     pub schedule: Schedule,
-    pub witness: Witness,
+    pub decoder: Decoder,
     /// Most vehicles never meet one.
     pub events: Option<Box<ActiveEvents>>,
 }
@@ -50,7 +50,7 @@ impl<'a> Member<'a> {
             starts: schedule::start(workload, number),
             has_connected: false,
             schedule: Schedule::new(workload, number),
-            witness: Witness::default(),
+            decoder: Decoder::default(),
             events: None,
         }
     }

@@ -17,14 +17,14 @@ const MAX_READS_TO_A_SERVER: usize = 200;
 const POISONED: &str = "no holder of the lock panics";
 
 /// Shared by a client's clones.
-pub struct Restraint {
+pub struct Limiter {
     started: Instant,
     retries: Mutex<RetryBudget>,
     /// By address. Each read under way holds a clone.
     under_way: Mutex<HashMap<String, Arc<()>>>,
 }
 
-impl Restraint {
+impl Limiter {
     pub fn new() -> Self {
         Self {
             started: Instant::now(),
@@ -84,7 +84,7 @@ mod tests {
     async fn only_a_patient_caller_outlasts_the_budget() {
         for is_patient in [false, true] {
             let mut refusals = 0..5000;
-            let outcome = Restraint::new()
+            let outcome = Limiter::new()
                 .read("a", MINUTE, is_patient, |_| {
                     ready(match refusals.next() {
                         Some(_) => Err(Error::Refused(Refusal::Overloaded { retry_after_ms: 0 })),
@@ -98,11 +98,11 @@ mod tests {
 
     #[tokio::test]
     async fn a_read_that_would_need_one_connection_too_many_is_refused_without_being_sent() {
-        let restraint = Restraint::new();
+        let limiter = Limiter::new();
         let mut places =
-            Vec::from_iter(std::iter::from_fn(|| restraint.take_place("a").ok()).take(1000));
+            Vec::from_iter(std::iter::from_fn(|| limiter.take_place("a").ok()).take(1000));
         let is_sent = async |address| {
-            restraint
+            limiter
                 .read(address, Duration::ZERO, false, |_| ready(Ok(())))
                 .await
                 .is_ok()

@@ -20,30 +20,30 @@ const FIRST_PORT: u16 = 1024;
 /// Many seconds of the heaviest spray. An answer to an older shot is recorded without being opened.
 const REMEMBERED_SHOTS: usize = 1 << 17;
 
-pub struct Gun {
+pub struct Injector {
     socket: Socket,
     outgoing: Outgoing,
     anycast: SocketAddr,
-    /// Convoys take source numbers in turn, so that no two use the same.
+    /// Workers take source numbers in turn, so that no two use the same.
     next_source: u32,
     lanes: u32,
     /// Newest first.
     shots: VecDeque<(Time, Option<Arc<Overheard>>)>,
 }
 
-impl Gun {
-    pub fn new(world: &World<'_>, convoy: u32) -> io::Result<Self> {
+impl Injector {
+    pub fn new(world: &World<'_>, worker: u32) -> io::Result<Self> {
         Ok(Self {
             socket: Socket::bind((Ipv4Addr::UNSPECIFIED, 0).into(), Options::default())?,
             outgoing: Outgoing::default(),
             anycast: world.router,
-            next_source: world.lane(convoy),
+            next_source: world.lane(worker),
             lanes: world.lanes(),
             shots: VecDeque::new(),
         })
     }
 
-    pub fn fire(
+    pub fn inject(
         &mut self,
         server: SocketAddr,
         kind: AttackKind,

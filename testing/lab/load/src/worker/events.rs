@@ -6,8 +6,8 @@
 use check::record::{Seen, Time};
 use workload::{Action, Event, Newest, Phase, Step, Target};
 
-use super::Convoy;
-use crate::census::Seat;
+use super::Worker;
+use crate::assignment::Seat;
 
 pub fn befalls_vehicles(event: &Event) -> bool {
     matches!(
@@ -20,12 +20,12 @@ pub fn befalls_vehicles(event: &Event) -> bool {
     )
 }
 
-impl Convoy<'_> {
+impl Worker<'_> {
     pub(super) fn take(&mut self, step: Step, zero: Time) {
-        let (Target::Vehicle(vehicle), census) = (step.target, &self.world.census) else {
+        let (Target::Vehicle(vehicle), assignment) = (step.target, &self.world.assignment) else {
             return;
         };
-        let Some(seat) = census.seat(self.number, census.address(vehicle)) else {
+        let Some(seat) = assignment.seat(self.number, assignment.address(vehicle)) else {
             return;
         };
         let at = zero + step.at;

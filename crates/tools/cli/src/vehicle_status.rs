@@ -12,7 +12,7 @@ use crate::{escape, group::Group, text};
 const PAYLOAD_BYTES_SHOWN: usize = 64;
 
 #[derive(Serialize)]
-pub struct Dossier {
+pub struct VehicleStatus {
     name: String,
     #[serde(serialize_with = "in_hex")]
     session: SessionId,
@@ -26,7 +26,7 @@ pub struct Dossier {
     status: GroupStatus,
 }
 
-impl Dossier {
+impl VehicleStatus {
     pub fn gather(
         group: &mut Group,
         paths: &Paths,

@@ -4,11 +4,11 @@ use wire::{Position, SessionId};
 use workload::Vehicle;
 
 use crate::{
+    context::RunContext,
     record::{Ack, Datagram, Item, Outcome, Packet, Query, Reply, Seen, Time, Unreadable},
-    scene::Scene,
 };
 
-pub(crate) struct Story<'a> {
+pub(crate) struct History<'a> {
     pub(crate) vehicle: Vehicle,
     pub(crate) session: SessionId,
     pub(crate) seen: &'a [Item<Seen>],
@@ -50,9 +50,9 @@ impl Answer<'_> {
     }
 }
 
-impl<'a> Story<'a> {
+impl<'a> History<'a> {
     /// `seen` is all of one vehicle's observations, of which there is at least one.
-    pub(crate) fn new(scene: &Scene, seen: &'a [Item<Seen>]) -> Result<Self, Unreadable> {
+    pub(crate) fn new(context: &RunContext, seen: &'a [Item<Seen>]) -> Result<Self, Unreadable> {
         let vehicle = seen[0].subject;
         let mut sessions = Vec::new();
         let (mut due, mut sent) = (0, Highest::default());
@@ -92,7 +92,7 @@ impl<'a> Story<'a> {
                 _ => {}
             }
         }
-        let (&[session], true) = (&sessions[..], vehicle < scene.workload.vehicle_count()) else {
+        let (&[session], true) = (&sessions[..], vehicle < context.workload.vehicle_count()) else {
             let times = sessions.len();
             return Err(Unreadable::Inconsistent(format!(
                 "enrols vehicle {vehicle} {times} times"
@@ -120,11 +120,11 @@ impl<'a> Story<'a> {
             .take_while(|answer| sent.before(answer.at) == 0);
         let opening = before_any_report
             .find_map(Answer::position)
-            .filter(|_| !scene.founded);
+            .filter(|_| !context.founded);
         let mut positions = vec![opening.unwrap_or_default()];
         let (mut buffer, mut payload_bytes) = ([0; _], 0);
         for counter in 0..due {
-            let report = scene.workload.payload(vehicle, counter, &mut buffer);
+            let report = context.workload.payload(vehicle, counter, &mut buffer);
             payload_bytes += report.len() as u64;
             positions.push(positions[counter as usize].after(report));
         }

@@ -1,4 +1,4 @@
-//! A report's way through a convoy: it falls due, is sent across the link, and its ack comes back.
+//! A report's way through a worker: it falls due, is sent across the link, and its ack comes back.
 
 use std::{net::SocketAddr, time::Duration};
 
@@ -6,14 +6,14 @@ use check::record::{Datagram, Key, Packet, Seen, Time};
 use vehicle::{Event, Sent, Transmit};
 use wire::{MAX_DATAGRAM_BYTES, MAX_REPORT_BYTES};
 
-use super::Convoy;
+use super::Worker;
 use crate::{
-    census::Seat,
+    assignment::Seat,
+    decoder::AckKey,
     link::{Fate, Way},
-    witness::AckKey,
 };
 
-impl Convoy<'_> {
+impl Worker<'_> {
     pub(super) fn on_alarm(&mut self, seat: Seat) {
         let now = Time::now();
         self.catch_up(seat, self.next_step.map_or(now, |step| step.min(now)));
@@ -135,19 +135,19 @@ impl Convoy<'_> {
         self.attackers
             .overhear(elapsed, member.number, datagram, ack_key.as_ref());
         if let Some(key) = ack_key.filter(|_| fate != Fate::default()) {
-            member.witness.on_packet(key, datagram, now);
+            member.decoder.on_packet(key, datagram, now);
         }
     }
 
     /// A server's datagram has come from the router, to the far end of the link.
     pub(super) fn on_reply(&mut self, address: SocketAddr, datagram: &[u8]) {
-        let Some(seat) = self.world.census.seat(self.number, address.ip()) else {
+        let Some(seat) = self.world.assignment.seat(self.number, address.ip()) else {
             return;
         };
         let (member, now) = (&mut self.members[seat as usize], Time::now());
         let seen = Seen::Reply(
             Datagram::new(datagram),
-            member.witness.read(datagram, &member.vehicle, now),
+            member.decoder.read(datagram, &member.vehicle, now),
         );
         self.record.vehicle(now, member.number, &seen);
         self.cross_link(seat, Way::ToVehicle { seat, at: address }, datagram, now);
@@ -208,7 +208,7 @@ impl Convoy<'_> {
         if !member.has_connected && member.vehicle.is_connected() {
             member.has_connected = true;
             self.world
-                .census
+                .assignment
                 .session(member.number)
                 .get_or_init(|| member.vehicle.session());
             self.connected += 1;

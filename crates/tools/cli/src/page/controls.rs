@@ -35,7 +35,7 @@ pub enum Button {
     Rekey,
 }
 
-pub struct Stage {
+pub struct Controls {
     seconds: Mutex<VecDeque<Second>>,
     /// Only the thread that started a server may start it again.
     kills: SyncSender<Kill>,
@@ -55,7 +55,7 @@ pub struct Second {
     pressed: Option<Button>,
 }
 
-impl Stage {
+impl Controls {
     pub fn new() -> (Arc<Self>, Receiver<Kill>) {
         let (kills, receiver) = mpsc::sync_channel(1);
         (

@@ -8,12 +8,12 @@ use std::{
 use anyhow::Context;
 use tempfile::NamedTempFile;
 
-pub struct Draft {
+pub struct AtomicFile {
     file: BufWriter<NamedTempFile>,
     path: PathBuf,
 }
 
-impl Draft {
+impl AtomicFile {
     pub fn of(path: &Path) -> anyhow::Result<Self> {
         let file = NamedTempFile::new_in(path.parent().unwrap_or(path));
         let file = file.with_context(|| format!("cannot create {}", path.display()))?;
@@ -41,7 +41,7 @@ impl Draft {
     }
 }
 
-impl Write for Draft {
+impl Write for AtomicFile {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
         self.file.write(bytes)
     }

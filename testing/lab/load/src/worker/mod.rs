@@ -1,4 +1,4 @@
-//! One thread's vehicles. A convoy has its own sockets, alarms, attackers and stream of the record, so a
+//! One thread's vehicles. A worker has its own sockets, alarms, attackers and stream of the record, so a
 //! report takes no lock.
 
 mod events;
@@ -20,8 +20,8 @@ use workload::{Site, Vehicle};
 use self::member::Member;
 use crate::{
     Error, Progress,
+    assignment::Seat,
     attack::Attackers,
-    census::Seat,
     draws::Stream,
     fleet::World,
     front::{self, Front},
@@ -30,13 +30,13 @@ use crate::{
 };
 
 /// Handshakes under way at once before time 0: enough to keep a core busy over a 100 ms link, and few
-/// enough that all convoys together do not overflow the servers' queues.
+/// enough that all workers together do not overflow the servers' queues.
 const WARM_UP_WINDOW: usize = 768;
 const WARM_UP_TIMEOUT: Duration = Duration::from_secs(60);
-/// A step is mostly another convoy's, and then costs next to nothing.
+/// A step is mostly another worker's, and then costs next to nothing.
 const STEPS_PER_TURN: usize = 16 * BATCH;
 
-pub struct Convoy<'a> {
+pub struct Worker<'a> {
     world: Arc<World<'a>>,
     number: u32,
     members: Vec<Member<'a>>,
@@ -61,17 +61,17 @@ pub struct Convoy<'a> {
     connected: usize,
 }
 
-impl<'a> Convoy<'a> {
+impl<'a> Worker<'a> {
     pub fn enroll(
         world: Arc<World<'a>>,
         number: u32,
         enroll: &dyn Fn(Vehicle, Site) -> Credentials,
     ) -> Result<Self, Error> {
         let (workload, origin) = (world.workload, Time::now());
-        let mut record = world.writer(&format!("convoy-{number}"))?;
-        let mut members = Vec::with_capacity(world.census.convoy(number).size_hint().0);
+        let mut record = world.writer(&format!("worker-{number}"))?;
+        let mut members = Vec::with_capacity(world.assignment.worker(number).size_hint().0);
         let mut handshake_key = None;
-        for (vehicle, address) in world.census.convoy(number) {
+        for (vehicle, address) in world.assignment.worker(number) {
             world.remote.carry_on()?;
             let credentials = enroll(vehicle, workload.home(vehicle));
             handshake_key = Some(credentials.handshake_key);
@@ -182,7 +182,7 @@ impl<'a> Convoy<'a> {
         self.world.remote.carry_on()?;
         let replies = self.front.receive(incoming)?;
         front::replies(incoming).for_each(|(address, datagram)| self.on_reply(address, datagram));
-        // One receive can yield thousands, in trains. Falling behind on reports would close the loop.
+        // One receive can yield thousands, with GRO. Falling behind on reports would close the loop.
         let (now, batch) = (Time::now(), 0..replies.max(BATCH));
         let arrive = |_| {
             self.in_flight
@@ -218,6 +218,6 @@ impl<'a> Convoy<'a> {
 
     /// Longer than any server's datagram should be, so that the record shows one that is not.
     fn buffer() -> Incoming {
-        Incoming::for_trains(2048)
+        Incoming::for_gro(2048)
     }
 }

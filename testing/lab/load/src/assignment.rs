@@ -2,7 +2,7 @@
 //!
 //! Vehicles are lined up by home site and given consecutive addresses, so the router learns two million
 //! homes as one range a site. Each driver takes one stretch of that line, so that it can be placed near
-//! its vehicles' homes, and deals it out to its convoys.
+//! its vehicles' homes, and deals it out to its workers.
 
 use std::{
     net::{IpAddr, Ipv4Addr},
@@ -19,22 +19,22 @@ use crate::Slice;
 /// Loopback, so that a reply that went astray could reach nobody else.
 const FIRST_ADDRESS: u32 = Ipv4Addr::new(127, 128, 0, 0).to_bits();
 
-pub struct Census {
+pub struct Assignment {
     line: Vec<Vehicle>,
     /// By vehicle: its index in `line`.
     places: Vec<u32>,
     /// This driver's places.
     ours: Range<u32>,
-    convoys: u32,
+    workers: u32,
     /// By vehicle, once it has had a session.
     sessions: Vec<OnceLock<SessionId>>,
 }
 
-/// A vehicle's index within its convoy.
+/// A vehicle's index within its worker.
 pub type Seat = u32;
 
-impl Census {
-    pub fn new(workload: &Workload, slice: Slice, convoys: u32) -> Self {
+impl Assignment {
+    pub fn new(workload: &Workload, slice: Slice, workers: u32) -> Self {
         let mut line: Vec<Vehicle> = (0..workload.vehicle_count()).collect();
         // Groups are mixed within a home, or a slice's edge could cut off all of that home's busiest vehicles.
         line.sort_by_cached_key(|&vehicle| (workload.home(vehicle), vehicle.reverse_bits()));
@@ -48,7 +48,7 @@ impl Census {
             line,
             places,
             ours,
-            convoys,
+            workers,
         }
     }
 
@@ -78,13 +78,13 @@ impl Census {
         Ipv4Addr::from_bits(FIRST_ADDRESS + self.places[vehicle as usize]).into()
     }
 
-    /// A convoy's vehicles and their addresses, by seat.
-    pub fn convoy(&self, convoy: u32) -> impl Iterator<Item = (Vehicle, IpAddr)> {
+    /// A worker's vehicles and their addresses, by seat.
+    pub fn worker(&self, worker: u32) -> impl Iterator<Item = (Vehicle, IpAddr)> {
         let dealt = self
             .ours
             .clone()
-            .skip(convoy as usize)
-            .step_by(self.convoys as usize);
+            .skip(worker as usize)
+            .step_by(self.workers as usize);
         dealt
             .map(|place| self.line[place as usize])
             .map(|vehicle| (vehicle, self.address(vehicle)))
@@ -94,8 +94,8 @@ impl Census {
         self.ours.contains(&self.places[vehicle as usize])
     }
 
-    /// `None` if the address is not one of this convoy's.
-    pub fn seat(&self, convoy: u32, address: IpAddr) -> Option<Seat> {
+    /// `None` if the address is not one of this worker's.
+    pub fn seat(&self, worker: u32, address: IpAddr) -> Option<Seat> {
         let IpAddr::V4(address) = address else {
             return None;
         };
@@ -104,7 +104,7 @@ impl Census {
             .ours
             .contains(&place)
             .then(|| place - self.ours.start)?;
-        (nth % self.convoys == convoy).then(|| nth / self.convoys)
+        (nth % self.workers == worker).then(|| nth / self.workers)
     }
 
     pub fn session(&self, vehicle: Vehicle) -> &OnceLock<SessionId> {
@@ -126,14 +126,14 @@ mod tests {
     fn drivers_with_different_numbers_of_threads_share_out_every_vehicle_once() {
         let workload = workload();
         let mut driven = Vec::new();
-        for (slice, convoys) in [("1/3", 1), ("2/3", 4), ("3/3", 7)] {
-            let census = Census::new(&workload, slice.parse().unwrap(), convoys);
-            for convoy in 0..convoys {
-                for (seat, (vehicle, address)) in (0..).zip(census.convoy(convoy)) {
-                    let seats = (0..convoys)
-                        .filter_map(|convoy| Some((convoy, census.seat(convoy, address)?)));
-                    assert_eq!(Vec::from_iter(seats), [(convoy, seat)]);
-                    assert!(census.is_ours(vehicle));
+        for (slice, workers) in [("1/3", 1), ("2/3", 4), ("3/3", 7)] {
+            let assignment = Assignment::new(&workload, slice.parse().unwrap(), workers);
+            for worker in 0..workers {
+                for (seat, (vehicle, address)) in (0..).zip(assignment.worker(worker)) {
+                    let seats = (0..workers)
+                        .filter_map(|worker| Some((worker, assignment.seat(worker, address)?)));
+                    assert_eq!(Vec::from_iter(seats), [(worker, seat)]);
+                    assert!(assignment.is_ours(vehicle));
                     driven.push(vehicle);
                 }
             }
@@ -146,8 +146,12 @@ mod tests {
     fn an_earlier_slice_has_earlier_homes() {
         let workload = workload();
         let homes = |slice: &str| {
-            let census = Census::new(&workload, slice.parse().unwrap(), 1);
-            Vec::from_iter(census.convoy(0).map(|(vehicle, _)| workload.home(vehicle)))
+            let assignment = Assignment::new(&workload, slice.parse().unwrap(), 1);
+            Vec::from_iter(
+                assignment
+                    .worker(0)
+                    .map(|(vehicle, _)| workload.home(vehicle)),
+            )
         };
         assert!(
             [homes("1/3"), homes("2/3"), homes("3/3")]
@@ -159,12 +163,12 @@ mod tests {
     #[test]
     fn the_router_learns_every_vehicle_s_exact_home() {
         let workload = workload();
-        let census = Census::new(&workload, Slice::WHOLE, 1);
-        let homes = census.geography(&workload).homes;
+        let assignment = Assignment::new(&workload, Slice::WHOLE, 1);
+        let homes = assignment.geography(&workload).homes;
         for vehicle in 0..500 {
             let sites = homes
                 .iter()
-                .filter(|home| home.sources.contains(&census.address(vehicle)));
+                .filter(|home| home.sources.contains(&assignment.address(vehicle)));
             assert_eq!(
                 Vec::from_iter(sites.map(|home| home.site.0)),
                 [workload.home(vehicle)]

@@ -1,4 +1,4 @@
-//! What holds for the whole run, against which each vehicle's story is read.
+//! What holds for the whole run, against which each vehicle's history is read.
 
 use std::{ops::Range, time::Duration};
 
@@ -11,7 +11,7 @@ use crate::record::{Lane, Note, Record, Time, Unreadable};
 /// Reports are still "disturbed" for this long after the router has caught up with an event's last change.
 const SETTLING: Duration = Duration::from_secs(10);
 
-pub(crate) struct Scene<'a> {
+pub(crate) struct RunContext<'a> {
     pub(crate) workload: &'a Workload,
     pub(crate) timeline: Timeline,
     pub(crate) notes: &'a [Note],
@@ -45,7 +45,7 @@ pub(crate) struct DiskCopy {
     session: SessionId,
 }
 
-impl<'a> Scene<'a> {
+impl<'a> RunContext<'a> {
     pub(crate) fn new(record: &'a Record) -> Result<Self, Unreadable> {
         let Record {
             workload, notes, ..

@@ -32,7 +32,7 @@ impl AckKey {
 }
 
 #[derive(Default)]
-pub struct Witness {
+pub struct Decoder {
     /// Oldest first.
     packets: VecDeque<Packet>,
 }
@@ -43,7 +43,7 @@ struct Packet {
     keep_until: Time,
 }
 
-impl Witness {
+impl Decoder {
     /// Notes a packet that is on its way to a server.
     pub fn on_packet(&mut self, key: AckKey, packet: &[u8], now: Time) {
         let Ok(Datagram::Packet(sealed)) = Datagram::parse(packet) else {

@@ -13,14 +13,14 @@ use zeroize::Zeroizing;
 
 use crate::{Config, Error, read_founding_file};
 
-pub struct Papers {
+pub struct ServerCredentials {
     pub credentials: Credentials,
     pub secret: Option<GroupSecret>,
     pub disk_key: Secret,
     pub founding: Directory,
 }
 
-impl Papers {
+impl ServerCredentials {
     pub fn read(config: &Config) -> Result<Self, Error> {
         let (id, dir) = (config.id, &config.credentials_dir);
         let credentials = Credentials::load(dir)?;

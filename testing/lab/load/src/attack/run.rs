@@ -14,7 +14,7 @@ const LEAD: Duration = Duration::from_secs(30);
 /// A shot waits this long for a fresh datagram, and then makes do with the latest.
 const TIMEOUT: Duration = Duration::from_millis(20);
 
-pub struct Barrage<'a> {
+pub struct AttackRun<'a> {
     pub kind: AttackKind,
     pub copies: usize,
     workload: &'a Workload,
@@ -31,11 +31,11 @@ pub struct Barrage<'a> {
     targets: Option<Vec<SocketAddr>>,
 }
 
-impl<'a> Barrage<'a> {
-    /// A convoy's share of each attack is its share of that attack's vehicles.
-    pub fn plan(world: &World<'a>, convoy: u32, chance: &mut impl Rng) -> VecDeque<Self> {
+impl<'a> AttackRun<'a> {
+    /// A worker's share of each attack is its share of that attack's vehicles.
+    pub fn plan(world: &World<'a>, worker: u32, chance: &mut impl Rng) -> VecDeque<Self> {
         let workload = world.workload;
-        let mut barrages = Vec::new();
+        let mut attacks = Vec::new();
         for (index, event) in workload.events.iter().enumerate() {
             let Some((kind, per_s, copies, age)) = attack_of(event) else {
                 continue;
@@ -43,8 +43,8 @@ impl<'a> Barrage<'a> {
             let vehicles = event.vehicles.clone().unwrap_or_default();
             let matches = |vehicle: &Vehicle| workload.matches(&vehicles, *vehicle);
             let ours = world
-                .census
-                .convoy(convoy)
+                .assignment
+                .worker(worker)
                 .map(|(vehicle, _)| vehicle)
                 .filter(matches)
                 .count();
@@ -56,7 +56,7 @@ impl<'a> Barrage<'a> {
                 .iter()
                 .filter(|run| run.event == index && interval.is_finite())
             {
-                barrages.push(Self {
+                attacks.push(Self {
                     kind,
                     copies: copies as usize,
                     workload,
@@ -74,8 +74,8 @@ impl<'a> Barrage<'a> {
                 });
             }
         }
-        barrages.sort_by_key(Self::listens_from);
-        barrages.into()
+        attacks.sort_by_key(Self::listens_from);
+        attacks.into()
     }
 
     pub fn listens_from(&self) -> Duration {

@@ -42,14 +42,14 @@ pub(crate) enum Event {
 }
 
 #[derive(Default)]
-pub(crate) struct Agenda {
+pub(crate) struct EventQueue {
     pub now: Duration,
     /// Ties happen in the order that they were added.
     events: BTreeMap<(Duration, u64), Event>,
     added: u64,
 }
 
-impl Agenda {
+impl EventQueue {
     pub fn at(&mut self, when: Duration, event: Event) {
         self.added += 1;
         self.events.insert((when.max(self.now), self.added), event);
