@@ -61,6 +61,13 @@ impl Incoming {
         }
     }
 
+    /// Whether the latest receive filled every slot, so that more may be waiting.
+    pub fn is_full(&self) -> bool {
+        self.arrivals
+            .last()
+            .is_some_and(|last| last.bytes.start / self.slot_bytes == BATCH - 1)
+    }
+
     pub fn iter(&self) -> impl ExactSizeIterator<Item = Datagram<'_>> {
         self.arrivals.iter().map(|arrival| Datagram {
             from: arrival.from,

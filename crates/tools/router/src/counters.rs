@@ -14,7 +14,7 @@ pub struct Counters {
     pub oversized: u64,
     /// A supposed reply that came from no server of ours, or had no PROXY header.
     pub stray: u64,
-    /// The kernel would not take it, or too many were already on a detour.
+    /// It had waited too long, the kernel would not take it, or too many were already on a detour.
     pub congested: u64,
 }
 

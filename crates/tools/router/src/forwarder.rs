@@ -28,6 +28,11 @@ const MAX_DATAGRAM_BYTES: usize = 1500 + proxy::MAX_HEADER_BYTES;
 const MAX_DETOURED: usize = 1 << 17;
 /// Under load, a nap this long turns a wake-up for each datagram into one for each batch.
 const GATHER: Duration = Duration::from_micros(500);
+/// Less than a vehicle's shortest timeout. The kernel's buffer holds a second of a thread's work, and a request
+/// that waited so long would only be saved and answered twice.
+const MAX_QUEUE_AGE: Duration = Duration::from_millis(150);
+/// One batch of requests can hold 64 datagrams in each slot, whose replies may come one by one.
+const MAX_REPLY_BATCHES: usize = 64;
 /// How soon an idle thread notices that the router is stopping.
 const LONGEST_SLEEP: Duration = Duration::from_millis(200);
 
@@ -36,6 +41,8 @@ pub struct Forwarder {
     servers: Socket,
     poll: Poll,
     incoming: Incoming,
+    /// Since when every look at `vehicles` has found requests waiting.
+    backed_up_since: Option<Duration>,
     switch: Switch,
 }
 
@@ -81,6 +88,7 @@ impl Forwarder {
             servers,
             poll,
             incoming: Incoming::for_gro(MAX_DATAGRAM_BYTES),
+            backed_up_since: None,
             switch,
         })
     }
@@ -111,36 +119,65 @@ impl Forwarder {
         Ok(())
     }
 
-    /// Moves one batch each way, and returns the size of the larger.
+    /// Moves the replies and one batch of requests, and returns the size of the largest batch. Replies go first,
+    /// because to drop one wastes all that the group did for it.
     fn turn(&mut self, shared: &Shared) -> io::Result<usize> {
-        let Self {
-            vehicles,
-            servers,
-            incoming,
-            switch,
-            ..
-        } = self;
-        let (table, now) = (shared.table(), shared.now());
-        let requests = vehicles.receive(incoming)?;
-        incoming
+        let mut largest = 0;
+        for _ in 0..MAX_REPLY_BATCHES {
+            largest = largest.max(self.servers.receive(&mut self.incoming)?);
+            self.relay(shared, Switch::on_reply);
+            if !self.incoming.is_full() {
+                break;
+            }
+        }
+
+        largest = largest.max(self.vehicles.receive(&mut self.incoming)?);
+        self.relay(shared, Switch::on_request);
+        let now = shared.now();
+        let since = self.backed_up_since.unwrap_or(now);
+        self.backed_up_since = self.incoming.is_full().then_some(since);
+        if self
+            .backed_up_since
+            .take_if(|since| now >= *since + MAX_QUEUE_AGE)
+            .is_some()
+        {
+            self.drop_requests(shared)?;
+        }
+        Ok(largest)
+    }
+
+    /// Empties a standing queue. Under a flood that it cannot even drop, it goes back to forwarding after a while.
+    fn drop_requests(&mut self, shared: &Shared) -> io::Result<()> {
+        let until = shared.now() + MAX_QUEUE_AGE / 2;
+        loop {
+            shared.counters().congested += self.vehicles.receive(&mut self.incoming)? as u64;
+            if !self.incoming.is_full() || shared.now() >= until {
+                return Ok(());
+            }
+        }
+    }
+
+    /// Routes the batch that was last received, and sends all that is due.
+    fn relay(
+        &mut self,
+        shared: &Shared,
+        route: impl Fn(&mut Switch, Datagram<'_>, &Table, Duration),
+    ) {
+        let (switch, table, now) = (&mut self.switch, shared.table(), shared.now());
+        self.incoming
             .iter()
-            .for_each(|datagram| switch.on_request(datagram, &table, now));
-        let replies = servers.receive(incoming)?;
-        incoming
-            .iter()
-            .for_each(|datagram| switch.on_reply(datagram, &table, now));
+            .for_each(|datagram| route(switch, datagram, &table, now));
         drop(table);
         switch.release_detoured(now);
 
         let (inward, outward) = (
-            servers.send(&mut switch.to_servers),
-            vehicles.send(&mut switch.to_vehicles),
+            self.servers.send(&mut switch.to_servers),
+            self.vehicles.send(&mut switch.to_vehicles),
         );
         switch.counters.to_servers += inward.datagrams as u64;
         switch.counters.to_vehicles += outward.datagrams as u64;
         switch.counters.congested += (inward.dropped + outward.dropped) as u64;
         *shared.counters() += mem::take(&mut switch.counters);
-        Ok(requests.max(replies))
     }
 }
 
@@ -255,5 +292,46 @@ impl Switch {
             Hop::Server(address) => self.to_servers.push(address, None, parts),
             Hop::Vehicle { address, from } => self.to_vehicles.push(address, from, parts),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::net::UdpSocket;
+
+    use udp::Options;
+
+    use super::*;
+
+    /// A forwarder with no servers, so that it counts each request as `no_route` and each reply as `stray`.
+    fn with_waiting(requests: usize, replies: usize) -> (Forwarder, Shared) {
+        let bind = || Socket::bind(([127, 0, 0, 1], 0).into(), Options::default()).unwrap();
+        let (vehicles, servers) = (bind(), bind());
+        let sender = UdpSocket::bind("127.0.0.1:0").unwrap();
+        for (socket, count) in [(&vehicles, requests), (&servers, replies)] {
+            (0..count).for_each(|_| _ = sender.send_to(b"x", socket.local_addr()).unwrap());
+        }
+        let shared = Shared::new(vehicles.local_addr(), true);
+        (Forwarder::new(vehicles, servers).unwrap(), shared)
+    }
+
+    #[test]
+    fn waiting_replies_all_go_before_more_requests_are_taken() {
+        let (mut forwarder, shared) = with_waiting(200, 200);
+        forwarder.turn(&shared).unwrap();
+
+        let counters = *shared.counters();
+        assert_eq!((counters.stray, counters.no_route), (200, BATCH as u64));
+    }
+
+    #[test]
+    fn requests_that_their_vehicles_are_about_to_repeat_are_dropped() {
+        let (mut forwarder, shared) = with_waiting(3 * BATCH, 0);
+        forwarder.turn(&shared).unwrap();
+        assert_eq!(shared.counters().congested, 0);
+
+        thread::sleep(MAX_QUEUE_AGE);
+        forwarder.turn(&shared).unwrap();
+        assert_eq!(shared.counters().congested, BATCH as u64);
     }
 }

@@ -11,12 +11,13 @@ use directory::SiteId;
 use load::{Phase, Progress, Remote};
 use workload::{Site, Vehicle, Workload};
 
-/// What one of the router's threads forwards, acks included, with room for bursts.
-const REPORTS_PER_S_PER_ROUTER_THREAD: f64 = 80_000.0;
+/// What one of the router's threads forwards, acks included, with room to catch up after a stall of the machine.
+const REPORTS_PER_S_PER_ROUTER_THREAD: f64 = 50_000.0;
 /// After a fault every vehicle retries, collects a key or shakes hands within a few seconds, whatever its
 /// usual rate. A router that fell behind then would be a fault that the workload does not name.
 const TROUBLED_VEHICLES_PER_ROUTER_THREAD: usize = 25_000;
-const MAX_ROUTER_THREADS: usize = 8;
+const MAX_ROUTER_THREADS_FOR_TROUBLE: usize = 8;
+const MAX_ROUTER_THREADS: usize = 16;
 
 const PROGRESS_EVERY: Duration = Duration::from_secs(2);
 
@@ -41,7 +42,8 @@ pub fn fit_router(config: &mut router::Config, workload: &Workload) -> anyhow::R
     } else {
         workload.vehicle_count() as usize
     };
-    let wanted = wanted.max(troubled.div_ceil(TROUBLED_VEHICLES_PER_ROUTER_THREAD));
+    let for_trouble = troubled.div_ceil(TROUBLED_VEHICLES_PER_ROUTER_THREAD);
+    let wanted = wanted.max(for_trouble.min(MAX_ROUTER_THREADS_FOR_TROUBLE));
     config.threads = wanted.clamp(
         1,
         thread::available_parallelism()?

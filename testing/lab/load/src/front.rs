@@ -15,7 +15,7 @@ use udp::{
 };
 
 /// The kernel gives each socket's datagrams to one of the router's threads. Taking turns evens that out.
-const SOCKETS: usize = 8;
+const SOCKETS: usize = 24;
 /// Shorter datagrams are padded to this, within the header, and the router takes the padding off.
 const USUAL_BYTES: u8 = 255;
 
