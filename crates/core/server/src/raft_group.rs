@@ -17,8 +17,8 @@ use crate::{
     Checkpoint, Done, Job, LogChange, LogStatus, Outbox, SavedReplica,
     control::Control,
     local::Local,
-    peers::{Call, Message, Reply, RequestBody, Requester, ResponseBody},
-    shard::{InventoryReply, Shard},
+    peers::{Call, InventoryReply, Message, Reply, RequestBody, Requester, ResponseBody},
+    shard::{History, Shard},
     slow::{Remedy, SlowServers, Takeover},
 };
 
@@ -120,12 +120,7 @@ impl RaftGroup {
             next_expiry_poll: local.now,
         };
         if let Machine::Shard(shard) = &mut raft_group.machine {
-            shard.local_pieces.change(
-                saved
-                    .pieces
-                    .into_iter()
-                    .map(|(id, description)| (id, Some(description))),
-            );
+            shard.history.recover(saved.pieces);
         }
         saved
             .proof
@@ -296,7 +291,7 @@ impl RaftGroup {
             evidence: None,
         };
         if let Machine::Shard(shard) = &self.machine {
-            shard.describe(&mut log, local);
+            shard.describe(&mut log, &self.replica, local);
         }
         log
     }
@@ -329,10 +324,7 @@ impl RaftGroup {
         self.catch_up(local, out);
         match &mut self.machine {
             Machine::Shard(shard) => {
-                shard.tick(&self.replica, local);
-                shard.archive(&self.replica, local, out);
-                shard.record_bad_objects(&self.replica, local);
-                shard.check(&self.replica, local, out);
+                shard.tick(&self.replica, local, out);
                 // A hand-over refuses proposals, so what has been accepted goes first. Ticks are on the batch interval.
                 shard.propose(&mut self.replica, local);
                 shard.reconfigure(&mut self.replica, local);
@@ -473,7 +465,7 @@ impl RaftGroup {
         };
         let checkpoint = Checkpoint::clone(checkpoint);
         if let Machine::Shard(_) = self.machine {
-            Shard::not_yet_durable_in(&checkpoint)
+            History::not_yet_durable_in(&checkpoint)
                 .into_iter()
                 .for_each(|end| self.replica.commit_if_held(end));
         }
@@ -484,7 +476,7 @@ impl RaftGroup {
         {
             let jobs = out.jobs.len();
             if let Machine::Shard(shard) = &mut self.machine {
-                shard.spill_before(&checkpoint, out);
+                shard.before_installing(&checkpoint, out);
             }
             self.fetch = Fetch::Saving(checkpoint.at.index);
             out.jobs.push(Job::SaveCheckpoint {
@@ -517,35 +509,10 @@ impl RaftGroup {
                 });
             }
             (Done::Checkpointed { checkpoint, .. }, _) => self.checkpointed(&checkpoint, local),
-            (Done::Flushed { checkpoint, .. }, Machine::Shard(shard)) => {
-                shard.flushes.written(checkpoint, local.now)
-            }
-            (Done::Pieces { changes, .. }, Machine::Shard(shard)) => {
-                shard.local_pieces.change(changes)
-            }
             (Done::Transferred { id, outcome, .. }, _) => {
                 local.notify(self.log, Call::Transferred { id, outcome })
             }
-            (
-                Done::Swept {
-                    as_of,
-                    damaged,
-                    intact,
-                    undeleted,
-                    ..
-                },
-                Machine::Shard(shard),
-            ) => {
-                if let Some(archiver) = &mut shard.archiver {
-                    archiver.on_swept(as_of, damaged, &intact, undeleted);
-                }
-            }
-            (Done::Sampled { object, fault, .. }, Machine::Shard(shard)) => {
-                shard.on_sampled(object, fault)
-            }
-            (Done::Read { id, found }, Machine::Shard(shard)) => {
-                shard.read_from_disk(id, found, local)
-            }
+            (done, Machine::Shard(shard)) => shard.on_done(done, local),
             _ => {}
         }
     }
@@ -558,7 +525,7 @@ impl RaftGroup {
                 if let (Machine::Shard(old), Machine::Shard(new)) =
                     (mem::replace(&mut self.machine, new), &mut self.machine)
                 {
-                    new.local_pieces = old.local_pieces;
+                    new.history.inherit_pieces(old.history);
                 }
             }
             return;
@@ -572,7 +539,12 @@ impl RaftGroup {
         }
     }
 
-    pub fn on_inventory_reply(&mut self, reply: InventoryReply, local: &Local, out: &mut Outbox) {
+    pub fn on_inventory_reply(
+        &mut self,
+        reply: InventoryReply,
+        local: &mut Local,
+        out: &mut Outbox,
+    ) {
         if let Machine::Shard(shard) = &mut self.machine {
             shard.on_inventory_reply(reply, &self.replica, local, out);
         }

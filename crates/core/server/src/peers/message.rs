@@ -14,10 +14,11 @@ use serde::{Deserialize, Serialize};
 use wire::{Fingerprint, SessionId, ShardId};
 
 use super::Detoured;
+use super::{Inventory, InventoryReply};
 use crate::{
     Answer, LogStatus, Query, Refusal, ServerStatus,
     clock::TimeAnswer,
-    shard::{Inventory, InventoryReply, Offer, Uncommitted, Verdict},
+    shard::{Offer, Uncommitted, Verdict},
     slow::{Pulse, Suspicion},
     wall_clocks::Reading,
 };

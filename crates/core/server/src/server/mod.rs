@@ -29,7 +29,6 @@ use crate::{
     raft_group::RaftGroup,
     requests::Requests,
     scrubbed::Scrubbed,
-    shard::Reads,
     slow::SlowServers,
 };
 
@@ -299,7 +298,7 @@ impl Server {
             Done::DirectorySaved(SavedDirectory { secrets, .. }) => {
                 return self.saved_series = secrets.last().map_or(0, WrappedSecret::series);
             }
-            Done::Read { id, .. } => LogId::Shard(Reads::shard_of(*id)),
+            Done::Read { id, .. } => LogId::Shard(crate::HistoryRead::shard_of(*id)),
         };
         if let Some(raft_group) = self.raft_groups.get_mut(&log) {
             raft_group.on_done(done, &mut self.local);

@@ -7,26 +7,23 @@
 //! | `history` | Each flush of the memtable becomes a durable segment, which is compacted, repaired and archived |
 //! | `read` | The leader answers queries and the feed |
 
-mod checks;
 mod history;
+mod history_driver;
 mod read;
 pub(crate) mod state;
+mod trial;
 mod write;
 
 use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use checks::Checks;
-use directory::{LogId, Manifest, ManifestChange, Object, ObjectFault};
-use history::{Archiver, Coordinator, Flushes, LocalPieces};
-pub(crate) use history::{Inventory, InventoryReply};
-pub use history::{manifest_at, released_by};
+use directory::{LogId, ManifestChange};
+pub(crate) use history::History;
 use keys::GroupTime;
-pub(crate) use read::Reads;
-use read::{Read, feed::Feed};
+use read::{Read, Reads, feed::Feed};
 use replication::Replica;
 use state::{Command, Index, Memtable, entry::Records, ledger::Aim};
-pub use state::{Flush, decompress, positions_at, reports_in};
+pub use state::{Flush, decompress, manifest_at, positions_at, released_by, reports_in};
 pub(crate) use state::{Offer, Run, State};
 use wire::ShardId;
 pub(crate) use write::{Forwarded, Packet, Uncommitted, Verdict};
@@ -37,7 +34,7 @@ use write::{
 };
 
 use crate::{
-    Checkpoint, Found, HistoryRead, LogStatus, Outbox, Query,
+    Checkpoint, Done, HistoryRead, LogStatus, Outbox, Query, ShardEvidence,
     local::Local,
     peers::{Call, LowDiskPolicy, Reply, RequestBody, Requester, ResponseBody},
 };
@@ -57,19 +54,10 @@ pub(crate) struct Shard {
     /// deposed because the building took too long is ready the next time.
     index: Option<Index>,
     leader: Option<Leader>,
+    pub history: History,
     pub reads: Reads,
     /// As of the last tick. Only a leader has any.
     pub low_disk: LowDiskPolicy,
-    pub flushes: Flushes,
-    /// It is about the disk and not the log, so it outlives this state when a checkpoint is installed.
-    pub local_pieces: LocalPieces,
-    /// Present along with `leader`.
-    coordinator: Option<Coordinator>,
-    pub archiver: Option<Archiver>,
-    checks: Option<Checks>,
-    /// The last that the disk was shown, and whether it was last given any tasks.
-    manifest_on_disk: Option<Arc<Manifest>>,
-    has_tasks: bool,
     next_settled_report: Duration,
     /// [`Local::bytes_applied`] when the last flush was made or asked for.
     applied_at_last_flush: u64,
@@ -86,15 +74,9 @@ impl Shard {
             memtable,
             index: None,
             leader: None,
+            history: History::new(id, local.me),
             reads: Reads::new(id),
             low_disk: LowDiskPolicy::default(),
-            flushes: Flushes::new(id, local.me),
-            local_pieces: LocalPieces::default(),
-            coordinator: None,
-            archiver: None,
-            checks: None,
-            manifest_on_disk: None,
-            has_tasks: false,
             next_settled_report: Duration::ZERO,
             applied_at_last_flush: local.bytes_applied,
         }
@@ -122,37 +104,24 @@ impl Shard {
                 .memtable
                 .is_due_for_a_flush(self.state.time, self.state.ledger.flush_extra_eighths);
         let segment = is_flushing.then(|| self.state.flush(replica.milestone()));
-        if let Some(checks) = self.checks.as_mut().filter(|_| effects.probe) {
-            checks.probe_applied();
+        if let Some(leader) = self.leader.as_mut().filter(|_| effects.probe) {
+            leader.probes.on_applied();
         }
         if effects.compact {
             let manifest = Arc::make_mut(&mut self.state.manifest);
             manifest.apply(ManifestChange::CompactBefore(manifest.flushes()));
         }
-        if let Some(segment) = segment {
+        let flush = segment.map(|segment| {
             self.applied_at_last_flush = local.bytes_applied;
-            let (at, flushes, state) = (
-                replica.checkpoint(),
-                segment.flushes().end,
-                self.state.encode(),
-            );
-            self.flushes.push(
-                self.memtable.flush(Checkpoint {
-                    at,
-                    flushes,
-                    state,
-                    session_snapshot: Bytes::new(),
-                }),
-                segment,
-            );
-        }
-        if let Some(coordinator) = self
-            .coordinator
-            .as_mut()
-            .filter(|_| is_flushing || effects.manifest_changes > 0)
-        {
-            coordinator.applied(effects.manifest_changes);
-        }
+            let checkpoint = Checkpoint {
+                at: replica.checkpoint(),
+                flushes: segment.flushes().end,
+                state: self.state.encode(),
+                session_snapshot: Bytes::new(),
+            };
+            (self.memtable.flush(checkpoint), segment)
+        });
+        self.history.on_applied(flush, effects.manifest_changes);
     }
 
     /// Returns whether those flushes were made from the present state, not from one since replaced.
@@ -193,33 +162,21 @@ impl Shard {
         self.memtable.bytes_unwritten()
     }
 
-    pub fn read_from_disk(&mut self, id: u64, found: Option<Found>, local: &mut Local) {
-        if let (Some(Found::ArchiveDamaged(object)), Some(archiver)) = (&found, &mut self.archiver)
-        {
-            archiver
-                .bad_objects
-                .note(*object, Some(ObjectFault::Damaged));
+    pub fn on_done(&mut self, done: Done, local: &mut Local) {
+        match done {
+            Done::Read { id, found } => {
+                self.history.on_read(id, found.as_ref());
+                self.reads.read_from_disk(id, found, &self.state, local);
+            }
+            done => self.history.on_done(done, local.now),
         }
-        self.checks
-            .iter_mut()
-            .for_each(|checks| checks.on_read(id, found.as_ref()));
-        self.reads.read_from_disk(id, found, &self.state, local);
-    }
-
-    pub fn on_sampled(&mut self, object: Object, fault: Option<ObjectFault>) {
-        self.archiver
-            .iter_mut()
-            .for_each(|archiver| archiver.bad_objects.note(object, fault));
-        self.checks
-            .iter_mut()
-            .for_each(|checks| checks.on_sampled(object, fault));
     }
 
     fn unwritten(&self, local: &Local) -> Unwritten {
         Unwritten {
             of_shard: self.memtable.flushes_unwritten(),
             of_server: local.flushes_unwritten,
-            are_queued: self.flushes.are_queued(),
+            are_queued: self.history.are_flushes_queued(),
             bytes: local.bytes_unwritten + self.memtable.bytes_since_flush(),
             bytes_a_flush: local.directory().flush_bytes,
         }
@@ -234,9 +191,8 @@ impl Shard {
             }
             self.reads.abandon();
             self.leader = term.map(|term| Leader::new(term, &self.state, local));
-            self.coordinator = term.map(|_| Coordinator::new(self.log(), local.now));
-            self.archiver = term.map(|_| Archiver::new(self.id, &self.state.manifest));
-            self.checks = term.map(|_| Checks::new(local.now));
+            let (history, view) = self.history_and_view(false, replica, local);
+            history.follow_role(&view);
             if self.leader.is_some() {
                 self.index.get_or_insert_with(|| Index::of(&self.memtable));
             }
@@ -315,28 +271,28 @@ impl Shard {
                 return Ok(());
             }
             Call::Inventory(inventory) => {
-                if let Some(coordinator) = &mut self.coordinator {
-                    coordinator.on_inventory(requester, *inventory, replica, local.now);
-                }
-                return Ok(());
-            }
-            Call::Compact { id: compaction } => {
-                self.compact(compaction, replica, local)
-                    .into_iter()
-                    .for_each(|reply| local.reply(log, requester, id, reply));
+                self.history
+                    .on_inventory(requester, *inventory, replica, local.now);
                 return Ok(());
             }
             Call::Transferred { id, outcome } => {
-                if let Some(archiver) = &mut self.archiver {
-                    archiver.on_transferred(id, outcome, local.now);
+                self.history.on_transferred(id, outcome, local.now);
+                return Ok(());
+            }
+            // The first such call begins it, and the operator repeats the call until it is answered.
+            Call::Compact { id: compaction } => {
+                if !leader.ledger.compactions.contains(&compaction) {
+                    leader.command(Command::Compact { id: compaction }, &view);
+                }
+                if self.history.has_compacted(compaction, &self.state) {
+                    local.reply(log, requester, id, Reply::Done);
                 }
                 return Ok(());
             }
             Call::MarkHistoryLost => {
-                let reply = self.mark_history_lost(replica, local);
-                reply
-                    .into_iter()
-                    .for_each(|reply| local.reply(log, requester, id, reply));
+                if self.mark_history_lost(replica, local) {
+                    local.reply(log, requester, id, Reply::Done);
+                }
                 return Ok(());
             }
             Call::Ping => {
@@ -377,16 +333,30 @@ impl Shard {
         Ok(())
     }
 
-    pub fn tick(&mut self, replica: &Replica, local: &mut Local) {
+    /// Call before proposing.
+    pub fn tick(&mut self, replica: &Replica, local: &mut Local, out: &mut Outbox) {
+        self.tick_leader(replica, local);
+        self.tick_history(replica, local, out);
+        if let Some((leader, view)) = self.as_leader(replica, local)
+            && !replica.is_short()
+        {
+            leader.update_admission(&view);
+            if leader.probes.is_due(view.time) {
+                let outcome = leader.probe(&view, local);
+                leader.probes.on_tried(outcome, view.time, view.now);
+            }
+        }
+    }
+
+    fn tick_leader(&mut self, replica: &Replica, local: &mut Local) {
         let log = self.log();
         self.low_disk = match self.leader {
             Some(_) => local.disk_levels.policy(|| replica.status(local.now)),
             None => LowDiskPolicy::default(),
         };
         self.reads.drop_the_late(local.now);
-        self.begin_any_compaction(replica, local);
         // Making room in the log and expiring both force a flush, and can wait for those of reports.
-        let may_force_a_flush = !self.flushes.are_queued();
+        let may_force_a_flush = !self.history.are_flushes_queued();
         if may_force_a_flush
             && self.is_in_the_logs_way(local)
             && let Some((leader, view)) = self.as_leader(replica, local)
@@ -464,14 +434,11 @@ impl Shard {
             .layout()
             .placement(self.log())
             .is_some_and(|placement| placement.is_moving() && placement.target == target);
-        let Some(coordinator) = &mut self.coordinator else {
-            return;
-        };
         if !replica.settled_on(target) {
-            coordinator.unsettle();
+            self.history.on_reconfiguring();
             replica.reconfigure(target);
         } else if looks_moving
-            && coordinator.has_moved_to(target, &self.state.manifest, replica.applied())
+            && self.history.has_moved_to(target, &self.state, replica)
             && local.now >= self.next_settled_report
         {
             self.next_settled_report = local.now + REPORT_SETTLED_EVERY;
@@ -484,31 +451,6 @@ impl Shard {
                 },
             );
         }
-    }
-
-    /// Whether `server`, which is no member, may hold history that is needed. Nobody knows who holds a segment
-    /// that is not marked durable, so that counts until the last move is complete.
-    pub fn relies_on(&mut self, server: directory::ServerId, replica: &Replica) -> bool {
-        let manifest = &self.state.manifest;
-        let mut local = manifest
-            .segments()
-            .iter()
-            .filter(|segment| segment.archived.is_none());
-        if local.all(|segment| {
-            segment
-                .durable
-                .is_some_and(|durable| durable.holders.of(server).is_empty())
-        }) {
-            return false;
-        }
-        let Some(Aim { target, .. }) = self.state.ledger.aim else {
-            return false;
-        };
-        let coordinator = self
-            .coordinator
-            .as_mut()
-            .filter(|_| replica.settled_on(target));
-        !coordinator.is_some_and(|it| it.has_moved_to(target, manifest, replica.applied()))
     }
 
     /// Whether [`Self::propose`] would send anything.
@@ -552,18 +494,14 @@ impl Shard {
                 closed_before: GroupTime(time.0 + u64::from(is_over)),
                 end: None,
             };
-            self.reads.silent = self
-                .coordinator
-                .as_ref()
-                .map(|it| it.silent(local.layout()))
-                .unwrap_or_default();
+            self.reads.silent = self.history.silent(local.layout());
             self.reads.silent.extend(&local.hung_up);
             self.reads
                 .serve(replica.applied(), index, &feed, local, out);
         }
     }
 
-    pub fn describe(&self, status: &mut LogStatus, local: &Local) {
+    pub fn describe(&self, status: &mut LogStatus, replica: &Replica, local: &Local) {
         let (ledger, schedule) = (&self.state.ledger, &local.directory().schedule);
         status.epoch = local
             .stamp()
@@ -576,9 +514,32 @@ impl Shard {
             .map_or(as_of_last_flush, Index::sessions) as u64;
         status.out_of_space = self.low_disk.refuses_reports;
         status.reports = self.state.reports;
-        status.archive = self.archive_progress(local);
-        status.history = self.history_status(local);
-        status.evidence = self.evidence(local);
         status.last_rekey = ledger.rekeys.back().copied();
+        let view = self.history_view(replica, local);
+        status.archive = self.history.archive_progress(&view);
+        status.history = self.history.status(&view);
+        status.evidence = self.evidence(&view);
+    }
+
+    fn evidence(&self, view: &history::View<'_>) -> Option<ShardEvidence> {
+        let (leader, history, now) = (
+            self.leader.as_ref()?,
+            self.history.evidence(view)?,
+            view.now,
+        );
+        let (admission, (probe, probed_at)) = (&leader.admission, leader.probes.check(now));
+        let (local_read, read_at) = history.local_read;
+        let (archive_read, archive_read_at) = history.archive_read;
+        Some(ShardEvidence {
+            probe,
+            probe_refusal: leader.probes.refusal,
+            backlogs_refused_ms: admission.backlogs_refused_for(now).as_millis() as u64,
+            flushes_stuck_ms: admission.flushes_stuck_for(now).as_millis() as u64,
+            local_read,
+            archive_read,
+            age_ms: (now - probed_at.min(read_at)).as_millis() as u64,
+            archive_age_ms: (now - archive_read_at).as_millis() as u64,
+            census: history.census,
+        })
     }
 }

@@ -6,22 +6,19 @@
 //!
 //! Nothing waits for any of these steps. While one cannot be taken, history simply stays where it is.
 
-use std::{sync::Arc, time::Duration};
+use std::time::Duration;
 
 use directory::{Archive, Manifest, ManifestChange, Object, Segment, SegmentId};
 use keys::GroupTime;
-use rand::seq::IteratorRandom;
-use replication::Replica;
+use rand::{Rng, seq::IteratorRandom};
 use wire::ShardId;
 
-use super::{Coordinator, bad_objects::BadObjects, compaction, upload::Upload};
+use super::{
+    Output, View, bad_objects::BadObjects, compaction, coordinator::Coordinator, upload::Upload,
+};
 use crate::{
-    ArchiveProgress, Job, Outbox, Sweep, SweptAsOf, Transferred,
-    local::Local,
-    shard::{
-        Shard,
-        state::{Command, State},
-    },
+    Job, Sweep, SweptAsOf, Transferred,
+    shard::state::{Command, State},
 };
 
 /// Sweeps are as far apart as the archive's age, within these. Each lists the shard's objects and reads one.
@@ -30,14 +27,12 @@ const MAX_SWEEP_INTERVAL: Duration = Duration::from_secs(6 * 3600);
 /// After one that found damage, so that `status` soon shows a repair. The wait after one that has not been heard
 /// of, because it failed or the disk was busy with another, doubles up to this.
 const SWEEP_RETRY: Duration = Duration::from_secs(300);
-/// A durable mark and a compaction take a minute or two. Without room they never come, and it is the archive that would
-/// make room. So after as long as the archive's age, within these, segments are uploaded as they are.
+/// Making a segment durable and compacting it take a minute or two. Without room neither happens, and it is the
+/// archive that would make room. So after as long as the archive's age, within these, segments are uploaded as they are.
 const MIN_COMPACTION_WAIT: Duration = Duration::from_secs(10);
 const MAX_COMPACTION_WAIT: Duration = Duration::from_secs(600);
-/// If there are more, the store itself has gone, and their names add nothing.
-const MAX_DAMAGED_SHOWN: usize = 16;
 
-pub(crate) struct Archiver {
+pub(super) struct Archiver {
     shard: ShardId,
     upload: Option<Upload>,
     /// The last segment whose upload failed, and why.
@@ -58,85 +53,6 @@ struct LastSweep {
     unanswered: u32,
 }
 
-impl Shard {
-    /// Call on every tick.
-    pub fn archive(&mut self, replica: &Replica, local: &mut Local, out: &mut Outbox) {
-        let directory = local.directory().clone();
-        let (Some(archive), Some(archiver), Some(coordinator), Some(stamp)) = (
-            &directory.archive,
-            &mut self.archiver,
-            &self.coordinator,
-            local.stamp(),
-        ) else {
-            return;
-        };
-        if !local.holds_lease(replica) || !replica.can_propose() || replica.is_short() {
-            return;
-        }
-        let (state, time) = (&self.state, stamp.time());
-        // Our directory may also be older than the last leader's.
-        let is_active = archive.epoch == state.manifest.archive_epoch && !archive.paused;
-        let mut is_flush_due = false;
-        let change = if is_active {
-            let (flushes, is_old) = (state.manifest.flushes(), |opened| {
-                opened + archive.after() <= time
-            });
-            is_flush_due = self.memtable.has_reports_since_flush()
-                && self.memtable.opened().is_some_and(is_old)
-                && archiver.flush_asked_at.replace(flushes) != Some(flushes);
-            archiver.sweep_if_due(
-                archive,
-                &state.manifest,
-                replica.position().generation,
-                local,
-                out,
-            );
-            archiver.advance(archive, state, time, coordinator, local)
-        } else {
-            (archiver.upload, archiver.obstacle) = (None, None);
-            (archive.epoch > state.manifest.archive_epoch)
-                .then_some(ManifestChange::ArchiveEpoch(archive.epoch))
-        };
-        if is_flush_due && let Some((leader, view)) = self.as_leader(replica, local) {
-            leader.command(Command::Flush, &view);
-        }
-        self.change_manifest(replica, local, |shard, _| {
-            shard.coordinator.as_mut()?.take_if_idle(vec![change?])
-        });
-    }
-
-    pub(in crate::shard) fn archive_progress(&self, local: &Local) -> ArchiveProgress {
-        let (manifest, directory) = (&self.state.manifest, local.directory());
-        let behind = || {
-            let due = due_at(
-                manifest.next_to_archive()?,
-                directory.archive.as_ref()?,
-                &self.state,
-            );
-            Some(local.stamp()?.time().since(due))
-        };
-        let damaged = self
-            .archiver
-            .iter()
-            .flat_map(|archiver| archiver.bad_objects.damaged(manifest));
-        let refused = self
-            .archiver
-            .as_ref()
-            .and_then(|archiver| archiver.bad_objects.refused(manifest));
-        ArchiveProgress {
-            epoch: manifest.archive_epoch,
-            bytes: manifest.objects().map(|(_, bytes)| bytes).sum(),
-            behind_s: behind().unwrap_or_default().as_secs(),
-            obstacle: self.archiver.as_ref().and_then(Archiver::obstacle),
-            damaged: damaged
-                .take(MAX_DAMAGED_SHOWN)
-                .map(|object| object.path(directory.group, self.id))
-                .collect(),
-            refused: refused.map(|(object, _)| object.path(directory.group, self.id)),
-        }
-    }
-}
-
 impl Archiver {
     pub fn new(shard: ShardId, manifest: &Manifest) -> Self {
         Self {
@@ -151,25 +67,56 @@ impl Archiver {
         }
     }
 
+    /// Returns the change to the manifest that archiving needs next. Call it only while the leader may propose.
+    pub fn tick(
+        &mut self,
+        coordinator: &Coordinator,
+        view: &View<'_>,
+        rng: &mut impl Rng,
+        out: &mut Output,
+    ) -> Option<ManifestChange> {
+        let (archive, time, manifest) = (
+            view.directory.archive.as_ref()?,
+            view.time?,
+            view.manifest(),
+        );
+        // Our directory may also be older than the last leader's.
+        if archive.epoch != manifest.archive_epoch || archive.paused {
+            (self.upload, self.obstacle) = (None, None);
+            return (archive.epoch > manifest.archive_epoch)
+                .then_some(ManifestChange::ArchiveEpoch(archive.epoch));
+        }
+        let is_memtable_old = view
+            .memtable_opened
+            .is_some_and(|opened| opened + archive.after() <= time);
+        if is_memtable_old
+            && self.flush_asked_at.replace(manifest.flushes()) != Some(manifest.flushes())
+        {
+            out.commands.push(Command::Flush);
+        }
+        self.sweep_if_due(archive, view, rng, out);
+        self.advance(archive, coordinator, view, rng, out)
+    }
+
     /// Takes the oldest local segment a step further, and returns the change to the manifest that this needs.
     fn advance(
         &mut self,
         archive: &Archive,
-        state: &State,
-        time: GroupTime,
         coordinator: &Coordinator,
-        local: &mut Local,
+        view: &View<'_>,
+        rng: &mut impl Rng,
+        out: &mut Output,
     ) -> Option<ManifestChange> {
-        let manifest = &*state.manifest;
+        let (manifest, time) = (view.manifest(), view.time?);
         let due = manifest
             .next_to_archive()
-            .filter(|segment| due_at(segment, archive, state) <= time);
+            .filter(|segment| due_at(segment, archive, view.state) <= time);
         let max_wait = archive
             .after()
             .clamp(MIN_COMPACTION_WAIT, MAX_COMPACTION_WAIT);
         let may_go = self
             .compaction_wait
-            .is_over(manifest, due, local.now, max_wait);
+            .is_over(manifest, due, view.now, max_wait);
         let ready = due
             .filter(|_| may_go)
             .and_then(|it| Some((it, coordinator.durable_to_archive(it, manifest)?)));
@@ -189,7 +136,13 @@ impl Archiver {
         let upload = self
             .upload
             .get_or_insert_with(|| Upload::new(self.shard, *segment, archive.epoch));
-        upload.advance(durable.holders, &coordinator.silent(local.layout()), local);
+        upload.advance(
+            durable.holders,
+            &coordinator.silent(view.layout()),
+            view,
+            rng,
+            out,
+        );
         upload.commit().inspect(|_| self.obstacle = None)
     }
 
@@ -209,7 +162,7 @@ impl Archiver {
             .take_if(|(failed, _)| due.is_none_or(|due| due.first > failed.last));
     }
 
-    fn obstacle(&self) -> Option<String> {
+    pub fn obstacle(&self) -> Option<String> {
         self.obstacle
             .as_ref()
             .map(|(_, why)| why)
@@ -220,11 +173,11 @@ impl Archiver {
     fn sweep_if_due(
         &mut self,
         archive: &Archive,
-        manifest: &Arc<Manifest>,
-        generation: u32,
-        local: &mut Local,
-        out: &mut Outbox,
+        view: &View<'_>,
+        rng: &mut impl Rng,
+        out: &mut Output,
     ) {
+        let (manifest, generation) = (&view.state.manifest, view.replica.position().generation);
         let as_of = (archive.epoch, manifest.first_kept(), generation);
         let usual = archive
             .after()
@@ -238,7 +191,7 @@ impl Archiver {
                 0 => SWEEP_RETRY,
                 tries => SWEEP_RETRY.min(MIN_SWEEP_INTERVAL * (1 << tries.min(16))),
             };
-            local.now >= last.began + interval.min(usual)
+            view.now >= last.began + interval.min(usual)
         });
         if !is_due {
             return;
@@ -247,10 +200,8 @@ impl Archiver {
         let is_routine = self
             .last_sweep
             .as_ref()
-            .is_some_and(|last| local.now >= last.began + usual);
-        let sample = is_routine
-            .then(|| manifest.objects().choose(&mut local.rng))
-            .flatten();
+            .is_some_and(|last| view.now >= last.began + usual);
+        let sample = is_routine.then(|| manifest.objects().choose(rng)).flatten();
         let to_read = self
             .bad_objects
             .damaged(manifest)
@@ -266,7 +217,7 @@ impl Archiver {
         let earlier = self.last_sweep.as_ref().filter(|last| last.as_of == as_of);
         let unanswered = 1 + earlier.map_or(0, |last| last.unanswered);
         self.last_sweep = Some(LastSweep {
-            began: local.now,
+            began: view.now,
             as_of,
             unanswered,
         });
@@ -290,7 +241,7 @@ impl Archiver {
 }
 
 /// When its newest report will be old enough.
-fn due_at(segment: &Segment, archive: &Archive, state: &State) -> GroupTime {
+pub(super) fn due_at(segment: &Segment, archive: &Archive, state: &State) -> GroupTime {
     state.timeline.end_of(segment.id.last) + archive.after()
 }
 

@@ -6,28 +6,11 @@
 use std::collections::BTreeMap;
 
 use directory::{Manifest, ManifestChange, Object, ObjectFault, Pieces, SegmentId};
-use replication::Replica;
-
-use crate::{local::Local, shard::Shard};
 
 /// If there are more, most of the store has gone, and the next leader's first sweep will see that.
 const MAX_RECORDED: usize = 256;
 
-pub(crate) struct BadObjects(BTreeMap<Object, ObjectFault>);
-
-impl Shard {
-    /// Call on every tick.
-    pub fn record_bad_objects(&mut self, replica: &Replica, local: &Local) {
-        self.change_manifest(replica, local, |shard, _| {
-            let changes = shard
-                .archiver
-                .as_ref()?
-                .bad_objects
-                .changes_to(&shard.state.manifest);
-            shard.coordinator.as_mut()?.take_if_idle(changes)
-        });
-    }
-}
+pub(super) struct BadObjects(BTreeMap<Object, ObjectFault>);
 
 impl BadObjects {
     pub fn in_manifest(manifest: &Manifest) -> Self {
@@ -84,7 +67,7 @@ impl BadObjects {
         manifest.segment_of(id.segment.last)?.object(id.piece)
     }
 
-    fn changes_to(&self, manifest: &Manifest) -> Vec<ManifestChange> {
+    pub fn changes_to(&self, manifest: &Manifest) -> Vec<ManifestChange> {
         let (known, recorded) = (
             BTreeMap::from_iter(self.needed(manifest).take(MAX_RECORDED)),
             &manifest.bad_objects,

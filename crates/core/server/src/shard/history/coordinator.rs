@@ -1,4 +1,4 @@
-//! The leader's part: it gathers inventories, hands out tasks, and proposes changes to the manifest.
+//! The leader's part in keeping history on the servers' disks: it gathers inventories, hands out tasks, and proposes changes to the manifest.
 
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -11,38 +11,24 @@ use directory::{
     SegmentId, ServerId,
 };
 use replication::{Index, Replica};
-use serde::{Deserialize, Serialize};
 
 use super::{
-    Inventory, compaction,
-    plan::{Inventories, RepairPlan, Unprotected},
+    Message, Output, View, compaction,
+    plan::{Inventories, RepairPlan},
 };
 use crate::{
-    Census, HeardFrom, Task,
-    local::Local,
-    peers::{Reply, Requester},
+    Census, HeardFrom,
+    peers::{Inventory, InventoryReply, Requester},
 };
 
 /// Two reports in a row may be missed.
 const INVENTORY_TIMEOUT: Duration = Duration::from_millis(2500);
 
-/// The answer to an [`Inventory`].
-#[derive(Serialize, Deserialize)]
-pub(crate) struct InventoryReply {
-    /// Of the replica's list of pieces, if the leader has one.
-    pub version: Option<u64>,
-    pub tasks: Vec<Task>,
-    /// The servers that it would be a waste of time to ask for anything.
-    pub silent: Vec<ServerId>,
-    /// No copy of these is deleted. Other history does not wait for them, since their repair may need its room.
-    pub unprotected: Unprotected,
-}
-
 /// A voter that is further behind is not waited for, and every flush is written whole. That triples the writes
 /// of all five, so it must not follow from one slow disk's queue, which it would keep from ever clearing.
 const MAX_FLUSHES_BEHIND: u64 = 8;
 
-pub(crate) struct Coordinator {
+pub(super) struct Coordinator {
     log: LogId,
     since: Duration,
     inventories: BTreeMap<ServerId, (Duration, Inventory)>,
@@ -118,20 +104,21 @@ impl Coordinator {
     }
 
     /// Brings the repair plan up to date, and answers the inventories that have come.
-    pub fn update_plan(&mut self, manifest: &Manifest, replica: &Replica, local: &mut Local) {
+    pub fn update_plan(&mut self, view: &View<'_>, out: &mut Output) {
+        let (manifest, replica) = (view.manifest(), view.replica);
         let inventories = self.inventories.iter().filter(|(server, (at, inventory))| {
             // What an earlier process said is void once a later one has taken its place.
             let is_current = replica
                 .incarnation_of(**server)
                 .is_none_or(|it| it == inventory.incarnation);
             // A former holder deletes its pieces as soon as it hears of the move, and does not say so.
-            let layout = local.layout();
+            let layout = view.layout();
             let is_holder = layout
                 .placement(self.log)
                 .is_some_and(|it| it.holders.contains(server));
             is_current
                 && is_holder
-                && local.now < *at + INVENTORY_TIMEOUT
+                && view.now < *at + INVENTORY_TIMEOUT
                 && !layout.removed.contains(server)
         });
         if mem::take(&mut self.is_plan_stale)
@@ -149,8 +136,8 @@ impl Coordinator {
             self.plan = RepairPlan::of(
                 manifest,
                 &inventories,
-                local.me,
-                &replica.status(local.now).voters,
+                view.me,
+                &replica.status(view.now).voters,
             );
         }
         for requester in mem::take(&mut self.unanswered) {
@@ -161,25 +148,25 @@ impl Coordinator {
                     .get(&server)
                     .map(|(_, inventory)| inventory.state.version),
                 tasks: self.plan.tasks.get(&server).cloned().unwrap_or_default(),
-                silent: self.silent(local.layout()),
+                silent: self.silent(view.layout()),
                 unprotected: self.plan.unprotected.clone(),
             };
-            local.reply(self.log, requester, 0, Reply::Inventory(Box::new(reply)));
+            out.messages.push(Message::InventoryReply(requester, reply));
         }
     }
 
     /// The changes to propose now, for a shard that is to be on `voters`.
     pub fn take_changes(
         &mut self,
-        manifest: &Manifest,
         voters: [ServerId; REPLICAS],
-        local: &Local,
+        view: &View<'_>,
     ) -> Vec<ManifestChange> {
+        let manifest = view.manifest();
         if self.changes_in_flight > 0 || self.is_plan_stale {
             return Vec::new();
         }
         let target = Holders::among(voters, manifest.redundancy.scheme, manifest.target);
-        let setting = local.directory().redundancy;
+        let setting = view.directory.redundancy;
         let changes =
             if setting != manifest.redundancy && setting.version >= manifest.redundancy.version {
                 vec![ManifestChange::Redundancy(setting)]
@@ -193,12 +180,12 @@ impl Coordinator {
                             >= manifest.flushes()
                 };
                 let is_degraded = !target.iter().all(is_keeping_up);
-                let has_waited = local.now >= self.since + INVENTORY_TIMEOUT;
+                let has_waited = view.now >= self.since + INVENTORY_TIMEOUT;
                 if is_degraded != manifest.is_degraded && (has_waited || !is_degraded) {
                     changes.push(ManifestChange::Degraded(is_degraded));
                 }
-                if self.is_abandoned(local.layout()) {
-                    changes.extend(self.losses(local.layout()));
+                if self.is_abandoned(view.layout()) {
+                    changes.extend(self.losses(view.layout()));
                 }
                 changes
             };
@@ -289,9 +276,9 @@ impl Coordinator {
         }
     }
 
-    pub fn census(&self, local: &Local) -> Option<Census> {
-        let silent = self.silent(local.layout());
-        (silent.is_empty() || local.now >= self.since + INVENTORY_TIMEOUT).then(|| Census {
+    pub fn census(&self, view: &View<'_>) -> Option<Census> {
+        let silent = self.silent(view.layout());
+        (silent.is_empty() || view.now >= self.since + INVENTORY_TIMEOUT).then(|| Census {
             heard: self.heard_from.clone(),
             silent,
             unreadable_segments: self.plan.unreadable.len() as u64,

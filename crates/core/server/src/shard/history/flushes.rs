@@ -11,7 +11,7 @@ use std::{collections::VecDeque, time::Duration};
 use directory::{DiskSpace, LogId, Manifest, Pieces, SegmentId, ServerId};
 use wire::ShardId;
 
-use super::LocalPieces;
+use super::local_pieces::LocalPieces;
 use crate::{Checkpoint, Flush, Job};
 
 /// A durable mark normally follows within a second of the slowest holder's write.
@@ -19,7 +19,7 @@ const DURABLE_TIMEOUT: Duration = Duration::from_secs(10);
 /// Each holds a memtable. With more, the oldest is spilled.
 const MAX_NOT_YET_DURABLE: usize = 2;
 
-pub(crate) struct Flushes {
+pub(super) struct Flushes {
     shard: ShardId,
     me: ServerId,
     pending: VecDeque<Pending>,

@@ -1,12 +1,20 @@
 //! Keeps a shard's history safe, from the log's last entry of a flush until it expires.
 //!
-//! ```text
-//! every replica:  flush ──▶ its pieces on disk ──▶ inventory ─────────────┐
-//! the leader:     repair plan of all inventories ◀─────────────────────────────┘
-//!                    ├──▶ tasks, for the replicas that lack a piece
-//!                    └──▶ a durable mark in the manifest, once none is lacking
-//! every replica:  applies the durable mark ──▶ drops its log, and any copy that it need not keep
-//! ```
+//! A flush becomes a *segment*, which is five files called *pieces*: three *parts* that hold its reports, and two of
+//! parity. Each of the shard's five voters holds one. The *manifest* lists the segments, and is replicated state.
+//!
+//! | Step | Who | What happens | Read |
+//! |---|---|---|---|
+//! | 1 | Every replica | Writes its own piece of each flush, and keeps the log under it | `flushes` |
+//! | 2 | Every replica | Sends the leader an *inventory* of the pieces that it has | `local_pieces` |
+//! | 3 | The leader | Compares those with the manifest, and gives a task to whoever lacks a piece | `coordinator`, `plan` |
+//! | 4 | The leader | Marks the segment *durable* in the manifest, once nobody lacks one | `plan` |
+//! | 5 | Every replica | Drops that stretch of its log, and any copy that it need not keep | `flushes`, `local_pieces` |
+//! | 6 | The leader | Has 32 small segments compacted into one, which goes through steps 2 to 5 | `compaction` |
+//! | 7 | The leader | Has an old segment uploaded and read back, and then marks it archived | `archiver`, `upload` |
+//!
+//! [`History`] is a state machine. Its methods are its inputs, it reads the world only through a [`View`], and it
+//! changes nothing but itself: it leaves jobs for the disk, commands for the log and messages in an [`Output`].
 //!
 //! A replica needs none of this in order to vote. It catches up from a checkpoint and the log, and its
 //! history follows as tasks.
@@ -16,13 +24,337 @@ mod bad_objects;
 mod compaction;
 mod coordinator;
 mod flushes;
-mod inventory;
+mod interface;
+mod leader;
+mod local_pieces;
 mod plan;
-mod upkeep;
+mod sampler;
+mod status;
 mod upload;
 
-pub(crate) use archiver::Archiver;
-pub(crate) use coordinator::{Coordinator, InventoryReply};
-pub(crate) use flushes::Flushes;
-pub(crate) use inventory::{Inventory, LocalPieces};
-pub use upkeep::{manifest_at, released_by};
+use std::{mem, sync::Arc, time::Duration};
+
+use directory::{
+    Description, Layout, Manifest, Milestone, ObjectFault, PieceId, REPLICAS, SegmentId, ServerId,
+};
+use rand::Rng;
+use replication::Replica;
+use wire::ShardId;
+
+pub(crate) use self::interface::{Message, Output, View};
+use self::{flushes::Flushes, leader::HistoryLeader, local_pieces::LocalPieces};
+use super::state::{Flush, State};
+use crate::{
+    Checkpoint, Done, Found, Job, Transferred,
+    peers::{Inventory, InventoryReply, ReplicaProgress, Requester, Unprotected},
+};
+
+pub(crate) struct History {
+    shard: ShardId,
+    flushes: Flushes,
+    local_pieces: LocalPieces,
+    /// The last that the disk was shown.
+    manifest_on_disk: Option<Arc<Manifest>>,
+    /// Whether the disk was last given any.
+    has_tasks: bool,
+    leader: Option<HistoryLeader>,
+}
+
+/// What every replica does.
+impl History {
+    pub fn new(shard: ShardId, me: ServerId) -> Self {
+        Self {
+            shard,
+            flushes: Flushes::new(shard, me),
+            local_pieces: LocalPieces::default(),
+            manifest_on_disk: None,
+            has_tasks: false,
+            leader: None,
+        }
+    }
+
+    /// Takes note of the pieces that a start found on the disk.
+    pub fn recover(&mut self, pieces: Vec<(PieceId, Description)>) {
+        self.local_pieces.change(
+            pieces
+                .into_iter()
+                .map(|(id, description)| (id, Some(description))),
+        );
+    }
+
+    /// Pieces are on the disk and not in the log, so they stay when a peer's checkpoint replaces that.
+    pub fn inherit_pieces(&mut self, from: Self) {
+        self.local_pieces = from.local_pieces;
+    }
+
+    /// Call for each applied entry, with the flush that it ends and how many changes to the manifest it holds.
+    pub fn on_applied(&mut self, flush: Option<(Flush, SegmentId)>, manifest_changes: usize) {
+        if let Some(leader) = &mut self.leader
+            && (flush.is_some() || manifest_changes > 0)
+        {
+            leader.coordinator.applied(manifest_changes);
+        }
+        if let Some((flush, segment)) = flush {
+            self.flushes.push(flush, segment);
+        }
+    }
+
+    /// Call with whatever the disk has done for this shard.
+    pub fn on_done(&mut self, done: Done, now: Duration) {
+        match (done, &mut self.leader) {
+            (Done::Flushed { checkpoint, .. }, _) => self.flushes.written(checkpoint, now),
+            (Done::Pieces { changes, .. }, _) => self.local_pieces.change(changes),
+            (
+                Done::Swept {
+                    as_of,
+                    damaged,
+                    intact,
+                    undeleted,
+                    ..
+                },
+                Some(leader),
+            ) => leader.archiver.on_swept(as_of, damaged, &intact, undeleted),
+            (Done::Sampled { object, fault, .. }, Some(leader)) => {
+                leader.archiver.bad_objects.note(object, fault);
+                leader.sampler.on_sampled(object, fault);
+            }
+            _ => {}
+        }
+    }
+
+    /// Writes and deletes what is due, and tells the leader what is left.
+    pub fn end_turn(&mut self, view: &View<'_>, out: &mut Output) {
+        self.show_manifest_to_disk(view, out);
+        self.flushes.advance(
+            view.manifest(),
+            &self.local_pieces,
+            view.is_short_of_memory,
+            view.disk_space,
+            view.now,
+            &mut out.jobs,
+        );
+        let inventory = self.local_pieces.report(
+            view.replica.incarnation(),
+            self.progress(view),
+            view.replica.leader(),
+            view.now,
+        );
+        out.messages.extend(inventory.map(Message::Inventory));
+        if let Some(leader) = &mut self.leader {
+            leader.end_turn(view, out);
+        }
+    }
+
+    pub fn on_inventory_reply(&mut self, reply: InventoryReply, view: &View<'_>, out: &mut Output) {
+        let InventoryReply {
+            version,
+            mut tasks,
+            silent,
+            unprotected,
+        } = reply;
+        self.local_pieces.acknowledged(version);
+        // Until it is recovered it may be replaying an old manifest, by which a piece of ours is another's.
+        if view.replica.is_recovered() && self.local_pieces.may_have_garbage {
+            self.delete_garbage(Some(&unprotected), view, out);
+        }
+        tasks.retain(|task| task.is_wanted(view.manifest(), view.me));
+        if mem::replace(&mut self.has_tasks, !tasks.is_empty()) || self.has_tasks {
+            out.jobs.push(Job::Make {
+                shard: self.shard,
+                tasks,
+                silent,
+            });
+        }
+    }
+
+    /// The flushes in a fetched checkpoint that may rest on our log. Their last entries are committed.
+    pub fn not_yet_durable_in(fetched: &Checkpoint) -> Vec<Milestone> {
+        let manifest = State::at(fetched).manifest;
+        let segments = manifest.segments().iter();
+        segments
+            .filter(|it| it.durable.is_none())
+            .map(|it| it.ends_at())
+            .collect()
+    }
+
+    /// Writes whole copies of what only our log has, since `fetched` is about to take its place.
+    pub fn before_installing(
+        &mut self,
+        fetched: &Checkpoint,
+        ours: &Manifest,
+        jobs: &mut Vec<Job>,
+    ) {
+        self.flushes
+            .spill_before(&State::at(fetched).manifest, ours, &self.local_pieces, jobs);
+    }
+
+    /// Whether a flush is waiting for the disk to finish another.
+    pub fn are_flushes_queued(&self) -> bool {
+        self.flushes.are_queued()
+    }
+
+    fn show_manifest_to_disk(&mut self, view: &View<'_>, out: &mut Output) {
+        let manifest = &view.state.manifest;
+        if self
+            .manifest_on_disk
+            .as_ref()
+            .is_some_and(|shown| Arc::ptr_eq(shown, manifest))
+        {
+            return;
+        }
+        self.manifest_on_disk = Some(manifest.clone());
+        out.jobs.push(Job::Manifest {
+            shard: self.shard,
+            manifest: manifest.clone(),
+        });
+        self.delete_garbage(None, view, out);
+    }
+
+    fn delete_garbage(
+        &mut self,
+        unprotected: Option<&Unprotected>,
+        view: &View<'_>,
+        out: &mut Output,
+    ) {
+        let pieces = self
+            .local_pieces
+            .take_garbage(view.manifest(), view.me, unprotected);
+        if !pieces.is_empty() {
+            out.jobs.push(Job::Delete {
+                shard: self.shard,
+                pieces,
+            });
+        }
+    }
+
+    fn progress(&self, view: &View<'_>) -> ReplicaProgress {
+        let (manifest, synced) = (view.manifest(), view.replica.persisted());
+        let last_synced = manifest
+            .segments()
+            .iter()
+            .rfind(|it| it.last_index <= synced);
+        ReplicaProgress {
+            synced_flushes: last_synced.map_or(0, |segment| segment.id.flushes().end),
+            revision: manifest.revision,
+            in_log: view.flushes_released..manifest.flushes(),
+            first_unwritten: self.flushes.first_unwritten().unwrap_or(manifest.flushes()),
+            is_verified: view.is_disk_verified,
+            ..ReplicaProgress::default()
+        }
+    }
+}
+
+/// What only a leader does. On a follower these do nothing.
+impl History {
+    /// Call whenever this replica begins or ends a term as leader.
+    pub fn follow_role(&mut self, view: &View<'_>) {
+        self.leader = view
+            .replica
+            .leading()
+            .map(|_| HistoryLeader::new(self.shard, view));
+    }
+
+    /// Reads of history should not wait for the `silent`.
+    pub fn tick(
+        &mut self,
+        silent: &[ServerId],
+        view: &View<'_>,
+        rng: &mut impl Rng,
+        out: &mut Output,
+    ) {
+        if let Some(leader) = &mut self.leader {
+            leader.tick(silent, view, rng, out);
+        }
+    }
+
+    pub fn on_inventory(
+        &mut self,
+        from: Requester,
+        inventory: Inventory,
+        replica: &Replica,
+        now: Duration,
+    ) {
+        if let Some(leader) = &mut self.leader {
+            leader
+                .coordinator
+                .on_inventory(from, inventory, replica, now);
+        }
+    }
+
+    pub fn on_transferred(&mut self, id: u64, outcome: Transferred, now: Duration) {
+        if let Some(leader) = &mut self.leader {
+            leader.archiver.on_transferred(id, outcome, now);
+        }
+    }
+
+    /// Call with the outcome of every read of history, whoever asked for it.
+    pub fn on_read(&mut self, id: u64, found: Option<&Found>) {
+        let Some(leader) = &mut self.leader else {
+            return;
+        };
+        if let Some(Found::ArchiveDamaged(object)) = found {
+            leader
+                .archiver
+                .bad_objects
+                .note(*object, Some(ObjectFault::Damaged));
+        }
+        leader.sampler.on_read(id, found);
+    }
+
+    /// Carries out an operator's call to give up unreadable history. Returns whether there is none left.
+    pub fn mark_lost(&mut self, view: &View<'_>, out: &mut Output) -> bool {
+        let leader = self.leader.as_mut().filter(|_| view.may_propose);
+        leader.is_some_and(|leader| leader.mark_lost(view, out))
+    }
+
+    /// Whether the operator's command `id` to compact is complete.
+    pub fn has_compacted(&mut self, id: u64, state: &State) -> bool {
+        let begun = &state.ledger.compactions;
+        self.leader
+            .as_mut()
+            .is_some_and(|leader| leader.coordinator.has_compacted(id, begun, &state.manifest))
+    }
+
+    /// The log's membership is changing.
+    pub fn on_reconfiguring(&mut self) {
+        if let Some(leader) = &mut self.leader {
+            leader.coordinator.unsettle();
+        }
+    }
+
+    /// Whether no other server holds anything that `voters`, on whom the log has settled, still need.
+    pub fn has_moved_to(
+        &mut self,
+        voters: [ServerId; REPLICAS],
+        state: &State,
+        replica: &Replica,
+    ) -> bool {
+        self.leader.as_mut().is_some_and(|leader| {
+            leader
+                .coordinator
+                .has_moved_to(voters, &state.manifest, replica.applied())
+        })
+    }
+
+    /// Whether `server`, which is no member, may hold history that is needed. Nobody knows who holds a segment
+    /// that is not yet durable, so that counts until the last move is complete.
+    pub fn relies_on(&mut self, server: ServerId, state: &State, replica: &Replica) -> bool {
+        let segments = state.manifest.segments().iter();
+        let may_hold_any = segments.filter(|it| it.archived.is_none()).any(|it| {
+            it.durable
+                .is_none_or(|it| !it.holders.of(server).is_empty())
+        });
+        let target = state.ledger.aim.map(|aim| aim.target);
+        may_hold_any
+            && target.is_some_and(|it| {
+                !(replica.settled_on(it) && self.has_moved_to(it, state, replica))
+            })
+    }
+
+    /// The holders that the leader has not heard from lately.
+    pub fn silent(&self, layout: &Layout) -> Vec<ServerId> {
+        self.leader
+            .as_ref()
+            .map_or(Vec::new(), |leader| leader.coordinator.silent(layout))
+    }
+}

@@ -12,9 +12,10 @@ use directory::{Holders, ManifestChange, PARTS, Piece, Segment, SegmentId, Serve
 use rand::{Rng, seq::IteratorRandom};
 use wire::ShardId;
 
-use crate::{Transfer, TransferStep, Transferred, local::Local, peers::Message};
+use super::{Message, Output, View};
+use crate::{Transfer, TransferStep, Transferred};
 
-/// Orders and answers can be lost.
+/// Requests and answers can be lost.
 const RESEND_INTERVAL: Duration = Duration::from_secs(1);
 /// A failure may have cost a whole upload, so the wait after one doubles, up to this.
 const MAX_BACKOFF: Duration = Duration::from_secs(8);
@@ -31,7 +32,7 @@ pub(super) struct Upload {
 #[derive(Default)]
 struct PartUpload {
     stage: Stage,
-    /// The transfer that is under way, and who was ordered to do it.
+    /// The transfer that is under way, and who was asked to do it.
     attempt: Option<(u64, ServerId)>,
     send_at: Duration,
     failures: u32,
@@ -81,9 +82,16 @@ impl Upload {
             && self.segment.id == segment.id
     }
 
-    /// Sends the orders that are due, to those of `holders` that are not `silent`.
-    pub fn advance(&mut self, holders: Holders, silent: &[ServerId], local: &mut Local) {
-        let layout = &local.gossip.directory().layout;
+    /// Asks for the transfers that are due, from those of `holders` that are not `silent`.
+    pub fn advance(
+        &mut self,
+        holders: Holders,
+        silent: &[ServerId],
+        view: &View<'_>,
+        rng: &mut impl Rng,
+        out: &mut Output,
+    ) {
+        let layout = view.layout();
         let site = |server| layout.members.get(&server).map(|member| member.site);
         let present = || {
             holders
@@ -94,7 +102,7 @@ impl Upload {
             let Some((object, _)) = self
                 .segment
                 .object(part)
-                .filter(|_| local.now >= upload.send_at)
+                .filter(|_| view.now >= upload.send_at)
             else {
                 continue;
             };
@@ -114,8 +122,8 @@ impl Upload {
             // At random, so that one server with bad credentials holds nothing up for long.
             let begin = || {
                 able.iter()
-                    .choose(&mut local.rng)
-                    .map(|&server| (local.rng.random(), server))
+                    .choose(rng)
+                    .map(|&server| (rng.random(), server))
             };
             upload.attempt = upload
                 .attempt
@@ -129,8 +137,8 @@ impl Upload {
                     epoch: self.epoch,
                     step,
                 };
-                local.outbox.send(server, Message::Transfer(transfer));
-                upload.send_at = local.now + RESEND_INTERVAL;
+                out.messages.push(Message::Transfer(server, transfer));
+                upload.send_at = view.now + RESEND_INTERVAL;
             }
         }
     }

@@ -340,7 +340,7 @@ impl Reads {
             .insert((read.requester.origin, read.call))
         {
             let (id, time_left) = (
-                Self::new_id(self.shard, &mut local.rng),
+                HistoryRead::new_id(self.shard, &mut local.rng),
                 read.deadline - local.now,
             );
             self.on_disk.insert(id, (read, on_disk));
@@ -352,15 +352,6 @@ impl Reads {
             };
             out.jobs.push(Job::Read { id, read });
         }
-    }
-
-    pub fn new_id(shard: ShardId, rng: &mut impl rand::Rng) -> u64 {
-        u64::from(shard.0) << 48 | rng.random::<u64>() >> 16
-    }
-
-    /// The shard that asked for the disk read `id`.
-    pub fn shard_of(id: u64) -> ShardId {
-        ShardId((id >> 48) as u16)
     }
 
     /// If no server could give what was needed, the caller gets no answer and asks again.

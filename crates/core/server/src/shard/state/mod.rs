@@ -22,7 +22,7 @@ pub mod timeline;
 use std::{ops::Range, sync::Arc};
 
 use bytes::Bytes;
-use directory::{Manifest, Milestone, Piece, SegmentId};
+use directory::{Manifest, ManifestChange, Milestone, Piece, SegmentId};
 use keys::{GroupTime, WallTime};
 use serde::{Deserialize, Serialize};
 use wire::ShardId;
@@ -139,4 +139,22 @@ impl State {
         };
         bytes.is_empty().then_some(state)
     }
+}
+
+/// The segments that a log entry archives or abandons, so that a server may then hold no piece of them.
+pub fn released_by(entry: &[u8]) -> Vec<SegmentId> {
+    let released = |command| match command {
+        Command::Manifest(ManifestChange::Archived { id, .. } | ManifestChange::Lose(id, _)) => {
+            Some(id)
+        }
+        _ => None,
+    };
+    Records::of(entry)
+        .map(|mut records| records.commands().filter_map(released).collect())
+        .unwrap_or_default()
+}
+
+/// The manifest in a checkpoint, if it is a shard's.
+pub fn manifest_at(checkpoint: &Checkpoint) -> Option<Arc<Manifest>> {
+    Some(State::decode(checkpoint.state.clone())?.manifest)
 }

@@ -20,6 +20,7 @@ use super::{
     admission::{AdmissionControl, Headroom},
     epochs::{Epochs, Grace},
     meter::Meter,
+    probes::Probes,
     refusals::Refusals,
     reorder::{Held, Reorder},
 };
@@ -52,6 +53,7 @@ pub(crate) struct Leader {
     reorder: Reorder,
     pub refusals: Refusals,
     pub meter: Meter,
+    pub probes: Probes,
     draft: Draft,
     /// The length of the draft, if it began with a probe.
     lone_probe_bytes: Option<usize>,
@@ -98,6 +100,7 @@ impl Leader {
             meter: Meter::new(local.directory().quota),
             draft: Draft::after(state.time, state.calendar.offset()),
             lone_probe_bytes: None,
+            probes: Probes::new(local.now),
             admission: AdmissionControl::new(local.now),
             compression: Compression::default(),
             is_pressed: false,

@@ -7,6 +7,7 @@ pub mod admission;
 pub mod epochs;
 pub mod leader;
 mod meter;
+mod probes;
 mod refusals;
 mod reorder;
 pub mod verdict;

@@ -4,46 +4,17 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    ops::Range,
     time::Duration,
 };
 
 use directory::{Description, Manifest, Piece, PieceId, Pieces, SegmentId, ServerId};
 use replication::Incarnation;
-use serde::{Deserialize, Serialize};
 
-use super::plan::Unprotected;
+use crate::peers::{Inventory, ReplicaProgress, Unprotected};
 
 const REPORT_INTERVAL: Duration = Duration::from_secs(1);
 /// A change is reported at once, but a burst of them no more often than this.
 const MIN_REPORT_INTERVAL: Duration = Duration::from_millis(50);
-
-#[derive(Clone, Serialize, Deserialize)]
-pub(crate) struct Inventory {
-    pub incarnation: Incarnation,
-    /// Rises with each change of `state`, so that a late message is not taken for a new one.
-    pub number: u64,
-    pub state: ReplicaState,
-    /// In order. It is left out once the leader has this version, since after years it is long.
-    pub pieces: Option<Vec<(PieceId, Description)>>,
-}
-
-#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
-pub(crate) struct ReplicaState {
-    /// Of the list of pieces.
-    pub version: u64,
-    /// Of the manifest that the replica has applied.
-    pub revision: u64,
-    /// The flushes that it has applied and still has in its log.
-    pub in_log: Range<u64>,
-    /// The flushes whose entries it has synced. It applies an entry that others have committed before that.
-    pub synced_flushes: u64,
-    /// It will write its pieces of this flush, and of later ones, from its own log.
-    pub first_unwritten: u64,
-    pub is_deleting: bool,
-    /// Its disk is [verified](crate::Scrub). This goes with the list, so that what a scrub found is never late.
-    pub is_verified: bool,
-}
 
 #[derive(Default)]
 pub(crate) struct LocalPieces {
@@ -55,7 +26,7 @@ pub(crate) struct LocalPieces {
     /// Whether any piece may have become needless since the last look.
     pub may_have_garbage: bool,
     /// The last inventory sent: its number and state, and when it went.
-    sent: (u64, ReplicaState),
+    sent: (u64, ReplicaProgress),
     sent_at: Option<Duration>,
     must_resend: bool,
     leader: Option<ServerId>,
@@ -123,14 +94,14 @@ impl LocalPieces {
     pub fn report(
         &mut self,
         incarnation: Incarnation,
-        state: ReplicaState,
+        state: ReplicaProgress,
         leader: Option<ServerId>,
         now: Duration,
     ) -> Option<Inventory> {
         if std::mem::replace(&mut self.leader, leader) != leader && leader.is_some() {
             self.acknowledged(None);
         }
-        let state = ReplicaState {
+        let state = ReplicaProgress {
             version: self.version,
             is_deleting: !self.deleting.is_empty(),
             ..state
@@ -158,20 +129,5 @@ impl LocalPieces {
             state,
             pieces,
         })
-    }
-}
-
-impl Inventory {
-    pub fn list(&self) -> &[(PieceId, Description)] {
-        self.pieces.as_deref().unwrap_or_default()
-    }
-
-    pub fn of(&self, segment: SegmentId) -> impl Iterator<Item = (Piece, Description)> {
-        let from_first =
-            &self.list()[self.list().partition_point(|(id, _)| id.segment < segment)..];
-        let held = from_first
-            .iter()
-            .take_while(move |(id, _)| id.segment == segment);
-        held.map(|(id, description)| (id.piece, *description))
     }
 }

@@ -1,0 +1,87 @@
+//! What a shard's replicas tell their leader of the history on their disks, and what it tells them to do about it.
+
+use std::ops::Range;
+
+use directory::{Description, Piece, PieceId, SegmentId, ServerId};
+use replication::Incarnation;
+use serde::{Deserialize, Serialize};
+
+use crate::Task;
+
+/// The pieces that one replica holds.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Inventory {
+    pub incarnation: Incarnation,
+    /// Rises with each change of `state`, so that a late message is not taken for a new one.
+    pub number: u64,
+    pub state: ReplicaProgress,
+    /// In order. It is left out once the leader has this version, since after years it is long.
+    pub pieces: Option<Vec<(PieceId, Description)>>,
+}
+
+impl Inventory {
+    pub fn list(&self) -> &[(PieceId, Description)] {
+        self.pieces.as_deref().unwrap_or_default()
+    }
+
+    pub fn of(&self, segment: SegmentId) -> impl Iterator<Item = (Piece, Description)> {
+        let from_first =
+            &self.list()[self.list().partition_point(|(id, _)| id.segment < segment)..];
+        let held = from_first
+            .iter()
+            .take_while(move |(id, _)| id.segment == segment);
+        held.map(|(id, description)| (id.piece, *description))
+    }
+}
+
+/// How far a replica has got, which says what it has besides its pieces.
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct ReplicaProgress {
+    /// Of the list of pieces.
+    pub version: u64,
+    /// Of the manifest that the replica has applied.
+    pub revision: u64,
+    /// The flushes that it has applied and still has in its log.
+    pub in_log: Range<u64>,
+    /// The flushes whose entries it has synced. It applies an entry that others have committed before that.
+    pub synced_flushes: u64,
+    /// It will write its pieces of this flush, and of later ones, from its own log.
+    pub first_unwritten: u64,
+    pub is_deleting: bool,
+    /// Its disk is [verified](crate::Scrub). This goes with the list, so that what a scrub found is never late.
+    pub is_verified: bool,
+}
+
+/// The answer to an [`Inventory`].
+#[derive(Serialize, Deserialize)]
+pub(crate) struct InventoryReply {
+    /// Of the replica's list of pieces, if the leader has one.
+    pub version: Option<u64>,
+    pub tasks: Vec<Task>,
+    /// The servers that it would be a waste of time to ask for anything.
+    pub silent: Vec<ServerId>,
+    /// No copy of these is deleted. Other history does not wait for them, since their repair may need its room.
+    pub unprotected: Unprotected,
+}
+
+/// The flushes that the inventories to hand do not show to survive the loss of any two disks without their needless
+/// copies, in runs. For a leader that has heard from few servers, that is all of them.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(crate) struct Unprotected(Vec<Range<u64>>);
+
+impl Unprotected {
+    /// Call with the oldest first.
+    pub fn add(&mut self, segment: SegmentId) {
+        match self.0.last_mut() {
+            Some(last) if last.end == segment.first => last.end = segment.flushes().end,
+            _ => self.0.push(segment.flushes()),
+        }
+    }
+
+    pub fn overlaps(&self, segment: SegmentId) -> bool {
+        let next = self.0.partition_point(|run| run.end <= segment.first);
+        self.0
+            .get(next)
+            .is_some_and(|run| run.start <= segment.last)
+    }
+}

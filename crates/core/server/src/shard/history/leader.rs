@@ -1,0 +1,77 @@
+//! What history does only on a shard's leader. None of it is replicated, so each leader begins afresh.
+
+use directory::{LogId, ManifestChange, ServerId};
+use rand::Rng;
+use wire::ShardId;
+
+use super::{Output, View, archiver::Archiver, coordinator::Coordinator, sampler::Sampler};
+
+const MAX_LOSSES_IN_AN_ENTRY: usize = 256;
+
+pub(super) struct HistoryLeader {
+    shard: ShardId,
+    pub coordinator: Coordinator,
+    pub archiver: Archiver,
+    pub sampler: Sampler,
+}
+
+impl HistoryLeader {
+    pub fn new(shard: ShardId, view: &View<'_>) -> Self {
+        Self {
+            shard,
+            coordinator: Coordinator::new(LogId::Shard(shard), view.now),
+            archiver: Archiver::new(shard, view.manifest()),
+            sampler: Sampler::new(shard, view.now),
+        }
+    }
+
+    /// Answers the turn's inventories, and proposes what they show to be due.
+    pub fn end_turn(&mut self, view: &View<'_>, out: &mut Output) {
+        self.coordinator.update_plan(view, out);
+        let placement = view.layout().placement(LogId::Shard(self.shard));
+        let target = view.state.ledger.aim.map(|aim| aim.target);
+        if view.may_propose
+            && let Some(voters) = target.or(placement.map(|it| it.initial_voters))
+        {
+            out.propose(self.coordinator.take_changes(voters, view));
+        }
+    }
+
+    /// Begins any compaction, takes archiving a step further, and samples reads. Those pass over the `silent`.
+    pub fn tick(
+        &mut self,
+        silent: &[ServerId],
+        view: &View<'_>,
+        rng: &mut impl Rng,
+        out: &mut Output,
+    ) {
+        if view.may_propose {
+            out.propose(self.coordinator.take_compaction(view.manifest()));
+            let step = self.archiver.tick(&self.coordinator, view, rng, out);
+            let bad_objects = self.archiver.bad_objects.changes_to(view.manifest());
+            for changes in [Vec::from_iter(step), bad_objects] {
+                out.propose(self.coordinator.take_if_idle(changes).unwrap_or_default());
+            }
+        }
+        self.sampler.sample_local_history(silent, view, rng, out);
+        self.sampler
+            .sample_the_archive(&self.archiver.bad_objects, view, rng, out);
+    }
+
+    /// Proposes to give up some of what cannot be read. Returns whether there is surely none left.
+    pub fn mark_lost(&mut self, view: &View<'_>, out: &mut Output) -> bool {
+        let in_archive = self.archiver.bad_objects.damaged_parts(view.manifest());
+        let losses = if in_archive.is_empty() {
+            self.coordinator.take_losses(view.layout())
+        } else {
+            let some = in_archive.into_iter().take(MAX_LOSSES_IN_AN_ENTRY);
+            self.coordinator.take_if_idle(
+                some.map(|(id, parts)| ManifestChange::Lose(id, parts))
+                    .collect(),
+            )
+        };
+        let is_done = losses.as_ref().is_some_and(Vec::is_empty);
+        out.propose(losses.unwrap_or_default());
+        is_done
+    }
+}

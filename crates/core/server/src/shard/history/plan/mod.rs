@@ -1,0 +1,254 @@
+//! Compares a shard's manifest with what its servers say that they hold, and works out what to do.
+
+mod copies;
+#[cfg(test)]
+mod tests;
+
+use std::collections::BTreeMap;
+
+use directory::{
+    Description, Holders, Manifest, ManifestChange, PARTS, PieceId, Pieces, Segment, SegmentId,
+    ServerId,
+};
+
+use self::copies::Copies;
+use crate::{
+    Spread, Task, TaskKind,
+    peers::{Inventory, Unprotected},
+};
+
+/// The disks that fully protected history can lose.
+const FULL_PROTECTION: u8 = 2;
+/// For each server. It is given more as it reports these done.
+const MAX_TASKS: usize = 32;
+/// For one log entry.
+const MAX_DURABLE_MARKS: usize = 64;
+/// Any more are merged into the last, which can only make the shard look worse than it is.
+const MAX_SPREADS: usize = 32;
+
+pub(super) type Inventories<'a> = BTreeMap<ServerId, &'a Inventory>;
+
+#[derive(Default)]
+pub(super) struct RepairPlan {
+    pub durable_marks: Vec<ManifestChange>,
+    /// Most urgent first.
+    pub tasks: BTreeMap<ServerId, Vec<Task>>,
+    /// How many segments lack a piece that is not simply waiting for its holder's own flush.
+    pub damaged: u64,
+    /// The fewest further disks that any readable one of those can lose.
+    pub least_spare: Option<u8>,
+    /// The parts that cannot be had from the servers that have reported.
+    pub unreadable: Vec<(SegmentId, Pieces)>,
+    pub unprotected: Unprotected,
+    /// The oldest segment that is not archived, and its parts, if there is a file of each.
+    pub first_local: Option<(SegmentId, [Description; PARTS])>,
+    /// The oldest segment that is not yet marked durable on the target, with every piece still there.
+    pub first_unfinished: Option<Segment>,
+    /// The oldest of those that is not safe without the servers outside the target.
+    pub first_unmoved: Option<Segment>,
+    pub spreads: Vec<Spread>,
+}
+
+impl RepairPlan {
+    pub fn of(
+        manifest: &Manifest,
+        inventories: &Inventories<'_>,
+        leader: ServerId,
+        voters: &[ServerId],
+    ) -> Self {
+        let (mut plan, first_local) = (Self::default(), manifest.next_to_archive().map(|it| it.id));
+        for segment in manifest.segments() {
+            if let Some(wanted) = manifest.holders_wanted(segment) {
+                let copies = Copies::of(segment, wanted, inventories);
+                if first_local == Some(segment.id) {
+                    plan.first_local = copies.parts.map(|parts| (segment.id, parts));
+                }
+                plan.add_segment(&copies, wanted, manifest, leader, voters);
+            }
+        }
+        if let Some((id, wanted)) = manifest.compacting.zip(manifest.target) {
+            let output = Segment {
+                id,
+                last_index: 0,
+                durable: None,
+                lost: Pieces::NONE,
+                archived: None,
+            };
+            plan.add_compaction(&Copies::of(&output, wanted, inventories), wanted, manifest);
+        }
+        for tasks in plan.tasks.values_mut() {
+            tasks.sort_by_key(|task| task.spare_disks);
+            tasks.truncate(MAX_TASKS);
+        }
+        plan.durable_marks.truncate(MAX_DURABLE_MARKS);
+        plan
+    }
+
+    /// Whether any segment that can be repaired would not survive the loss of two more disks.
+    pub fn has_urgent_repairs(&self) -> bool {
+        self.least_spare
+            .is_some_and(|spare| spare < FULL_PROTECTION)
+    }
+
+    fn add_segment(
+        &mut self,
+        copies: &Copies<'_>,
+        wanted: Holders,
+        manifest: &Manifest,
+        leader: ServerId,
+        voters: &[ServerId],
+    ) {
+        let Copies {
+            segment,
+            inventories,
+            ..
+        } = *copies;
+        let lacking = copies.lacking(wanted);
+        if lacking.is_empty()
+            && segment
+                .durable
+                .is_some_and(|durable| durable.holders == wanted)
+        {
+            return self.add_spread(Spread {
+                held: wanted.iter().collect(),
+                lost: segment.lost,
+            });
+        }
+        let is_coming = |server: &ServerId| {
+            inventories
+                .get(server)
+                .is_some_and(|Inventory { state, .. }| {
+                    let is_next = segment.durable.is_none() && state.in_log.end == segment.id.first;
+                    segment.id.first >= state.first_unwritten
+                        && (state.in_log.contains(&segment.id.first) || is_next)
+                })
+        };
+        // A voter that is about to apply the flush has it in its log, unless it is behind, which the log's status
+        // shows. Nobody looks at that for a learner, which may have nothing at all.
+        let has_applied =
+            |server: &ServerId| inventories[server].state.in_log.contains(&segment.id.first);
+        let mut spread = copies.spread();
+        let coming = spread
+            .held
+            .iter_mut()
+            .filter(|(server, _)| is_coming(server));
+        let coming = coming.filter(|(server, _)| voters.contains(server) || has_applied(server));
+        coming.for_each(|(_, pieces)| *pieces = *pieces | Pieces::PARTS);
+        self.add_spread(spread);
+
+        self.first_unfinished.get_or_insert(*segment);
+        let is_in_target = |server| wanted.iter().any(|(holder, _)| holder == server);
+        let has_synced = |server| inventories[&server].state.synced_flushes > segment.id.last;
+        let rests_on_target = segment.durable.is_none()
+            && copies.spare_disks(|server| is_in_target(server) && has_synced(server))
+                == Some(FULL_PROTECTION);
+        if !rests_on_target {
+            self.first_unmoved.get_or_insert(*segment);
+        }
+        if lacking.is_empty() {
+            return self
+                .durable_marks
+                .extend(copies.mark_durable(wanted, manifest));
+        }
+        if copies.kept_spread(manifest).spare_disks(|_| true) != Some(FULL_PROTECTION) {
+            self.unprotected.add(segment.id);
+        }
+        if lacking
+            .iter()
+            .all(|&(server, pieces)| is_coming(&server) || copies.awaits_parts(server, pieces))
+        {
+            return;
+        }
+        self.damaged += 1;
+        let Some(spare_disks) = copies.spare_disks(|_| true) else {
+            // An inventory says nothing of a flush that its server had yet to apply, and may have in its log.
+            let may_have_it = |(&server, inventory): (&ServerId, &&Inventory)| {
+                (server == leader || is_in_target(server))
+                    && inventory.state.in_log.end <= segment.id.last
+            };
+            if segment.durable.is_some() || !inventories.iter().any(may_have_it) {
+                self.unreadable
+                    .push((segment.id, Pieces::PARTS - segment.lost - copies.in_files()));
+            }
+            return;
+        };
+        self.least_spare = Some(self.least_spare.unwrap_or(spare_disks).min(spare_disks));
+        let Some(parts) = copies
+            .parts
+            .filter(|_| (copies.in_files() | segment.lost).suffice())
+        else {
+            return;
+        };
+        // It cannot be marked durable while a holder is away, so until then it needs whole copies.
+        let is_spilled = manifest.is_degraded && segment.durable.is_none() && !rests_on_target;
+        for (server, pieces) in wanted.iter() {
+            if let Some(inventory) = inventories
+                .get(&server)
+                .filter(|it| segment.id.last < it.state.first_unwritten)
+            {
+                let pieces = if is_spilled {
+                    pieces | Pieces::PARTS
+                } else {
+                    pieces
+                };
+                let pieces = pieces - segment.lost - copies.not_to_make(inventory);
+                self.assign(
+                    server,
+                    segment.id,
+                    pieces,
+                    TaskKind::Rebuild(parts),
+                    spare_disks,
+                );
+            }
+        }
+    }
+
+    fn add_spread(&mut self, spread: Spread) {
+        if !self.spreads.contains(&spread) {
+            match self.spreads.get_mut(MAX_SPREADS - 1) {
+                Some(last) => last.narrow_to(&spread),
+                None => self.spreads.push(spread),
+            }
+        }
+    }
+
+    /// Each holder of a part compacts its own files. Any other piece is then made from those parts.
+    fn add_compaction(&mut self, output: &Copies<'_>, wanted: Holders, manifest: &Manifest) {
+        let (id, lacking) = (output.segment.id, output.lacking(wanted));
+        if lacking.is_empty() {
+            self.durable_marks
+                .extend(output.mark_durable(wanted, manifest));
+        }
+        for (server, pieces) in lacking {
+            let Some(inventory) = output.inventories.get(&server) else {
+                continue;
+            };
+            let made: Pieces = inventory.of(id).map(|(piece, _)| piece).collect();
+            let to_compact = pieces - made - (Pieces::ALL - Pieces::PARTS);
+            self.assign(server, id, to_compact, TaskKind::Compact, u8::MAX);
+            if let Some(parts) = output.parts {
+                let pieces = pieces - to_compact - output.not_to_make(inventory);
+                self.assign(server, id, pieces, TaskKind::Rebuild(parts), u8::MAX);
+            }
+        }
+    }
+
+    fn assign(
+        &mut self,
+        server: ServerId,
+        segment: SegmentId,
+        pieces: Pieces,
+        kind: TaskKind,
+        spare_disks: u8,
+    ) {
+        let task = |piece| Task {
+            piece: PieceId { segment, piece },
+            kind,
+            spare_disks,
+        };
+        self.tasks
+            .entry(server)
+            .or_default()
+            .extend(pieces.iter().map(task));
+    }
+}

@@ -1,0 +1,163 @@
+//! Gives a shard's [`History`] its inputs, and carries out its outputs.
+
+use directory::ServerId;
+use replication::Replica;
+
+use super::{
+    Shard,
+    history::{self, History, Output, View},
+    state::{Memtable, State},
+};
+use crate::{
+    Checkpoint, Job, Outbox, Scrub,
+    local::Local,
+    peers::{Call, InventoryReply, Message, Reply},
+};
+
+impl Shard {
+    /// Call at the end of every turn.
+    pub fn keep_history(&mut self, replica: &Replica, local: &mut Local, out: &mut Outbox) {
+        let (may_propose, mut output) =
+            (self.may_change_manifest(replica, local), Output::default());
+        let (history, view) = self.history_and_view(may_propose, replica, local);
+        history.end_turn(&view, &mut output);
+        out.jobs.extend(self.carry_out(output, replica, local));
+    }
+
+    pub(super) fn tick_history(&mut self, replica: &Replica, local: &mut Local, out: &mut Outbox) {
+        let (may_propose, mut output) =
+            (self.may_change_manifest(replica, local), Output::default());
+        let silent = self.reads.silent.clone();
+        let (history, view) = self.history_and_view(may_propose, replica, local);
+        history.tick(&silent, &view, &mut local.rng, &mut output);
+        out.jobs.extend(self.carry_out(output, replica, local));
+    }
+
+    pub fn on_inventory_reply(
+        &mut self,
+        reply: InventoryReply,
+        replica: &Replica,
+        local: &mut Local,
+        out: &mut Outbox,
+    ) {
+        let ((history, view), mut output) = (
+            self.history_and_view(false, replica, local),
+            Output::default(),
+        );
+        history.on_inventory_reply(reply, &view, &mut output);
+        out.jobs.extend(self.carry_out(output, replica, local));
+    }
+
+    pub(super) fn mark_history_lost(&mut self, replica: &Replica, local: &mut Local) -> bool {
+        let (may_propose, mut output) =
+            (self.may_change_manifest(replica, local), Output::default());
+        let (history, view) = self.history_and_view(may_propose, replica, local);
+        let is_done = history.mark_lost(&view, &mut output);
+        let jobs = self.carry_out(output, replica, local);
+        assert!(
+            jobs.is_empty(),
+            "giving history up is only a change to the manifest"
+        );
+        is_done
+    }
+
+    /// A peer's checkpoint is about to take the place of our log.
+    pub fn before_installing(&mut self, fetched: &Checkpoint, out: &mut Outbox) {
+        self.history
+            .before_installing(fetched, &self.state.manifest, &mut out.jobs);
+    }
+
+    /// Whether `server`, which is no member, may hold history that is needed.
+    pub fn relies_on(&mut self, server: ServerId, replica: &Replica) -> bool {
+        self.history.relies_on(server, &self.state, replica)
+    }
+
+    /// With fewer than three voters, a commit does not mean three copies.
+    fn may_change_manifest(&mut self, replica: &Replica, local: &Local) -> bool {
+        self.as_leader(replica, local).is_some() && !replica.is_short()
+    }
+
+    pub(super) fn history_view<'a>(&'a self, replica: &'a Replica, local: &Local) -> View<'a> {
+        history_view(
+            &self.state,
+            &self.memtable,
+            self.is_swamped(local),
+            replica,
+            local,
+        )
+    }
+
+    pub(super) fn history_and_view<'a>(
+        &'a mut self,
+        may_propose: bool,
+        replica: &'a Replica,
+        local: &Local,
+    ) -> (&'a mut History, View<'a>) {
+        let view = history_view(
+            &self.state,
+            &self.memtable,
+            self.is_swamped(local),
+            replica,
+            local,
+        );
+        (
+            &mut self.history,
+            View {
+                may_propose,
+                ..view
+            },
+        )
+    }
+
+    /// Sends the messages, drafts the commands, and returns the jobs.
+    fn carry_out(&mut self, output: Output, replica: &Replica, local: &mut Local) -> Vec<Job> {
+        for message in output.messages {
+            match message {
+                history::Message::Inventory(inventory) => {
+                    local.notify(self.log(), Call::Inventory(Box::new(inventory)))
+                }
+                history::Message::InventoryReply(to, reply) => {
+                    local.reply(self.log(), to, 0, Reply::Inventory(Box::new(reply)))
+                }
+                history::Message::Transfer(to, transfer) => {
+                    local.outbox.send(to, Message::Transfer(transfer))
+                }
+            }
+        }
+        if !output.commands.is_empty() {
+            let (leader, view) = self
+                .as_leader(replica, local)
+                .expect("history was told that it may propose");
+            output
+                .commands
+                .into_iter()
+                .for_each(|command| leader.command(command, &view));
+        }
+        output.jobs
+    }
+}
+
+fn history_view<'a>(
+    state: &'a State,
+    memtable: &Memtable,
+    is_short_of_memory: bool,
+    replica: &'a Replica,
+    local: &Local,
+) -> View<'a> {
+    View {
+        me: local.me,
+        now: local.now,
+        time: local.stamp().map(|stamp| stamp.time()),
+        directory: local.directory().clone(),
+        replica,
+        state,
+        flushes_released: memtable.flushes_written(),
+        memtable_opened: memtable
+            .opened()
+            .filter(|_| memtable.has_reports_since_flush()),
+        is_short_of_memory,
+        disk_space: local.disk_space,
+        is_disk_verified: local.scrubbed.at(local.now) == Scrub::Verified,
+        may_propose: false,
+    }
+}
