@@ -1,5 +1,6 @@
 //! The functions of `include/wrenfield.h`, which documents them. All the logic is the `vehicle` crate's.
 
+#![warn(missing_docs)]
 #![no_std]
 
 mod credentials;
@@ -26,24 +27,40 @@ const _: () = assert!(
     size_of::<Vehicle>() <= size_of::<[u64; 448]>() && align_of::<Vehicle>() <= align_of::<u64>()
 );
 
+/// `wrenfield_status`: what a datagram meant or, if negative, why a call failed.
 #[repr(i32)]
 pub enum Status {
+    /// There is nothing to report.
     Ok = 0,
+    /// Some reports are saved, and have left the outbox.
     Acked = 1,
+    /// A handshake succeeded.
     Connected = 2,
+    /// The group asked for a pause, and the library will retry.
     Busy = 3,
+    /// Likewise, because this vehicle sends more than it may.
     OverQuota = 4,
+    /// The vehicle is revoked, or its key was replaced.
     Revoked = 5,
+    /// The flash was rolled back, or another device has these credentials.
     Renumbered = 6,
+    /// Some reports decayed in flash before the group had them.
     ReportsLost = 7,
+    /// The platform's sectors or writes are outside the outbox's limits.
     BadGeometry = -1,
+    /// What was given is empty or too long.
     BadLength = -2,
+    /// The outbox has no room until some reports have been acknowledged.
     Full = -3,
+    /// No sector took a write, or the flash could not be read steadily.
     FlashFailed = -4,
+    /// They are erased or zeroed, or the private key is not the one that was enrolled.
     BadCredentials = -5,
+    /// Another vehicle, or another version of this library, wrote the flash.
     ForeignFlash = -6,
 }
 
+/// Takes up whatever the flash holds. If it fails, `vehicle` is left uninitialised.
 #[unsafe(no_mangle)]
 pub extern "C" fn wrenfield_init(
     vehicle: &mut MaybeUninit<Vehicle>,
@@ -85,6 +102,7 @@ pub unsafe extern "C" fn wrenfield_push(
     }
 }
 
+/// Writes the next datagram to send, and returns its length, or 0 if none is due.
 #[unsafe(no_mangle)]
 pub extern "C" fn wrenfield_poll_transmit(
     vehicle: &mut Vehicle,
@@ -153,11 +171,13 @@ pub unsafe extern "C" fn wrenfield_receive(
     }
 }
 
+/// Tells the vehicle that it has coverage again, so that it need not wait out its backoff.
 #[unsafe(no_mangle)]
 pub extern "C" fn wrenfield_link_is_back(vehicle: &mut Vehicle) {
     vehicle.logic.link_is_back();
 }
 
+/// When to poll next, in milliseconds on the caller's clock, or `u64::MAX` for never.
 #[unsafe(no_mangle)]
 pub extern "C" fn wrenfield_next_deadline(vehicle: &Vehicle) -> u64 {
     // Rounded up, or the caller would wake too soon and spin.
@@ -166,16 +186,19 @@ pub extern "C" fn wrenfield_next_deadline(vehicle: &Vehicle) -> u64 {
     vehicle.logic.next_deadline().map_or(u64::MAX, in_ms)
 }
 
+/// How many reports await their acks.
 #[unsafe(no_mangle)]
 pub extern "C" fn wrenfield_pending(vehicle: &Vehicle) -> usize {
     vehicle.logic.outbox().len()
 }
 
+/// What failing flash has cost so far.
 #[unsafe(no_mangle)]
 pub extern "C" fn wrenfield_flash_damage(vehicle: &Vehicle) -> Damage {
     vehicle.logic.outbox().damage()
 }
 
+/// Nonzero while the oldest report needs a longer datagram than the path carries: that length.
 #[unsafe(no_mangle)]
 pub extern "C" fn wrenfield_too_long_for_path(vehicle: &Vehicle) -> usize {
     vehicle.logic.too_long_for_path().unwrap_or(0)
@@ -183,10 +206,10 @@ pub extern "C" fn wrenfield_too_long_for_path(vehicle: &Vehicle) -> usize {
 
 /// C may give a null pointer for no items, which a slice may not have.
 unsafe fn slice_at<'a, T>(start: *const T, length: usize) -> &'a [T] {
-    // SAFETY: our own callers have promised that `start` points to `length` items.
     if length == 0 {
         &[]
     } else {
+        // SAFETY: our own callers have promised that `start` points to `length` items.
         unsafe { slice::from_raw_parts(start, length) }
     }
 }

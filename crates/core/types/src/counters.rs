@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
+/// One server's totals since it started.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Counters {
     /// Datagrams of any kind from vehicles, or from anyone else.
@@ -14,7 +15,9 @@ pub struct Counters {
     pub reports_saved: u64,
     /// Welcomes that carried a key.
     pub handshakes: u64,
+    /// To other servers. One frame carries many messages.
     pub frames_sent: u64,
+    /// The total length of those frames.
     pub frame_bytes_sent: u64,
     /// Entries that shards led from here have proposed, not counting those with only a probe. Replays must not add to it.
     pub entries_proposed: u64,
@@ -25,11 +28,13 @@ pub struct Counters {
     pub latencies: crate::Latencies,
 }
 
+/// Why a datagram or a frame saved nothing.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Dropped {
     /// Not a datagram of our protocol.
     Malformed,
+    /// Longer than its kind of datagram may be.
     Oversized,
     /// Its tag did not verify. A ticket from before a fresh rekey looks the same, so it was sent a hint.
     Forged,
@@ -43,6 +48,7 @@ pub enum Dropped {
     Replayed,
     /// Under the key of a handshake that another has replaced.
     Superseded,
+    /// From a vehicle that an operator has revoked.
     Revoked,
     /// Ahead of a report that never came.
     Gap,
@@ -69,6 +75,7 @@ pub enum Dropped {
 }
 
 impl Counters {
+    /// Counts one more input as dropped.
     pub fn count(&mut self, reason: Dropped) {
         *self.dropped.entry(reason).or_default() += 1;
     }

@@ -11,6 +11,7 @@ pub enum Check {
     Passed,
     /// It has yet to pass, and has not had long enough to fail.
     Pending,
+    /// It has been tried for long enough, and has not passed.
     Failed,
 }
 
@@ -22,8 +23,10 @@ pub enum Scrub {
     Unlisted,
     /// It must first read its files, as it does after it has stopped uncleanly.
     Reading {
+        /// An estimate.
         seconds_left: u64,
     },
+    /// Its folders have lately been listed, and no file is still to be read.
     Verified,
 }
 
@@ -50,9 +53,11 @@ pub struct ShardEvidence {
     pub census: Option<Census>,
 }
 
+/// Why a shard would turn a fresh report away just now.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum ProbeRefusal {
+    /// Too few of its voters have room on their disks.
     OutOfSpace,
     /// Too much is waiting to be committed or flushed.
     Overloaded,
@@ -63,7 +68,9 @@ pub enum ProbeRefusal {
 /// Where a shard's history is, by what its holders have said in the last seconds.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Census {
+    /// The holders whose reports this is made from.
     pub heard: Vec<HeardFrom>,
+    /// The holders that have not reported, and whose pieces therefore do not count.
     pub silent: Vec<ServerId>,
     /// How many segments cannot be read from the servers that were heard.
     pub unreadable_segments: u64,
@@ -71,8 +78,10 @@ pub struct Census {
     pub spreads: Vec<Spread>,
 }
 
+/// A holder of history whose report counts in a [`Census`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct HeardFrom {
+    /// The holder.
     pub server: ServerId,
     /// Of the process that spoke. What it said is void once another has taken its place.
     pub run: u64,
@@ -83,6 +92,7 @@ pub struct HeardFrom {
 /// Which servers could give which pieces of a segment. A copy in a log counts as all of the parts.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Spread {
+    /// Each server, with the pieces that it could give.
     pub held: Vec<(ServerId, Pieces)>,
     /// The parts that have been abandoned, and so need no protection.
     pub lost: Pieces,
@@ -106,6 +116,7 @@ impl Spread {
         survives(&[]).then_some(u8::from(survives_one) + u8::from(survives_one && survives_two))
     }
 
+    /// Whether it could still be read after the loss of one whole site, whichever that was.
     pub fn survives_any_site<Site: PartialEq>(&self, site_of: impl Fn(ServerId) -> Site) -> bool {
         self.held.iter().all(|(lost, _)| {
             self.spare_disks(|it| site_of(it) != site_of(*lost))

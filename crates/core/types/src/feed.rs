@@ -17,16 +17,20 @@ pub type ReportKey = (SessionId, u64);
 
 /// A report as a shard's log holds it.
 pub struct LoggedReport<'a> {
+    /// The session that it belongs to.
     pub session: SessionId,
+    /// Its place in its session, from 0.
     pub seq: u64,
     /// When its shard accepted it, by group time. It never falls, so cursors and expiry go by it.
     pub position: GroupTime,
     /// The same moment as a date.
     pub received: WallTime,
+    /// The vehicle's bytes, as it sent them.
     pub payload: &'a [u8],
 }
 
 impl LoggedReport<'_> {
+    /// Its place in a segment's order.
     pub fn key(&self) -> ReportKey {
         (self.session, self.seq)
     }
@@ -35,9 +39,11 @@ impl LoggedReport<'_> {
 /// Good on any server, for as long as the reports after it are kept.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Cursor {
+    /// The shard whose feed this is a place in.
     pub shard: ShardId,
     /// Every report before this position has been read.
     pub from: GroupTime,
+    /// Set while the reader is part of the way through a span that is read in order of key.
     pub partly_read: Option<PartlyRead>,
     /// The reader has yet to begin, which it does at the first report with this date or a later one.
     pub since: Option<WallTime>,
@@ -46,7 +52,9 @@ pub struct Cursor {
 /// Of the reports from [`Cursor::from`] and before `until`, those up to `last` have been read too.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PartlyRead {
+    /// The position at which the span ends.
     pub until: GroupTime,
+    /// The greatest key that has been read in the span.
     pub last: ReportKey,
 }
 
@@ -87,6 +95,7 @@ impl fmt::Display for Cursor {
     }
 }
 
+/// Text that is not a [`Cursor`].
 #[derive(Debug, thiserror::Error)]
 #[error(
     "this is not a cursor of version {CURSOR_VERSION}; use one that the feed gave, exactly as it was given"
@@ -118,10 +127,12 @@ impl FromStr for Cursor {
     }
 }
 
+/// The next reports of one shard's feed.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct FeedPage {
     /// Each session's are in order, and follow on from earlier pages. It may be empty with more to come.
     pub reports: Batch,
+    /// Where to go on from. Save it only once these reports have been dealt with.
     pub next: Cursor,
     /// Every report acknowledged before the request lies before this position. A reader that is far
     /// behind is not told, since a quorum must be asked first.
@@ -135,14 +146,20 @@ pub struct FeedPage {
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Batch(pub Bytes);
 
+/// One report of a [`Batch`], borrowed from it.
 pub struct BatchedReport<'a> {
+    /// The session that it belongs to.
     pub session: SessionId,
+    /// Its place in its session, from 0.
     pub seq: u64,
+    /// The date at which its shard accepted it. Dates can step back, so do not order by it.
     pub received: WallTime,
+    /// The vehicle's bytes, as it sent them.
     pub payload: &'a [u8],
 }
 
 impl Batch {
+    /// Appends a report to the bytes of a batch.
     pub fn put(report: &LoggedReport<'_>, out: &mut Vec<u8>) {
         out.put_u64_le(report.session.0);
         out.put_u64_le(report.seq);
@@ -151,6 +168,7 @@ impl Batch {
         out.extend_from_slice(report.payload);
     }
 
+    /// Its reports in order. It stops at one that is cut short.
     pub fn iter(&self) -> impl Iterator<Item = BatchedReport<'_>> {
         let mut rest = &self.0[..];
         std::iter::from_fn(move || {

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+/// How long the steps of saving a report have taken on one server.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Latencies {
     /// From reading a packet off the socket to sealing the ack that says "saved".
@@ -12,6 +13,7 @@ pub struct Latencies {
     pub sync: Histogram,
 }
 
+/// Counts durations in fixed buckets, as Prometheus does.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Histogram {
     /// The last is for all that exceed every bound.
@@ -26,6 +28,7 @@ impl Histogram {
         1_000_000, 2_500_000,
     ];
 
+    /// Adds one duration.
     pub fn record(&mut self, took: Duration) {
         let us = took.as_micros() as u64;
         self.counts[Self::BOUNDS_US.partition_point(|bound| *bound < us)] += 1;
@@ -43,10 +46,12 @@ impl Histogram {
             })
     }
 
+    /// How many durations have been recorded.
     pub fn count(&self) -> u64 {
         self.counts.iter().sum()
     }
 
+    /// Their total, to the microsecond.
     pub fn sum(&self) -> Duration {
         Duration::from_micros(self.sum_us)
     }

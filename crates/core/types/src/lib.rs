@@ -2,6 +2,8 @@
 //!
 //! This crate lies below Raft and storage, so that a client of the API links neither.
 
+#![warn(missing_docs)]
+
 mod counters;
 mod evidence;
 mod feed;

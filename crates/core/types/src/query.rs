@@ -10,24 +10,33 @@ use crate::Cursor;
 pub enum Query {
     /// One page of a session's reports, of at most `limit` and about 256 KiB.
     Reports {
+        /// Whose reports.
         session: SessionId,
+        /// Where the page begins.
         start: Start,
+        /// The most reports that it may hold.
         limit: u32,
     },
+    /// How far a session has got, and when it was last heard from.
     Summary {
+        /// The session to describe.
         session: SessionId,
     },
     /// The session whose id ends in these bits, in whichever shard it is.
     Find {
+        /// All of the id below the shard's number, which a vehicle's name determines.
         within_shard: u64,
     },
     /// One page of a shard's feed, of about `most_bytes`, or less: 256 KiB, or 1 MiB at the shard's leader.
     Feed {
+        /// Where the page begins. It also names the shard.
         cursor: Cursor,
+        /// The size to aim for.
         most_bytes: u32,
     },
 }
 
+/// Where in a session a page of reports begins.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Start {
     /// At this sequence number.
@@ -39,9 +48,13 @@ pub enum Start {
 /// These tend to use different things: memory, disks or the archive. An excess of one must not throttle the others.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum QueryKind {
+    /// A summary or a search, which reads no reports.
     Session,
+    /// Reports counted back from a session's end, which are usually in memory.
     Latest,
+    /// Reports from a given sequence number, which may be anywhere in history.
     Older,
+    /// A page of a shard's feed.
     Feed,
 }
 
@@ -53,6 +66,7 @@ impl Query {
         }
     }
 
+    /// Which kind it is throttled with.
     pub fn kind(&self) -> QueryKind {
         match self {
             Self::Summary { .. } | Self::Find { .. } => QueryKind::Session,

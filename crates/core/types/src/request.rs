@@ -22,27 +22,35 @@ pub struct RequestId(pub u64);
 /// until it is empty.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Request {
+    /// A read of reports or sessions.
     Query(Query),
+    /// How the whole group is doing, as far as this server can find out.
     Status,
     /// This server's own replicas, unless it has any sign that the group has run.
     InitialVoters,
     /// Moves every shard to a new key, once for each `id`.
     Rekey {
+        /// Chosen by the caller, at random.
         id: u64,
     },
     /// Replaces the group secret, every seed and the handshake key with those of a later series. It takes
     /// effect without a quorum, and so do `removed`, so that no server has the secret without them.
     FreshRekey {
+        /// What the new series begins with.
         secret: Box<SeriesSecret>,
         /// What else the root has to say as the series begins: that it has taken over, or retires the one before.
         signed: Box<Statements>,
+        /// Servers that must never be given the secret.
         removed: BTreeSet<ServerId>,
     },
     /// Likewise, but it also replaces the layout, and turns retention off. A thief may have cut the servers
     /// off from each other, so it should be given to each.
     Recover {
+        /// What the new series begins with.
         secret: Box<SeriesSecret>,
+        /// The root's order to take this layout.
         recovery: Signed<Recovery>,
+        /// The members and placements to go on with.
         layout: Box<Layout>,
     },
     /// Adds to the list of credentials. It takes effect without a quorum; the wait is for the control group.
@@ -50,32 +58,40 @@ pub enum Request {
     /// Lets these replicas of this server begin their logs. Every server must first have given its
     /// `InitialVoters`, and no group may ever be given two lists.
     Bootstrap {
+        /// Those that this server gave. A replica that has restarted since is not among them.
         initial_voters: Vec<Incarnation>,
     },
     /// Tells the group of vehicles that have been enrolled. From then on no other key opens their sessions.
     Register {
+        /// Each one's session, and the fingerprint of its key.
         vehicles: Vec<(SessionId, Fingerprint)>,
+        /// Whether the caller is an admin, as opposed to an enroller.
         by_admin: bool,
     },
     /// Gives a session to a new device. Every ticket of the old one ends, as does any revocation.
     ReplaceKey {
+        /// The session that changes hands.
         session: SessionId,
+        /// Of the new device's key.
         public_key: Fingerprint,
     },
     /// It need not be a session that the group knows.
     Revoke {
+        /// The session that may save nothing more.
         session: SessionId,
     },
     /// Moves all reports saved so far from the log into segments.
     Flush,
     /// Puts all reports saved so far in their long-term form, once for each `id`.
     Compact {
+        /// Chosen by the caller, at random.
         id: u64,
     },
     /// Gives up the history that no server has any longer, so that the rest can be repaired and moved.
     MarkHistoryLost,
     /// Lets reports go once they are this old, or with `None` keeps them for ever.
     Retain {
+        /// Counted from when a report was accepted.
         age_s: Option<u64>,
     },
     /// Sets how much each vehicle may save.
@@ -86,45 +102,59 @@ pub enum Request {
     SetRedundancy(directory::Redundancy),
     /// `site` describes the member's site if it is a new one.
     Add {
+        /// The id in the new server's certificate.
         id: ServerId,
+        /// Its name, site and addresses.
         member: Member,
+        /// `None` if the group already has a server there.
         site: Option<Site>,
     },
     /// Moves a server's replicas elsewhere.
     Drain {
+        /// The server to empty.
         id: ServerId,
     },
     /// Lets it hold replicas, and be in the routes, again.
     CancelDrain {
+        /// The server that is being drained.
         id: ServerId,
     },
     /// Declares a server gone for good. It takes effect without a quorum; the wait is for repair.
     Remove {
+        /// Its id is never used again.
         id: ServerId,
     },
     /// Likewise, but logs go on even if only these servers had some of what was acknowledged. They must
     /// have stopped, and every other server must be running and in touch. Nobody can tell which keys they
     /// had ended, so it is a fresh rekey too, to a series later than any that they can have known.
     UnsafeRecovery {
+        /// All that there have been, this one included.
         unsafe_recoveries: Signed<UnsafeRecoveries>,
+        /// What the new series begins with.
         secret: Box<SeriesSecret>,
     },
 }
 
+/// What a [`Request`] gives if it is not refused.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Answer {
+    /// For [`Query::Reports`].
     Reports(Page),
     /// `None` if the session has never connected, nor been registered or revoked.
     Summary(Option<Summary>),
     /// `None` if no such vehicle has connected or been registered.
     Found(Option<SessionId>),
+    /// For [`Query::Feed`].
     Feed(FeedPage),
+    /// For [`Request::Status`].
     Status(Box<GroupStatus>),
+    /// For [`Request::InitialVoters`].
     InitialVoters(Vec<Incarnation>),
     /// The logs that have yet to carry out a command. Empty means done.
     WaitingFor(Vec<LogId>),
 }
 
+/// Consecutive reports of one session.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Page {
     /// In sequence order, with no gaps. Empty only if nothing is saved from the start onwards.
@@ -135,22 +165,29 @@ pub struct Page {
     pub kept_from: Option<u64>,
 }
 
+/// One saved report of a session.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Report {
+    /// Its place in its session, from 0.
     pub seq: u64,
     /// See [`LoggedReport`](crate::LoggedReport).
     pub position: GroupTime,
+    /// The date at which its shard accepted it. Dates can step back, so do not order by it.
     pub received: WallTime,
+    /// The vehicle's bytes, as it sent them.
     pub payload: Bytes,
 }
 
+/// What a shard knows of one session, apart from its reports.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Summary {
+    /// How many it has saved, counting any that have since expired.
     pub reports: u64,
     /// When its last saved packet came, and to which server.
     pub last_heard: Option<(WallTime, ServerId)>,
     /// Whether any packet of it has been accepted.
     pub connected: bool,
+    /// An operator has revoked it, and has not given it a new key since.
     pub revoked: bool,
     /// What it declared with its latest ticket. The bits are the application's.
     pub supports: u16,
@@ -161,32 +198,43 @@ pub struct Summary {
 /// A packet or a hello that a shard turned down.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Refused {
+    /// The reason that it was counted under.
     pub why: Dropped,
+    /// When it was turned down.
     pub at: WallTime,
+    /// The server that received it.
     pub via: ServerId,
 }
 
+/// Why a request was not carried out. [`is_transient`](Self::is_transient) says whether to try again.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 pub enum Refusal {
+    /// No leader of that log answered in time. A command may yet take effect.
     #[error("{0} did not answer in time; try again, and see `wrenfield status` if this lasts")]
     Unavailable(LogId),
+    /// The session's id names a shard beyond the group's last.
     #[error(
         "session {0} names a shard that this group does not have; was it enrolled in another group?"
     )]
     NoSuchShard(SessionId),
+    /// No vehicle with that session has connected or been registered.
     #[error("no vehicle with session {0} has connected or been registered; check the id")]
     UnknownSession(SessionId),
+    /// The session is already registered with another key.
     #[error(
         "session {0} is registered with another key, so its name was enrolled twice; choose another name"
     )]
     SessionTaken(SessionId),
+    /// Retention has deleted reports that the cursor had yet to read.
     #[error(
         "reports after this cursor have expired unread: the history of shard {shard} now starts at {} ms since 1970; \
          start again from then, or with no cursor",
         history_starts.0
     )]
     Expired {
+        /// The cursor's shard.
         shard: ShardId,
+        /// The date from which reports are still kept.
         history_starts: WallTime,
     },
     /// `resume` is where the feed goes on after that history.
@@ -195,27 +243,39 @@ pub enum Refusal {
          or read the feed with --skip-lost"
     )]
     Lost {
+        /// Which reports are gone.
         gap: Gap,
+        /// `None` for a query of one session.
         resume: Option<Box<Cursor>>,
     },
+    /// The cursor names a place that this group's feed has never had.
     #[error(
         "this group never gave out that cursor; use one from its own feed, exactly as it was given"
     )]
     ForeignCursor,
+    /// The period has had as many forced rekeys as it may.
     #[error("this period has had too many forced rekeys; wait for the next scheduled one")]
     TooManyRekeys,
+    /// A fresh rekey's handshake key is badly signed, or its series is not new.
     #[error(
         "the handshake key is not signed by this group's root for a series after {after}, or that series has another key; run the command again"
     )]
-    WrongHandshakeKey { after: u16 },
+    WrongHandshakeKey {
+        /// The series that it must be later than.
+        after: u16,
+    },
+    /// A bootstrap was asked of a group that has run before.
     #[error("this group has run before, and a group is bootstrapped only once")]
     HasRun,
+    /// The bootstrap names replicas that this server has since restarted.
     #[error(
         "this server has restarted since the bootstrap began, so it can join logs but not found them"
     )]
     NotAnInitialVoter,
+    /// The command would break a rule that every directory keeps.
     #[error("that would make the directory invalid: {0}")]
     Invalid(#[from] directory::Invalid),
+    /// This server cannot yet tell whether the caller has been revoked.
     #[error("this server has yet to learn who has been revoked; try again, or ask another")]
     NotCurrent,
     /// Worth retrying too, though not at once.
@@ -223,20 +283,30 @@ pub enum Refusal {
         "those reports are in the archive, which cannot be read just now; `wrenfield status` says why"
     )]
     ArchiveUnavailable,
+    /// An archived object that the read needs is missing, or fails its checksum.
     #[error(
         "those reports are in the archive, where {object} is missing or damaged; put it back from a backup"
     )]
-    ArchiveDamaged { object: String },
+    ArchiveDamaged {
+        /// Its path in the store.
+        object: String,
+    },
+    /// The archive's URL was to change while uploads were still allowed.
     #[error(
         "the archive can be left only while it is paused; `wrenfield archive` does that, and checks the new one"
     )]
     ArchiveNotPaused,
+    /// The change of members is not allowed.
     #[error(transparent)]
     Layout(#[from] LayoutError),
+    /// The read was shed to protect other work.
     #[error(
         "the group has more reads than it can serve; try again in {retry_after_ms} ms, and ask less often"
     )]
-    Overloaded { retry_after_ms: u32 },
+    Overloaded {
+        /// The least time to wait before asking again.
+        retry_after_ms: u32,
+    },
 }
 
 impl Refusal {
@@ -245,6 +315,7 @@ impl Refusal {
         retry_after_ms: 250,
     };
 
+    /// How long the group asked the caller to wait, if it did.
     pub fn retry_after(&self) -> Option<Duration> {
         let Self::Overloaded { retry_after_ms } = self else {
             return None;

@@ -16,6 +16,7 @@ pub struct RetryBudget {
 }
 
 impl RetryBudget {
+    /// Earns a share of a retry. Call it once for each new request.
     pub fn on_first_try(&mut self) {
         self.earn(RETRIES_PER_TRY);
     }

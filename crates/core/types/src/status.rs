@@ -13,9 +13,11 @@ use crate::{Scrub, ShardEvidence};
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Health {
+    /// It can get reports saved, so routes should lead to it.
     Healthy,
     /// It has yet to learn the time from its peers.
     NoTime,
+    /// It lacks the group's secret, or this hour's seed.
     NoKeys,
     /// No shard has granted it a range of nonces yet.
     NoNonces,
@@ -23,13 +25,17 @@ pub enum Health {
     CutOff,
     /// It has just started or got back in touch, and verdicts would queue behind the entries that it missed.
     CatchingUp,
+    /// It has been told to shut down.
     Stopping,
+    /// An operator has removed it from the group.
     Removed,
     /// It works, but its peers will fall silent when it is removed, and routes should have left by then.
     Draining,
     /// It works, but far more slowly than the servers around it.
     SlowNetwork,
+    /// Likewise, because of its disk.
     SlowDisk,
+    /// Likewise, because it is starved of CPU.
     SlowCpu,
 }
 
@@ -39,6 +45,7 @@ pub enum Health {
 pub enum Slowness {
     /// Its link is late, narrow or lossy.
     Network,
+    /// Its syncs take far longer than its peers' do.
     Disk,
     /// Its process is starved of CPU, or keeps being frozen.
     Cpu,
@@ -57,13 +64,17 @@ impl From<Slowness> for Health {
 /// What one server could find out within about a second.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct GroupStatus {
+    /// The server that was asked.
     pub seen_by: ServerId,
+    /// `None` until that server has learnt the group's time.
     pub time: Option<GroupTime>,
     /// What a report would be dated at that time.
     pub date: Option<WallTime>,
     /// When the last key that this server holds runs out.
     pub keys_until: Option<GroupTime>,
+    /// The sites, the members, and where each log is placed.
     pub layout: Layout,
+    /// `None` if all history stays on the servers' disks.
     pub archive: Option<directory::Archive>,
     /// The server that was asked, and those that have lately checked in with the control group, if it answered.
     pub servers: BTreeMap<ServerId, ServerStatus>,
@@ -71,8 +82,10 @@ pub struct GroupStatus {
     pub logs: Vec<(LogId, Option<LogStatus>)>,
 }
 
+/// What one server says about itself.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ServerStatus {
+    /// Whether routes should lead to it.
     pub health: Health,
     /// Of the release that it runs.
     pub version: String,
@@ -80,6 +93,7 @@ pub struct ServerStatus {
     pub run: u64,
     /// It gives out no reports until it is sure who has been revoked.
     pub serves_queries: bool,
+    /// How far the history on its disk has been checked.
     pub scrub: Scrub,
     /// Since its folders were last listed, if they have been.
     pub listed_ms_ago: Option<u64>,
@@ -108,18 +122,25 @@ pub struct ServerStatus {
 /// A log as its leader sees it or, while it has none, as one of its replicas does.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct LogStatus {
+    /// The server whose replica this view is from.
     pub seen_by: ServerId,
+    /// That replica's Raft state.
     pub replica: crate::RaftStatus,
     /// The epoch that its sessions are given. `None` for the control group.
     pub epoch: Option<Epoch>,
+    /// How many sessions the shard has.
     pub sessions: u64,
+    /// How many reports it has saved.
     pub reports: u64,
     /// The id of the last forced rekey that it has applied.
     pub last_rekey: Option<u64>,
     /// It refuses new reports, because fewer than three of its live voters have room for them.
     pub out_of_space: bool,
+    /// How much of its history is in the archive, and what holds up the rest.
     pub archive: ArchiveProgress,
+    /// How well the rest of its history is protected.
     pub history: HistoryStatus,
+    /// `None` unless the replica leads a shard.
     pub evidence: Option<ShardEvidence>,
 }
 
@@ -137,6 +158,7 @@ impl GroupStatus {
 pub struct ArchiveProgress {
     /// No upload that was begun under earlier settings will count.
     pub epoch: u64,
+    /// The total size of its archived objects.
     pub bytes: u64,
     /// How long ago its oldest local segment was due to be archived.
     pub behind_s: u64,
@@ -151,6 +173,7 @@ pub struct ArchiveProgress {
 /// How safe a shard's history is. Only a leader knows of anything to repair.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct HistoryStatus {
+    /// How many the shard has.
     pub segments: u64,
     /// Those of which some server lacks its share, or cannot be heard.
     pub segments_to_repair: u64,
@@ -165,9 +188,13 @@ pub struct HistoryStatus {
 /// All the reports of a range of sessions that were received in a span of time.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Gap {
+    /// The lowest id in the range.
     pub first_session: SessionId,
+    /// The highest id in the range.
     pub last_session: SessionId,
+    /// The start of the span.
     pub from: WallTime,
+    /// The end of the span.
     pub until: WallTime,
 }
 

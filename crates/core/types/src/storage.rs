@@ -4,16 +4,21 @@ use directory::{DiskSpace, LogId, ServerId};
 use serde::{Deserialize, Serialize};
 use wire::ShardId;
 
+/// What one server's storage holds and is doing.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct StorageStatus {
+    /// How full its disk is.
     pub disk: DiskStatus,
+    /// Whether it can use the object store.
     pub archive: ArchiveStatus,
     /// The replicas that have begun a flush or a fetch.
     pub replicas: Vec<ReplicaStatus>,
 }
 
+/// How full a server's disk is, and how fast it is filling.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct DiskStatus {
+    /// As last measured.
     #[serde(flatten)]
     pub space: DiskSpace,
     /// By this server's data directory.
@@ -25,16 +30,20 @@ pub struct DiskStatus {
     pub has_forecast: bool,
 }
 
+/// What one replica keeps on this disk.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ReplicaStatus {
+    /// The log that it is a replica of.
     pub log: LogId,
     /// How many its checkpoint comes after.
     pub flushes: u64,
     /// The files of history that are here.
     pub pieces: usize,
+    /// The total size of those files.
     pub history_bytes: u64,
     /// The pieces that it has been ordered to make next. More may follow.
     pub tasks: usize,
+    /// `None` unless a piece is being copied.
     pub copy: Option<CopyProgress>,
     /// It is asking its peers for a checkpoint.
     pub is_fetching: bool,
@@ -43,46 +52,62 @@ pub struct ReplicaStatus {
 /// A piece that is on its way from peers.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CopyProgress {
+    /// The size of the whole piece.
     pub bytes: u64,
+    /// How much of it has arrived.
     pub bytes_received: u64,
 }
 
+/// One server's dealings with the object store.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ArchiveStatus {
     /// Why this server cannot use the store, until it can again.
     pub failure: Option<String>,
+    /// What it has asked of the store.
     pub traffic: Traffic,
 }
 
 /// Since the store was opened.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Traffic {
+    /// Of every kind, failed ones included.
     pub requests: u64,
+    /// Requests that ended in an error.
     pub failures: u64,
+    /// Downloaded from objects.
     pub bytes_read: u64,
+    /// Uploaded to objects.
     pub bytes_written: u64,
 }
 
+/// One step in checking that every server can use a store, before it becomes the archive.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct ArchiveProbe {
+    /// Of the store to try.
     pub url: String,
     /// Random, and the same at every server, so that an earlier probe's objects prove nothing.
     pub token: u64,
+    /// What this server is to do.
     pub step: ProbeStep,
 }
 
+/// The steps of an [`ArchiveProbe`], in the order that they are taken.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum ProbeStep {
+    /// Writes a small object, named for this server.
     Write,
     /// Reads what another server wrote, and looks for the objects that are in the present archive.
     Read {
+        /// The server whose object is to be read.
         writer: ServerId,
     },
+    /// Deletes this server's object.
     Delete,
 }
 
+/// What a step of an [`ArchiveProbe`] found.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Probed {
     /// After a read: each shard that is held here, and how many of its archived objects the store lacks.

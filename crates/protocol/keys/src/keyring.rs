@@ -37,10 +37,13 @@ pub struct Keyring {
 /// An authentic packet. It may still be a replay.
 #[derive(Clone, Debug)]
 pub struct Opened<'a> {
+    /// As its ticket says.
     pub session: SessionId,
+    /// Which of the session's handshakes gave the ticket.
     pub generation: Generation,
     /// Its step is known only in part, so compare it by [`steps_behind`].
     pub epoch: Epoch,
+    /// What the vehicle sent.
     pub body: Body<'a>,
     /// Seals the reply.
     pub ack_key: Secret,
@@ -64,11 +67,13 @@ pub enum Unopened {
     /// this gets the hint too.
     #[error("it was altered, or sealed under another key")]
     Forged,
+    /// Its tag verified, but its contents break the format.
     #[error(transparent)]
     Malformed(Malformed),
 }
 
 impl Keyring {
+    /// `secret` must be of the same series as `seeds`.
     pub fn new(secret: &GroupSecret, seeds: &Seeds, schedule: Schedule) -> Self {
         Self {
             secret: secret.clone(),
@@ -78,10 +83,12 @@ impl Keyring {
         }
     }
 
+    /// The series whose tickets it opens.
     pub fn series(&self) -> u16 {
         self.seeds.series()
     }
 
+    /// Of that series' handshake key.
     pub fn key_id(&self) -> KeyId {
         self.seeds.handshake_key().id()
     }

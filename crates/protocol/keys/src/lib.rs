@@ -8,6 +8,8 @@
 //!
 //! The [`Responder`] answers handshakes. Nothing here touches a socket, a disk or a clock.
 
+#![warn(missing_docs)]
+
 mod keyring;
 mod nonces;
 mod responder;

@@ -8,7 +8,9 @@ use wire::{Ack, AckNonce, Reply, Secret, ShardId};
 /// 2²⁴ nonces. Each shard numbers its own grants in its log, so no two ranges are equal.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct NonceRange {
+    /// The shard whose log granted it.
     pub shard: ShardId,
+    /// Its number among that shard's grants.
     pub grant: u32,
 }
 
@@ -19,6 +21,7 @@ pub struct AckSealer {
     unused: Range<u32>,
 }
 
+/// Every nonce of the range has been used, so nothing more may be sealed from it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("this nonce range is used up; ask a shard for another")]
 pub struct NoncesSpent;

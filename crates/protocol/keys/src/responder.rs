@@ -32,13 +32,16 @@ pub enum Refusal {
     /// The sender should get [`Responder::new_key`].
     #[error("it is sealed to a handshake key that has been replaced")]
     OlderSeries,
+    /// This server is the one that is behind.
     #[error("it is sealed to a handshake key that has not reached this server")]
     NewerSeries,
+    /// It is sealed to the right key, but is not from an enrolled vehicle.
     #[error(transparent)]
     Unwelcome(#[from] Unwelcome),
 }
 
 impl Responder {
+    /// One that welcomes only vehicles which `root` itself certified.
     pub fn new(secret: &GroupSecret, seeds: &Seeds, root: RootPublic) -> Self {
         Self::trusting(secret, seeds, vec![root], Vec::new())
     }

@@ -43,7 +43,9 @@ impl Sub<Duration> for GroupTime {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Schedule {
+    /// When period 0 and seed 0 start.
     pub founded: GroupTime,
+    /// The time between scheduled rekeys.
     pub period_ms: u64,
     /// Only a simulation makes it shorter.
     pub seed_ms: u64,
@@ -55,6 +57,7 @@ impl Schedule {
     /// Leaves room to count ahead without overflow. At one period a second it is 68 years away.
     const LAST_NUMBER: u64 = 1 << 31;
 
+    /// With a new seed every hour.
     pub const fn new(founded: GroupTime, period_ms: u64) -> Self {
         Self {
             founded,
@@ -63,18 +66,22 @@ impl Schedule {
         }
     }
 
+    /// The number of the period that `time` lies in.
     pub fn period_at(&self, time: GroupTime) -> u32 {
         self.count(self.period_ms, time)
     }
 
+    /// The number of the seed that tickets are sealed under at `time`.
     pub fn seed_at(&self, time: GroupTime) -> u32 {
         self.count(self.seed_ms, time)
     }
 
+    /// When that period's keys come into force.
     pub fn period_starts(&self, period: u32) -> GroupTime {
         self.founded + Duration::from_millis(self.period_ms.saturating_mul(period.into()))
     }
 
+    /// When tickets begin to be sealed under that seed.
     pub fn seed_starts(&self, seed: u32) -> GroupTime {
         self.founded + Duration::from_millis(self.seed_ms.saturating_mul(seed.into()))
     }

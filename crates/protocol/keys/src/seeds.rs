@@ -22,6 +22,7 @@ const MIN_HORIZON: Duration = Duration::from_secs(10 * 60);
 pub struct GroupSecret(pub Secret);
 
 impl GroupSecret {
+    /// A secret for a new series.
     pub fn random(rng: &mut impl CryptoRng) -> Self {
         Self(Secret::random(rng))
     }
@@ -51,6 +52,7 @@ pub struct HandshakeSeed {
 }
 
 impl HandshakeSeed {
+    /// Makes the handshake key of the series that `id` names, and has `root` sign it.
     pub fn new(
         id: KeyId,
         secret: &GroupSecret,
@@ -67,10 +69,12 @@ impl HandshakeSeed {
         }
     }
 
+    /// The series that it is the key of.
     pub fn series(&self) -> u16 {
         self.handshake_key.series
     }
 
+    /// The public half, as vehicles are given it.
     pub fn handshake_key(&self) -> &SignedHandshakeKey {
         &self.handshake_key
     }
@@ -100,22 +104,27 @@ impl Seeds {
         seeds
     }
 
+    /// The series that all these seeds are for.
     pub fn series(&self) -> u16 {
         self.handshake.series()
     }
 
+    /// That series' public handshake key.
     pub fn handshake_key(&self) -> &SignedHandshakeKey {
         self.handshake.handshake_key()
     }
 
+    /// With the group's secret, it gives the private handshake key.
     pub fn handshake(&self) -> &HandshakeSeed {
         &self.handshake
     }
 
+    /// The number of the oldest seed that has not been erased.
     pub fn first(&self) -> Option<u32> {
         self.hours.first_key_value().map(|(number, _)| *number)
     }
 
+    /// The number of the last seed that has been minted.
     pub fn last(&self) -> Option<u32> {
         self.hours.last_key_value().map(|(number, _)| *number)
     }
@@ -125,6 +134,7 @@ impl Seeds {
         self.last().map(|last| schedule.seed_starts(last + 1))
     }
 
+    /// Whether a ticket could be issued at `now`.
     pub fn covers(&self, schedule: &Schedule, now: GroupTime) -> bool {
         self.hours.contains_key(&schedule.seed_at(now))
     }

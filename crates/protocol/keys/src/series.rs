@@ -14,7 +14,9 @@ use crate::{GroupSecret, HandshakeSeed};
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct SeriesSecret {
+    /// Names the series, and bears the root's signature.
     pub handshake: HandshakeSeed,
+    /// Every key of the series depends on it.
     pub secret: GroupSecret,
 }
 
@@ -26,10 +28,12 @@ pub struct WrappedSecret {
 }
 
 impl SeriesSecret {
+    /// The series that it begins.
     pub fn series(&self) -> u16 {
         self.handshake.series()
     }
 
+    /// That series' public handshake key.
     pub fn handshake_key(&self) -> &SignedHandshakeKey {
         self.handshake.handshake_key()
     }
@@ -40,6 +44,7 @@ impl SeriesSecret {
             == self.handshake_key().public
     }
 
+    /// Encrypts it for a data disk, under a `key` that is kept elsewhere.
     pub fn wrap(&self, key: &Secret) -> WrappedSecret {
         let mut wrapped = vec![0; 40];
         kek(key)
@@ -53,6 +58,7 @@ impl SeriesSecret {
 }
 
 impl WrappedSecret {
+    /// The series whose secret this is. Reading it takes no key.
     pub fn series(&self) -> u16 {
         self.handshake.series()
     }

@@ -18,6 +18,7 @@ pub struct WallTime(pub u64);
 pub struct ClockOffset(pub i64);
 
 impl WallTime {
+    /// Rounds down to the millisecond.
     pub fn from_unix(since_1970: Duration) -> Self {
         Self(since_1970.as_millis() as u64)
     }
@@ -39,14 +40,17 @@ impl ClockOffset {
         Self(date.0.wrapping_sub(time.0).cast_signed())
     }
 
+    /// The date that a report accepted at `time` is given.
     pub fn date_at(self, time: GroupTime) -> WallTime {
         WallTime(time.0.saturating_add_signed(self.0))
     }
 
+    /// The inverse of [`date_at`](Self::date_at).
     pub fn time_at(self, date: WallTime) -> GroupTime {
         GroupTime(date.0.saturating_sub_signed(self.0))
     }
 
+    /// How far apart the dates are that the two give.
     pub fn distance(self, other: Self) -> Duration {
         Duration::from_millis(self.0.abs_diff(other.0))
     }

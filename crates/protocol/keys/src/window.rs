@@ -16,6 +16,7 @@ pub struct Window {
     newer_since: Duration,
 }
 
+/// What a [`Window`] remembers of a packet.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Sighting {
     /// Not seen lately, which does not make it new.

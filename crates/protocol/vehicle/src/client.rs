@@ -19,28 +19,39 @@ pub struct Client<O, K = Secret> {
     started: Instant,
 }
 
+/// Why a [`Client`] stopped, or something that its caller must be told.
 #[derive(Debug, thiserror::Error)]
 pub enum ClientError {
+    /// They could never complete a handshake.
     #[error(transparent)]
     Credentials(#[from] BadCredentials),
+    /// The group refuses this vehicle until an operator gives it a new key.
     #[error(
         "this vehicle has been revoked, or its key replaced; `wrenfield enroll NAME --replace` gives it a new one"
     )]
     Revoked,
+    /// No report was acknowledged for as long as the caller would wait. All are still in the outbox.
     #[error(
         "{unacknowledged} reports are still unacknowledged, as {group} has saved none for {patience:?}; \
          check that the group is running there, and that these credentials are from that group"
     )]
     Stalled {
+        /// Where they were sent.
         group: SocketAddr,
+        /// How many reports the outbox holds.
         unacknowledged: usize,
+        /// How long it waited.
         patience: Duration,
     },
+    /// The oldest report needs a longer datagram than the path carries.
     #[error(
         "the path drops datagrams of {bytes} bytes while shorter ones pass, and the oldest report needs one \
          that long; it is kept, and the rest wait behind it until the vehicle is on a wider path"
     )]
-    TooLongForPath { bytes: usize },
+    TooLongForPath {
+        /// The length of that datagram.
+        bytes: usize,
+    },
     /// A warning, returned as an error so that it cannot be overlooked: it is the only sign of a cloned
     /// vehicle. The client has already adopted the new numbers, and the next call carries on.
     #[error(
@@ -54,13 +65,16 @@ pub enum ClientError {
         "damage to the outbox has destroyed {0} of its reports, which are lost; check this vehicle's storage"
     )]
     Lost(usize),
+    /// The UDP socket could not be bound, read or written.
     #[error("the UDP socket failed: {0}")]
     Socket(io::Error),
+    /// The outbox's storage failed.
     #[error("the outbox failed: {0}")]
     Outbox(io::Error),
 }
 
 impl<O: Outbox<Error = io::Error>, K: PrivateKey> Client<O, K> {
+    /// Binds a socket for sending to `group`. Reports that `outbox` already holds go first.
     pub fn new(
         group: SocketAddr,
         credentials: Credentials<K>,
@@ -82,6 +96,7 @@ impl<O: Outbox<Error = io::Error>, K: PrivateKey> Client<O, K> {
         })
     }
 
+    /// The state machine inside, and through it the outbox.
     pub fn vehicle(&self) -> &Vehicle<O, K> {
         &self.vehicle
     }

@@ -33,14 +33,18 @@ pub struct DiskOutbox {
     capacity: usize,
 }
 
+/// Why the outbox in a directory could not be opened.
 #[derive(Debug, thiserror::Error)]
 pub enum OpenError {
+    /// Another process holds its lock.
     #[error(
         "another process is using the outbox in {0}; stop it, or give this one its own directory"
     )]
     InUse(PathBuf),
+    /// Its contents cannot be taken up.
     #[error("cannot use the outbox in {0}: {1}")]
     Refused(PathBuf, FlashError),
+    /// The directory or the file could not be opened.
     #[error("cannot open the outbox in {0}: {1}")]
     Storage(PathBuf, io::Error),
 }
@@ -82,6 +86,7 @@ impl DiskOutbox {
         })
     }
 
+    /// What failing storage has cost it so far.
     pub fn damage(&self) -> Damage {
         self.outbox.damage()
     }

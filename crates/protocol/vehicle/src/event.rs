@@ -9,34 +9,48 @@ use crate::collections::Boxed;
 /// A datagram that is now in the caller's buffer, to be sent to the group's address.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Transmit {
+    /// How many bytes of the buffer it takes.
     pub len: usize,
+    /// What it is, for a caller that keeps a record.
     pub sent: Sent,
 }
 
+/// The kinds of datagram that a vehicle sends.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Sent {
+    /// A request for a ticket.
     Hello,
-    Packet { header: Header, expected: Expected },
+    /// Reports, or none if it only asks for the session's position.
+    Packet {
+        /// Names the packet and its key.
+        header: Header,
+        /// What its ack should say.
+        expected: Expected,
+    },
 }
 
 /// What a received datagram meant. The vehicle has already acted on it.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Event {
+    /// A server has answered one of the vehicle's packets.
     Acked(Acked),
     /// A handshake gave a ticket.
     Welcomed {
+        /// The one that the vehicle will send under first.
         epoch: Epoch,
     },
     /// The handshake was refused for now, or asked for a cookie, and will be tried again.
     Deferred,
     /// The group has a new handshake key, which is now saved in the outbox.
     NewHandshakeKey {
+        /// The new key's.
         series: u16,
     },
     /// Someone on the path says that the ticket has expired.
     Hinted,
     /// A handshake found the vehicle revoked, or its key replaced. It will ask again in an hour.
     Revoked,
+    /// It changed nothing.
     Ignored(Ignored),
 }
 
@@ -45,10 +59,13 @@ pub enum Event {
 pub struct Acked {
     /// The packet that it answers, whose epoch and ticket also name its key.
     pub answers: Header,
+    /// No other ack has it, so two with the same one are copies.
     pub nonce: AckNonce,
+    /// The shard's verdict.
     pub outcome: Outcome,
     /// The sequence numbers of the reports that it erased from the front of the outbox.
     pub released: Range<u64>,
+    /// Set if the vehicle had to adopt the group's position.
     pub renumbered: Option<Renumbered>,
     /// How many reports, next after those, the outbox could not read and the group does not have. They are
     /// gone, and the reports behind them take their sequence numbers.
@@ -71,13 +88,16 @@ impl Acked {
 /// device has its credentials. Nothing is lost, but reports that it still holds may be saved twice.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Renumbered {
+    /// Where the outbox had the session.
     pub from: Position,
+    /// Where the group has it.
     pub to: Position,
 }
 
 /// Why a datagram changed nothing.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Ignored {
+    /// It is not a datagram of this protocol.
     Malformed(Malformed),
     /// Forged, or the answer to a packet that the vehicle no longer remembers.
     Unreadable,

@@ -34,6 +34,7 @@
 //! }
 //! ```
 
+#![warn(missing_docs)]
 #![cfg_attr(not(feature = "std"), no_std)]
 
 #[cfg(feature = "std")]

@@ -13,8 +13,10 @@ pub trait Outbox {
     /// returns, since it may then be sent.
     fn push(&mut self, report: &[u8]) -> Result<(), PushError<Self::Error>>;
 
+    /// How many reports await their acks.
     fn len(&self) -> usize;
 
+    /// Whether every report has been acknowledged.
     fn is_empty(&self) -> bool {
         self.len() == 0
     }
@@ -56,10 +58,13 @@ pub trait Outbox {
 /// of storage may leave a hole, or the report after all.
 #[derive(Debug, thiserror::Error)]
 pub enum PushError<E> {
+    /// The report, of this many bytes, is empty or too long.
     #[error("a report must be 1 to {MAX_REPORT_BYTES} bytes, but this one is {0}")]
     Length(usize),
+    /// There is no room until some reports have been acknowledged.
     #[error("the outbox is full; push the report again once some have been acknowledged")]
     Full,
+    /// The outbox's storage failed.
     #[error("the outbox could not store the report: {0}")]
     Storage(#[from] E),
 }

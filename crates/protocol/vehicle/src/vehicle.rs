@@ -130,6 +130,7 @@ impl<O: Outbox, K: PrivateKey> Vehicle<O, K> {
         Ok(())
     }
 
+    /// The session that its reports are saved in.
     pub fn session(&self) -> SessionId {
         self.credentials.certificate.session
     }
@@ -144,6 +145,7 @@ impl<O: Outbox, K: PrivateKey> Vehicle<O, K> {
         self.stage == Stage::Open
     }
 
+    /// Whether the group has refused it as revoked. It asks again every hour.
     pub fn is_revoked(&self) -> bool {
         self.stage == Stage::Revoked
     }

@@ -32,31 +32,40 @@ const UNKNOWN_OUTCOME: Outcome = Outcome::Busy {
     reason: BusyReason::Unavailable,
 };
 
+/// A server's answer to one packet, before sealing or after opening.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Ack {
     /// The packet that this answers.
     pub packet_number: u16,
+    /// What the session's shard did with the packet.
     pub outcome: Outcome,
     /// Sent when the packet's epoch is not the one in force.
     pub clock: Option<Clock>,
 }
 
+/// A shard's verdict on a packet. Only `Saved` lets a vehicle erase reports.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Outcome {
     /// Every report before `position` is durable, the packet's among them. This very packet added the
     /// last `saved_now` of them; the rest were already saved.
     Saved {
+        /// The vehicle erases reports only if this matches what it sent.
         position: Position,
+        /// Zero for a retry or a replay.
         saved_now: u8,
     },
     /// The packet starts beyond the session's next report, so nothing of it was saved.
     Gap,
+    /// The packet was not taken this time, and should be sent again.
     Busy {
+        /// The least time to wait first.
         retry_ms: u16,
+        /// What is holding it up.
         reason: BusyReason,
     },
     /// The session has moved to another generation, so this ticket is fenced off: handshake.
     Superseded,
+    /// An operator has revoked the vehicle, so no packet of it is accepted.
     Revoked,
     /// The packet's epoch is not accepted, and the ack's clock names the one that is.
     Stale,
@@ -68,18 +77,23 @@ pub enum Outcome {
 pub enum BusyReason {
     /// The shard is overloaded or between leaders. A code that is not known is read as this.
     Unavailable = 0,
+    /// The vehicle has saved all that its quota allows for now.
     OverQuota = 1,
+    /// Too few of the shard's replicas have room on their disks.
     DiskFull = 2,
 }
 
 /// Some consecutive reports of one packet.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Span {
+    /// The sequence number of the first.
     pub first: u64,
+    /// It may be zero.
     pub count: u8,
 }
 
 impl Span {
+    /// Their sequence numbers.
     pub fn range(self) -> Range<u64> {
         self.first..self.first + u64::from(self.count)
     }
@@ -88,13 +102,16 @@ impl Span {
 /// What a vehicle must remember of a packet, besides its key, to open the ack.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Expected {
+    /// As the packet's header gave it.
     pub packet_number: u16,
     /// How many reports the packet carries, and the position after the last.
     pub reports: u8,
+    /// A short ack authenticates this without carrying it.
     pub end: Position,
 }
 
 impl Expected {
+    /// The reports that the packet carries.
     pub fn span(&self) -> Span {
         Span {
             first: self.end.next - u64::from(self.reports),
@@ -106,16 +123,21 @@ impl Expected {
 /// Unique across the whole group for ever: a shard grants each range once, to one process.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct AckNonce {
+    /// The shard that granted the range.
     pub shard: ShardId,
+    /// The range's number among that shard's grants.
     pub grant: u32,
     /// Below [`AckNonce::COUNTERS`].
     pub counter: u32,
 }
 
 impl AckNonce {
+    /// Its length in an ack.
     pub const BYTES: usize = 2 + 4 + 3;
+    /// How many nonces one grant holds.
     pub const COUNTERS: u32 = 1 << 24;
 
+    /// Shard, grant and counter, big-endian.
     pub fn to_bytes(self) -> [u8; Self::BYTES] {
         let [_, _, _, bytes @ ..] = self.padded();
         bytes
@@ -261,6 +283,7 @@ impl Outcome {
 /// An ack as it arrived. It is sealed under the ack key of the epoch of the packet that it answers.
 #[derive(Clone, Copy, Debug)]
 pub struct SealedAck<'a> {
+    /// It is in the clear, so anyone on the path can check that none repeats.
     pub nonce: AckNonce,
     /// `None` in the short form, whose first byte has the low six bits.
     packet_number: Option<u16>,
@@ -303,6 +326,7 @@ impl<'a> SealedAck<'a> {
         self.open_with_extras(key, expected).map(|(ack, _)| ack)
     }
 
+    /// Like [`open`](Self::open), but also gives the extras that the ack carries.
     pub fn open_with_extras(
         &self,
         key: &Secret,

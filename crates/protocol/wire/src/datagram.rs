@@ -23,28 +23,39 @@ pub type Buffer = [u8; MAX_DATAGRAM_BYTES];
 /// A datagram of the right shape. Nothing in it has been authenticated yet.
 #[derive(Clone, Copy, Debug)]
 pub enum Datagram<'a> {
+    /// Reports, from a vehicle.
     Packet(SealedPacket<'a>),
+    /// A server's answer to a packet.
     Ack(SealedAck<'a>),
     /// A hint that a server with the handshake key `key` cannot open the packet that ended in `echo`.
     Expired {
+        /// Eight bytes of that packet's [`Tag`].
         echo: u64,
+        /// It shows the vehicle whether a fresh rekey is the cause.
         key: KeyId,
     },
+    /// A vehicle's request for a ticket.
     Hello(Hello),
+    /// A server's answer to a hello.
     Welcome(SealedWelcome<'a>),
     /// A busy server wants the hello that ended in `echo` again, with this cookie.
     Cookie {
+        /// Shows that the sender saw the hello.
         echo: Tag,
+        /// To be put in [`Hello::cookie`].
         cookie: Cookie,
     },
     /// The hello that ended in `echo` was sealed to a handshake key that this one has replaced.
     NewKey {
+        /// Shows that the sender saw the hello.
         echo: Tag,
+        /// The vehicle must verify it before use.
         key: SignedHandshakeKey,
     },
 }
 
 impl<'a> Datagram<'a> {
+    /// Checks only the kind and the length, so it needs no key and is safe on any bytes.
     pub fn parse(bytes: &'a [u8]) -> Result<Self, Malformed> {
         let kind = Kind::of(bytes)?;
         if bytes.len() > MAX_DATAGRAM_BYTES {
@@ -76,12 +87,19 @@ impl<'a> Datagram<'a> {
 /// The low four bits of a datagram's first byte, if that is not a packet's or a short ack's.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Kind {
+    /// [`Datagram::Packet`]. Its first two bits name it, so this number is never sent.
     Packet,
+    /// [`Datagram::Ack`]. Only the long form sends this number.
     Ack = 2,
+    /// [`Datagram::Expired`].
     Expired = 3,
+    /// [`Datagram::Hello`].
     Hello = 4,
+    /// [`Datagram::Welcome`].
     Welcome = 5,
+    /// [`Datagram::Cookie`].
     Cookie = 6,
+    /// [`Datagram::NewKey`].
     NewKey = 7,
 }
 
@@ -115,16 +133,22 @@ impl Kind {
 /// How a datagram breaks the format.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, thiserror::Error)]
 pub enum Malformed {
+    /// It ends before its last field.
     #[error("it is too short for its kind")]
     Truncated,
+    /// It has bytes after its last field, or exceeds [`MAX_DATAGRAM_BYTES`].
     #[error("it is too long for its kind")]
     Oversized,
+    /// Its first byte names a version other than [`VERSION`].
     #[error("it is not of protocol version {VERSION}")]
     UnknownVersion,
+    /// Its first byte names no [`Kind`].
     #[error("it is of no known kind")]
     UnknownKind,
+    /// A field holds a value with no meaning in this version.
     #[error("it has an outcome or a value that this version does not define")]
     UnknownField,
+    /// Its reports break the limits on their length or number, or overrun it.
     #[error("its reports are too long, too many or badly framed")]
     BadReports,
 }
@@ -151,16 +175,19 @@ pub struct Cookie(pub [u8; 16]);
 pub struct Reply(pub(crate) ArrayVec<u8, HELLO_BYTES>);
 
 impl Reply {
+    /// A [`Datagram::Expired`] for the packet that ended in `tag`.
     pub fn expired(tag: Tag, key: KeyId) -> Self {
         Self::of(Kind::Expired)
             .and(&tag.short().to_be_bytes())
             .and(&key.to_bytes())
     }
 
+    /// A [`Datagram::Cookie`] for the hello that ended in `echo`.
     pub fn cookie(echo: Tag, cookie: Cookie) -> Self {
         Self::of(Kind::Cookie).and(&echo.0).and(&cookie.0)
     }
 
+    /// A [`Datagram::NewKey`] for the hello that ended in `echo`.
     pub fn new_key(echo: Tag, key: &SignedHandshakeKey) -> Self {
         Self::of(Kind::NewKey).and(&echo.0).and(&key.to_bytes())
     }

@@ -52,7 +52,9 @@ impl fmt::Display for Epoch {
 /// The epoch in force, and when it ends. That counts from its arrival, so a vehicle needs no wall clock.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Clock {
+    /// See [`Epoch::step`].
     pub step: u16,
+    /// See [`Epoch::period`].
     pub period: u32,
     /// At most the length of a period.
     pub ends_in_ms: u32,

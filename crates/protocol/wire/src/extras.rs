@@ -17,10 +17,12 @@ pub const MAX_EXTRAS_BYTES: usize = MIN_PATH_BYTES - ACK_BYTES - Clock::BYTES;
 
 const EXTRA: u8 = 0b1000_0000;
 
+/// One typed field. It is authenticated with its datagram, but neither saved nor acknowledged.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Extra<'a> {
     /// 0 is filler, 1 to 63 are the protocol's, and 64 to 127 are the application's.
     pub kind: u8,
+    /// Only its kind gives it a meaning.
     pub value: &'a [u8],
 }
 
@@ -87,6 +89,7 @@ impl fmt::Debug for Extras<'_> {
 #[derive(Clone, Default, PartialEq, Eq)]
 pub struct ExtrasBuf(ArrayVec<u8, MAX_EXTRAS_BYTES>);
 
+/// The extras have a kind above 127, or would not fit in [`MAX_EXTRAS_BYTES`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[error(
     "an extra's type is below 128, and all of them take at most {MAX_EXTRAS_BYTES} bytes, with 2 more for each"
@@ -94,6 +97,7 @@ pub struct ExtrasBuf(ArrayVec<u8, MAX_EXTRAS_BYTES>);
 pub struct BadExtras;
 
 impl ExtrasBuf {
+    /// Copies and encodes them, in order.
     pub fn new<'a>(extras: impl IntoIterator<Item = Extra<'a>>) -> Result<Self, BadExtras> {
         let mut bytes = ArrayVec::new();
         for Extra { kind, value } in extras {
@@ -110,10 +114,12 @@ impl ExtrasBuf {
         Ok(Self(bytes))
     }
 
+    /// Whether it holds no extra.
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()
     }
 
+    /// The extras, in the order that they were given.
     pub fn iter(&self) -> Extras<'_> {
         Extras(&self.0)
     }

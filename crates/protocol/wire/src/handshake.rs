@@ -57,6 +57,7 @@ impl Hello {
         HELLO_BYTES
     }
 
+    /// What a cookie or a new key must echo to count as an answer to this hello.
     pub fn tag(&self) -> Tag {
         Tag(*self
             .message
@@ -116,8 +117,10 @@ impl Hello {
 /// Why a hello gets no welcome.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Unwelcome {
+    /// Its Noise message does not open.
     #[error("it was altered, or sealed to another handshake key")]
     Forged,
+    /// It opens, but no trusted issuer certified the vehicle's key.
     #[error("its certificate was not signed by a key that this group trusts")]
     Stranger,
 }
@@ -132,10 +135,12 @@ pub struct Greeted {
 }
 
 impl Greeted {
+    /// The session that the certificate lets this vehicle write to.
     pub fn session(&self) -> SessionId {
         self.certificate.session
     }
 
+    /// Its signature has been verified, but only the shard knows whether it has been revoked.
     pub fn certificate(&self) -> &VehicleCertificate {
         &self.certificate
     }
@@ -165,10 +170,14 @@ impl fmt::Debug for Greeted {
 pub enum Welcome {
     /// A ticket for the session's next generation, which the first packet under it commits.
     Granted(Grant),
+    /// The shard cannot give a ticket just now.
     Busy {
+        /// The least time to wait before the next hello.
         retry_ms: u16,
+        /// What is holding it up.
         reason: BusyReason,
     },
+    /// The vehicle has been revoked, or its session given to another key.
     Revoked,
 }
 

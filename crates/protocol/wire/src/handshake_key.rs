@@ -20,10 +20,12 @@ pub struct KeyId {
 impl KeyId {
     pub(crate) const BYTES: usize = 2 + 4;
 
+    /// The series with which a root begins when it takes over.
     pub fn first_series_of(root: u8) -> u16 {
         u16::from(root) << 8
     }
 
+    /// Which of the group's successive roots signed the key, counting from 0.
     pub fn root_number(self) -> u8 {
         (self.series >> 8) as u8
     }
@@ -66,18 +68,24 @@ impl KeyId {
 pub struct SignedHandshakeKey {
     /// These two are its [`KeyId`].
     pub series: u16,
+    /// See [`KeyId::date`].
     pub date: u32,
+    /// What hellos are sealed to.
     pub public: PublicKey,
+    /// The root that signed this.
     pub root: RootPublic,
     /// The only key that may take over from `root`.
     pub successor: RootPublic,
+    /// Ed25519, by `root`, over all the other fields.
     #[cfg_attr(feature = "std", serde(with = "crate::hex_bytes"))]
     pub signature: [u8; 64],
 }
 
 impl SignedHandshakeKey {
+    /// Its length in a datagram, and in firmware's credentials.
     pub const BYTES: usize = KeyId::BYTES + 3 * 32 + 64;
 
+    /// How a hello names this key.
     pub fn id(&self) -> KeyId {
         KeyId {
             series: self.series,
@@ -85,6 +93,7 @@ impl SignedHandshakeKey {
         }
     }
 
+    /// Checks that `root` itself signed it. A key that its successor signed does not pass.
     pub fn verify(&self, root: &RootPublic) -> Result<(), Untrusted> {
         if self.root == *root {
             root.verify(&self.claim(), &self.signature)
@@ -129,6 +138,7 @@ impl SignedHandshakeKey {
             .expect("each has a fixed length")
     }
 
+    /// Reads it without verifying it.
     pub fn from_bytes(bytes: &[u8; Self::BYTES]) -> Self {
         Self::read(&mut Reader(bytes)).expect("each field has a fixed length")
     }

@@ -33,6 +33,7 @@ impl RootPublic {
             .ok_or(Untrusted)
     }
 
+    /// How a certificate names this key as its signer.
     pub fn issuer(&self) -> Issuer {
         Issuer(*self.0.first_chunk().expect("a key is 32 bytes"))
     }
@@ -48,6 +49,7 @@ impl RootPublic {
 )]
 pub struct Issuer(#[cfg_attr(feature = "std", serde(with = "crate::hex_bytes"))] pub [u8; 4]);
 
+/// A signature does not verify under the key that should have made it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("it was not signed by this group's root key")]
 pub struct Untrusted;
@@ -62,6 +64,7 @@ pub struct Untrusted;
 pub struct PublicKey(#[cfg_attr(feature = "std", serde(with = "crate::hex_bytes"))] pub [u8; 32]);
 
 impl PublicKey {
+    /// Derives it from a private key in memory.
     pub fn of(private_key: &Secret) -> Self {
         Self(crypto::public_key(private_key.expose()))
     }
@@ -74,6 +77,7 @@ impl PublicKey {
 pub struct Fingerprint(pub NonZeroU64);
 
 impl Fingerprint {
+    /// The same key gives another fingerprint in another session.
     pub fn of(session: SessionId, public: PublicKey) -> Self {
         let hash = Sha256::digest(vehicle_claim(session, public));
         let first = u64::from_be_bytes(*hash.first_chunk().expect("SHA-256 gives 32 bytes"));
@@ -89,14 +93,19 @@ impl Fingerprint {
     serde(deny_unknown_fields)
 )]
 pub struct VehicleCertificate {
+    /// The only session that the holder may write to.
     pub session: SessionId,
+    /// The vehicle's static key in the handshake.
     pub public: PublicKey,
+    /// The root, or an enroller that the root has certified.
     pub issuer: Issuer,
+    /// Ed25519, by the issuer, over the session and the key.
     #[cfg_attr(feature = "std", serde(with = "crate::hex_bytes"))]
     pub signature: [u8; 64],
 }
 
 impl VehicleCertificate {
+    /// Checks that `root` signed it. Whether it has since been revoked is for the session's shard to say.
     pub fn verify(&self, root: &RootPublic) -> Result<(), Untrusted> {
         root.verify(&vehicle_claim(self.session, self.public), &self.signature)
     }
@@ -113,14 +122,18 @@ impl VehicleCertificate {
     serde(deny_unknown_fields)
 )]
 pub struct Credentials<K = Secret> {
+    /// Makes a file from another version of the protocol fail to load.
     pub version: CredentialsVersion,
+    /// The key itself, or a handle on a secure element that holds it.
     pub private_key: K,
+    /// Binds that key to the vehicle's session.
     pub certificate: VehicleCertificate,
     /// The group's handshake key at enrolment, which names its root. The vehicle learns later ones from the servers.
     pub handshake_key: SignedHandshakeKey,
 }
 
 impl<K> Credentials<K> {
+    /// The same credentials, with their private key kept elsewhere.
     pub fn with_private_key<P: PrivateKey>(self, private_key: P) -> Credentials<P> {
         let Self {
             version,
@@ -167,15 +180,19 @@ impl<K> Credentials<K> {
             .ok_or(BadCredentials::OtherKey)
     }
 
+    /// The session that these credentials write to.
     pub fn session(&self) -> SessionId {
         self.certificate.session
     }
 }
 
+/// Why credentials could never complete a handshake.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum BadCredentials {
+    /// They read as unprogrammed or cleared storage does.
     #[error("the credentials are erased or zeroed; write those that `wrenfield enroll` gave")]
     Blank,
+    /// The private key does not match the certificate.
     #[error(
         "the private key is not the one that was enrolled; `wrenfield enroll NAME --replace` enrols another"
     )]

@@ -5,6 +5,7 @@
 //!
 //! With the `portable` feature in place of `std`, it needs neither an operating system nor a heap.
 
+#![warn(missing_docs)]
 #![cfg_attr(not(feature = "std"), no_std)]
 
 mod ack;

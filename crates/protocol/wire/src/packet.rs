@@ -26,7 +26,9 @@ const FRAMED: u8 = 0b0010_0000;
 /// Names a packet and its key. Only the low four bits of the period and of the step are sent.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Header {
+    /// With the ticket's secret, it gives the key that seals the packet.
     pub epoch: Epoch,
+    /// From the vehicle's latest handshake.
     pub ticket: Ticket,
     /// Counts transmissions under this ticket, through all its epochs, retries included. It is the nonce.
     pub packet_number: u16,
@@ -41,12 +43,17 @@ fn nonce(packet_number: u16) -> [u8; 12] {
 /// A packet as it arrived.
 #[derive(Clone, Copy, Debug)]
 pub struct SealedPacket<'a> {
+    /// A server derives the packet's key from this.
     pub ticket: Ticket,
     /// The low four bits of the period, and of the step.
     pub period_bits: u8,
+    /// See `period_bits`.
     pub step_bits: u8,
+    /// See [`Header::packet_number`].
     pub packet_number: u16,
+    /// Its last bytes, which a hint must echo.
     pub tag: Tag,
+    /// The whole datagram.
     pub bytes: &'a [u8],
 }
 
@@ -72,6 +79,7 @@ impl<'a> SealedPacket<'a> {
         })
     }
 
+    /// Authenticates it under its epoch's packet key, and decrypts it into `scratch`.
     pub fn open<'b>(&self, key: &Secret, scratch: &'b mut Buffer) -> Result<Body<'b>, Unreadable> {
         let (header, sealed) = self.bytes.split_at(HEADER_BYTES);
         let mut fields = Reader(key.open(nonce(self.packet_number), header, sealed, scratch)?);
@@ -92,6 +100,7 @@ impl<'a> SealedPacket<'a> {
 /// What an authentic packet says.
 #[derive(Clone, Debug)]
 pub struct Body<'a> {
+    /// The sequence number of its first report.
     pub first: ShortSeq,
     /// Servers pass over every type that they do not know.
     pub extras: Extras<'a>,

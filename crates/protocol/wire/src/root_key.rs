@@ -11,10 +11,12 @@ use crate::{
 pub struct RootKey(Ed25519KeyPair);
 
 impl RootKey {
+    /// The same seed always gives the same key.
     pub fn from_seed(seed: &[u8; 32]) -> Self {
         Self(Ed25519KeyPair::from_seed_unchecked(seed).expect("any 32 bytes are a seed"))
     }
 
+    /// What vehicles and servers verify its signatures with.
     pub fn public(&self) -> RootPublic {
         RootPublic(
             self.0
@@ -36,6 +38,7 @@ impl RootKey {
         }
     }
 
+    /// Vouches for `public` as the servers' handshake key, and names the only root that may take over.
     pub fn sign_handshake_key(
         &self,
         id: KeyId,
@@ -90,11 +93,13 @@ impl RootKey {
 /// Keeps a statement from passing for anything that vehicles read.
 const STATEMENT_LABEL: &[u8] = b"wrenfield statement";
 
+/// The root's Ed25519 signature on a statement to servers.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 #[serde(transparent)]
 pub struct Signature(#[serde(with = "crate::hex_bytes")] [u8; 64]);
 
 impl RootPublic {
+    /// Checks a signature that [`RootKey`] made on a statement. No other kind of signature passes.
     pub fn verify_statement(
         &self,
         statement: &[u8],

@@ -22,6 +22,7 @@ pub struct Secret(
 /// Why a sealed message could not be read.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Unreadable {
+    /// Its tag does not verify.
     #[error("it was altered, or sealed under another key")]
     Forged,
     /// The sender has the key, but broke the format.
@@ -30,16 +31,19 @@ pub enum Unreadable {
 }
 
 impl Secret {
+    /// Wiping any other copy of `bytes` is the caller's job.
     pub fn new(bytes: [u8; 32]) -> Self {
         Self(bytes)
     }
 
+    /// A new key.
     pub fn random(rng: &mut impl CryptoRng) -> Self {
         let mut secret = Self([0; 32]);
         rng.fill_bytes(&mut secret.0);
         secret
     }
 
+    /// The raw bytes, for a cipher or a key derivation. They must never be logged.
     pub fn expose(&self) -> &[u8; 32] {
         &self.0
     }

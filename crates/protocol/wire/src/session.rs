@@ -35,10 +35,12 @@ impl SessionId {
         Self::new(shard, u64::from_be_bytes(*first) >> 16)
     }
 
+    /// Whether this is the id that `name` gives in this shard.
     pub fn is_named(self, name: &str) -> bool {
         self == Self::of_name(self.shard(), name)
     }
 
+    /// The shard that stores it.
     pub fn shard(self) -> ShardId {
         ShardId((self.0 >> 48) as u16)
     }
@@ -50,6 +52,7 @@ impl fmt::Display for SessionId {
     }
 }
 
+/// Text that is not a [`SessionId`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("a session id is 16 hex digits")]
 pub struct BadSessionId;
@@ -75,6 +78,7 @@ impl FromStr for SessionId {
 pub struct Generation(pub u64);
 
 impl Generation {
+    /// How many of its low bits are used, and so how many a ticket carries.
     pub const BITS: u32 = 4 + 16 + 32;
 
     fn new(key_serial: u8, count: u16, salt: u32) -> Self {
@@ -95,6 +99,7 @@ impl Generation {
         Self::new(self.key_serial(), self.count().wrapping_add(1), salt)
     }
 
+    /// Whether it is of the very next handshake after `earlier`, whatever its salt.
     pub fn succeeds(self, earlier: Self) -> bool {
         self == earlier.successor(self.0 as u32)
     }
@@ -112,6 +117,7 @@ impl Generation {
 pub struct Position {
     /// The sequence number of the next report. A session's first is 0.
     pub next: u64,
+    /// Chained over every report before `next`, so equal positions mean equal histories.
     pub hash: [u8; 16],
 }
 

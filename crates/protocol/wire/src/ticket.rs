@@ -7,16 +7,19 @@ use crate::{Clock, Malformed, Position, Reply, Secret, reader::Reader};
 pub struct Ticket {
     /// The number of the group's seed that it is sealed under, modulo [`Ticket::SEED_NUMBERS`].
     pub seed: u8,
+    /// The session, generation and step, as one AES block. It is opaque to the vehicle.
     pub sealed: [u8; 16],
 }
 
 impl Ticket {
+    /// More than the number of seeds whose tickets can be live at once.
     pub const SEED_NUMBERS: u8 = 32;
 }
 
 /// The body of a welcome. Times count from its arrival.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Grant {
+    /// To be put in every packet.
     pub ticket: Ticket,
     /// The keys of each [`Epoch`](crate::Epoch) are derived from this.
     pub secret: Secret,
@@ -24,6 +27,7 @@ pub struct Grant {
     pub expires_in_ms: u32,
     /// The length of every period. Never zero.
     pub period_ms: u32,
+    /// The epoch to send under first.
     pub clock: Clock,
     /// Committed, but packets under the previous ticket may yet move it on.
     pub position: Position,

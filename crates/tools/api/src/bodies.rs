@@ -16,6 +16,7 @@ use wire::{PublicKey, RootPublic, SessionId, SignedHandshakeKey};
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct InitialVoters {
+    /// One for each replica, so that a replica which has restarted since cannot pass for it.
     pub incarnations: Vec<Incarnation>,
 }
 
@@ -59,6 +60,7 @@ impl From<Start> for ReportsQuery {
     }
 }
 
+/// Consecutive reports of one session.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Page {
     /// In sequence order, with no gaps.
@@ -70,11 +72,15 @@ pub struct Page {
     pub kept_from: Option<u64>,
 }
 
+/// One saved report of a session.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Report {
+    /// Its place in its session, from 0.
     pub seq: u64,
+    /// The date at which its shard accepted it. Dates can step back, so do not order by it.
     #[serde(rename = "received_ms")]
     pub received: WallTime,
+    /// The vehicle's bytes, as it sent them. In JSON they are base64.
     #[serde(with = "as_base64")]
     pub payload: Bytes,
 }
@@ -102,6 +108,7 @@ impl From<types::Page> for Page {
 /// What a vehicle's name stands for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Vehicle {
+    /// The one session that it has for life.
     #[serde(with = "as_text")]
     pub session: SessionId,
 }
@@ -110,9 +117,12 @@ pub struct Vehicle {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Registration {
+    /// What operators call the vehicle.
     pub name: String,
+    /// It must be an id that the name gives.
     #[serde(with = "as_text")]
     pub session: SessionId,
+    /// From now on, the only key that opens the session.
     pub public_key: PublicKey,
 }
 
@@ -121,6 +131,7 @@ impl Registration {
     pub const MAX_IN_A_CALL: usize = 4096;
 }
 
+/// The query string of a call to revoke a vehicle.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields, default)]
 pub struct RevokeQuery {
@@ -131,20 +142,29 @@ pub struct RevokeQuery {
 /// A [`Directory`] without its key seeds.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct PublicDirectory {
+    /// The group's id, which is fixed when it is founded.
     pub group: u64,
     /// The one in force.
     pub root: RootPublic,
+    /// Rises with each change.
     pub version: u64,
+    /// The sites, the members, and where each log is placed.
     pub layout: Layout,
+    /// When keys and seeds change.
     pub schedule: Schedule,
     /// Each fresh rekey and each unsafe recovery raises it.
     pub series: u16,
     /// Of that series.
     pub handshake_key: SignedHandshakeKey,
+    /// The root's latest statements, with their signatures.
     pub signed: Statements,
+    /// `None` keeps reports for ever.
     pub retention: Option<Retention>,
+    /// How much each vehicle may save.
     pub quota: Quota,
+    /// `None` if all history stays on the servers' disks.
     pub archive: Option<Archive>,
+    /// How history is protected against lost disks.
     pub redundancy: Redundancy,
 }
 
@@ -167,6 +187,7 @@ impl From<&Directory> for PublicDirectory {
     }
 }
 
+/// The body of a call to put all saved reports in their long-term form.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Compact {
@@ -174,6 +195,7 @@ pub struct Compact {
     pub id: u64,
 }
 
+/// The body of a call to move every shard to a new key.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Rekey {
@@ -181,6 +203,7 @@ pub struct Rekey {
     pub id: u64,
 }
 
+/// The body of a call to set how long reports are kept.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Retain {
@@ -188,17 +211,21 @@ pub struct Retain {
     pub age_s: Option<NonZeroU64>,
 }
 
+/// The body of [`Request::UnsafeRecovery`](types::Request::UnsafeRecovery), which may lose acknowledged reports.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct UnsafeRecovery {
     /// All that there have been, this one included.
     pub unsafe_recoveries: Signed<UnsafeRecoveries>,
+    /// What the new series begins with.
     pub secret: SeriesSecret,
 }
 
+/// The body of [`Request::FreshRekey`](types::Request::FreshRekey), which ends every key and ticket.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct FreshRekey {
+    /// What the new series begins with.
     pub secret: SeriesSecret,
     /// Servers that must not be given it, in case the one that is called has not heard of their removal.
     pub removed: BTreeSet<ServerId>,
@@ -207,24 +234,32 @@ pub struct FreshRekey {
     pub signed: Statements,
 }
 
+/// The body of [`Request::Recover`](types::Request::Recover), which takes a group back from a thief.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Recover {
+    /// What the new series begins with.
     pub secret: SeriesSecret,
+    /// The root's order to take this layout.
     pub recovery: Signed<Recovery>,
+    /// The members and placements to go on with.
     pub layout: Layout,
 }
 
 /// What one server holds, whatever its directory says that it should.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Replicas {
+    /// The server that answered.
     pub server: ServerId,
+    /// One for each log that it has a replica of.
     pub replicas: Vec<ReplicaState>,
 }
 
+/// The body of a call to add a server.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct NewServer {
+    /// Its name, site and addresses.
     pub member: Member,
     /// Describes the member's site, if it is a new one.
     pub site: Option<Site>,
@@ -239,11 +274,13 @@ pub struct Progress {
 }
 
 impl Progress {
+    /// Whether every log has carried it out.
     pub fn is_done(&self) -> bool {
         self.waiting_for.is_empty()
     }
 }
 
+/// The body of any answer that is not a success.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Problem {
     /// What went wrong and what to do, for people.

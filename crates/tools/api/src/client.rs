@@ -41,29 +41,47 @@ pub struct Client {
     is_patient: bool,
 }
 
+/// Why a call failed.
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
+    /// No answer came. A command may still have been carried out.
     #[error(
         "no answer from {address}: {cause}; check that it is running, and of the same group as these credentials"
     )]
-    Unreachable { address: String, cause: String },
+    Unreachable {
+        /// Of the server that was called.
+        address: String,
+        /// The innermost error, such as a refused connection or a timeout.
+        cause: String,
+    },
+    /// The server showed a certificate that the caller's credentials list as ended.
     #[error(
         "the server at {address} is running, but its certificate has been revoked or replaced; if it has been given \
          a new one, see that it has restarted, and that your revoked.txt is the latest"
     )]
-    Distrusted { address: String },
+    Distrusted {
+        /// Of the server that was called.
+        address: String,
+    },
     /// The group understood, and said no.
     #[error(transparent)]
     Refused(Refusal),
+    /// The server turned the call down itself, as it does a malformed one or one beyond the caller's role.
     #[error("{address} answered {status}: {message}")]
     Rejected {
+        /// Of the server that was called.
         address: String,
+        /// The HTTP status.
         status: u16,
+        /// The server's own explanation.
         message: String,
     },
+    /// The call succeeded, but its answer is not of the form expected.
     #[error("cannot read the answer from {address}: {cause}; is it running another version?")]
     Unreadable {
+        /// Of the server that was called.
         address: String,
+        /// What was wrong with the JSON.
         cause: serde_json::Error,
     },
 }
@@ -146,6 +164,7 @@ impl Client {
         }
     }
 
+    /// Of the server that it calls.
     pub fn address(&self) -> &str {
         &self.address
     }
@@ -183,6 +202,7 @@ impl Client {
         })
     }
 
+    /// One page of a session's reports. [`reports`](Self::reports) follows the pages to the end.
     pub fn page(&self, session: SessionId, query: ReportsQuery) -> Result<Page, Error> {
         self.runtime.block_on(self.page_async(session, query))
     }
@@ -242,6 +262,7 @@ impl Client {
             .ok_or_else(|| self.unreadable(serde_json::Error::missing_field("end_ms")))
     }
 
+    /// How the whole group is doing, as far as this server can find out.
     pub fn status(&self) -> Result<GroupStatus, Error> {
         self.call(self.request(Method::GET, "status"))
     }
@@ -256,6 +277,7 @@ impl Client {
         self.call(self.request(Method::GET, "server"))
     }
 
+    /// What this one server has done since it started.
     pub fn counters(&self) -> Result<Counters, Error> {
         self.call(self.request(Method::GET, "counters"))
     }
@@ -290,6 +312,7 @@ impl Client {
         self.call(self.request(Method::POST, "recover").json(recover))
     }
 
+    /// The replicas that this one server holds.
     pub fn replicas(&self) -> Result<Replicas, Error> {
         self.call(self.request(Method::GET, "replicas"))
     }
@@ -337,6 +360,7 @@ impl Client {
         self.call(self.request(Method::POST, "compact").json(&Compact { id }))
     }
 
+    /// Sets how history is protected. Shards convert what they hold after it is done.
     pub fn set_redundancy(&self, scheme: directory::Redundancy) -> Result<Progress, Error> {
         self.call(self.request(Method::PUT, "redundancy").json(&scheme))
     }
@@ -364,6 +388,7 @@ impl Client {
         self.call(self.request(Method::POST, "archive/probe").json(probe))
     }
 
+    /// Sets how much each vehicle may save.
     pub fn set_quota(&self, quota: directory::Quota) -> Result<Progress, Error> {
         self.call(self.request(Method::PUT, "quota").json(&quota))
     }
@@ -381,6 +406,7 @@ impl Client {
         self.call(self.request(Method::POST, &format!("servers/{id}/drain")))
     }
 
+    /// Lets a draining server hold replicas, and be in the routes, again.
     pub fn cancel_drain(&self, id: ServerId) -> Result<Progress, Error> {
         self.call(self.request(Method::DELETE, &format!("servers/{id}/drain")))
     }

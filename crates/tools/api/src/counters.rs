@@ -2,15 +2,20 @@
 
 use serde::{Deserialize, Serialize};
 
+/// The answer to `GET /v1/counters`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Counters {
     /// Acks, handshakes, and dropped input by reason.
     pub server: types::Counters,
+    /// Its traffic with vehicles.
     pub socket: SocketCounters,
+    /// Its traffic with other servers.
     pub peers: PeerCounters,
     /// Includes how far each repair has got.
     pub storage: types::StorageStatus,
+    /// How often its main loop has run.
     pub turns: u64,
+    /// What it has cost its machine.
     pub process: ProcessCounters,
 }
 
@@ -21,15 +26,18 @@ pub struct ProcessCounters {
     pub started_ms: u64,
     /// User and system.
     pub cpu_us: u64,
+    /// The most memory that it has had resident.
     pub peak_rss_bytes: u64,
 }
 
 /// The vehicles' UDP socket.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SocketCounters {
+    /// Datagrams that the kernel took.
     pub replies_sent: u64,
     /// Refused by the kernel: its buffer was full, or there was no route.
     pub replies_dropped: u64,
+    /// Health probes from routers.
     pub probes: u64,
     /// Behind a router: dropped for coming from somewhere else.
     pub not_from_router: u64,
@@ -42,13 +50,17 @@ pub struct SocketCounters {
 pub struct PeerCounters {
     /// Peers with an open connection right now.
     pub connected: u64,
+    /// Attempts to connect to a peer.
     pub dials: u64,
     /// Callers that were not servers of this group, or had been removed from it.
     pub refused: u64,
     /// Includes the empty frames that only say that a frame arrived.
     pub messages_sent: u64,
+    /// The total length of the frames sent.
     pub bytes_sent: u64,
+    /// Counted as `messages_sent` is.
     pub messages_received: u64,
+    /// The total length of the frames received.
     pub bytes_received: u64,
     /// Never sent, because the peer was too slow or out of reach.
     pub messages_dropped: u64,

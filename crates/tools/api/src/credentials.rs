@@ -36,6 +36,7 @@ pub const REVOKED_FILE: &str = "revoked.txt";
 /// The first series' group secret, in hex. Only the founding servers have it.
 pub const GROUP_SECRET_FILE: &str = "group.secret";
 
+/// A certificate, its private key, and whom to trust: all that one party needs for mutual TLS.
 #[derive(Clone)]
 pub struct Credentials {
     holder: Holder,
@@ -45,6 +46,7 @@ pub struct Credentials {
     revoked: Revoked,
 }
 
+/// A file of a credentials directory is missing or unusable.
 #[derive(Debug, thiserror::Error)]
 #[error(
     "cannot use {file}: {problem}; point at a credentials directory that was issued for this group"
@@ -55,6 +57,7 @@ pub struct CredentialsError {
 }
 
 impl CredentialsError {
+    /// Says what is wrong with `file`.
     pub fn new(file: PathBuf, problem: impl ToString) -> Self {
         Self {
             file,
@@ -64,6 +67,7 @@ impl CredentialsError {
 }
 
 impl Credentials {
+    /// Reads [`ROOT_FILE`], [`CERTIFICATE_FILE`], [`KEY_FILE`] and any [`REVOKED_FILE`] in `dir`.
     pub fn load(dir: &Path) -> Result<Self, CredentialsError> {
         let mut roots = RootCertStore::empty();
         for root in read_certificates(dir.join(ROOT_FILE))? {
@@ -90,10 +94,12 @@ impl Credentials {
         })
     }
 
+    /// Who the certificate says that its holder is, and so what they may do.
     pub fn identity(&self) -> &Identity {
         &self.holder.identity
     }
 
+    /// All that the certificate's chain says.
     pub fn holder(&self) -> &Holder {
         &self.holder
     }
@@ -104,6 +110,7 @@ impl Credentials {
         self
     }
 
+    /// What the directory's [`REVOKED_FILE`] listed when it was loaded.
     pub fn revoked(&self) -> &Revoked {
         &self.revoked
     }

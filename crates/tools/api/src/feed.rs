@@ -11,6 +11,7 @@ use crate::bodies::{as_base64, as_text};
 /// A page in this form is its [`FeedPosition`] as one line of JSON, and then a [`Batch`].
 pub const BINARY_PAGE: &str = "application/vnd.wrenfield.feed.v1";
 
+/// The query string of a call for the cursors to begin a feed with.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct CursorsQuery {
@@ -21,12 +22,15 @@ pub struct CursorsQuery {
 /// One for each shard.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Cursors {
+    /// In order of shard.
     pub cursors: Vec<CursorText>,
 }
 
+/// A cursor as JSON has it: one string, which readers need not look inside.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct CursorText(#[serde(with = "as_text")] pub Cursor);
 
+/// The query string of a call for a page of the feed.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct FeedQuery {
@@ -55,6 +59,7 @@ pub struct FeedReport<'a> {
     payload: &'a [u8],
 }
 
+/// A [`FeedPage`] as JSON has it.
 #[derive(Serialize)]
 pub struct JsonFeedPage<'a> {
     #[serde(flatten)]
@@ -100,6 +105,7 @@ impl<'a> From<&'a FeedPage> for JsonFeedPage<'a> {
     }
 }
 
+/// A page in the form of [`BINARY_PAGE`].
 pub fn encode_binary(page: &FeedPage) -> Vec<u8> {
     let position =
         serde_json::to_vec(&FeedPosition::from(page)).expect("every field has a JSON form");

@@ -6,6 +6,8 @@
 //! [`OPENAPI`] describes every call.
 //! A call that fails gives a [`Problem`]. Status 503 means that it is worth trying again.
 
+#![warn(missing_docs)]
+
 mod any_server;
 mod bodies;
 mod client;

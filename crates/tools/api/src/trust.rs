@@ -15,7 +15,9 @@ const COMMON_NAME_AT: usize = 2 + 2 + 5 + 2;
 /// What a chain of certificates says. It means nothing until TLS has verified the chain.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Holder {
+    /// The role and the name.
     pub identity: Identity,
+    /// The certified key, which tells apart the certificates that one name has had.
     pub key: VerifyingKey,
     /// The `serial` of the root's record of this key. A provisioner's word for it is not taken.
     serial: Option<u32>,
@@ -24,6 +26,7 @@ pub struct Holder {
 }
 
 impl Holder {
+    /// `None` if the chain is not of the form that our authority issues.
     pub fn of(chain: &[CertificateDer<'_>]) -> Option<Self> {
         let read = |certificate| {
             let parsed = webpki::EndEntityCert::try_from(certificate).ok()?;
@@ -77,6 +80,7 @@ fn root_behind(certificate: &CertificateDer<'_>) -> Option<Identity> {
 /// Which of a name's certificates are refused.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Ended {
+    /// The name is revoked outright.
     All,
     /// For the group's own list, which hears of the next key.
     Except(VerifyingKey),
@@ -120,6 +124,7 @@ impl Revoked {
             .map(Self)
     }
 
+    /// Whether the holder's certificate has ended, or one through which it was issued.
     pub fn refuses(&self, holder: &Holder) -> bool {
         let has_ended = self
             .0

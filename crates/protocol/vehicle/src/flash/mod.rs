@@ -36,6 +36,7 @@ const MAX_SCANS: usize = 6;
 
 /// A range of flash that the outbox has to itself, addressed from 0.
 pub trait Flash {
+    /// The size of the range, and of its erasures and writes.
     fn geometry(&self) -> Geometry;
 
     /// Give zeros for what cannot be read, as after an ECC fault.
@@ -65,16 +66,22 @@ pub struct Geometry {
     pub write_bytes: u32,
 }
 
+/// Why a [`FlashOutbox`] could not be opened or written.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum FlashError {
+    /// The flash's [`Geometry`] breaks one of its limits.
     #[error("the outbox needs 4 or more sectors of 2 KiB or more, and writes of 32 bytes or fewer")]
     Geometry,
+    /// No sector would keep a record.
     #[error("the flash did not keep what was written to it; it may be worn out")]
     NotWritten,
+    /// Repeated scans did not agree, so none was believed.
     #[error("the flash reads differently from one moment to the next; open it again")]
     Unsteady,
+    /// It holds another vehicle's reports.
     #[error("it belongs to session {0}; use that vehicle's credentials, or erase it")]
     OtherSession(SessionId),
+    /// It is in a format that this library does not read.
     #[error("it was written by another version of this library; use that version, or erase it")]
     UnknownFormat,
 }
@@ -87,9 +94,11 @@ pub struct Damage {
     pub lost_reports: u32,
     /// Since it was opened. Neither has cost a report.
     pub corrected_reads: u32,
+    /// Writes that did not take, and were made again elsewhere.
     pub failed_writes: u32,
 }
 
+/// An [`Outbox`] on a range of raw [`Flash`].
 pub struct FlashOutbox<F> {
     records: Records<F>,
     checkpoints: Checkpoints,
@@ -153,6 +162,7 @@ impl<F: Flash> FlashOutbox<F> {
         })
     }
 
+    /// What failing storage has cost it so far.
     pub fn damage(&self) -> Damage {
         Damage {
             lost_reports: self.state.lost_reports,
