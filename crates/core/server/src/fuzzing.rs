@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 
-use crate::shard::{Forwarded, State};
+use crate::{messages::Forwarded, shard::state::State};
 
 pub fn read_forwarded(batch: &[u8]) {
     for forwarded in Forwarded::all_in(batch) {

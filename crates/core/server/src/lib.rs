@@ -9,8 +9,7 @@
 //! To follow a report, read `receiver`, then `shard::leader`, then `raft_group`.
 
 mod batching;
-mod clock;
-mod cold_start;
+mod context;
 mod control;
 mod encoding;
 #[cfg(fuzzing)]
@@ -18,19 +17,19 @@ pub mod fuzzing;
 mod health;
 mod ingress;
 mod interface;
-mod isolation;
+
 mod local;
+mod messages;
 pub mod overload;
-mod peers;
 mod prefetch;
 mod raft_group;
 mod receiver;
 mod requests;
-mod scrubbed;
+mod rpc;
 mod server;
 mod shard;
 mod slow;
-mod wall_clocks;
+mod time;
 
 pub use interface::*;
 pub use receiver::{Handshake, WorkedHandshake};

@@ -9,13 +9,14 @@ use replication::Replica;
 
 use crate::{
     Counters,
-    clock::{Clock, Stamp},
-    overload::Shedder,
-    peers::{
-        Call, Detoured, Detours, DiskLevels, Gossip, Leaders, Message, Origin, PeerOutbox,
-        PeerRequest, PeerResponse, Reply, RequestBody, Requester, ResponseBody,
+    context::{DiskLevels, Gossip, Scrubbed},
+    messages::{
+        Call, Detoured, Message, Origin, PeerRequest, PeerResponse, Reply, RequestBody, Requester,
+        ResponseBody,
     },
-    scrubbed::Scrubbed,
+    overload::Shedder,
+    rpc::{Detours, Leaders, PeerOutbox},
+    time::{Clock, Stamp},
 };
 
 /// A leader decides from its own memory only if a quorum has answered heartbeats sent this recently.

@@ -16,9 +16,9 @@ use wire::ShardId;
 use crate::{
     Outbox, ReturnPath, WorkedHandshake,
     local::Local,
-    peers::{Call, RequestBody},
+    messages::{Call, RequestBody, Verdict},
     receiver::{Config, Now, Output, Reach, Receiver},
-    shard::{Offer, Verdict},
+    shard::state::Offer,
 };
 
 pub(crate) struct Ingress {

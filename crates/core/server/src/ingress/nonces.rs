@@ -7,7 +7,7 @@ use keys::{AckSealer, NonceRange};
 use rand::seq::IndexedRandom;
 use wire::ShardId;
 
-use crate::{local::Local, peers::Call};
+use crate::{local::Local, messages::Call};
 
 const ASK_EVERY: Duration = Duration::from_millis(200);
 /// Half a range: 40 seconds of acks at the most that one server can send.

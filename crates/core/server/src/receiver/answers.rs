@@ -6,10 +6,7 @@ use rand::Rng;
 use wire::{Ack, BusyReason, Greeted, KeyId, Outcome, Reply, Welcome};
 
 use super::pending::ToAnswer;
-use crate::{
-    Counters,
-    shard::{Offer, Verdict},
-};
+use crate::{Counters, messages::Verdict, shard::state::Offer};
 
 /// Room takes an operator, or retention, so retries need come no faster than reports usually do.
 const DISK_FULL_RETRY_MS: u16 = 5000;

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use wire::ShardId;
 
 use super::Config;
-use crate::{encoding, shard::Forwarded};
+use crate::{encoding, messages::Forwarded};
 
 /// There is no gain in batching more, so a request this long goes at once.
 const FULL_REQUEST_BYTES: usize = 256 << 10;

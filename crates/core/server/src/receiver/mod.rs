@@ -28,9 +28,10 @@ use wire::{Buffer, Datagram, Fingerprint, Hello, Malformed, Reply, SealedPacket,
 
 use crate::{
     Counters, Dropped, ReturnPath, encoding,
+    messages::{Forwarded, Packet, Verdict},
     overload::{Class, Shedder},
-    peers::REQUEST_TIMEOUT,
-    shard::{Forwarded, Offer, Packet, Run, Verdict},
+    rpc::REQUEST_TIMEOUT,
+    shard::state::{Offer, Run},
 };
 
 /// The window only saves shards some work, so it is kept small enough to stay in the cache.

@@ -4,11 +4,7 @@ use std::{collections::VecDeque, slice, time::Duration};
 
 use wire::{Epoch, Greeted, Secret, SessionId, Tag};
 
-use crate::{
-    ReturnPath,
-    prefetch::prefetch,
-    shard::{Offer, Verdict},
-};
+use crate::{ReturnPath, messages::Verdict, prefetch::prefetch, shard::state::Offer};
 
 /// For this long a copy of a packet shares its verdict. An attacker's copy may have come first.
 pub(super) const SHARE_FOR: Duration = Duration::from_millis(500);

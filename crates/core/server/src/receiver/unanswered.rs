@@ -12,7 +12,7 @@ use bytes::Bytes;
 use wire::ShardId;
 
 use super::pending::Pending;
-use crate::shard::Forwarded;
+use crate::messages::Forwarded;
 
 /// Outlasts a failover. By then the vehicle has sent the same reports again, several times.
 const KEEP_FOR: Duration = Duration::from_millis(1500);

@@ -6,10 +6,10 @@ use keys::NonceRange;
 use super::Server;
 use crate::{
     Dropped, Job, Outbox,
-    peers::{
-        Detoured, Message, PeerRequest, PeerResponse, Reply, RequestBody, Requester, ResponseBody,
+    messages::{
+        Detoured, Forwarded, Message, PeerRequest, PeerResponse, Reply, RequestBody, Requester,
+        ResponseBody,
     },
-    shard::Forwarded,
 };
 
 impl Server {

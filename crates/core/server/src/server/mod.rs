@@ -21,15 +21,16 @@ use crate::{
     RequestId, ReturnPath, Saved, SavedDirectory, SavedReplica, ServerStatus, Slowness,
     WorkedHandshake,
     batching::BatchTimer,
-    clock::Clock,
+    context::{Gossip, Scrubbed},
     health::HealthMonitor,
     ingress::Ingress,
     local::Local,
-    peers::{Detours, Frame, Gossip, Leaders, Message, PeerOutbox},
+    messages::Message,
     raft_group::RaftGroup,
     requests::Requests,
-    scrubbed::Scrubbed,
+    rpc::{Detours, Frame, Leaders, PeerOutbox},
     slow::SlowServers,
+    time::Clock,
 };
 
 /// A stopping server goes on answering for this long, so that routes leave it before it goes.

@@ -11,7 +11,7 @@ use super::{
 use crate::{
     Checkpoint, Job, Outbox, Scrub,
     local::Local,
-    peers::{Call, InventoryReply, Message, Reply},
+    messages::{Call, InventoryReply, Message, Reply},
 };
 
 impl Shard {

@@ -22,11 +22,11 @@ pub(crate) use history::History;
 use keys::GroupTime;
 use read::{Read, Reads, feed::Feed};
 use replication::Replica;
+use state::State;
 use state::{Command, Index, Memtable, entry::Records, ledger::Aim};
 pub use state::{Flush, decompress, manifest_at, positions_at, released_by, reports_in};
-pub(crate) use state::{Offer, Run, State};
 use wire::ShardId;
-pub(crate) use write::{Forwarded, Packet, Uncommitted, Verdict};
+
 use write::{
     admission::{Headroom, Unwritten},
     epochs::Epochs,
@@ -35,8 +35,9 @@ use write::{
 
 use crate::{
     Checkpoint, Done, HistoryRead, LogStatus, Outbox, Query, ShardEvidence,
+    context::LowDiskPolicy,
     local::Local,
-    peers::{Call, LowDiskPolicy, Reply, RequestBody, Requester, ResponseBody},
+    messages::{Call, Reply, RequestBody, Requester, ResponseBody},
 };
 
 /// How often to tell the control group that a move is complete, until the directory shows it.

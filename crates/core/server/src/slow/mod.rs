@@ -7,11 +7,10 @@
 //! 2. A leader whose disk three voters suspect hands over to one of them. If they suspect its round trips, they
 //!    elect another without a word from it ([`takeover`]).
 //! 3. A server that enough neighbours suspect leaves the routes, until it has passed a trial ([`ejection`]).
-//! 4. The control group limits how many may be out at once ([`cap`]).
+//! 4. The control group limits how many may be out at once (`control/slow_cap.rs`).
 //!
 //! All that it can do is drop Raft messages and change a server's health, so no promise rests on it.
 
-mod cap;
 mod disk;
 mod ejection;
 mod link;
@@ -22,7 +21,6 @@ mod takeover;
 
 use std::{collections::BTreeMap, time::Duration};
 
-pub(crate) use cap::Cap;
 use directory::{Layout, LogId, ServerId};
 use disk::DiskLag;
 use ejection::{Ejection, Standing};
@@ -33,7 +31,7 @@ use self_checks::SelfChecks;
 use serde::{Deserialize, Serialize};
 pub(crate) use takeover::Takeover;
 
-use crate::{Slowness, local::Local, peers::Message, raft_group::RaftGroup};
+use crate::{Slowness, local::Local, messages::Message, raft_group::RaftGroup};
 
 /// A suspicion is repeated at every tick, and lapses once its sender has been heard for this long without it.
 /// On a choked link the next may be seconds behind.

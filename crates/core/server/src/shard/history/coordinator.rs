@@ -18,7 +18,7 @@ use super::{
 };
 use crate::{
     Census, HeardFrom,
-    peers::{Inventory, InventoryReply, Requester},
+    messages::{Inventory, InventoryReply, Requester},
 };
 
 /// Two reports in a row may be missed.

@@ -8,7 +8,7 @@ use replication::Replica;
 
 use crate::{
     Job, Transfer,
-    peers::{Inventory, InventoryReply, Requester},
+    messages::{Inventory, InventoryReply, Requester},
     shard::state::{Command, State},
 };
 

@@ -10,7 +10,7 @@ use std::{
 use directory::{Description, Manifest, Piece, PieceId, Pieces, SegmentId, ServerId};
 use replication::Incarnation;
 
-use crate::peers::{Inventory, ReplicaProgress, Unprotected};
+use crate::messages::{Inventory, ReplicaProgress, Unprotected};
 
 const REPORT_INTERVAL: Duration = Duration::from_secs(1);
 /// A change is reported at once, but a burst of them no more often than this.

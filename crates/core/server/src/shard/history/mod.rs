@@ -46,7 +46,7 @@ use self::{flushes::Flushes, leader::HistoryLeader, local_pieces::LocalPieces};
 use super::state::{Flush, State};
 use crate::{
     Checkpoint, Done, Found, Job, Transferred,
-    peers::{Inventory, InventoryReply, ReplicaProgress, Requester, Unprotected},
+    messages::{Inventory, InventoryReply, ReplicaProgress, Requester, Unprotected},
 };
 
 pub(crate) struct History {

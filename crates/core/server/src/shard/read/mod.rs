@@ -19,8 +19,8 @@ use crate::{
     Answer, Batch, Found, HistoryRead, Job, Kept, Lookup, Outbox, Page, Query, Refusal, Refused,
     Scan, Start,
     local::Local,
+    messages::{Origin, Reply, Requester},
     overload::Queue,
-    peers::{Origin, Reply, Requester},
     shard::state::{State, index::Index},
 };
 

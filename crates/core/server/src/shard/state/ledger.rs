@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use wire::{MAX_STEPS_PER_TICKET, SignedHandshakeKey};
 
 use super::retirement::Retirement;
-use crate::clock::Era;
+use crate::time::Era;
 
 /// More than a period may have. A rekey is repeated to every shard for as long as any is down,
 /// and each repeat of one that had been forgotten would use up another step.

@@ -17,8 +17,10 @@ use std::{collections::VecDeque, ops::RangeInclusive, time::Duration};
 use keys::{GroupTime, Schedule, steps_behind};
 use wire::Epoch;
 
-use super::{Uncommitted, Verdict};
-use crate::shard::state::{Ledger, Offer};
+use crate::{
+    messages::{Uncommitted, Verdict},
+    shard::state::{Ledger, Offer},
+};
 
 /// A vehicle has its time from a server whose group time may be a little ahead of ours.
 const EARLY: Duration = Duration::from_secs(1);
@@ -90,7 +92,7 @@ mod tests {
     use wire::MAX_STEPS_PER_TICKET;
 
     use super::*;
-    use crate::{clock::Era, shard::state::Command};
+    use crate::{shard::state::Command, time::Era};
 
     const SCHEDULE: Schedule = Schedule::new(GroupTime(0), 60_000);
 

@@ -16,7 +16,7 @@ use replication::{CommitQueue, Replica};
 use wire::{Fingerprint, MAX_REPORTS_PER_TICKET, SessionId, SignedHandshakeKey};
 
 use super::{
-    BySession, Forwarded, Packet, Uncommitted, Verdict,
+    BySession,
     admission::{AdmissionControl, Headroom},
     epochs::{Epochs, Grace},
     meter::Meter,
@@ -26,10 +26,9 @@ use super::{
 };
 use crate::{
     ProbeRefusal, Refusal,
-    clock::{Era, Stamp},
     local::Local,
+    messages::{Call, Forwarded, Packet, Reply, Requester, ResponseBody, Uncommitted, Verdict},
     overload::Class,
-    peers::{Call, Reply, Requester, ResponseBody},
     shard::state::{
         Command, Index, Ledger, State,
         compression::Compression,
@@ -37,6 +36,7 @@ use crate::{
         retirement::Retirement,
         session::Session,
     },
+    time::{Era, Stamp},
 };
 
 /// Replays add no bytes to the log, so what waits for a commit needs a bound of its own.

@@ -1,7 +1,7 @@
 //! The write path, which runs only on a shard's leader: from a forwarded packet to a log entry and a verdict.
 //!
 //! Begin with `leader`. It checks the packet's key (`epochs`), its quota (`meter`), the load on the shard and its
-//! place in its session (`reorder`), and answers with a `verdict` once the entry has committed.
+//! place in its session (`reorder`), and answers with a verdict once the entry has committed.
 
 pub mod admission;
 pub mod epochs;
@@ -10,9 +10,7 @@ mod meter;
 mod probes;
 mod refusals;
 mod reorder;
-pub mod verdict;
 
-pub(crate) use verdict::{Forwarded, Packet, Uncommitted, Verdict};
 use wire::SessionId;
 
 /// Session ids are certified by the root, so nobody can choose them to collide.

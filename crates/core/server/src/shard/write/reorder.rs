@@ -8,8 +8,10 @@ use std::{
 
 use wire::{Epoch, Generation, SessionId, ShortSeq};
 
-use super::Packet;
-use crate::{peers::Requester, shard::state::Run};
+use crate::{
+    messages::{Packet, Requester},
+    shard::state::Run,
+};
 
 /// About the spread of delays between routes. A packet later than that is better sent again.
 const HOLD: Duration = Duration::from_millis(100);

@@ -6,7 +6,7 @@ use directory::{
 };
 
 use super::Inventories;
-use crate::{Spread, peers::Inventory};
+use crate::{Spread, messages::Inventory};
 
 pub(super) struct Copies<'a> {
     pub inventories: &'a Inventories<'a>,

@@ -14,7 +14,7 @@ use directory::{
 use self::copies::Copies;
 use crate::{
     Spread, Task, TaskKind,
-    peers::{Inventory, Unprotected},
+    messages::{Inventory, Unprotected},
 };
 
 /// The disks that fully protected history can lose.

@@ -2,7 +2,7 @@ use directory::{Durable, Milestone, Piece, Redundancy};
 use replication::Incarnation;
 
 use super::*;
-use crate::{peers::ReplicaProgress, shard::history::local_pieces::LocalPieces};
+use crate::{messages::ReplicaProgress, shard::history::local_pieces::LocalPieces};
 
 #[test]
 fn parity_is_not_remade_to_fit_a_part_that_only_stands_in_for_an_absent_holders() {

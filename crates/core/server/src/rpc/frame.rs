@@ -5,26 +5,18 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use bytes::{Buf, Bytes};
-use directory::{DiskLevel, LogId, ServerId};
-use serde::{Deserialize, Serialize};
+use directory::{LogId, ServerId};
 
-use super::Message;
-use crate::{clock::Stamp, encoding};
+use crate::{
+    encoding,
+    messages::{Header, Message},
+};
 
 const VERSION: u8 = 15;
 const RAFT: u8 = 0;
 const MESSAGE: u8 = 1;
 /// A catch-up is split at about this size, so that a link never has to hold one huge frame.
 const FULL_BYTES: usize = 2 << 20;
-
-/// Rides on every frame, so that time and the directory spread with no messages of their own.
-#[derive(Clone, Copy, Default, Serialize, Deserialize)]
-pub(crate) struct Header {
-    pub stamp: Option<Stamp>,
-    pub directory_version: u64,
-    pub gossip_digest: u32,
-    pub disk_level: DiskLevel,
-}
 
 pub(crate) struct Frame {
     pub header: Header,

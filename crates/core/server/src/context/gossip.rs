@@ -9,8 +9,10 @@ use directory::{Directory, Invalid, ServerId};
 use keys::{SeriesSecret, WrappedSecret};
 use wire::{Secret, SignedHandshakeKey};
 
-use super::{Header, Message};
-use crate::encoding;
+use crate::{
+    encoding,
+    messages::{Header, Message},
+};
 
 /// Many peers learn of a change at once. One copy is enough, and 480 servers make a large one.
 const ASK_EVERY: Duration = Duration::from_millis(200);

@@ -14,10 +14,12 @@ use wire::SessionId;
 
 use crate::{
     Answer, GroupStatus, HistoryRead, LogStatus, Outbox, Query, QueryKind, Refusal, Request,
-    RequestId, ServerStatus, control,
+    RequestId, ServerStatus,
+    context::Gossip,
+    control,
     local::Local,
+    messages::{Call, Change, Reply, RequestBody},
     overload::{RetryBudget, Throttle},
-    peers::{Call, Change, Gossip, Reply, RequestBody},
 };
 
 /// Just over the time after which a silent replica is passed over, so that each try takes another way.

@@ -8,7 +8,7 @@ use directory::{LogId, ServerId};
 use rand::seq::IteratorRandom;
 use wire::ShardId;
 
-use crate::{local::Local, peers::Message};
+use crate::{local::Local, messages::Message};
 
 /// Heartbeats come every tick. If they stop, the first probe has 300 ms to be answered.
 const SILENCE: Limits = Limits {

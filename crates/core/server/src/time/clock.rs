@@ -18,7 +18,7 @@ use directory::{Directory, LogId, ServerId};
 use keys::{GroupTime, WallTime};
 use serde::{Deserialize, Serialize};
 
-use crate::{cold_start::ColdStart, wall_clocks::Reading};
+use super::{Reading, cold_start::ColdStart};
 
 /// An answer that took longer may have sat out a pause, and would set this clock behind.
 const LONGEST_ROUND_TRIP: Duration = Duration::from_millis(500);

@@ -3,6 +3,8 @@
 //! Its leader edits a draft. It mints keys ahead, notices servers that stay away, plans moves, and
 //! takes operators' changes. No report waits on any of this.
 
+mod slow_cap;
+
 use std::{
     collections::{BTreeMap, BTreeSet},
     time::Duration,
@@ -15,12 +17,12 @@ use directory::{
 use keys::{GroupTime, Seeds};
 use replication::{Index, Replica};
 
+use self::slow_cap::Cap;
 use crate::{
     Answer, Checkpoint, Dropped, Health, Job, Outbox, Refusal, ServerStatus, encoding,
     local::Local,
-    peers::{Call, Change, Message, Reply, RequestBody, Requester},
-    slow::Cap,
-    wall_clocks::{self, Reading},
+    messages::{Call, Change, Message, Reply, RequestBody, Requester},
+    time::{Reading, wall_clocks},
 };
 
 pub(crate) const CHECK_IN_EVERY: Duration = Duration::from_secs(1);

@@ -1,16 +1,19 @@
 //! A server's periodic questions to the group, and what it concludes about itself from the answers.
 
+mod isolation;
+
 use std::{collections::BTreeMap, time::Duration};
 
 use directory::{Layout, LogId, ServerId};
 use wire::ShardId;
 
+use self::isolation::Isolation;
 use crate::{
-    Health, ServerStatus, cold_start,
+    Health, ServerStatus,
     control::CHECK_IN_EVERY,
-    isolation::Isolation,
     local::Local,
-    peers::{Call, Message},
+    messages::{Call, Message},
+    time::cold_start,
 };
 
 const ASK_TIME_EVERY: Duration = Duration::from_millis(200);

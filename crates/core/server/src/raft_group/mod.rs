@@ -17,7 +17,7 @@ use crate::{
     Checkpoint, Done, Job, LogChange, LogStatus, Outbox, SavedReplica,
     control::Control,
     local::Local,
-    peers::{Call, InventoryReply, Message, Reply, RequestBody, Requester, ResponseBody},
+    messages::{Call, InventoryReply, Message, Reply, RequestBody, Requester, ResponseBody},
     shard::{History, Shard},
     slow::{Remedy, SlowServers, Takeover},
 };

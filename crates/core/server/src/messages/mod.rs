@@ -4,24 +4,37 @@
 //! replica that does not lead passes a request on, once, and the response comes back the same way. So a
 //! server need not know who leads, or even be able to reach them.
 
+mod inventory;
+mod verdict;
+
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use directory::{CredentialList, Directory, LogId, LogPosition, Member, ServerId, Site};
+use directory::{
+    CredentialList, Directory, DiskLevel, LogId, LogPosition, Member, Placement, ServerId, Site,
+};
 use keys::SeriesSecret;
 use replication::Committed;
 use serde::{Deserialize, Serialize};
 use wire::{Fingerprint, SessionId, ShardId};
 
-use super::Detoured;
-use super::{Inventory, InventoryReply};
+pub(crate) use self::inventory::{Inventory, InventoryReply, ReplicaProgress, Unprotected};
+pub(crate) use self::verdict::{Forwarded, Packet, Uncommitted, Verdict};
 use crate::{
     Answer, LogStatus, Query, Refusal, ServerStatus,
-    clock::TimeAnswer,
-    shard::{Offer, Uncommitted, Verdict},
+    shard::state::Offer,
     slow::{Pulse, Suspicion},
-    wall_clocks::Reading,
+    time::{Reading, Stamp, TimeAnswer},
 };
+
+/// Rides on every frame, so that time and the directory spread with no messages of their own.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub(crate) struct Header {
+    pub stamp: Option<Stamp>,
+    pub directory_version: u64,
+    pub gossip_digest: u32,
+    pub disk_level: DiskLevel,
+}
 
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Message {
@@ -63,6 +76,25 @@ pub(crate) enum Message {
     Read(crate::ReadMessage),
 }
 
+/// A Raft message on its way round a broken link.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Detoured {
+    pub log: LogId,
+    pub from: ServerId,
+    pub to: ServerId,
+    /// An encoded [`replication::Message`].
+    pub message: Bytes,
+}
+
+impl Detoured {
+    /// A holder can already say what it likes about its own logs. This lets it say nothing about any other.
+    pub fn stays_within(&self, placement: &Placement, sender: ServerId) -> bool {
+        [self.from, self.to, sender]
+            .iter()
+            .all(|id| placement.holders.contains(id))
+    }
+}
+
 /// The process that asked. A later process of the same server must not take the answer for its own.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct Origin {
@@ -88,7 +120,7 @@ pub(crate) struct PeerRequest {
 
 #[derive(Serialize, Deserialize)]
 pub(crate) enum RequestBody {
-    /// One batch interval's [`Forwarded`](crate::shard::Forwarded) packets and hellos, end to end.
+    /// One batch interval's [`Forwarded`] packets and hellos, end to end.
     Verdicts(Bytes),
     Call {
         id: u64,

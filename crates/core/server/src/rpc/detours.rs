@@ -7,33 +7,13 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use bytes::Bytes;
-use directory::{LogId, Placement, ServerId};
-use serde::{Deserialize, Serialize};
+use directory::{Placement, ServerId};
 
 /// Even idle neighbours exchange a pulse every second.
 const SILENCE: Duration = Duration::from_millis(1500);
 /// A link can be broken in one direction alone, and then only its far end knows. This outlasts the gap between
 /// that end's requests for votes.
 const RETURN_ROUTE_LASTS: Duration = Duration::from_secs(2);
-
-#[derive(Serialize, Deserialize)]
-pub(crate) struct Detoured {
-    pub log: LogId,
-    pub from: ServerId,
-    pub to: ServerId,
-    /// An encoded [`replication::Message`].
-    pub message: Bytes,
-}
-
-impl Detoured {
-    /// A holder can already say what it likes about its own logs. This lets it say nothing about any other.
-    pub fn stays_within(&self, placement: &Placement, sender: ServerId) -> bool {
-        [self.from, self.to, sender]
-            .iter()
-            .all(|id| placement.holders.contains(id))
-    }
-}
 
 pub(crate) struct Detours {
     started: Duration,
