@@ -20,7 +20,7 @@ use std::{mem, time::Duration};
 
 use replication::TICK;
 
-use crate::{local::Local, receiver::Reach};
+use crate::{context::Context, load::Load, receiver::Reach};
 
 /// From the batch interval until leaders propose: time for the servers of a site to open and forward a batch.
 const PROPOSE_AFTER: Duration = Duration::from_millis(5);
@@ -112,47 +112,47 @@ impl BatchTimer {
     }
 
     /// Which of the reports that are `waiting` to forward now. They are taken to have gone.
-    pub fn forwards(&mut self, waiting: Reach, local: &Local) -> Reach {
-        let now = local.now;
+    pub fn forwards(&mut self, waiting: Reach, cx: &Context) -> Reach {
+        let now = cx.now;
         let going = Reach {
             near: waiting.near && now >= self.near_from,
             far: waiting.far && now >= self.far_from,
         };
         if going.near {
-            self.near_from = next(self.intervals.forward_near, Duration::ZERO, local);
+            self.near_from = next(self.intervals.forward_near, Duration::ZERO, cx);
         }
         if waiting.far {
             self.far_until = now + FAR_LATELY;
         }
         if (self.far_from..self.far_until).contains(&now) {
-            self.far_from = next(self.intervals.forward_far, Duration::ZERO, local);
+            self.far_from = next(self.intervals.forward_far, Duration::ZERO, cx);
         }
         going
     }
 
     /// Whether to propose now what is waiting. The first request of a batch interval waits for the others.
-    pub fn proposes(&mut self, is_waiting: bool, local: &Local) -> bool {
-        self.plan_proposal(is_waiting, local);
+    pub fn proposes(&mut self, is_waiting: bool, cx: &Context) -> bool {
+        self.plan_proposal(is_waiting, cx);
         self.propose_at
-            .take_if(|at| self.is_idle || local.now >= *at)
+            .take_if(|at| self.is_idle || cx.now >= *at)
             .is_some()
     }
 
     /// Sets a time for what is waiting to be proposed, unless it has one.
-    pub fn plan_proposal(&mut self, is_waiting: bool, local: &Local) {
-        let first_chance = || next(self.intervals.propose, PROPOSE_AFTER, local);
+    pub fn plan_proposal(&mut self, is_waiting: bool, cx: &Context) {
+        let first_chance = || next(self.intervals.propose, PROPOSE_AFTER, cx);
         self.propose_at = is_waiting.then(|| self.propose_at.unwrap_or_else(first_chance));
     }
 
     /// Whether to write now what is waiting. A write that comes at no usual time, as it does from a far
     /// leader, is made at once.
-    pub fn writes(&mut self, is_waiting: bool, local: &Local) -> bool {
+    pub fn writes(&mut self, is_waiting: bool, cx: &Context) -> bool {
         if is_waiting && self.write_by.is_none() {
-            let proposals_began = next(self.intervals.propose, PROPOSE_AFTER, local)
+            let proposals_began = next(self.intervals.propose, PROPOSE_AFTER, cx)
                 .saturating_sub(self.intervals.propose);
             self.write_by = Some(proposals_began + self.intervals.propose / WRITES_GATHER_FOR);
         }
-        self.write_by.take_if(|by| local.now >= *by).is_some()
+        self.write_by.take_if(|by| cx.now >= *by).is_some()
     }
 
     /// When the next turn is due if nothing arrives, with these reports waiting.
@@ -188,27 +188,26 @@ impl BatchTimer {
     }
 
     /// Whether a tick is due. If so, it is taken to have been made.
-    pub fn ticks(&mut self, local: &Local) -> bool {
-        if local.now < self.next_tick {
+    pub fn ticks(&mut self, cx: &Context, load: &Load) -> bool {
+        if cx.now < self.next_tick {
             return false;
         }
         // Never two ticks close together, after a late one: they count towards timeouts.
-        let next = next(TICK, PROPOSE_AFTER, local);
-        self.next_tick = if next < local.now + TICK / 2 {
+        let next = next(TICK, PROPOSE_AFTER, cx);
+        self.next_tick = if next < cx.now + TICK / 2 {
             next + TICK
         } else {
             next
         };
-        self.adapt(local);
+        self.adapt(cx, load);
         true
     }
 
-    fn adapt(&mut self, local: &Local) {
+    fn adapt(&mut self, cx: &Context, load: &Load) {
         // Each report is applied by five servers. Counting those makes a shard's servers agree.
-        let reports = local.reports_applied / directory::REPLICAS as u64;
-        let (since, reports_then) = mem::replace(&mut self.measured, (local.now, reports));
-        let a_second =
-            (reports - reports_then) * 1000 / (local.now - since).as_millis().max(1) as u64;
+        let reports = load.reports_applied / directory::REPLICAS as u64;
+        let (since, reports_then) = mem::replace(&mut self.measured, (cx.now, reports));
+        let a_second = (reports - reports_then) * 1000 / (cx.now - since).as_millis().max(1) as u64;
         self.is_idle = a_second == 0;
         // A tick holds few reports at a low load, and one late batch must not change the intervals.
         self.load = if a_second >= SUDDEN_LOAD {
@@ -221,9 +220,9 @@ impl BatchTimer {
             .rfind(|(load, _)| self.load >= *load)
             .expect("the first is for no load")
             .1;
-        if local
+        if load
             .pressed_at
-            .is_some_and(|at| local.now < at + PRESSED_LATELY)
+            .is_some_and(|at| cx.now < at + PRESSED_LATELY)
         {
             self.intervals.propose = self.intervals.propose.min(PRESSED_PROPOSE);
         }
@@ -231,8 +230,8 @@ impl BatchTimer {
 }
 
 /// The next moment that is `offset` past a whole number of `every`, in group time.
-fn next(every: Duration, offset: Duration, local: &Local) -> Duration {
-    let time = local.stamp().map_or(local.now, |stamp| stamp.since_1970());
+fn next(every: Duration, offset: Duration, cx: &Context) -> Duration {
+    let time = cx.stamp().map_or(cx.now, |stamp| stamp.since_1970());
     let past = (time + every - offset).as_nanos() % every.as_nanos();
-    local.now + every - Duration::from_nanos(past as u64)
+    cx.now + every - Duration::from_nanos(past as u64)
 }

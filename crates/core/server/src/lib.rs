@@ -18,7 +18,7 @@ mod health;
 mod ingress;
 mod interface;
 
-mod local;
+mod load;
 mod messages;
 pub mod overload;
 mod prefetch;

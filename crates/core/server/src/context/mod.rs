@@ -4,6 +4,88 @@ mod disk_levels;
 mod gossip;
 mod scrubbed;
 
-pub(crate) use disk_levels::{DiskLevels, LowDiskPolicy};
-pub(crate) use gossip::Gossip;
-pub(crate) use scrubbed::Scrubbed;
+use std::{sync::Arc, time::Duration};
+
+use directory::{Directory, DiskSpace, Layout, ServerId};
+use replication::Replica;
+
+pub(crate) use self::{
+    disk_levels::{DiskLevels, LowDiskPolicy},
+    gossip::Gossip,
+    scrubbed::Scrubbed,
+};
+use crate::{
+    messages::Origin,
+    time::{Clock, Stamp},
+};
+
+/// A leader decides from its own memory only if a quorum has answered heartbeats sent this recently.
+/// Nothing relies on there being no other leader meanwhile: a deposed one's verdicts rest on committed
+/// entries, which stay true. The lease only bounds how late it can be to hear of a rekey or a revoke.
+const LEASE: Duration = Duration::from_secs(1);
+
+/// Facts, which the parts of a server read and the [`Server`](crate::Server) keeps up to date. Two other things
+/// write here: a committed entry, which can bring a later time or directory, and an operator's signed change.
+pub(crate) struct Context {
+    pub me: ServerId,
+    /// Random for each process.
+    pub run: u64,
+    /// Monotonic time, as of the input being handled.
+    pub now: Duration,
+    pub clock: Clock,
+    pub gossip: Gossip,
+    pub disk_levels: DiskLevels,
+    pub disk: DiskState,
+}
+
+/// This server's own disk.
+#[derive(Default)]
+pub(crate) struct DiskState {
+    /// As last measured.
+    pub space: Option<DiskSpace>,
+    pub scrubbed: Scrubbed,
+    /// The flushes that all its replicas are waiting for it to write, as of the last turn.
+    pub flushes_unwritten: usize,
+    /// The memory that those hold.
+    pub bytes_unwritten: usize,
+}
+
+impl Context {
+    pub fn new(me: ServerId, run: u64, gossip: Gossip, now: Duration) -> Self {
+        Self {
+            me,
+            run,
+            now,
+            clock: Clock::new(run),
+            gossip,
+            disk_levels: DiskLevels::default(),
+            disk: DiskState::default(),
+        }
+    }
+
+    pub fn stamp(&self) -> Option<Stamp> {
+        self.clock.read(self.now)
+    }
+
+    pub fn directory(&self) -> &Arc<Directory> {
+        self.gossip.directory()
+    }
+
+    pub fn layout(&self) -> &Layout {
+        &self.directory().layout
+    }
+
+    pub fn holds_lease(&self, replica: &Replica) -> bool {
+        replica.leading().is_some()
+            && replica
+                .quorum_heard_at()
+                .is_some_and(|sent| self.now < sent + LEASE)
+    }
+
+    pub fn origin(&self) -> Origin {
+        Origin {
+            server: self.me,
+            run: self.run,
+        }
+    }
+}

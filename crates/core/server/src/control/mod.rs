@@ -15,13 +15,17 @@ use directory::{
     Archive, Directory, DiskSpace, LogId, REPLICAS, RedundancySetting, Retention, ServerId,
 };
 use keys::{GroupTime, Seeds};
+use rand::SeedableRng;
+use rand_chacha::ChaCha12Rng;
 use replication::{Index, Replica};
 
 use self::slow_cap::Cap;
 use crate::{
-    Answer, Checkpoint, Dropped, Health, Job, Outbox, Refusal, ServerStatus, encoding,
-    local::Local,
+    Answer, Checkpoint, Counters, Dropped, Health, Job, Outbox, Refusal, ServerStatus,
+    context::{Context, Gossip},
+    encoding,
     messages::{Call, Change, Message, Reply, RequestBody, Requester},
+    rpc::Rpc,
     time::{Reading, wall_clocks},
 };
 
@@ -35,6 +39,7 @@ pub(crate) struct Control {
     committed: Option<Directory>,
     leader: Option<Leader>,
     replace_after: Duration,
+    rng: ChaCha12Rng,
 }
 
 struct Leader {
@@ -64,37 +69,45 @@ impl Control {
     pub fn new(
         checkpoint: Option<&Checkpoint>,
         replace_after: Duration,
-        local: &mut Local,
+        gossip: &mut Gossip,
+        counters: &mut Counters,
+        rng: &mut ChaCha12Rng,
     ) -> Self {
         let mut control = Self {
             committed: None,
             leader: None,
             replace_after,
+            rng: ChaCha12Rng::from_rng(rng),
         };
         if let Some(checkpoint) = checkpoint {
-            control.learn(checkpoint.state.clone(), local);
+            control.learn(checkpoint.state.clone(), gossip, counters);
         }
         control
     }
 
     /// An entry that is not valid is passed over, since only a stolen leader can have written it.
-    fn learn(&mut self, mut encoded: Bytes, local: &mut Local) {
+    fn learn(&mut self, mut encoded: Bytes, gossip: &mut Gossip, counters: &mut Counters) {
         let format = encoding::take::<u32>(&mut encoded.clone());
         assert!(
             format == Some(Directory::FORMAT),
             "the directory is of an unknown format; upgrade this server"
         );
-        match encoding::take(&mut encoded)
-            .filter(|read| local.gossip.learn(read, Vec::new()).is_ok())
-        {
+        match encoding::take(&mut encoded).filter(|read| gossip.learn(read, Vec::new()).is_ok()) {
             Some(directory) => self.committed = Some(directory),
-            None => local.counters.count(Dropped::InvalidDirectory),
+            None => counters.count(Dropped::InvalidDirectory),
         }
     }
 
     /// Each entry is checkpointed at once, so that the log lets go of seeds that have been erased.
-    pub fn apply(&mut self, entry: &Bytes, replica: &Replica, local: &mut Local, out: &mut Outbox) {
-        self.learn(entry.clone(), local);
+    pub fn apply(
+        &mut self,
+        entry: &Bytes,
+        replica: &Replica,
+        gossip: &mut Gossip,
+        counters: &mut Counters,
+        out: &mut Outbox,
+    ) {
+        self.learn(entry.clone(), gossip, counters);
         let checkpoint = Checkpoint {
             at: replica.checkpoint(),
             flushes: 0,
@@ -107,22 +120,22 @@ impl Control {
         });
     }
 
-    pub fn follow_role(&mut self, replica: &Replica, local: &Local) {
+    pub fn follow_role(&mut self, replica: &Replica, cx: &Context) {
         let term = replica.leading();
         if self.leader.as_ref().map(|leader| leader.term) != term {
             self.leader = term.map(|term| Leader {
                 term,
-                since: local.now,
+                since: cx.now,
                 draft: match &self.committed {
-                    Some(committed) => committed.merged(local.directory()),
-                    None => Directory::clone(local.directory()),
+                    Some(committed) => committed.merged(cx.directory()),
+                    None => Directory::clone(cx.directory()),
                 },
                 proposed: 0,
                 check_ins: BTreeMap::new(),
                 date: None,
                 slow_cap: Cap::default(),
                 // Time for everyone to check in, so that a replacement is chosen from all of them.
-                next_plan: local.now + 2 * CHECK_IN_EVERY,
+                next_plan: cx.now + 2 * CHECK_IN_EVERY,
                 planned_for: None,
             });
         }
@@ -134,12 +147,13 @@ impl Control {
         requester: Requester,
         body: RequestBody,
         replica: &Replica,
-        local: &mut Local,
+        cx: &Context,
+        rpc: &mut Rpc,
     ) -> Result<(), RequestBody> {
         let (Some(leader), Some(committed)) = (&mut self.leader, &self.committed) else {
             return Err(body);
         };
-        if !local.holds_lease(replica) {
+        if !cx.holds_lease(replica) {
             return Err(body);
         }
         let RequestBody::Call { id, call, .. } = body else {
@@ -153,7 +167,7 @@ impl Control {
                         .admits(requester.origin.server, &status, &committed.layout);
                 leader
                     .check_ins
-                    .insert(requester.origin.server, (local.now, *status));
+                    .insert(requester.origin.server, (cx.now, *status));
                 Reply::CheckedIn {
                     directory_version: committed.version,
                     may_leave_routes,
@@ -176,55 +190,54 @@ impl Control {
             }
             _ => return Ok(()),
         };
-        local.reply(LogId::Control, requester, id, reply);
+        rpc.reply(LogId::Control, requester, id, reply);
         Ok(())
     }
 
-    pub fn tick(&mut self, replica: &mut Replica, local: &mut Local) {
-        let Some(leader) = self.leader.as_mut().filter(|_| local.holds_lease(replica)) else {
+    pub fn tick(&mut self, replica: &mut Replica, cx: &Context, rpc: &mut Rpc) {
+        let Some(leader) = self.leader.as_mut().filter(|_| cx.holds_lease(replica)) else {
             return;
         };
         let draft = &mut leader.draft;
-        if local.directory().signed.recovered_in() > draft.signed.recovered_in() {
-            *draft = draft.merged(local.directory());
+        if cx.directory().signed.recovered_in() > draft.signed.recovered_in() {
+            *draft = draft.merged(cx.directory());
         }
-        draft.learn_without_quorum(local.directory());
+        draft.learn_without_quorum(cx.directory());
         if replica.is_short() {
             // The lost entries may have raised the age, and what expires cannot be had back.
             draft.retention = None;
         }
-        if let Some(stamp) = local.stamp() {
+        if let Some(stamp) = cx.stamp() {
             if draft.latest_series() > draft.seeds.series()
-                && let Some(secret) = local.gossip.secret_of(draft.latest_key())
+                && let Some(secret) = cx.gossip.secret_of(draft.latest_key())
             {
                 draft.seeds = Seeds::new(
                     secret.handshake.clone(),
                     &draft.schedule,
                     stamp.time(),
-                    &mut local.rng,
+                    &mut self.rng,
                 );
             }
             draft
                 .seeds
-                .mint_ahead(&draft.schedule, stamp.time(), &mut local.rng);
+                .mint_ahead(&draft.schedule, stamp.time(), &mut self.rng);
             draft.seeds.erase_ended(&draft.schedule, stamp.time());
         }
-        if local.now >= leader.next_plan {
-            leader.next_plan = local.now + PLAN_EVERY;
-            leader.plan(self.replace_after, local.now);
+        if cx.now >= leader.next_plan {
+            leader.next_plan = cx.now + PLAN_EVERY;
+            leader.plan(self.replace_after, cx.now);
             let present = leader
                 .check_ins
                 .iter()
-                .filter(|(_, (at, _))| local.now < *at + PRESENT_WITHIN);
+                .filter(|(_, (at, _))| cx.now < *at + PRESENT_WITHIN);
             leader.slow_cap.review(
                 present.map(|(&id, (_, status))| (id, status)),
                 &leader.draft.layout,
             );
-            leader.hail_the_absent(local);
-            local
-                .stamp()
+            leader.hail_the_absent(cx, rpc);
+            cx.stamp()
                 .into_iter()
-                .for_each(|stamp| leader.poll_wall_clocks(stamp.time(), local.now));
+                .for_each(|stamp| leader.poll_wall_clocks(stamp.time(), cx.now));
         }
         if replica.applied() >= leader.proposed && self.committed.as_ref() != Some(&leader.draft) {
             let series = leader.draft.latest_series();
@@ -232,7 +245,7 @@ impl Control {
                 .committed
                 .as_ref()
                 .is_some_and(|last| series > last.latest_series());
-            if is_new_series && !leader.is_secret_saved(series, replica.is_short(), local.now) {
+            if is_new_series && !leader.is_secret_saved(series, replica.is_short(), cx.now) {
                 return;
             }
             let version = (leader.draft.version + 1).max(Directory::first_version_of(series));
@@ -241,7 +254,7 @@ impl Control {
                 ..leader.draft.clone()
             };
             // It is not valid if a thief has left a counter at its ceiling. A fresh rekey raises that.
-            if local.directory().check(&next).is_ok()
+            if cx.directory().check(&next).is_ok()
                 && let Some(index) = replica.propose(encoding::to_bytes(&next))
             {
                 (leader.draft, leader.proposed) = (next, index);
@@ -343,15 +356,15 @@ impl Leader {
 
     /// A server with an empty disk knows only the initial voters, who may all be gone. A frame from us shows
     /// it that there is a later directory, and whom to ask for it.
-    fn hail_the_absent(&self, local: &mut Local) {
-        let present: BTreeSet<_> = self.present(local.now).map(|(id, _)| id).collect();
+    fn hail_the_absent(&self, cx: &Context, rpc: &mut Rpc) {
+        let present: BTreeSet<_> = self.present(cx.now).map(|(id, _)| id).collect();
         for (id, _) in self
             .draft
             .layout
             .servers()
             .filter(|(id, _)| !present.contains(id))
         {
-            local.outbox.send(id, Message::Hail);
+            rpc.send(id, Message::Hail);
         }
     }
 

@@ -5,10 +5,12 @@
 //! overload, or its routes would move the load to the next server: ticks do not count while the loop is behind.
 
 use directory::{LogId, ServerId};
+use rand::SeedableRng;
 use rand::seq::IteratorRandom;
+use rand_chacha::ChaCha12Rng;
 use wire::ShardId;
 
-use crate::{local::Local, messages::Message};
+use crate::{context::Context, messages::Message, overload::Shedder, rpc::Rpc};
 
 /// Heartbeats come every tick. If they stop, the first probe has 300 ms to be answered.
 const SILENCE: Limits = Limits {
@@ -28,21 +30,30 @@ struct Limits {
     isolated_from_ticks: u32,
 }
 
-#[derive(Default)]
 pub(crate) struct Isolation {
     last_heard: Option<ServerId>,
     silent_ticks: u32,
     unanswered_ticks: u32,
+    rng: ChaCha12Rng,
 }
 
 impl Isolation {
+    pub fn new(rng: &mut ChaCha12Rng) -> Self {
+        Self {
+            last_heard: None,
+            silent_ticks: 0,
+            unanswered_ticks: 0,
+            rng: ChaCha12Rng::from_rng(rng),
+        }
+    }
+
     pub fn is_isolated(&self) -> bool {
         self.silent_ticks >= SILENCE.isolated_from_ticks
             || self.unanswered_ticks >= NO_REPLY.isolated_from_ticks
     }
 
-    pub fn on_frame(&mut self, from: ServerId, local: &Local) {
-        if self.silent_ticks > 0 && is_in_another_site(from, local) {
+    pub fn on_frame(&mut self, from: ServerId, cx: &Context) {
+        if self.silent_ticks > 0 && is_in_another_site(from, cx) {
             (self.last_heard, self.silent_ticks) = (Some(from), 0);
         }
     }
@@ -51,35 +62,35 @@ impl Isolation {
         self.unanswered_ticks = 0;
     }
 
-    pub fn tick(&mut self, nearby: &[ShardId], local: &mut Local) {
-        let passed = u32::from(!local.shedder.is_behind(local.now));
+    pub fn tick(&mut self, nearby: &[ShardId], cx: &Context, rpc: &mut Rpc, shedder: &Shedder) {
+        let passed = u32::from(!shedder.is_behind(cx.now));
         self.silent_ticks = self.silent_ticks.saturating_add(passed);
         self.unanswered_ticks = self.unanswered_ticks.saturating_add(passed);
         let is_overdue = self.silent_ticks >= SILENCE.probe_from_ticks
             || self.unanswered_ticks > NO_REPLY.probe_from_ticks;
         if is_overdue {
-            let layout = local.layout();
+            let layout = cx.layout();
             let placements = nearby
                 .iter()
                 .filter_map(|&shard| layout.placement(LogId::Shard(shard)));
             let holders = placements.flat_map(|placement| placement.holders.iter().copied());
-            let remote = Vec::from_iter(holders.filter(|&id| is_in_another_site(id, local)));
+            let remote = Vec::from_iter(holders.filter(|&id| is_in_another_site(id, cx)));
             for peer in remote
                 .into_iter()
-                .choose_multiple(&mut local.rng, OTHERS_PROBED)
+                .choose_multiple(&mut self.rng, OTHERS_PROBED)
             {
-                local.outbox.send(peer, Message::Probe);
+                rpc.send(peer, Message::Probe);
             }
         }
         if is_overdue || self.unanswered_ticks >= NO_REPLY.probe_from_ticks {
             self.last_heard
                 .into_iter()
-                .for_each(|peer| local.outbox.send(peer, Message::Probe));
+                .for_each(|peer| rpc.send(peer, Message::Probe));
         }
     }
 }
 
-fn is_in_another_site(id: ServerId, local: &Local) -> bool {
-    let site_of = |id| local.layout().members.get(&id).map(|member| member.site);
-    site_of(id) != site_of(local.me)
+fn is_in_another_site(id: ServerId, cx: &Context) -> bool {
+    let site_of = |id| cx.layout().members.get(&id).map(|member| member.site);
+    site_of(id) != site_of(cx.me)
 }

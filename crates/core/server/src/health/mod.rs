@@ -5,14 +5,17 @@ mod isolation;
 use std::{collections::BTreeMap, time::Duration};
 
 use directory::{Layout, LogId, ServerId};
+use rand_chacha::ChaCha12Rng;
 use wire::ShardId;
 
 use self::isolation::Isolation;
 use crate::{
     Health, ServerStatus,
+    context::Context,
     control::CHECK_IN_EVERY,
-    local::Local,
     messages::{Call, Message},
+    overload::Shedder,
+    rpc::Rpc,
     time::cold_start,
 };
 
@@ -47,12 +50,12 @@ pub(crate) struct HealthMonitor {
 }
 
 impl HealthMonitor {
-    pub fn new(now: Duration) -> Self {
+    pub fn new(now: Duration, rng: &mut ChaCha12Rng) -> Self {
         Self {
             started: now,
             nearby: Vec::new(),
             awaited: BTreeMap::new(),
-            isolation: Isolation::default(),
+            isolation: Isolation::new(rng),
             catch_up_ticks: 0,
             next_ping: now,
             next_check_in: now,
@@ -71,43 +74,46 @@ impl HealthMonitor {
         self.nearby.truncate(MAX_SHARDS_WATCHED);
     }
 
-    pub fn tick(&mut self, status: ServerStatus, is_behind: bool, local: &mut Local) {
+    pub fn tick(
+        &mut self,
+        status: ServerStatus,
+        is_behind: bool,
+        cx: &Context,
+        rpc: &mut Rpc,
+        shedder: &Shedder,
+    ) {
         self.catch_up_ticks = match status.health {
             Health::NoTime | Health::NoNonces | Health::CutOff => MAX_CATCH_UP_TICKS,
             _ if is_behind => self.catch_up_ticks.saturating_sub(1),
             _ => 0,
         };
-        let now = local.now;
+        let now = cx.now;
         let is_due =
             |next: &mut Duration, every| (now >= *next).then(|| *next = now + every).is_some();
         // The answers also show whether our list of revocations is current.
-        if local.stamp().is_none() || !local.gossip.may_serve_data() {
-            let mut peers = cold_start::servers_to_ask(local.me, local.layout());
+        if cx.stamp().is_none() || !cx.gossip.may_serve_data() {
+            let mut peers = cold_start::servers_to_ask(cx.me, cx.layout());
             peers.extend(self.has_time);
-            self.ask_time(peers, local);
+            self.ask_time(peers, cx, rpc);
         }
-        self.isolation.tick(&self.nearby, local);
+        self.isolation.tick(&self.nearby, cx, rpc, shedder);
         self.awaited.retain(|&shard, since| {
             let log = LogId::Shard(shard);
-            local.layout().placement(log).is_some()
-                && !local.leaders.answered_within(log, now - *since, now)
+            cx.layout().placement(log).is_some() && !rpc.answered_within(log, now - *since, now)
         });
         // Routes wait for the first answers, and after a blackout the first pings find no leaders.
         let is_starting =
             status.health != Health::Healthy && now < self.started + UNREACHABLE_AFTER;
         if is_due(&mut self.next_ping, PING_EVERY) || is_starting {
-            let is_quiet = |shard: &ShardId| {
-                !local
-                    .leaders
-                    .answered_within(LogId::Shard(*shard), PING_EVERY / 2, now)
-            };
+            let is_quiet =
+                |shard: &ShardId| !rpc.answered_within(LogId::Shard(*shard), PING_EVERY / 2, now);
             self.await_answers(
                 Vec::from_iter(self.nearby.iter().copied().filter(is_quiet)),
                 now,
             );
             self.awaited
                 .keys()
-                .for_each(|&shard| local.notify(LogId::Shard(shard), Call::Ping));
+                .for_each(|&shard| rpc.notify(cx, LogId::Shard(shard), Call::Ping));
         }
         // The first answer lets this server give out reports.
         let every = if self.current_version.is_some() {
@@ -118,7 +124,7 @@ impl HealthMonitor {
         // The control group must hear of slowness at once, to keep to its cap.
         let is_news = std::mem::replace(&mut self.was_slow, status.slow.is_some()) != self.was_slow;
         if is_due(&mut self.next_check_in, every) || is_news {
-            local.notify(LogId::Control, Call::CheckIn(Box::new(status)));
+            rpc.notify(cx, LogId::Control, Call::CheckIn(Box::new(status)));
         }
     }
 
@@ -141,30 +147,33 @@ impl HealthMonitor {
     }
 
     /// Does nothing if the time has only just been asked for.
-    pub fn ask_time(&mut self, peers: impl IntoIterator<Item = ServerId>, local: &mut Local) {
-        if local.now >= self.next_time_ask {
-            self.next_time_ask = local.now + ASK_TIME_EVERY;
-            let (run, asked_at) = (local.run, local.now);
+    pub fn ask_time(
+        &mut self,
+        peers: impl IntoIterator<Item = ServerId>,
+        cx: &Context,
+        rpc: &mut Rpc,
+    ) {
+        if cx.now >= self.next_time_ask {
+            self.next_time_ask = cx.now + ASK_TIME_EVERY;
+            let (run, asked_at) = (cx.run, cx.now);
             peers
                 .into_iter()
-                .for_each(|peer| local.outbox.send(peer, Message::WhatTime { run, asked_at }));
+                .for_each(|peer| rpc.send(peer, Message::WhatTime { run, asked_at }));
         }
     }
 
-    pub fn health(&self, has_nonces: bool, local: &Local) -> Health {
-        let directory = local.directory();
+    pub fn health(&self, has_nonces: bool, cx: &Context, rpc: &Rpc) -> Health {
+        let directory = cx.directory();
         let is_reachable = |shard: &&ShardId| {
-            local
-                .leaders
-                .answered_within(LogId::Shard(**shard), UNREACHABLE_AFTER, local.now)
+            rpc.answered_within(LogId::Shard(**shard), UNREACHABLE_AFTER, cx.now)
         };
-        match local.stamp() {
-            _ if directory.layout.removed.contains(&local.me) => Health::Removed,
+        match cx.stamp() {
+            _ if directory.layout.removed.contains(&cx.me) => Health::Removed,
             None => Health::NoTime,
             Some(stamp) if !directory.seeds.covers(&directory.schedule, stamp.time()) => {
                 Health::NoKeys
             }
-            _ if local
+            _ if cx
                 .gossip
                 .secret_of(directory.seeds.handshake_key())
                 .is_none() =>
@@ -180,7 +189,7 @@ impl HealthMonitor {
             _ if directory
                 .layout
                 .members
-                .get(&local.me)
+                .get(&cx.me)
                 .is_some_and(|me| me.draining) =>
             {
                 Health::Draining
@@ -191,10 +200,10 @@ impl HealthMonitor {
 
     /// Whether our directory is known to be at least as new as any that this server has ever acted
     /// on. An older one, off an old disk, might not list a replica that is in fact a voter.
-    pub fn directory_is_current(&self, local: &Local) -> bool {
-        local.now >= self.started + SETTLE_AFTER_START
+    pub fn directory_is_current(&self, cx: &Context) -> bool {
+        cx.now >= self.started + SETTLE_AFTER_START
             && self
                 .current_version
-                .is_some_and(|version| version <= local.directory().version)
+                .is_some_and(|version| version <= cx.directory().version)
     }
 }

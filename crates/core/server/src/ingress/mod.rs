@@ -11,13 +11,16 @@ use directory::LogId;
 use keys::NonceRange;
 use nonces::Nonces;
 use rand::Rng;
+use rand_chacha::ChaCha12Rng;
 use wire::ShardId;
 
 use crate::{
-    Outbox, ReturnPath, WorkedHandshake,
-    local::Local,
+    Counters, Outbox, ReturnPath, WorkedHandshake,
+    context::Context,
+    load::Load,
     messages::{Call, RequestBody, Verdict},
     receiver::{Config, Now, Output, Reach, Receiver},
+    rpc::Rpc,
     shard::state::Offer,
 };
 
@@ -27,36 +30,37 @@ pub(crate) struct Ingress {
 }
 
 impl Ingress {
-    pub fn new(local: &mut Local) -> Self {
+    pub fn new(cx: &Context, rng: &mut ChaCha12Rng) -> Self {
         Self {
-            receiver: Receiver::new(config(local), local.rng.random()),
-            nonces: Nonces::default(),
+            receiver: Receiver::new(config(cx), rng.random()),
+            nonces: Nonces::new(rng),
         }
     }
 
-    pub fn follow_directory(&mut self, local: &Local) {
-        self.receiver.configure(config(local));
+    pub fn follow_directory(&mut self, cx: &Context) {
+        self.receiver.configure(config(cx));
     }
 
     pub fn on_datagram(
         &mut self,
         path: ReturnPath,
         bytes: &[u8],
-        local: &mut Local,
+        cx: &Context,
+        load: &mut Load,
         out: &mut Outbox,
     ) {
-        let now = now(local);
-        let output = &mut Output::new(&mut out.replies, &mut local.counters);
-        let shedder = &mut local.shedder;
+        let now = now(cx);
+        let output = &mut Output::new(&mut out.replies, &mut load.counters);
+        let shedder = &mut load.shedder;
         if let Some(hello) = self.receiver.on_datagram(now, path, bytes, shedder, output) {
             out.handshakes
                 .extend(self.receiver.on_hello(now, path, hello, output));
         }
     }
 
-    pub fn on_handshake(&mut self, worked: WorkedHandshake, local: &mut Local) {
-        if let Err(reason) = self.receiver.on_handshake(local.now, worked) {
-            local.counters.count(reason);
+    pub fn on_handshake(&mut self, worked: WorkedHandshake, cx: &Context, counters: &mut Counters) {
+        if let Err(reason) = self.receiver.on_handshake(cx.now, worked) {
+            counters.count(reason);
         }
     }
 
@@ -64,11 +68,12 @@ impl Ingress {
         &mut self,
         verdicts: Vec<(u64, Verdict)>,
         offer: Offer,
-        local: &mut Local,
+        cx: &Context,
+        counters: &mut Counters,
         out: &mut Outbox,
     ) {
-        let now = now(local);
-        let output = &mut Output::new(&mut out.replies, &mut local.counters);
+        let now = now(cx);
+        let output = &mut Output::new(&mut out.replies, counters);
         self.receiver.on_verdicts(now, verdicts, offer, output);
     }
 
@@ -87,18 +92,18 @@ impl Ingress {
         self.receiver.waiting()
     }
 
-    pub fn forward(&mut self, going: Reach, local: &mut Local) {
-        for (shard, batch) in self.receiver.forward(local.now, going) {
-            request_verdicts(shard, batch, local);
+    pub fn forward(&mut self, going: Reach, cx: &Context, rpc: &mut Rpc, counters: &mut Counters) {
+        for (shard, batch) in self.receiver.forward(cx.now, going) {
+            request_verdicts(shard, batch, cx, rpc);
         }
-        self.receiver.expire(local.now, &mut local.counters);
+        self.receiver.expire(cx.now, counters);
     }
 
     /// Asks again about all that `log` has yet to answer.
-    pub fn resend(&self, log: LogId, local: &mut Local) {
+    pub fn resend(&self, log: LogId, cx: &Context, rpc: &mut Rpc) {
         let LogId::Shard(shard) = log else { return };
         for batch in self.receiver.unanswered(shard) {
-            request_verdicts(shard, batch, local);
+            request_verdicts(shard, batch, cx, rpc);
         }
     }
 
@@ -110,36 +115,39 @@ impl Ingress {
         &mut self,
         is_isolated: bool,
         nearby: &[ShardId],
-        local: &mut Local,
+        cx: &Context,
+        rpc: &mut Rpc,
+        counters: &mut Counters,
         out: &mut Outbox,
     ) {
-        let now = now(local);
-        let output = &mut Output::new(&mut out.replies, &mut local.counters);
+        let now = now(cx);
+        let output = &mut Output::new(&mut out.replies, counters);
         self.receiver.tick(now, is_isolated, output);
         // If no other report comes for a silent shard, this is what finds its new leader.
-        for shard in self.overdue_shards(local.now) {
-            local.notify(LogId::Shard(shard), Call::Ping);
+        for shard in self.overdue_shards(cx.now) {
+            rpc.notify(cx, LogId::Shard(shard), Call::Ping);
         }
-        self.nonces.tick(self.receiver.nonces_left(), nearby, local);
+        self.nonces
+            .tick(self.receiver.nonces_left(), nearby, cx, rpc);
     }
 }
 
-fn request_verdicts(shard: ShardId, batch: Bytes, local: &mut Local) {
-    local.request(LogId::Shard(shard), RequestBody::Verdicts(batch));
+fn request_verdicts(shard: ShardId, batch: Bytes, cx: &Context, rpc: &mut Rpc) {
+    rpc.request(cx, LogId::Shard(shard), RequestBody::Verdicts(batch));
 }
 
-fn now(local: &Local) -> Now {
+fn now(cx: &Context) -> Now {
     Now {
-        monotonic: local.now,
-        group: local.stamp().map(|stamp| stamp.time()),
+        monotonic: cx.now,
+        group: cx.stamp().map(|stamp| stamp.time()),
     }
 }
 
-fn config(local: &Local) -> Config {
-    let directory = local.directory().clone();
-    let series = local.gossip.secret_of(directory.seeds.handshake_key());
+fn config(cx: &Context) -> Config {
+    let directory = cx.directory().clone();
+    let series = cx.gossip.secret_of(directory.seeds.handshake_key());
     Config {
-        me: local.me,
+        me: cx.me,
         secret: series.map(|series| series.secret.clone()),
         directory,
     }

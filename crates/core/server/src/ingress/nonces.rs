@@ -4,39 +4,50 @@ use std::time::Duration;
 
 use directory::LogId;
 use keys::{AckSealer, NonceRange};
+use rand::SeedableRng;
 use rand::seq::IndexedRandom;
+use rand_chacha::ChaCha12Rng;
 use wire::ShardId;
 
-use crate::{local::Local, messages::Call};
+use crate::{context::Context, messages::Call, rpc::Rpc};
 
 const ASK_EVERY: Duration = Duration::from_millis(200);
 /// Half a range: 40 seconds of acks at the most that one server can send.
 const RENEW_BELOW: u32 = wire::AckNonce::COUNTERS / 2;
 
-#[derive(Default)]
 pub(super) struct Nonces {
     /// Requests are numbered from 1. A grant is taken only for a later request than the last one
     /// taken, so a reply that arrives twice cannot start the same range again.
     asked: u64,
     taken: u64,
     next_ask: Duration,
+    rng: ChaCha12Rng,
 }
 
 impl Nonces {
+    pub fn new(rng: &mut ChaCha12Rng) -> Self {
+        Self {
+            asked: 0,
+            taken: 0,
+            next_ask: Duration::ZERO,
+            rng: ChaCha12Rng::from_rng(rng),
+        }
+    }
+
     /// Any shard will do, so a server that could acknowledge anything at all can get a range.
-    pub fn tick(&mut self, left: Option<u32>, nearby: &[ShardId], local: &mut Local) {
+    pub fn tick(&mut self, left: Option<u32>, nearby: &[ShardId], cx: &Context, rpc: &mut Rpc) {
         // No shard grants anything before there is a time, so until then asking would only delay the next try.
-        if is_low(left) && local.now >= self.next_ask && local.stamp().is_some() {
-            self.next_ask = local.now + ASK_EVERY;
+        if is_low(left) && cx.now >= self.next_ask && cx.stamp().is_some() {
+            self.next_ask = cx.now + ASK_EVERY;
             self.asked += 1;
-            let all: Vec<_> = local.layout().shard_ids().collect();
+            let all: Vec<_> = cx.layout().shard_ids().collect();
             let among = if self.asked.is_multiple_of(2) || nearby.is_empty() {
                 &all
             } else {
                 nearby
             };
-            if let Some(&shard) = among.choose(&mut local.rng) {
-                local.call(LogId::Shard(shard), self.asked, Call::GrantNonces);
+            if let Some(&shard) = among.choose(&mut self.rng) {
+                rpc.call(cx, LogId::Shard(shard), self.asked, Call::GrantNonces);
             }
         }
     }

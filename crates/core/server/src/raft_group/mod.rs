@@ -10,14 +10,17 @@ use std::{
 };
 
 use directory::{DiskLevel, Layout, LogId, Placement, ReplicaState, ServerId};
-use rand::Rng;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha12Rng;
 use replication::{Event, Incarnation, Index, Output, RaftStatus, Replica, Roster, Setup};
 
 use crate::{
     Checkpoint, Done, Job, LogChange, LogStatus, Outbox, SavedReplica,
+    context::Context,
     control::Control,
-    local::Local,
+    load::Load,
     messages::{Call, InventoryReply, Message, Reply, RequestBody, Requester, ResponseBody},
+    rpc::Rpc,
     shard::{History, Shard},
     slow::{Remedy, SlowServers, Takeover},
 };
@@ -51,6 +54,7 @@ pub(crate) struct RaftGroup {
     /// When the leader last changed, or we last tried to change it.
     steady_since: Duration,
     next_expiry_poll: Duration,
+    rng: ChaCha12Rng,
 }
 
 /// How far a replica that is behind has got with a peer's checkpoint.
@@ -71,12 +75,25 @@ impl Machine {
         log: LogId,
         checkpoint: Option<&Checkpoint>,
         replace_after: Duration,
-        local: &mut Local,
+        cx: &mut Context,
+        load: &mut Load,
+        rng: &mut ChaCha12Rng,
     ) -> Self {
         match log {
-            LogId::Shard(shard) => Self::Shard(Box::new(Shard::new(shard, checkpoint, local))),
+            LogId::Shard(shard) => {
+                let shard = Shard::new(shard, checkpoint, cx, load, rng);
+                cx.clock.recall(shard.time());
+                Self::Shard(Box::new(shard))
+            }
             LogId::Control => {
-                Self::Control(Box::new(Control::new(checkpoint, replace_after, local)))
+                let control = Control::new(
+                    checkpoint,
+                    replace_after,
+                    &mut cx.gossip,
+                    &mut load.counters,
+                    rng,
+                );
+                Self::Control(Box::new(control))
             }
         }
     }
@@ -88,14 +105,16 @@ impl RaftGroup {
         placement: &Placement,
         saved: SavedReplica,
         replace_after: Duration,
-        local: &mut Local,
+        cx: &mut Context,
+        load: &mut Load,
+        rng: &mut ChaCha12Rng,
     ) -> Self {
         let setup = Setup {
-            me: local.me,
+            me: cx.me,
             // One for each replica, not each process: a replica that moves away and back has forgotten all.
-            incarnation: Incarnation(local.rng.random()),
+            incarnation: Incarnation(rng.random()),
             initial_voters: placement.initial_voters,
-            seed: local.rng.random(),
+            seed: rng.random(),
         };
         let checkpoint = saved.checkpoint.as_ref();
         let mut raft_group = Self {
@@ -105,19 +124,20 @@ impl RaftGroup {
                 checkpoint.map(|checkpoint| &checkpoint.at),
                 saved.log,
             ),
-            machine: Machine::new(log, checkpoint, replace_after, local),
+            machine: Machine::new(log, checkpoint, replace_after, cx, load, rng),
             replace_after,
             fetch: Fetch::Idle,
             writes_in_flight: VecDeque::new(),
             has_left: false,
-            next_discard_ask: local.now,
+            next_discard_ask: cx.now,
             known_leader: None,
             working_leader: None,
             requesters: BTreeSet::new(),
             takeover: Takeover::default(),
             hand_back_after: HAND_BACK_AFTER,
-            steady_since: local.now,
-            next_expiry_poll: local.now,
+            steady_since: cx.now,
+            next_expiry_poll: cx.now,
+            rng: ChaCha12Rng::from_rng(rng),
         };
         if let Machine::Shard(shard) = &mut raft_group.machine {
             shard.history.recover(saved.pieces);
@@ -128,8 +148,8 @@ impl RaftGroup {
             .for_each(|proof| raft_group.replica.resume(proof));
         raft_group
             .replica
-            .campaign_soon(placement.target[0] == local.me);
-        raft_group.follow_layout(local.layout());
+            .campaign_soon(placement.target[0] == cx.me);
+        raft_group.follow_layout(cx.layout());
         raft_group
     }
 
@@ -144,44 +164,53 @@ impl RaftGroup {
         }
     }
 
-    pub fn step(&mut self, from: ServerId, message: replication::Message, local: &Local) {
-        if self.takeover.ignores(from, &self.replica, local.now) {
+    pub fn step(&mut self, from: ServerId, message: replication::Message, cx: &Context) {
+        if self.takeover.ignores(from, &self.replica, cx.now) {
             return;
         }
-        if !matches!(&self.machine, Machine::Shard(shard) if shard.refuses(&message, local)) {
-            self.replica.step(from, message, local.now);
+        if !matches!(&self.machine, Machine::Shard(shard) if shard.refuses(&message, cx)) {
+            self.replica.step(from, message, cx.now);
         }
     }
 
-    pub fn replace_a_slow_leader(&mut self, slow: &SlowServers, local: &Local) {
-        if let Some(leader) = self.other_leader(local)
+    pub fn replace_a_slow_leader(&mut self, slow: &SlowServers, cx: &Context) {
+        if let Some(leader) = self.other_leader(cx)
             && let Some(Remedy::TakeOver) = slow.remedy(leader, self.log)
         {
-            self.takeover.begin(leader, &mut self.replica, local.now);
+            self.takeover.begin(leader, &mut self.replica, cx.now);
         }
     }
 
     /// Applies all that has committed, and takes up or lays down leadership.
-    fn catch_up(&mut self, local: &mut Local, out: &mut Outbox) {
+    fn catch_up(&mut self, cx: &mut Context, rpc: &mut Rpc, load: &mut Load, out: &mut Outbox) {
         while let Some((_, entry)) = self.replica.next_committed() {
             match &mut self.machine {
-                Machine::Shard(shard) => shard.apply(&entry, &self.replica, local),
+                Machine::Shard(shard) => {
+                    shard.apply(&entry, &self.replica, load);
+                    cx.clock.recall(shard.time());
+                }
                 Machine::Control(control) => {
-                    control.apply(&entry, &self.replica, local, out);
-                    self.writes_in_flight.push_back(local.now);
+                    control.apply(
+                        &entry,
+                        &self.replica,
+                        &mut cx.gossip,
+                        &mut load.counters,
+                        out,
+                    );
+                    self.writes_in_flight.push_back(cx.now);
                 }
             }
         }
         match &mut self.machine {
-            Machine::Shard(shard) => shard.follow_role(&self.replica, local),
-            Machine::Control(control) => control.follow_role(&self.replica, local),
+            Machine::Shard(shard) => shard.follow_role(&self.replica, cx, rpc),
+            Machine::Control(control) => control.follow_role(&self.replica, cx),
         }
         let leader = self.replica.leader();
         if leader != self.known_leader {
-            (self.known_leader, self.steady_since) = (leader, local.now);
+            (self.known_leader, self.steady_since) = (leader, cx.now);
         }
         let is_working = |leader: &ServerId| {
-            *leader != local.me || local.holds_lease(&self.replica) && self.replica.can_propose()
+            *leader != cx.me || cx.holds_lease(&self.replica) && self.replica.can_propose()
         };
         let working = leader
             .filter(is_working)
@@ -189,28 +218,28 @@ impl RaftGroup {
         if mem::replace(&mut self.working_leader, working) != working {
             working
                 .into_iter()
-                .for_each(|(leader, term)| self.announce(leader, term, local));
+                .for_each(|(leader, term)| self.announce(leader, term, cx, rpc));
         }
     }
 
     /// Tells the receivers that may be waiting on an earlier leader. Most reports come by way of the
     /// log's home site, whose servers may have been asking nobody but that leader.
-    fn announce(&mut self, leader: ServerId, term: u64, local: &mut Local) {
+    fn announce(&mut self, leader: ServerId, term: u64, cx: &Context, rpc: &mut Rpc) {
         let mut receivers = mem::take(&mut self.requesters);
-        receivers.insert(local.me);
-        if leader == local.me {
-            let home = local
+        receivers.insert(cx.me);
+        if leader == cx.me {
+            let home = cx
                 .layout()
                 .placement(self.log)
                 .map(|placement| placement.home);
-            let at_home = local
+            let at_home = cx
                 .layout()
                 .servers()
                 .filter(|(_, member)| Some(member.site) == home);
             receivers.extend(at_home.map(|(id, _)| id));
         }
         receivers.into_iter().for_each(|to| {
-            local.outbox.send(
+            rpc.send(
                 to,
                 Message::Leader {
                     log: self.log,
@@ -226,10 +255,12 @@ impl RaftGroup {
         &mut self,
         requester: Requester,
         body: RequestBody,
-        local: &mut Local,
+        cx: &mut Context,
+        rpc: &mut Rpc,
+        load: &mut Load,
         out: &mut Outbox,
     ) -> Result<(), RequestBody> {
-        self.catch_up(local, out);
+        self.catch_up(cx, rpc, load, out);
         self.requesters.insert(requester.origin.server);
         if let (
             RequestBody::Call {
@@ -238,9 +269,9 @@ impl RaftGroup {
                 ..
             },
             None,
-        ) = (&body, self.other_leader(local))
+        ) = (&body, self.other_leader(cx))
         {
-            self.respond_with_status(requester, *id, local);
+            self.respond_with_status(requester, *id, cx, rpc);
             return Ok(());
         }
         if let (
@@ -250,34 +281,34 @@ impl RaftGroup {
                 ..
             },
             true,
-        ) = (&body, local.holds_lease(&self.replica))
+        ) = (&body, cx.holds_lease(&self.replica))
         {
-            let ReplicaState { voters, others, .. } = self.state(local.now);
+            let ReplicaState { voters, others, .. } = self.state(cx.now);
             let keeps_history = match &mut self.machine {
                 Machine::Shard(shard) => shard.relies_on(requester.origin.server, &self.replica),
                 Machine::Control(_) => false,
             };
             if !(&voters | &others).contains(&requester.origin.server) && !keeps_history {
-                local.reply(self.log, requester, *id, Reply::NotAMember);
+                rpc.reply(self.log, requester, *id, Reply::NotAMember);
             }
             return Ok(());
         }
         match &mut self.machine {
             Machine::Shard(shard) => {
-                shard.on_peer_request(requester, body, &mut self.replica, local)
+                shard.on_peer_request(requester, body, &mut self.replica, cx, rpc, load)
             }
             Machine::Control(control) => {
-                control.on_peer_request(requester, body, &self.replica, local)
+                control.on_peer_request(requester, body, &self.replica, cx, rpc)
             }
         }
     }
 
-    pub fn other_leader(&self, local: &Local) -> Option<ServerId> {
-        self.replica.leader().filter(|leader| *leader != local.me)
+    pub fn other_leader(&self, cx: &Context) -> Option<ServerId> {
+        self.replica.leader().filter(|leader| *leader != cx.me)
     }
 
-    pub fn status(&self, local: &Local) -> LogStatus {
-        let (seen_by, replica) = (local.me, self.replica.status(local.now));
+    pub fn status(&self, cx: &Context) -> LogStatus {
+        let (seen_by, replica) = (cx.me, self.replica.status(cx.now));
         let mut log = LogStatus {
             seen_by,
             replica,
@@ -291,19 +322,19 @@ impl RaftGroup {
             evidence: None,
         };
         if let Machine::Shard(shard) = &self.machine {
-            shard.describe(&mut log, &self.replica, local);
+            shard.describe(&mut log, &self.replica, cx);
         }
         log
     }
 
-    fn respond_with_status(&self, requester: Requester, id: u64, local: &mut Local) {
-        let log = Box::new(self.status(local));
+    fn respond_with_status(&self, requester: Requester, id: u64, cx: &Context, rpc: &mut Rpc) {
+        let log = Box::new(self.status(cx));
         let servers = match &self.machine {
             Machine::Shard(_) => None,
-            Machine::Control(control) => control.servers(local.now),
+            Machine::Control(control) => control.servers(cx.now),
         };
         // This says nothing of whether the log can take a report, so it must not count as an answer.
-        local.respond_without_leader(
+        rpc.respond_without_leader(
             self.log,
             requester,
             ResponseBody::Reply {
@@ -317,35 +348,37 @@ impl RaftGroup {
         &mut self,
         stopping: bool,
         slow: &SlowServers,
-        local: &mut Local,
+        cx: &mut Context,
+        rpc: &mut Rpc,
+        load: &mut Load,
         out: &mut Outbox,
     ) {
-        self.replica.tick(local.now);
-        self.catch_up(local, out);
+        self.replica.tick(cx.now);
+        self.catch_up(cx, rpc, load, out);
         match &mut self.machine {
             Machine::Shard(shard) => {
-                shard.tick(&self.replica, local, out);
+                shard.tick(&self.replica, cx, rpc, load, out);
                 // A hand-over refuses proposals, so what has been accepted goes first. Ticks are on the batch interval.
-                shard.propose(&mut self.replica, local);
-                shard.reconfigure(&mut self.replica, local);
+                shard.propose(&mut self.replica, cx, &mut load.counters);
+                shard.reconfigure(&mut self.replica, cx, rpc);
             }
             Machine::Control(control) => {
-                control.tick(&mut self.replica, local);
+                control.tick(&mut self.replica, cx, rpc);
                 control.reconfigure(&mut self.replica);
             }
         }
         if self.replica.leading().is_some() {
             if stopping {
                 self.replica.transfer_leadership(None);
-            } else if self.is_left_behind(local.me) {
-                self.hand_over_to_any(self.replica.status(local.now).voters);
-            } else if let Some(Remedy::HandOver(quicker)) = slow.remedy(local.me, self.log) {
+            } else if self.is_left_behind(cx.me) {
+                self.hand_over_to_any(self.replica.status(cx.now).voters);
+            } else if let Some(Remedy::HandOver(quicker)) = slow.remedy(cx.me, self.log) {
                 self.hand_over_to_any(quicker);
             } else {
-                self.hand_back(local);
+                self.hand_back(slow, cx);
             }
         }
-        self.poll_for_expiry(local, out);
+        self.poll_for_expiry(cx, out);
     }
 
     fn hand_over_to_any(&mut self, voters: Vec<ServerId>) {
@@ -359,14 +392,14 @@ impl RaftGroup {
     }
 
     /// A full replica is sent no entries, so only a checkpoint can tell it what it may delete.
-    fn poll_for_expiry(&mut self, local: &Local, out: &mut Outbox) {
-        if local.disk_levels.of(local.me) == DiskLevel::Full
-            && (local.directory().retention.is_some() || local.directory().archive.is_some())
+    fn poll_for_expiry(&mut self, cx: &Context, out: &mut Outbox) {
+        if cx.disk_levels.of(cx.me) == DiskLevel::Full
+            && (cx.directory().retention.is_some() || cx.directory().archive.is_some())
             && matches!(self.machine, Machine::Shard(_))
-            && local.now >= self.next_expiry_poll
-            && let Some(from) = self.other_leader(local).filter(|_| !self.is_fetching())
+            && cx.now >= self.next_expiry_poll
+            && let Some(from) = self.other_leader(cx).filter(|_| !self.is_fetching())
         {
-            (self.fetch, self.next_expiry_poll) = (Fetch::Asking, local.now + EXPIRY_POLL_INTERVAL);
+            (self.fetch, self.next_expiry_poll) = (Fetch::Asking, cx.now + EXPIRY_POLL_INTERVAL);
             out.jobs.push(Job::Fetch {
                 log: self.log,
                 from,
@@ -384,21 +417,21 @@ impl RaftGroup {
     }
 
     /// Returns the lead to the server nearest the vehicles, which also spreads leaders evenly.
-    fn hand_back(&mut self, local: &Local) {
-        let Some(placement) = local.layout().placement(self.log) else {
+    fn hand_back(&mut self, slow: &SlowServers, cx: &Context) {
+        let Some(placement) = cx.layout().placement(self.log) else {
             return;
         };
-        let (preferred, steady_for) = (placement.target[0], local.now - self.steady_since);
+        let (preferred, steady_for) = (placement.target[0], cx.now - self.steady_since);
         if steady_for > 2 * LONGEST_HAND_BACK {
             self.hand_back_after = HAND_BACK_AFTER;
         }
-        if preferred != local.me
-            && !local.slow_peers.contains(&preferred)
+        if preferred != cx.me
+            && !slow.seems_slow(preferred)
             && !self.is_left_behind(preferred)
             && steady_for >= self.hand_back_after
             && self.replica.transfer_leadership(Some(preferred))
         {
-            self.steady_since = local.now;
+            self.steady_since = cx.now;
             self.hand_back_after = LONGEST_HAND_BACK.min(self.hand_back_after * 2);
         }
     }
@@ -407,10 +440,10 @@ impl RaftGroup {
         matches!(&self.machine, Machine::Shard(shard) if shard.has_proposal())
     }
 
-    pub fn propose(&mut self, local: &mut Local, out: &mut Outbox) {
-        self.catch_up(local, out);
+    pub fn propose(&mut self, cx: &mut Context, rpc: &mut Rpc, load: &mut Load, out: &mut Outbox) {
+        self.catch_up(cx, rpc, load, out);
         if let Machine::Shard(shard) = &mut self.machine {
-            shard.propose(&mut self.replica, local);
+            shard.propose(&mut self.replica, cx, &mut load.counters);
         }
     }
 
@@ -419,16 +452,17 @@ impl RaftGroup {
         &mut self,
         batch: u64,
         output: &mut Output,
-        local: &mut Local,
+        cx: &mut Context,
+        rpc: &mut Rpc,
+        load: &mut Load,
         out: &mut Outbox,
     ) -> Option<LogChange> {
-        self.save_any_fetched(local, out);
-        self.replica.drain(local.now, batch, output);
-        let may_detour =
-            !output.messages.is_empty() && self.replica.may_need_every_voter(local.now);
+        self.save_any_fetched(cx, rpc, load, out);
+        self.replica.drain(cx.now, batch, output);
+        let may_detour = !output.messages.is_empty() && self.replica.may_need_every_voter(cx.now);
         for (to, message) in output.messages.drain(..) {
             if !(message.has_entries() && self.is_left_behind(to)) {
-                local.send_raft(to, self.log, &message, may_detour);
+                rpc.send_raft(cx, to, self.log, &message, may_detour);
             }
         }
         for event in output.events.drain(..) {
@@ -447,19 +481,25 @@ impl RaftGroup {
                 _ => {}
             }
         }
-        self.catch_up(local, out);
+        self.catch_up(cx, rpc, load, out);
         if let Machine::Shard(shard) = &mut self.machine {
             let jobs = out.jobs.len();
-            shard.keep_history(&self.replica, local, out);
-            shard.release(&self.replica, local, out);
-            self.note_writes(&out.jobs[jobs..], local.now);
+            shard.keep_history(&self.replica, cx, rpc, out);
+            shard.release(&self.replica, cx, rpc, &mut load.counters, out);
+            self.note_writes(&out.jobs[jobs..], cx.now);
         }
         output.write.take().map(LogChange::Write)
     }
 
     /// Our log may be one of only three copies of a flush that the fetched checkpoint lists, and goes once
     /// that checkpoint is saved. So any such flush is first applied and written here in full.
-    fn save_any_fetched(&mut self, local: &mut Local, out: &mut Outbox) {
+    fn save_any_fetched(
+        &mut self,
+        cx: &mut Context,
+        rpc: &mut Rpc,
+        load: &mut Load,
+        out: &mut Outbox,
+    ) {
         let Fetch::Arrived(checkpoint) = &self.fetch else {
             return;
         };
@@ -469,7 +509,7 @@ impl RaftGroup {
                 .into_iter()
                 .for_each(|end| self.replica.commit_if_held(end));
         }
-        self.catch_up(local, out);
+        self.catch_up(cx, rpc, load, out);
         self.fetch = Fetch::Idle;
         if checkpoint.at.index > self.replica.applied()
             && !self.replica.is_of_a_fork(&checkpoint.at)
@@ -483,7 +523,7 @@ impl RaftGroup {
                 log: self.log,
                 checkpoint,
             });
-            self.note_writes(&out.jobs[jobs..], local.now);
+            self.note_writes(&out.jobs[jobs..], cx.now);
         }
     }
 
@@ -498,7 +538,7 @@ impl RaftGroup {
         self.writes_in_flight.front().copied()
     }
 
-    pub fn on_done(&mut self, done: Done, local: &mut Local) {
+    pub fn on_done(&mut self, done: Done, cx: &mut Context, rpc: &mut Rpc, load: &mut Load) {
         if matches!(done, Done::Flushed { .. } | Done::Checkpointed { .. }) {
             self.writes_in_flight.pop_front();
         }
@@ -508,20 +548,27 @@ impl RaftGroup {
                     Fetch::Arrived(Box::new(checkpoint))
                 });
             }
-            (Done::Checkpointed { checkpoint, .. }, _) => self.checkpointed(&checkpoint, local),
+            (Done::Checkpointed { checkpoint, .. }, _) => self.checkpointed(&checkpoint, cx, load),
             (Done::Transferred { id, outcome, .. }, _) => {
-                local.notify(self.log, Call::Transferred { id, outcome })
+                rpc.notify(cx, self.log, Call::Transferred { id, outcome })
             }
-            (done, Machine::Shard(shard)) => shard.on_done(done, local),
+            (done, Machine::Shard(shard)) => shard.on_done(done, cx, rpc),
             _ => {}
         }
     }
 
-    fn checkpointed(&mut self, checkpoint: &Checkpoint, local: &mut Local) {
+    fn checkpointed(&mut self, checkpoint: &Checkpoint, cx: &mut Context, load: &mut Load) {
         if matches!(self.fetch, Fetch::Saving(index) if index == checkpoint.at.index) {
             self.fetch = Fetch::Idle;
             if self.replica.install(&checkpoint.at) {
-                let new = Machine::new(self.log, Some(checkpoint), self.replace_after, local);
+                let new = Machine::new(
+                    self.log,
+                    Some(checkpoint),
+                    self.replace_after,
+                    cx,
+                    load,
+                    &mut self.rng,
+                );
                 if let (Machine::Shard(old), Machine::Shard(new)) =
                     (mem::replace(&mut self.machine, new), &mut self.machine)
                 {
@@ -542,11 +589,12 @@ impl RaftGroup {
     pub fn on_inventory_reply(
         &mut self,
         reply: InventoryReply,
-        local: &mut Local,
+        cx: &Context,
+        rpc: &mut Rpc,
         out: &mut Outbox,
     ) {
         if let Machine::Shard(shard) = &mut self.machine {
-            shard.on_inventory_reply(reply, &self.replica, local, out);
+            shard.on_inventory_reply(reply, &self.replica, cx, rpc, out);
         }
     }
 
@@ -578,16 +626,16 @@ impl RaftGroup {
 
     /// Whether both the directory and the log's own leader say that this replica is no longer needed, so that
     /// no false directory can delete anything. Until the leader has said so, this asks it.
-    pub fn may_be_discarded(&mut self, local: &mut Local) -> bool {
-        if local
+    pub fn may_be_discarded(&mut self, cx: &Context, rpc: &mut Rpc) -> bool {
+        if cx
             .layout()
             .placement(self.log)
-            .is_some_and(|placement| placement.holders.contains(&local.me))
+            .is_some_and(|placement| placement.holders.contains(&cx.me))
         {
             self.has_left = false;
-        } else if !self.has_left && local.now >= self.next_discard_ask {
-            self.next_discard_ask = local.now + ASK_TO_DISCARD_EVERY;
-            local.notify(self.log, Call::MayDiscard);
+        } else if !self.has_left && cx.now >= self.next_discard_ask {
+            self.next_discard_ask = cx.now + ASK_TO_DISCARD_EVERY;
+            rpc.notify(cx, self.log, Call::MayDiscard);
         }
         self.has_left && self.is_at_rest()
     }

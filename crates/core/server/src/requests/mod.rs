@@ -15,11 +15,11 @@ use wire::SessionId;
 use crate::{
     Answer, GroupStatus, HistoryRead, LogStatus, Outbox, Query, QueryKind, Refusal, Request,
     RequestId, ServerStatus,
-    context::Gossip,
+    context::{Context, Gossip},
     control,
-    local::Local,
     messages::{Call, Change, Reply, RequestBody},
     overload::{RetryBudget, Throttle},
+    rpc::Rpc,
 };
 
 /// Just over the time after which a silent replica is passed over, so that each try takes another way.
@@ -57,11 +57,12 @@ impl Requests {
         request: RequestId,
         what: Request,
         time_left: Duration,
-        local: &mut Local,
+        cx: &mut Context,
+        rpc: &mut Rpc,
         out: &mut Outbox,
     ) {
-        let planned = plan(what, local)
-            .and_then(|(call, logs)| self.admit(&call, &logs, local.now).map(|()| (call, logs)));
+        let planned = plan(what, &mut cx.gossip)
+            .and_then(|(call, logs)| self.admit(&call, &logs, cx.now).map(|()| (call, logs)));
         let (call, unanswered) = match planned {
             Ok(planned) => planned,
             Err(refusal) => return out.answers.push((request, Err(refusal))),
@@ -77,7 +78,7 @@ impl Requests {
         } else {
             patience
         };
-        let (retry_at, give_up_at) = (local.now, local.now + patience);
+        let (retry_at, give_up_at) = (cx.now, cx.now + patience);
         let mut open = Open {
             request,
             call,
@@ -88,7 +89,7 @@ impl Requests {
             servers: BTreeMap::new(),
         };
         self.last_call += 1;
-        open.send(self.last_call, local, |_| true);
+        open.send(self.last_call, cx, rpc, |_| true);
         self.open.insert(self.last_call, open);
     }
 
@@ -116,20 +117,21 @@ impl Requests {
         &mut self,
         request: RequestId,
         own: ServerStatus,
-        local: &mut Local,
+        cx: &mut Context,
+        rpc: &mut Rpc,
         out: &mut Outbox,
     ) {
-        self.begin(request, Request::Status, Duration::MAX, local, out);
+        self.begin(request, Request::Status, Duration::MAX, cx, rpc, out);
         if let Some(open) = self
             .open
             .get_mut(&self.last_call)
             .filter(|open| open.request == request)
         {
-            open.servers.insert(local.me, own);
+            open.servers.insert(cx.me, own);
         }
     }
 
-    pub fn on_reply(&mut self, log: LogId, id: u64, reply: Reply, local: &Local, out: &mut Outbox) {
+    pub fn on_reply(&mut self, log: LogId, id: u64, reply: Reply, cx: &Context, out: &mut Outbox) {
         let Some(open) = self.open.get_mut(&id) else {
             return;
         };
@@ -145,7 +147,7 @@ impl Requests {
             // Done only once our own directory shows it, or the next `status` here could deny it.
             Reply::Answer(Ok(Answer::WaitingFor(logs))) if logs.is_empty() => {
                 Some(Ok(Answer::WaitingFor(match &open.call {
-                    Call::Change(change) => control::outstanding(change, local.directory()),
+                    Call::Change(change) => control::outstanding(change, cx.directory()),
                     _ => logs,
                 })))
             }
@@ -155,12 +157,8 @@ impl Requests {
                 servers,
             } => {
                 open.logs.insert(log, *status);
-                open.servers.extend(
-                    servers
-                        .into_iter()
-                        .flatten()
-                        .filter(|(id, _)| *id != local.me),
-                );
+                open.servers
+                    .extend(servers.into_iter().flatten().filter(|(id, _)| *id != cx.me));
                 None
             }
             _ => None,
@@ -168,14 +166,14 @@ impl Requests {
         if answer.is_some() || open.unanswered.is_empty() {
             let open = self.open.remove(&id).expect("it was found above");
             out.answers
-                .push((open.request, answer.unwrap_or_else(|| open.conclude(local))));
+                .push((open.request, answer.unwrap_or_else(|| open.conclude(cx))));
         }
     }
 
-    pub fn tick(&mut self, local: &mut Local, out: &mut Outbox) {
-        let now = local.now;
+    pub fn tick(&mut self, cx: &Context, rpc: &mut Rpc, out: &mut Outbox) {
+        let now = cx.now;
         for (_, open) in self.open.extract_if(.., |_, open| now >= open.give_up_at) {
-            out.answers.push((open.request, open.conclude(local)));
+            out.answers.push((open.request, open.conclude(cx)));
         }
         for (&id, open) in self
             .open
@@ -183,26 +181,26 @@ impl Requests {
             .filter(|(_, open)| now >= open.retry_at)
         {
             let is_read = open.call.query_kind().is_some();
-            open.send(id, local, |log| {
+            open.send(id, cx, rpc, |log| {
                 !is_read || self.retries.entry(log).or_default().spend(now)
             });
         }
     }
 
     /// For when `log`'s leader has changed. That is rare, and these were lost, so they need no budget.
-    pub fn resend_reads(&mut self, log: LogId, local: &mut Local) {
+    pub fn resend_reads(&mut self, log: LogId, cx: &Context, rpc: &mut Rpc) {
         let is_lost =
             |open: &Open| open.call.query_kind().is_some() && open.unanswered.contains(&log);
         for (&id, open) in self.open.iter_mut().filter(|(_, open)| is_lost(open)) {
-            open.send(id, local, |to| to == log);
+            open.send(id, cx, rpc, |to| to == log);
         }
     }
 }
 
 /// The call that carries out a request, and the logs to make it to.
-fn plan(request: Request, local: &mut Local) -> Result<(Call, BTreeSet<LogId>), Refusal> {
-    check_is_current(&request, &local.gossip)?;
-    let layout = local.layout();
+fn plan(request: Request, gossip: &mut Gossip) -> Result<(Call, BTreeSet<LogId>), Refusal> {
+    check_is_current(&request, gossip)?;
+    let layout = &gossip.directory().layout;
     let log_of = |session: SessionId| match LogId::Shard(session.shard()) {
         log if layout.placement(log).is_some() => Ok(log),
         _ => Err(Refusal::NoSuchShard(session)),
@@ -254,7 +252,7 @@ fn plan(request: Request, local: &mut Local) -> Result<(Call, BTreeSet<LogId>), 
             secret,
             signed,
             removed,
-        } => begin_series(local, *secret, |directory| {
+        } => begin_series(gossip, *secret, |directory| {
             directory.signed.merge(&signed);
             directory.layout.unsafe_recoveries = directory.signed.unsafe_recoveries();
             directory.layout.removed.extend(removed);
@@ -265,7 +263,7 @@ fn plan(request: Request, local: &mut Local) -> Result<(Call, BTreeSet<LogId>), 
             layout,
         } => {
             let version = Directory::first_version_of(secret.series());
-            begin_series(local, *secret, |directory| {
+            begin_series(gossip, *secret, |directory| {
                 (directory.layout, directory.signed.recovery) = (*layout, Some(recovery));
                 directory.layout.unsafe_recoveries = directory.signed.unsafe_recoveries();
                 (directory.version, directory.retention, directory.quota) =
@@ -275,7 +273,7 @@ fn plan(request: Request, local: &mut Local) -> Result<(Call, BTreeSet<LogId>), 
             })
         }
         Request::Credentials(list) => {
-            change_by_gossip(local, None, |directory| {
+            change_by_gossip(gossip, None, |directory| {
                 directory.signed.credentials.merge(&list);
                 Ok(())
             })?;
@@ -289,7 +287,7 @@ fn plan(request: Request, local: &mut Local) -> Result<(Call, BTreeSet<LogId>), 
         Request::Drain { id } => to_control(Change::Drain(id)),
         Request::CancelDrain { id } => to_control(Change::CancelDrain(id)),
         Request::Remove { id } => {
-            change_by_gossip(local, None, |directory| Ok(directory.layout.remove(id)?))?;
+            change_by_gossip(gossip, None, |directory| Ok(directory.layout.remove(id)?))?;
             to_control(Change::Remove(id))
         }
         Request::UnsafeRecovery {
@@ -298,7 +296,7 @@ fn plan(request: Request, local: &mut Local) -> Result<(Call, BTreeSet<LogId>), 
         } => {
             let servers = unsafe_recoveries.value.servers.clone();
             if !servers.is_subset(&layout.unsafe_recoveries.servers)
-                || secret.series() > local.directory().latest_series()
+                || secret.series() > gossip.directory().latest_series()
             {
                 layout.clone().unsafe_recovery(&servers)?;
                 // It must count as a new one, or shards would not skip the nonces that it has lost.
@@ -307,7 +305,7 @@ fn plan(request: Request, local: &mut Local) -> Result<(Call, BTreeSet<LogId>), 
                 {
                     return Err(Refusal::Invalid(Invalid::Forged));
                 }
-                begin_series(local, *secret, |directory| {
+                begin_series(gossip, *secret, |directory| {
                     directory.layout.unsafe_recoveries = unsafe_recoveries.value.clone();
                     directory.signed.unsafe_recoveries = Some(unsafe_recoveries);
                 })?;
@@ -334,47 +332,50 @@ fn check_is_current(request: &Request, gossip: &Gossip) -> Result<(), Refusal> {
 
 /// For a change that the control group may be unable to elect a leader without. It takes effect here.
 fn change_by_gossip(
-    local: &mut Local,
+    gossip: &mut Gossip,
     secret: Option<SeriesSecret>,
     change: impl FnOnce(&mut Directory) -> Result<(), Refusal>,
 ) -> Result<(), Refusal> {
-    let mut directory = Directory::clone(local.directory());
+    let mut directory = Directory::clone(gossip.directory());
     change(&mut directory)?;
-    Ok(local
-        .gossip
-        .learn(&directory, secret.into_iter().collect())?)
+    Ok(gossip.learn(&directory, secret.into_iter().collect())?)
 }
 
 /// Makes `change` together with the step to a later series, unless that step has been taken. It may skip some:
 /// the root signs each only once, and some never reach the group or are lost by it.
 fn begin_series(
-    local: &mut Local,
+    gossip: &mut Gossip,
     secret: SeriesSecret,
     change: impl FnOnce(&mut Directory),
 ) -> Result<(Call, BTreeSet<LogId>), Refusal> {
     let (key, series, after) = (
         *secret.handshake_key(),
         secret.series(),
-        local.directory().latest_series(),
+        gossip.directory().latest_series(),
     );
-    let latest = *local.directory().latest_key();
+    let latest = *gossip.directory().latest_key();
     if key != latest {
         // Servers go by the series, and vehicles by the date.
         let is_later = series > after && key.id().is_after(latest.id());
         if !is_later || !secret.matches_its_key() || key.verify_after(&latest).is_err() {
             return Err(Refusal::WrongHandshakeKey { after });
         }
-        change_by_gossip(local, Some(secret), |directory| {
+        change_by_gossip(gossip, Some(secret), |directory| {
             change(directory);
             directory.signed.series = Some(key);
             Ok(())
         })?;
     }
     // It is the control group's business until our own directory has the new seeds, and then the shards'.
-    Ok(match local.directory().seeds.series() == series {
+    Ok(match gossip.directory().seeds.series() == series {
         true => (
             Call::ReachSeries(series),
-            local.layout().shard_ids().map(LogId::Shard).collect(),
+            gossip
+                .directory()
+                .layout
+                .shard_ids()
+                .map(LogId::Shard)
+                .collect(),
         ),
         false => (
             Call::Change(Box::new(Change::FreshRekey)),
@@ -393,14 +394,21 @@ impl Call {
 }
 
 impl Open {
-    fn send(&mut self, id: u64, local: &mut Local, mut may_send: impl FnMut(LogId) -> bool) {
-        self.retry_at = local.now + RETRY_AFTER;
+    fn send(
+        &mut self,
+        id: u64,
+        cx: &Context,
+        rpc: &mut Rpc,
+        mut may_send: impl FnMut(LogId) -> bool,
+    ) {
+        self.retry_at = cx.now + RETRY_AFTER;
         let time_left = self
             .call
             .query_kind()
-            .map(|_| self.give_up_at.saturating_sub(local.now));
+            .map(|_| self.give_up_at.saturating_sub(cx.now));
         for &log in self.unanswered.iter().filter(|log| may_send(**log)) {
-            local.request(
+            rpc.request(
+                cx,
                 log,
                 RequestBody::Call {
                     id,
@@ -412,13 +420,13 @@ impl Open {
     }
 
     /// The answer, once every log has replied or time is up.
-    fn conclude(mut self, local: &Local) -> Result<Answer, Refusal> {
-        let directory = local.directory();
+    fn conclude(mut self, cx: &Context) -> Result<Answer, Refusal> {
+        let directory = cx.directory();
         match (&self.call, self.unanswered.first()) {
             (Call::Status, _) => Ok(Answer::Status(Box::new(GroupStatus {
-                seen_by: local.me,
-                time: local.stamp().map(|stamp| stamp.time()),
-                date: local.clock.date(local.now),
+                seen_by: cx.me,
+                time: cx.stamp().map(|stamp| stamp.time()),
+                date: cx.clock.date(cx.now),
                 keys_until: directory.seeds.last_until(&directory.schedule),
                 layout: directory.layout.clone(),
                 archive: directory.archive.clone(),

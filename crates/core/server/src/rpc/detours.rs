@@ -15,7 +15,7 @@ const SILENCE: Duration = Duration::from_millis(1500);
 /// that end's requests for votes.
 const RETURN_ROUTE_LASTS: Duration = Duration::from_secs(2);
 
-pub(crate) struct Detours {
+pub(super) struct Detours {
     started: Duration,
     heard_directly: BTreeMap<ServerId, Duration>,
     heard_by_detour: BTreeMap<ServerId, Duration>,

@@ -58,7 +58,7 @@ impl Frame {
 }
 
 /// This turn's outgoing frames.
-pub(crate) struct PeerOutbox {
+pub(super) struct PeerOutbox {
     me: ServerId,
     /// Goes on frames begun from now on.
     pub header: Header,

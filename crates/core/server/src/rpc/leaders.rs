@@ -20,7 +20,7 @@ const STALE_MESSAGES_LAST: Duration = Duration::from_secs(3);
 const FAILOVER_TIMEOUT: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
-pub(crate) struct Leaders(BTreeMap<LogId, Route>);
+pub(super) struct Leaders(BTreeMap<LogId, Route>);
 
 #[derive(Default)]
 struct Route {

@@ -1,9 +1,215 @@
-//! How messages reach other servers.
+//! Gets each message to the right server. No other part of a server decides which way a message goes.
+//!
+//! A part names a log, and [`Rpc`] finds a way to its leader (`leaders`). Raft's own messages may have to go round
+//! a broken link (`detours`). All that a turn has for one peer leaves as one `frame`.
 
 mod detours;
 mod frame;
 mod leaders;
 
-pub(crate) use detours::Detours;
-pub(crate) use frame::{Frame, PeerOutbox};
-pub(crate) use leaders::{Leaders, REQUEST_TIMEOUT};
+use std::{collections::BTreeSet, time::Duration};
+
+use directory::{LogId, ServerId};
+use rand::{SeedableRng, seq::IteratorRandom};
+use rand_chacha::ChaCha12Rng;
+
+use self::{detours::Detours, frame::PeerOutbox, leaders::Leaders};
+pub(crate) use self::{frame::Frame, leaders::REQUEST_TIMEOUT};
+use crate::{
+    context::Context,
+    messages::{
+        Call, Detoured, Message, PeerRequest, PeerResponse, Reply, RequestBody, Requester,
+        ResponseBody,
+    },
+};
+
+pub(crate) struct Rpc {
+    me: ServerId,
+    outbox: PeerOutbox,
+    leaders: Leaders,
+    detours: Detours,
+    closed_peers: BTreeSet<ServerId>,
+    rng: ChaCha12Rng,
+}
+
+/// Sending.
+impl Rpc {
+    pub fn new(me: ServerId, now: Duration, rng: &mut ChaCha12Rng) -> Self {
+        Self {
+            me,
+            outbox: PeerOutbox::new(me),
+            leaders: Leaders::default(),
+            detours: Detours::new(now),
+            closed_peers: BTreeSet::new(),
+            rng: ChaCha12Rng::from_rng(rng),
+        }
+    }
+
+    pub fn send(&mut self, to: ServerId, message: Message) {
+        self.outbox.send(to, message);
+    }
+
+    /// Sends `body` towards `log`'s leader. It may be lost, and nothing here sends it again.
+    pub fn request(&mut self, cx: &Context, log: LogId, body: RequestBody) {
+        if let Some(to) = self.route(cx, log) {
+            let origin = cx.origin();
+            self.send(to, Message::Request(PeerRequest { log, origin, body }));
+        }
+    }
+
+    /// The reply comes back with `id`.
+    pub fn call(&mut self, cx: &Context, log: LogId, id: u64, call: Call) {
+        let body = RequestBody::Call {
+            id,
+            call,
+            time_left: None,
+        };
+        self.request(cx, log, body);
+    }
+
+    /// Makes a call whose reply, if any, says all by itself.
+    pub fn notify(&mut self, cx: &Context, log: LogId, call: Call) {
+        self.call(cx, log, 0, call);
+    }
+
+    /// Answers as `log`'s leader.
+    pub fn respond(&mut self, log: LogId, to: Requester, body: ResponseBody) {
+        self.respond_as(Some(self.me), log, to, body);
+    }
+
+    pub fn reply(&mut self, log: LogId, to: Requester, id: u64, reply: Reply) {
+        self.respond(log, to, ResponseBody::Reply { id, reply });
+    }
+
+    /// Answers in a way that tells the requester to look elsewhere for a leader.
+    pub fn respond_without_leader(&mut self, log: LogId, to: Requester, body: ResponseBody) {
+        self.respond_as(None, log, to, body);
+    }
+
+    fn respond_as(
+        &mut self,
+        leader: Option<ServerId>,
+        log: LogId,
+        to: Requester,
+        body: ResponseBody,
+    ) {
+        let response = PeerResponse {
+            log,
+            origin: to.origin,
+            leader,
+            body,
+        };
+        self.send(to.through, Message::Response(response));
+    }
+
+    pub fn send_raft(
+        &mut self,
+        cx: &Context,
+        to: ServerId,
+        log: LogId,
+        message: &replication::Message,
+        may_detour: bool,
+    ) {
+        let placement = cx.layout().placement(log).filter(|_| may_detour);
+        let Some(through) = placement.and_then(|it| self.detours.way_round(to, it, cx.now)) else {
+            return self.outbox.send_raft(to, log, message);
+        };
+        let mut bytes = Vec::new();
+        message.encode(&mut bytes);
+        let detoured = Detoured {
+            log,
+            from: self.me,
+            to,
+            message: bytes.into(),
+        };
+        self.send(through, Message::Detoured(detoured));
+    }
+
+    /// Our best guess at the way to `log`'s leader.
+    pub fn route(&mut self, cx: &Context, log: LogId) -> Option<ServerId> {
+        let layout = cx.layout();
+        let neighbour = || {
+            let site = layout.members.get(&self.me)?.site;
+            let others = layout
+                .servers()
+                .filter(|(id, member)| member.site == site && *id != self.me);
+            others.map(|(id, _)| id).choose(&mut self.rng)
+        };
+        let placement = layout.placement(log)?;
+        Some(self.leaders.route(log, placement, cx.now, neighbour))
+    }
+
+    /// Brings the header of the frames yet to be begun up to date.
+    pub fn refresh_header(&mut self, cx: &Context) {
+        self.outbox.header.stamp = cx.stamp();
+        self.outbox.header.disk_level = cx.disk_levels.of(self.me);
+        cx.gossip.describe(&mut self.outbox.header);
+    }
+
+    pub fn has_frame_for(&self, server: ServerId) -> bool {
+        self.outbox.has_frame_for(server)
+    }
+
+    pub fn take_message_to_self(&mut self) -> Option<Message> {
+        self.outbox.to_self.pop_front()
+    }
+
+    pub fn take_frames(&mut self, cx: &Context) -> impl Iterator<Item = (ServerId, Vec<u8>)> {
+        let frames = self.outbox.take_frames();
+        frames.filter(|(to, _)| !cx.layout().removed.contains(to))
+    }
+}
+
+/// Learning the way.
+impl Rpc {
+    pub fn on_frame(&mut self, from: ServerId, now: Duration) {
+        self.detours.on_frame(from, now);
+        self.closed_peers.remove(&from);
+    }
+
+    pub fn on_detoured(&mut self, from: ServerId, now: Duration) {
+        self.detours.on_detoured(from, now);
+    }
+
+    /// Returns the logs whose requests may have been lost with it.
+    pub fn on_connection_closed(&mut self, cx: &Context, peer: ServerId) -> Vec<LogId> {
+        self.closed_peers.insert(peer);
+        self.leaders.disconnected(peer, cx.layout(), cx.now)
+    }
+
+    /// `leader` has answered, directly or `through` another server. Returns whether to resend.
+    pub fn on_leader_answered(
+        &mut self,
+        log: LogId,
+        leader: ServerId,
+        through: ServerId,
+        now: Duration,
+    ) -> bool {
+        self.leaders.answered(log, leader, through, now)
+    }
+
+    /// A replica says that `leader` leads in `term`. Returns whether to resend.
+    pub fn on_leader_hint(
+        &mut self,
+        log: LogId,
+        leader: ServerId,
+        term: u64,
+        now: Duration,
+    ) -> bool {
+        self.leaders.hinted(log, leader, term, now)
+    }
+
+    /// A replica knew of no leader that could take a request. Returns whether there may yet be one soon.
+    pub fn on_no_leader(&mut self, log: LogId, now: Duration) -> bool {
+        self.leaders.refused(log, now)
+    }
+
+    pub fn answered_within(&self, log: LogId, span: Duration, now: Duration) -> bool {
+        self.leaders.answered_within(log, span, now)
+    }
+
+    /// Those whose connections have closed, and that have sent nothing since.
+    pub fn closed_peers(&self) -> &BTreeSet<ServerId> {
+        &self.closed_peers
+    }
+}

@@ -14,30 +14,29 @@ use crate::{
 
 impl Server {
     pub(super) fn handle_messages_to_self(&mut self, out: &mut Outbox) {
-        while let Some(message) = self.local.outbox.to_self.pop_front() {
-            self.on_message(self.local.me, message, out);
+        while let Some(message) = self.rpc.take_message_to_self() {
+            self.on_message(self.cx.me, message, out);
         }
     }
 
     pub(super) fn on_message(&mut self, from: ServerId, message: Message, out: &mut Outbox) {
-        let (wall, local) = (self.wall_clock(), &mut self.local);
+        let wall = self.wall_clock();
         match message {
             Message::Request(request) => self.on_peer_request(from, request, out),
-            Message::Response(response) if response.origin == local.origin() => {
+            Message::Response(response) if response.origin == self.cx.origin() => {
                 self.on_peer_response(from, response, out)
             }
-            Message::Response(response) if response.origin.server != local.me => {
+            Message::Response(response) if response.origin.server != self.cx.me => {
                 response
                     .leader
                     .inspect(|&leader| self.on_leader_heard(response.log, leader, from));
-                self.local
-                    .outbox
+                self.rpc
                     .send(response.origin.server, Message::Response(response))
             }
             Message::WhatTime { run, asked_at } => {
                 if let Some(wall) = wall {
-                    let answer = local.clock.answer(wall, local.now);
-                    local.outbox.send(
+                    let answer = self.cx.clock.answer(wall, self.cx.now);
+                    self.rpc.send(
                         from,
                         Message::Time {
                             run,
@@ -51,35 +50,39 @@ impl Server {
                 run,
                 asked_at,
                 answer,
-            } if run == local.run => {
-                local
-                    .clock
-                    .answered(from, asked_at, answer, wall.unwrap_or_default(), local.now);
+            } if run == self.cx.run => {
+                self.cx.clock.answered(
+                    from,
+                    asked_at,
+                    answer,
+                    wall.unwrap_or_default(),
+                    self.cx.now,
+                );
             }
             Message::WantDirectory => {
-                if let Some(copy) = local.gossip.give(local.now) {
-                    local.outbox.send(from, copy);
+                if let Some(copy) = self.cx.gossip.give(self.cx.now) {
+                    self.rpc.send(from, copy);
                 }
             }
             Message::Directory(directory, secrets) => {
-                if local.gossip.hear(&directory, secrets).is_err() {
-                    local.counters.count(Dropped::InvalidDirectory);
+                if self.cx.gossip.hear(&directory, secrets).is_err() {
+                    self.load.counters.count(Dropped::InvalidDirectory);
                 }
             }
             Message::Transfer(transfer) => out.jobs.push(Job::Transfer(transfer)),
             Message::Leader { log, leader, term } => {
-                if local.leaders.hinted(log, leader, term, local.now) {
+                if self.rpc.on_leader_hint(log, leader, term, self.cx.now) {
                     self.resend(log);
                 }
             }
-            Message::Probe => local.outbox.send(from, Message::ProbeReply),
+            Message::Probe => self.rpc.send(from, Message::ProbeReply),
             Message::ProbeReply => self.health_monitor.isolation.on_probe_reply(),
-            Message::Pulse(pulse) => self.slow.on_pulse(from, pulse, local.now),
+            Message::Pulse(pulse) => self.slow.on_pulse(from, pulse, self.cx.now),
             Message::Suspicion(suspicion) => {
-                self.slow.on_suspicion(from, suspicion, local);
+                self.slow.on_suspicion(from, suspicion, &self.cx);
                 self.raft_groups
                     .values_mut()
-                    .for_each(|raft_group| raft_group.replace_a_slow_leader(&self.slow, local));
+                    .for_each(|raft_group| raft_group.replace_a_slow_leader(&self.slow, &self.cx));
             }
             Message::Detoured(detoured) => self.on_detoured(from, detoured),
             Message::Read(message) => out.jobs.push(Job::Receive { from, message }),
@@ -90,21 +93,22 @@ impl Server {
     }
 
     fn on_detoured(&mut self, sender: ServerId, detoured: Detoured) {
-        let (local, &Detoured { log, from, to, .. }) = (&mut self.local, &detoured);
-        let is_sound = local
+        let Detoured { log, from, to, .. } = detoured;
+        let is_sound = self
+            .cx
             .layout()
             .placement(log)
             .is_some_and(|it| detoured.stays_within(it, sender));
         let Some(raft_group) = self.raft_groups.get_mut(&log).filter(|_| is_sound) else {
             return;
         };
-        if to != local.me {
+        if to != self.cx.me {
             if from == sender {
-                local.outbox.send(to, Message::Detoured(detoured));
+                self.rpc.send(to, Message::Detoured(detoured));
             }
         } else if let Ok(message) = replication::Message::decode(detoured.message) {
-            local.detours.on_detoured(from, local.now);
-            raft_group.step(from, message, local);
+            self.rpc.on_detoured(from, self.cx.now);
+            raft_group.step(from, message, &self.cx);
         }
     }
 
@@ -114,30 +118,35 @@ impl Server {
         PeerRequest { log, origin, body }: PeerRequest,
         out: &mut Outbox,
     ) {
-        let (local, requester) = (
-            &mut self.local,
-            Requester {
-                origin,
-                through: from,
-            },
-        );
+        let requester = Requester {
+            origin,
+            through: from,
+        };
         let (body, leader) = match self.raft_groups.get_mut(&log) {
-            Some(raft_group) => match raft_group.on_peer_request(requester, body, local, out) {
+            Some(raft_group) => match raft_group.on_peer_request(
+                requester,
+                body,
+                &mut self.cx,
+                &mut self.rpc,
+                &mut self.load,
+                out,
+            ) {
                 Ok(()) => return,
-                Err(body) => (body, raft_group.other_leader(local)),
+                Err(body) => (body, raft_group.other_leader(&self.cx)),
             },
             // A neighbour that cannot reach the replicas itself.
-            None if from == origin.server && from != local.me => {
-                (body, local.route(log).filter(|to| *to != local.me))
-            }
+            None if from == origin.server && from != self.cx.me => (
+                body,
+                self.rpc.route(&self.cx, log).filter(|to| *to != self.cx.me),
+            ),
             None => (body, None),
         };
         match (leader.filter(|_| from == origin.server), body) {
-            (Some(leader), body) => local
-                .outbox
+            (Some(leader), body) => self
+                .rpc
                 .send(leader, Message::Request(PeerRequest { log, origin, body })),
             (None, RequestBody::Verdicts(batch)) => {
-                local.respond_without_leader(
+                self.rpc.respond_without_leader(
                     log,
                     requester,
                     ResponseBody::no_leader(Forwarded::all_in(&batch).map(|item| item.id())),
@@ -156,13 +165,13 @@ impl Server {
         }: PeerResponse,
         out: &mut Outbox,
     ) {
-        let local = &mut self.local;
         match (body, log) {
             // They will be sent again as soon as there is a leader, which is sooner than vehicles would.
             (ResponseBody::Verdicts { .. }, _)
-                if leader.is_none() && local.leaders.refused(log, local.now) => {}
+                if leader.is_none() && self.rpc.on_no_leader(log, self.cx.now) => {}
             (ResponseBody::Verdicts { offer, verdicts }, _) => {
-                self.ingress.on_verdicts(verdicts, offer, local, out)
+                self.ingress
+                    .on_verdicts(verdicts, offer, &self.cx, &mut self.load.counters, out)
             }
             (
                 ResponseBody::Reply {
@@ -186,10 +195,10 @@ impl Server {
                 _,
             ) => {
                 date.into_iter()
-                    .for_each(|agreed| local.clock.set_date(agreed, local.now));
+                    .for_each(|agreed| self.cx.clock.set_date(agreed, self.cx.now));
                 self.slow.may_leave_routes = may_leave_routes;
                 self.health_monitor.current_version = Some(directory_version);
-                local.gossip.confirm(directory_version);
+                self.cx.gossip.confirm(directory_version);
             }
             (
                 ResponseBody::Reply {
@@ -211,11 +220,11 @@ impl Server {
                 _,
             ) => {
                 if let Some(raft_group) = self.raft_groups.get_mut(&log) {
-                    raft_group.on_inventory_reply(*reply, local, out);
+                    raft_group.on_inventory_reply(*reply, &self.cx, &mut self.rpc, out);
                 }
             }
             (ResponseBody::Reply { id, reply }, _) => {
-                self.requests.on_reply(log, id, reply, local, out)
+                self.requests.on_reply(log, id, reply, &self.cx, out)
             }
         }
         leader
@@ -225,9 +234,8 @@ impl Server {
 
     fn on_leader_heard(&mut self, log: LogId, leader: ServerId, through: ServerId) {
         if self
-            .local
-            .leaders
-            .answered(log, leader, through, self.local.now)
+            .rpc
+            .on_leader_answered(log, leader, through, self.cx.now)
         {
             self.resend(log);
         }

@@ -14,6 +14,7 @@ use directory::{Directory, DiskUsage, LogId, ReplicaState, ServerId};
 use keys::{GroupSecret, GroupTime, SeriesSecret, WallTime, WrappedSecret};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha12Rng;
+use replication::Replica;
 use wire::Secret;
 
 use crate::{
@@ -21,16 +22,15 @@ use crate::{
     RequestId, ReturnPath, Saved, SavedDirectory, SavedReplica, ServerStatus, Slowness,
     WorkedHandshake,
     batching::BatchTimer,
-    context::{Gossip, Scrubbed},
+    context::{Context, Gossip, Scrubbed},
     health::HealthMonitor,
     ingress::Ingress,
-    local::Local,
+    load::Load,
     messages::Message,
     raft_group::RaftGroup,
     requests::Requests,
-    rpc::{Detours, Frame, Leaders, PeerOutbox},
+    rpc::{Frame, Rpc},
     slow::SlowServers,
-    time::Clock,
 };
 
 /// A stopping server goes on answering for this long, so that routes leave it before it goes.
@@ -52,7 +52,9 @@ pub struct Setup {
 
 /// Every `now` is monotonic, counts through pauses, and is read after the input that it comes with.
 pub struct Server {
-    local: Local,
+    cx: Context,
+    rpc: Rpc,
+    load: Load,
     ingress: Ingress,
     disk_key: Secret,
     saved_series: u16,
@@ -73,6 +75,7 @@ pub struct Server {
     proofs: Option<Proofs>,
     stopping_since: Option<Duration>,
     output: replication::Output,
+    rng: ChaCha12Rng,
 }
 
 impl Server {
@@ -99,44 +102,17 @@ impl Server {
             .map(|saved| Arc::unwrap_or_clone(saved.directory));
         let gossip = Gossip::new(founding, directory, secrets);
         let mut rng = ChaCha12Rng::from_seed(seed);
-        let run = rng.random();
-        let (clock, leaders, outbox, counters) = (
-            Clock::new(run),
-            Leaders::default(),
-            PeerOutbox::new(me),
-            Counters::default(),
-        );
-        let mut local = Local {
-            me,
-            run,
-            now,
-            clock,
-            gossip,
-            leaders,
-            detours: Detours::new(now),
-            disk_levels: Default::default(),
-            disk_space: None,
-            scrubbed: Default::default(),
-            outbox,
-            slow_peers: Default::default(),
-            hung_up: Default::default(),
-            counters,
-            reports_applied: 0,
-            bytes_applied: 0,
-            pressed_at: None,
-            flushes_unwritten: 0,
-            bytes_unwritten: 0,
-            shedder: Default::default(),
-            rng,
-        };
+        let cx = Context::new(me, rng.random(), gossip, now);
         let mut server = Self {
-            ingress: Ingress::new(&mut local),
+            ingress: Ingress::new(&cx, &mut rng),
+            cx,
+            rpc: Rpc::new(me, now, &mut rng),
+            load: Load::default(),
             disk_key,
             saved_series: 0,
-            local,
             raft_groups: BTreeMap::new(),
             requests: Requests::default(),
-            health_monitor: HealthMonitor::new(now),
+            health_monitor: HealthMonitor::new(now, &mut rng),
             slow: SlowServers::new(now),
             replace_after,
             wall: None,
@@ -148,11 +124,12 @@ impl Server {
             proofs: None,
             stopping_since: None,
             output: replication::Output::default(),
+            rng,
         };
         for (log, replica) in saved.replicas {
             server.host(log, replica);
         }
-        server.local.refresh_header();
+        server.rpc.refresh_header(&server.cx);
         server
     }
 
@@ -163,14 +140,15 @@ impl Server {
         datagram: &[u8],
         out: &mut Outbox,
     ) {
-        self.local.now = now;
+        self.cx.now = now;
         self.ingress
-            .on_datagram(path, datagram, &mut self.local, out);
+            .on_datagram(path, datagram, &self.cx, &mut self.load, out);
     }
 
     pub fn on_handshake(&mut self, now: Duration, worked: WorkedHandshake) {
-        self.local.now = now;
-        self.ingress.on_handshake(worked, &mut self.local);
+        self.cx.now = now;
+        self.ingress
+            .on_handshake(worked, &self.cx, &mut self.load.counters);
     }
 
     /// `time_left` is how long the caller will wait. It is answered by then, or after a few seconds if that is sooner.
@@ -182,7 +160,7 @@ impl Server {
         time_left: Duration,
         out: &mut Outbox,
     ) {
-        self.local.now = now;
+        self.cx.now = now;
         match request {
             Request::InitialVoters => {
                 // A call can come before the first turn has made the replicas, and none would then be founded.
@@ -192,47 +170,49 @@ impl Server {
             Request::Bootstrap { initial_voters } => {
                 out.answers.push((id, self.bootstrap(&initial_voters)))
             }
-            Request::Status => self
-                .requests
-                .begin_status(id, self.status(), &mut self.local, out),
-            request => self
-                .requests
-                .begin(id, request, time_left, &mut self.local, out),
+            Request::Status => {
+                self.requests
+                    .begin_status(id, self.status(), &mut self.cx, &mut self.rpc, out)
+            }
+            request => {
+                self.requests
+                    .begin(id, request, time_left, &mut self.cx, &mut self.rpc, out)
+            }
         }
     }
 
     /// `from` has been authenticated.
     pub fn on_frame(&mut self, now: Duration, from: ServerId, frame: Bytes, out: &mut Outbox) {
-        let local = &mut self.local;
-        local.now = now;
-        let Some(frame) = Frame::decode(frame).filter(|_| !local.layout().removed.contains(&from))
+        self.cx.now = now;
+        let Some(frame) =
+            Frame::decode(frame).filter(|_| !self.cx.layout().removed.contains(&from))
         else {
-            return local.counters.count(Dropped::BadFrame);
+            return self.load.counters.count(Dropped::BadFrame);
         };
         if let Some(stamp) = frame.header.stamp {
-            local.clock.hear(stamp);
-            if local.clock.is_of_later_era(stamp) {
-                self.health_monitor.ask_time([from], local);
+            self.cx.clock.hear(stamp);
+            if self.cx.clock.is_of_later_era(stamp) {
+                self.health_monitor
+                    .ask_time([from], &self.cx, &mut self.rpc);
             }
             self.health_monitor.has_time = Some(from);
         }
-        self.health_monitor.isolation.on_frame(from, local);
-        local.detours.on_frame(from, now);
-        local.hung_up.remove(&from);
-        local.disk_levels.set(from, frame.header.disk_level);
+        self.health_monitor.isolation.on_frame(from, &self.cx);
+        self.rpc.on_frame(from, now);
+        self.cx.disk_levels.set(from, frame.header.disk_level);
         if frame
             .messages
             .iter()
-            .any(|it| matches!(it, Message::Time { run, .. } if *run == local.run))
+            .any(|it| matches!(it, Message::Time { run, .. } if *run == self.cx.run))
         {
-            local.gossip.compare_with(from, &frame.header);
+            self.cx.gossip.compare_with(from, &frame.header);
         }
-        if local.gossip.should_ask(&frame.header, now) {
-            local.outbox.send(from, Message::WantDirectory);
+        if self.cx.gossip.should_ask(&frame.header, now) {
+            self.rpc.send(from, Message::WantDirectory);
         }
         for (log, message) in frame.raft {
             if let Some(raft_group) = self.raft_groups.get_mut(&log) {
-                raft_group.step(from, message, local);
+                raft_group.step(from, message, &self.cx);
             }
         }
         for message in frame.messages {
@@ -243,30 +223,26 @@ impl Server {
     /// `peer` has closed its last connection, as a process does when it ends. It comes after that
     /// connection's frames, and may be a false alarm.
     pub fn on_connection_closed(&mut self, now: Duration, peer: ServerId) {
-        let local = &mut self.local;
-        local.now = now;
-        local.hung_up.insert(peer);
+        self.cx.now = now;
+
         self.raft_groups
             .values_mut()
             .for_each(|raft_group| raft_group.replica.leader_lost(peer));
-        for log in local
-            .leaders
-            .disconnected(peer, &local.gossip.directory().layout, now)
-        {
+        for log in self.rpc.on_connection_closed(&self.cx, peer) {
             self.resend(log);
         }
     }
 
     /// For when what was last sent to `log` may have gone to a server that will never answer.
     fn resend(&mut self, log: LogId) {
-        self.ingress.resend(log, &mut self.local);
-        self.requests.resend_reads(log, &mut self.local);
+        self.ingress.resend(log, &self.cx, &mut self.rpc);
+        self.requests.resend_reads(log, &self.cx, &mut self.rpc);
     }
 
     pub fn on_done(&mut self, now: Duration, done: Done) {
-        self.local.now = now;
+        self.cx.now = now;
         if let Done::Send { to, message } = done {
-            return self.local.outbox.send(to, Message::Read(message));
+            return self.rpc.send(to, Message::Read(message));
         }
         let log = match &done {
             Done::Send { .. } => unreachable!("it has been sent"),
@@ -274,7 +250,7 @@ impl Server {
                 self.slow
                     .checks
                     .disk
-                    .synced(*batch, now, &mut self.local.counters.latencies.sync);
+                    .synced(*batch, now, &mut self.load.counters.latencies.sync);
                 return self
                     .raft_groups
                     .values_mut()
@@ -291,7 +267,7 @@ impl Server {
                 can_use_archive,
             } => {
                 self.can_use_archive = can_use_archive;
-                return self.local.scrubbed = Scrubbed {
+                return self.cx.disk.scrubbed = Scrubbed {
                     listed_at: Some(now),
                     seconds_left,
                 };
@@ -302,23 +278,21 @@ impl Server {
             Done::Read { id, .. } => LogId::Shard(crate::HistoryRead::shard_of(*id)),
         };
         if let Some(raft_group) = self.raft_groups.get_mut(&log) {
-            raft_group.on_done(done, &mut self.local);
+            raft_group.on_done(done, &mut self.cx, &mut self.rpc, &mut self.load);
         }
     }
 
     /// Takes a fresh measurement of the disk. The memtables count as written, since they soon must be.
     pub fn on_disk_usage(&mut self, mut usage: DiskUsage) {
-        self.local.disk_space = Some(usage.space);
+        self.cx.disk.space = Some(usage.space);
         usage.space = usage.space.after(
             self.raft_groups
                 .values()
                 .map(RaftGroup::unflushed_bytes)
                 .sum(),
         );
-        let Local {
-            me, disk_levels, ..
-        } = &mut self.local;
-        disk_levels.set(*me, usage.space.level_after(disk_levels.of(*me)));
+        let level = usage.space.level_after(self.cx.disk_levels.of(self.cx.me));
+        self.cx.disk_levels.set(self.cx.me, level);
         self.disk = Some(usage);
     }
 
@@ -329,68 +303,58 @@ impl Server {
 
     /// Takes the longest that input may lately have waited to be read. Call it once a turn.
     pub fn on_input_delay(&mut self, now: Duration, waited: Duration) {
-        self.local.shedder.observe(waited, now);
+        self.load.shedder.observe(waited, now);
     }
 
     /// Finishes the turn, and returns when the next is due if nothing arrives first. `wall` is the
     /// time since 1970, by a clock that may be wrong.
     pub fn end_turn(&mut self, now: Duration, wall: Duration, out: &mut Outbox) -> Duration {
-        self.local.now = now;
+        self.cx.now = now;
         self.wall = Some((wall, now));
-        self.local
-            .clock
-            .set_ceiling(self.local.gossip.directory(), wall);
-        self.local.clock.end_turn(now);
+        self.cx.clock.set_ceiling(self.cx.gossip.directory(), wall);
+        self.cx.clock.end_turn(now);
         self.follow_directory(out);
-        self.local.refresh_header();
+        self.rpc.refresh_header(&self.cx);
 
-        let going = self
-            .batch_timer
-            .forwards(self.ingress.waiting(), &self.local);
-        self.ingress.forward(going, &mut self.local);
+        let going = self.batch_timer.forwards(self.ingress.waiting(), &self.cx);
+        self.ingress
+            .forward(going, &self.cx, &mut self.rpc, &mut self.load.counters);
         self.handle_messages_to_self(out);
-        if self.batch_timer.proposes(self.has_proposal(), &self.local) {
-            self.raft_groups
-                .values_mut()
-                .for_each(|raft_group| raft_group.propose(&mut self.local, out));
+        if self.batch_timer.proposes(self.has_proposal(), &self.cx) {
+            self.raft_groups.values_mut().for_each(|raft_group| {
+                raft_group.propose(&mut self.cx, &mut self.rpc, &mut self.load, out)
+            });
         }
-        if self.batch_timer.ticks(&self.local) {
+        if self.batch_timer.ticks(&self.cx, &self.load) {
             self.tick(out);
             self.handle_messages_to_self(out);
         }
         self.replicate(out);
-        self.local.flushes_unwritten = self
+        self.cx.disk.flushes_unwritten = self
             .raft_groups
             .values()
             .map(RaftGroup::memtables_flushing)
             .sum();
-        self.local.bytes_unwritten = self
+        self.cx.disk.bytes_unwritten = self
             .raft_groups
             .values()
             .map(RaftGroup::bytes_flushing)
             .sum();
-        self.slow.end_turn(&self.raft_groups, &mut self.local);
+        self.slow
+            .end_turn(replicas(&self.raft_groups), &self.cx, &mut self.rpc);
         // Verdicts for our own receiver go out in this turn.
         self.handle_messages_to_self(out);
 
         self.update_proofs(out);
 
-        let Local {
-            outbox,
-            gossip,
-            counters,
-            ..
-        } = &mut self.local;
-        for (to, frame) in outbox
-            .take_frames()
-            .filter(|(to, _)| !gossip.directory().layout.removed.contains(to))
-        {
+        let counters = &mut self.load.counters;
+        for (to, frame) in self.rpc.take_frames(&self.cx) {
             counters.frames_sent += 1;
             counters.frame_bytes_sent += frame.len() as u64;
             out.frames.push((to, frame));
         }
         self.batch_timer
-            .plan_proposal(self.has_proposal(), &self.local);
+            .plan_proposal(self.has_proposal(), &self.cx);
         let due = self.batch_timer.next_turn(self.ingress.waiting());
         self.slow.checks.ended_turn(due, now);
         due
@@ -398,19 +362,19 @@ impl Server {
 
     /// A datagram that arrives before this would only wait, so it need not wake anyone.
     pub fn takes_datagrams_at(&self) -> Duration {
-        self.batch_timer.takes_datagrams_at(self.local.now)
+        self.batch_timer.takes_datagrams_at(self.cx.now)
     }
 
     /// Nothing that arrives before this need wake anyone.
     pub fn rests_until(&self) -> Duration {
         self.batch_timer
-            .rests_until(self.ingress.waiting(), self.local.now)
+            .rests_until(self.ingress.waiting(), self.cx.now)
     }
 
     pub fn health(&self) -> Health {
         let health = self
             .health_monitor
-            .health(self.ingress.has_nonces(), &self.local);
+            .health(self.ingress.has_nonces(), &self.cx, &self.rpc);
         match (health, self.slowness()) {
             _ if self.stopping_since.is_some() => Health::Stopping,
             (Health::Healthy | Health::CutOff | Health::CatchingUp, Some(cause))
@@ -428,52 +392,52 @@ impl Server {
     }
 
     pub fn counters(&self) -> &Counters {
-        &self.local.counters
+        &self.load.counters
     }
 
     /// `None` until it has been learnt.
     pub fn time(&self) -> Option<GroupTime> {
-        self.local.stamp().map(|stamp| stamp.time())
+        self.cx.stamp().map(|stamp| stamp.time())
     }
 
     /// Names the span in which group time has been measured without a break. A blackout changes it.
     pub fn era(&self) -> Option<u64> {
-        self.local.stamp().map(|stamp| stamp.era.0)
+        self.cx.stamp().map(|stamp| stamp.era.0)
     }
 
     /// What a report would be dated now. `None` until it has been learnt.
     pub fn date(&self) -> Option<WallTime> {
-        self.local.clock.date(self.local.now)
+        self.cx.clock.date(self.cx.now)
     }
 
     /// The logs that are held here, as this server's replicas see them.
     pub fn logs(&self) -> Vec<(LogId, LogStatus)> {
         self.raft_groups
             .iter()
-            .map(|(&log, raft_group)| (log, raft_group.status(&self.local)))
+            .map(|(&log, raft_group)| (log, raft_group.status(&self.cx)))
             .collect()
     }
 
     pub fn replicas(&self) -> Vec<ReplicaState> {
         self.raft_groups
             .values()
-            .map(|raft_group| raft_group.state(self.local.now))
+            .map(|raft_group| raft_group.state(self.cx.now))
             .collect()
     }
 
     pub fn directory(&self) -> &Arc<Directory> {
-        self.local.directory()
+        self.cx.directory()
     }
 
     /// Begins a graceful stop: declares itself unhealthy, and hands over what it leads.
     pub fn stop(&mut self) {
-        self.stopping_since.get_or_insert(self.local.now);
+        self.stopping_since.get_or_insert(self.cx.now);
     }
 
     /// Nobody would notice if the process ended now.
     pub fn has_stopped(&self) -> bool {
         self.stopping_since
-            .is_some_and(|since| self.local.now >= since + LINGER)
+            .is_some_and(|since| self.cx.now >= since + LINGER)
             && self
                 .raft_groups
                 .values()
@@ -497,19 +461,20 @@ impl Server {
         ServerStatus {
             health,
             version: env!("CARGO_PKG_VERSION").into(),
-            run: self.local.run,
-            serves_queries: self.local.gossip.may_serve_data(),
-            scrub: self.local.scrubbed.at(self.local.now),
+            run: self.cx.run,
+            serves_queries: self.cx.gossip.may_serve_data(),
+            scrub: self.cx.disk.scrubbed.at(self.cx.now),
             listed_ms_ago: self
-                .local
+                .cx
+                .disk
                 .scrubbed
                 .listed_at
-                .map(|at| (self.local.now - at).as_millis() as u64),
-            unreached: self.health_monitor.unreached(self.local.now),
+                .map(|at| (self.cx.now - at).as_millis() as u64),
+            unreached: self.health_monitor.unreached(self.cx.now),
             forked: forked.collect(),
             can_use_archive: self.can_use_archive,
             slow: self.slowness(),
-            shedding_ms: self.local.shedder.has_shed_for(self.local.now).as_millis() as u64,
+            shedding_ms: self.load.shedder.has_shed_for(self.cx.now).as_millis() as u64,
             saved_series: self.saved_series,
             fetching: fetching.collect(),
             wall_clock,
@@ -521,7 +486,7 @@ impl Server {
     /// `None` until the first turn has ended.
     fn wall_clock(&self) -> Option<Duration> {
         self.wall
-            .map(|(wall, read_at)| wall + self.local.now.saturating_sub(read_at))
+            .map(|(wall, read_at)| wall + self.cx.now.saturating_sub(read_at))
     }
 
     fn has_proposal(&self) -> bool {
@@ -532,18 +497,20 @@ impl Server {
     fn replicate(&mut self, out: &mut Outbox) {
         let number = self.last_batch + 1;
         for (&log, raft_group) in &mut self.raft_groups {
-            if let Some(change) =
-                raft_group.end_turn(number, &mut self.output, &mut self.local, out)
-            {
+            if let Some(change) = raft_group.end_turn(
+                number,
+                &mut self.output,
+                &mut self.cx,
+                &mut self.rpc,
+                &mut self.load,
+                out,
+            ) {
                 self.changes.push((log, change));
             }
         }
-        if self
-            .batch_timer
-            .writes(!self.changes.is_empty(), &self.local)
-        {
+        if self.batch_timer.writes(!self.changes.is_empty(), &self.cx) {
             self.last_batch = number;
-            self.slow.checks.disk.wrote(number, self.local.now);
+            self.slow.checks.disk.wrote(number, self.cx.now);
             out.log = Some(LogBatch {
                 number,
                 changes: std::mem::take(&mut self.changes),
@@ -568,38 +535,66 @@ impl Server {
 
     fn tick(&mut self, out: &mut Outbox) {
         let status = self.status();
-        let local = &mut self.local;
-        if local.stamp().is_none() {
+        if self.cx.stamp().is_none() {
             let led = self
                 .raft_groups
                 .iter()
-                .filter(|(_, raft_group)| local.holds_lease(&raft_group.replica));
+                .filter(|(_, raft_group)| self.cx.holds_lease(&raft_group.replica));
             let led = Vec::from_iter(led.map(|(&log, _)| log));
-            local
+            self.cx
                 .clock
-                .try_to_found(local.gossip.directory(), &led, local.now);
+                .try_to_found(self.cx.gossip.directory(), &led, self.cx.now);
         }
         let is_behind = self
             .raft_groups
             .values()
             .any(|raft_group| raft_group.replica.is_catching_up());
         self.health_monitor
-            .await_answers(self.ingress.overdue_shards(local.now), local.now);
-        self.health_monitor.tick(status, is_behind, local);
+            .await_answers(self.ingress.overdue_shards(self.cx.now), self.cx.now);
+        self.health_monitor.tick(
+            status,
+            is_behind,
+            &self.cx,
+            &mut self.rpc,
+            &self.load.shedder,
+        );
         let is_isolated = self.health_monitor.isolation.is_isolated();
-        self.ingress
-            .tick(is_isolated, &self.health_monitor.nearby, local, out);
-        self.requests.tick(local, out);
-        self.slow.tick(&self.raft_groups, local);
+        self.ingress.tick(
+            is_isolated,
+            &self.health_monitor.nearby,
+            &self.cx,
+            &mut self.rpc,
+            &mut self.load.counters,
+            out,
+        );
+        self.requests.tick(&self.cx, &mut self.rpc, out);
+        let oldest_write = self
+            .raft_groups
+            .values()
+            .filter_map(RaftGroup::oldest_write)
+            .min();
+        self.slow.tick(
+            replicas(&self.raft_groups),
+            oldest_write,
+            &self.cx,
+            &mut self.rpc,
+            &self.load,
+        );
         for raft_group in self.raft_groups.values_mut() {
-            raft_group.tick(self.stopping_since.is_some(), &self.slow, local, out);
+            raft_group.tick(
+                self.stopping_since.is_some(),
+                &self.slow,
+                &mut self.cx,
+                &mut self.rpc,
+                &mut self.load,
+                out,
+            );
         }
 
-        if self.health_monitor.directory_is_current(local) {
-            for (log, _) in self
-                .raft_groups
-                .extract_if(.., |_, raft_group| raft_group.may_be_discarded(local))
-            {
+        if self.health_monitor.directory_is_current(&self.cx) {
+            for (log, _) in self.raft_groups.extract_if(.., |_, raft_group| {
+                raft_group.may_be_discarded(&self.cx, &mut self.rpc)
+            }) {
                 self.changes.push((log, LogChange::Discard));
                 out.jobs.push(Job::Discard { log });
             }
@@ -607,10 +602,10 @@ impl Server {
     }
 
     fn follow_directory(&mut self, out: &mut Outbox) {
-        let Some(directory) = self.local.gossip.take_change() else {
+        let Some(directory) = self.cx.gossip.take_change() else {
             return;
         };
-        let secrets = self.local.gossip.wrapped_secrets(&self.disk_key);
+        let secrets = self.cx.gossip.wrapped_secrets(&self.disk_key);
         out.jobs.push(Job::SaveDirectory(SavedDirectory {
             directory: directory.clone(),
             secrets,
@@ -619,26 +614,41 @@ impl Server {
         directory
             .time_reached()
             .into_iter()
-            .for_each(|time| self.local.clock.recall(time));
-        self.ingress.follow_directory(&self.local);
+            .for_each(|time| self.cx.clock.recall(time));
+        self.ingress.follow_directory(&self.cx);
         self.slow
-            .follow_layout(self.local.me, &directory.layout, self.local.now);
-        self.health_monitor.watch(self.local.me, &directory.layout);
+            .follow_layout(self.cx.me, &directory.layout, self.cx.now);
+        self.health_monitor.watch(self.cx.me, &directory.layout);
         for raft_group in self.raft_groups.values_mut() {
             raft_group.follow_layout(&directory.layout);
         }
-        for log in directory.layout.logs_held_by(self.local.me) {
+        for log in directory.layout.logs_held_by(self.cx.me) {
             self.host(log, SavedReplica::default());
         }
         out.directory = Some(directory);
     }
 
     fn host(&mut self, log: LogId, saved: SavedReplica) {
-        let directory = self.local.directory().clone();
+        let directory = self.cx.directory().clone();
         if let Some(placement) = directory.layout.placement(log) {
-            let start =
-                || RaftGroup::new(log, placement, saved, self.replace_after, &mut self.local);
+            let start = || {
+                RaftGroup::new(
+                    log,
+                    placement,
+                    saved,
+                    self.replace_after,
+                    &mut self.cx,
+                    &mut self.load,
+                    &mut self.rng,
+                )
+            };
             self.raft_groups.entry(log).or_insert_with(start);
         }
     }
+}
+
+fn replicas(
+    raft_groups: &BTreeMap<LogId, RaftGroup>,
+) -> impl Iterator<Item = (LogId, &Replica)> + Clone {
+    raft_groups.iter().map(|(&log, it)| (log, &it.replica))
 }

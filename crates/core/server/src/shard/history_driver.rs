@@ -10,50 +10,74 @@ use super::{
 };
 use crate::{
     Checkpoint, Job, Outbox, Scrub,
-    local::Local,
+    context::Context,
     messages::{Call, InventoryReply, Message, Reply},
+    rpc::Rpc,
 };
 
 impl Shard {
     /// Call at the end of every turn.
-    pub fn keep_history(&mut self, replica: &Replica, local: &mut Local, out: &mut Outbox) {
-        let (may_propose, mut output) =
-            (self.may_change_manifest(replica, local), Output::default());
-        let (history, view) = self.history_and_view(may_propose, replica, local);
+    pub fn keep_history(
+        &mut self,
+        replica: &Replica,
+        cx: &Context,
+        rpc: &mut Rpc,
+        out: &mut Outbox,
+    ) {
+        let (may_propose, mut output) = (self.may_change_manifest(replica, cx), Output::default());
+        let (history, view) = self.history_and_view(may_propose, replica, cx);
         history.end_turn(&view, &mut output);
-        out.jobs.extend(self.carry_out(output, replica, local));
+        out.jobs.extend(self.carry_out(output, replica, cx, rpc));
     }
 
-    pub(super) fn tick_history(&mut self, replica: &Replica, local: &mut Local, out: &mut Outbox) {
-        let (may_propose, mut output) =
-            (self.may_change_manifest(replica, local), Output::default());
+    pub(super) fn tick_history(
+        &mut self,
+        replica: &Replica,
+        cx: &Context,
+        rpc: &mut Rpc,
+        out: &mut Outbox,
+    ) {
+        let (may_propose, mut output) = (self.may_change_manifest(replica, cx), Output::default());
         let silent = self.reads.silent.clone();
-        let (history, view) = self.history_and_view(may_propose, replica, local);
-        history.tick(&silent, &view, &mut local.rng, &mut output);
-        out.jobs.extend(self.carry_out(output, replica, local));
+        let view = View {
+            may_propose,
+            ..history_view(
+                &self.state,
+                &self.memtable,
+                self.is_swamped(cx),
+                replica,
+                cx,
+            )
+        };
+        self.history
+            .tick(&silent, &view, &mut self.rng, &mut output);
+        out.jobs.extend(self.carry_out(output, replica, cx, rpc));
     }
 
     pub fn on_inventory_reply(
         &mut self,
         reply: InventoryReply,
         replica: &Replica,
-        local: &mut Local,
+        cx: &Context,
+        rpc: &mut Rpc,
         out: &mut Outbox,
     ) {
-        let ((history, view), mut output) = (
-            self.history_and_view(false, replica, local),
-            Output::default(),
-        );
+        let ((history, view), mut output) =
+            (self.history_and_view(false, replica, cx), Output::default());
         history.on_inventory_reply(reply, &view, &mut output);
-        out.jobs.extend(self.carry_out(output, replica, local));
+        out.jobs.extend(self.carry_out(output, replica, cx, rpc));
     }
 
-    pub(super) fn mark_history_lost(&mut self, replica: &Replica, local: &mut Local) -> bool {
-        let (may_propose, mut output) =
-            (self.may_change_manifest(replica, local), Output::default());
-        let (history, view) = self.history_and_view(may_propose, replica, local);
+    pub(super) fn mark_history_lost(
+        &mut self,
+        replica: &Replica,
+        cx: &Context,
+        rpc: &mut Rpc,
+    ) -> bool {
+        let (may_propose, mut output) = (self.may_change_manifest(replica, cx), Output::default());
+        let (history, view) = self.history_and_view(may_propose, replica, cx);
         let is_done = history.mark_lost(&view, &mut output);
-        let jobs = self.carry_out(output, replica, local);
+        let jobs = self.carry_out(output, replica, cx, rpc);
         assert!(
             jobs.is_empty(),
             "giving history up is only a change to the manifest"
@@ -73,17 +97,17 @@ impl Shard {
     }
 
     /// With fewer than three voters, a commit does not mean three copies.
-    fn may_change_manifest(&mut self, replica: &Replica, local: &Local) -> bool {
-        self.as_leader(replica, local).is_some() && !replica.is_short()
+    fn may_change_manifest(&mut self, replica: &Replica, cx: &Context) -> bool {
+        self.as_leader(replica, cx).is_some() && !replica.is_short()
     }
 
-    pub(super) fn history_view<'a>(&'a self, replica: &'a Replica, local: &Local) -> View<'a> {
+    pub(super) fn history_view<'a>(&'a self, replica: &'a Replica, cx: &Context) -> View<'a> {
         history_view(
             &self.state,
             &self.memtable,
-            self.is_swamped(local),
+            self.is_swamped(cx),
             replica,
-            local,
+            cx,
         )
     }
 
@@ -91,14 +115,14 @@ impl Shard {
         &'a mut self,
         may_propose: bool,
         replica: &'a Replica,
-        local: &Local,
+        cx: &Context,
     ) -> (&'a mut History, View<'a>) {
         let view = history_view(
             &self.state,
             &self.memtable,
-            self.is_swamped(local),
+            self.is_swamped(cx),
             replica,
-            local,
+            cx,
         );
         (
             &mut self.history,
@@ -110,23 +134,29 @@ impl Shard {
     }
 
     /// Sends the messages, drafts the commands, and returns the jobs.
-    fn carry_out(&mut self, output: Output, replica: &Replica, local: &mut Local) -> Vec<Job> {
+    fn carry_out(
+        &mut self,
+        output: Output,
+        replica: &Replica,
+        cx: &Context,
+        rpc: &mut Rpc,
+    ) -> Vec<Job> {
         for message in output.messages {
             match message {
                 history::Message::Inventory(inventory) => {
-                    local.notify(self.log(), Call::Inventory(Box::new(inventory)))
+                    rpc.notify(cx, self.log(), Call::Inventory(Box::new(inventory)))
                 }
                 history::Message::InventoryReply(to, reply) => {
-                    local.reply(self.log(), to, 0, Reply::Inventory(Box::new(reply)))
+                    rpc.reply(self.log(), to, 0, Reply::Inventory(Box::new(reply)))
                 }
                 history::Message::Transfer(to, transfer) => {
-                    local.outbox.send(to, Message::Transfer(transfer))
+                    rpc.send(to, Message::Transfer(transfer))
                 }
             }
         }
         if !output.commands.is_empty() {
             let (leader, view) = self
-                .as_leader(replica, local)
+                .as_leader(replica, cx)
                 .expect("history was told that it may propose");
             output
                 .commands
@@ -142,13 +172,13 @@ fn history_view<'a>(
     memtable: &Memtable,
     is_short_of_memory: bool,
     replica: &'a Replica,
-    local: &Local,
+    cx: &Context,
 ) -> View<'a> {
     View {
-        me: local.me,
-        now: local.now,
-        time: local.stamp().map(|stamp| stamp.time()),
-        directory: local.directory().clone(),
+        me: cx.me,
+        now: cx.now,
+        time: cx.stamp().map(|stamp| stamp.time()),
+        directory: cx.directory().clone(),
         replica,
         state,
         flushes_released: memtable.flushes_written(),
@@ -156,8 +186,8 @@ fn history_view<'a>(
             .opened()
             .filter(|_| memtable.has_reports_since_flush()),
         is_short_of_memory,
-        disk_space: local.disk_space,
-        is_disk_verified: local.scrubbed.at(local.now) == Scrub::Verified,
+        disk_space: cx.disk.space,
+        is_disk_verified: cx.disk.scrubbed.at(cx.now) == Scrub::Verified,
         may_propose: false,
     }
 }

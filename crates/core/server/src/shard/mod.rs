@@ -20,6 +20,8 @@ use bytes::Bytes;
 use directory::{LogId, ManifestChange};
 pub(crate) use history::History;
 use keys::GroupTime;
+use rand::SeedableRng;
+use rand_chacha::ChaCha12Rng;
 use read::{Read, Reads, feed::Feed};
 use replication::Replica;
 use state::State;
@@ -34,10 +36,11 @@ use write::{
 };
 
 use crate::{
-    Checkpoint, Done, HistoryRead, LogStatus, Outbox, Query, ShardEvidence,
-    context::LowDiskPolicy,
-    local::Local,
+    Checkpoint, Counters, Done, HistoryRead, LogStatus, Outbox, Query, ShardEvidence,
+    context::{Context, LowDiskPolicy},
+    load::Load,
     messages::{Call, Reply, RequestBody, Requester, ResponseBody},
+    rpc::Rpc,
 };
 
 /// How often to tell the control group that a move is complete, until the directory shows it.
@@ -60,43 +63,56 @@ pub(crate) struct Shard {
     /// As of the last tick. Only a leader has any.
     pub low_disk: LowDiskPolicy,
     next_settled_report: Duration,
-    /// [`Local::bytes_applied`] when the last flush was made or asked for.
+    /// [`Load::bytes_applied`] when the last flush was made or asked for.
     applied_at_last_flush: u64,
+    rng: ChaCha12Rng,
 }
 
 impl Shard {
-    pub fn new(id: ShardId, checkpoint: Option<&Checkpoint>, local: &mut Local) -> Self {
+    pub fn new(
+        id: ShardId,
+        checkpoint: Option<&Checkpoint>,
+        cx: &Context,
+        load: &Load,
+        rng: &mut ChaCha12Rng,
+    ) -> Self {
         let state = checkpoint.map(State::at).unwrap_or_default();
-        local.clock.recall(state.time);
-        let memtable = Memtable::new(id, local.directory().flush_bytes, checkpoint);
+
+        let memtable = Memtable::new(id, cx.directory().flush_bytes, checkpoint);
         Self {
             id,
             state,
             memtable,
             index: None,
             leader: None,
-            history: History::new(id, local.me),
-            reads: Reads::new(id),
+            history: History::new(id, cx.me),
+            reads: Reads::new(id, rng),
             low_disk: LowDiskPolicy::default(),
             next_settled_report: Duration::ZERO,
-            applied_at_last_flush: local.bytes_applied,
+            applied_at_last_flush: load.bytes_applied,
+            rng: ChaCha12Rng::from_rng(rng),
         }
+    }
+
+    /// Of the last entry applied.
+    pub fn time(&self) -> GroupTime {
+        self.state.time
     }
 
     fn log(&self) -> LogId {
         LogId::Shard(self.id)
     }
 
-    pub fn apply(&mut self, entry: &Bytes, replica: &Replica, local: &mut Local) {
+    pub fn apply(&mut self, entry: &Bytes, replica: &Replica, load: &mut Load) {
         let reports_before = self.state.reports;
         let (entry, effects) = self.state.apply(entry);
         let number = self.memtable.push(entry.clone());
         if let Some(index) = &mut self.index {
             index.add(number, &entry);
         }
-        local.bytes_applied += entry.len() as u64;
-        local.reports_applied += self.state.reports - reports_before;
-        local.clock.recall(self.state.time);
+        load.bytes_applied += entry.len() as u64;
+        load.reports_applied += self.state.reports - reports_before;
+
         let expire_before = self.state.ledger.expire_before;
         let is_flushing = effects.flush
             && (self.memtable.has_reports_since_flush()
@@ -113,7 +129,7 @@ impl Shard {
             manifest.apply(ManifestChange::CompactBefore(manifest.flushes()));
         }
         let flush = segment.map(|segment| {
-            self.applied_at_last_flush = local.bytes_applied;
+            self.applied_at_last_flush = load.bytes_applied;
             let checkpoint = Checkpoint {
                 at: replica.checkpoint(),
                 flushes: segment.flushes().end,
@@ -136,19 +152,19 @@ impl Shard {
     }
 
     /// The disk is so far behind with segments that this replica should take no more entries.
-    fn is_swamped(&self, local: &Local) -> bool {
-        self.unwritten(local).is_too_many()
+    fn is_swamped(&self, cx: &Context) -> bool {
+        self.unwritten(cx).is_too_many()
     }
 
     /// Whether to leave out the entries that `message` carries. Positions never fall, so one that this clock will
     /// not follow would hold the shard in that millisecond for good, and the feed gives only those that are over.
-    pub fn refuses(&self, message: &replication::Message, local: &Local) -> bool {
+    pub fn refuses(&self, message: &replication::Message, cx: &Context) -> bool {
         let mut positions = message
             .proposals()
             .filter_map(|it| Some(Records::of(&decompress(it)?)?.time));
         // Only entries cost memory. Heartbeats are still answered, since they confirm queries.
-        message.has_entries() && self.is_swamped(local)
-            || positions.any(|it| local.clock.is_above_ceiling(it))
+        message.has_entries() && self.is_swamped(cx)
+            || positions.any(|it| cx.clock.is_above_ceiling(it))
     }
 
     pub fn unflushed_bytes(&self) -> u64 {
@@ -163,36 +179,36 @@ impl Shard {
         self.memtable.bytes_unwritten()
     }
 
-    pub fn on_done(&mut self, done: Done, local: &mut Local) {
+    pub fn on_done(&mut self, done: Done, cx: &Context, rpc: &mut Rpc) {
         match done {
             Done::Read { id, found } => {
                 self.history.on_read(id, found.as_ref());
-                self.reads.read_from_disk(id, found, &self.state, local);
+                self.reads.read_from_disk(id, found, &self.state, cx, rpc);
             }
-            done => self.history.on_done(done, local.now),
+            done => self.history.on_done(done, cx.now),
         }
     }
 
-    fn unwritten(&self, local: &Local) -> Unwritten {
+    fn unwritten(&self, cx: &Context) -> Unwritten {
         Unwritten {
             of_shard: self.memtable.flushes_unwritten(),
-            of_server: local.flushes_unwritten,
+            of_server: cx.disk.flushes_unwritten,
             are_queued: self.history.are_flushes_queued(),
-            bytes: local.bytes_unwritten + self.memtable.bytes_since_flush(),
-            bytes_a_flush: local.directory().flush_bytes,
+            bytes: cx.disk.bytes_unwritten + self.memtable.bytes_since_flush(),
+            bytes_a_flush: cx.directory().flush_bytes,
         }
     }
 
     /// Takes up or lays down leadership as the replica has. Everything committed must have been applied.
-    pub fn follow_role(&mut self, replica: &Replica, local: &mut Local) {
+    pub fn follow_role(&mut self, replica: &Replica, cx: &Context, rpc: &mut Rpc) {
         let term = replica.leading();
         if self.leader.as_ref().map(|leader| leader.term) != term {
             if let Some(leader) = self.leader.take() {
-                leader.resign(self.log(), local);
+                leader.resign(self.log(), rpc);
             }
             self.reads.abandon();
-            self.leader = term.map(|term| Leader::new(term, &self.state, local));
-            let (history, view) = self.history_and_view(false, replica, local);
+            self.leader = term.map(|term| Leader::new(term, &self.state, cx));
+            let (history, view) = self.history_and_view(false, replica, cx);
             history.follow_role(&view);
             if self.leader.is_some() {
                 self.index.get_or_insert_with(|| Index::of(&self.memtable));
@@ -204,23 +220,23 @@ impl Shard {
     fn as_leader(
         &mut self,
         replica: &Replica,
-        local: &Local,
+        cx: &Context,
     ) -> Option<(&mut Leader, LeaderView<'_>)> {
-        let headroom = Headroom::with(replica.uncommitted_bytes(), self.unwritten(local));
+        let headroom = Headroom::with(replica.uncommitted_bytes(), self.unwritten(cx));
         let leader = self
             .leader
             .as_mut()
-            .filter(|_| local.holds_lease(replica) && replica.can_propose())?;
-        let (stamp, date) = (local.stamp()?, local.clock.date(local.now)?);
-        leader.follow_clock(stamp, date, local);
+            .filter(|_| cx.holds_lease(replica) && replica.can_propose())?;
+        let (stamp, date) = (cx.stamp()?, cx.clock.date(cx.now)?);
+        leader.follow_clock(stamp, date, cx);
 
-        let (time, epochs) = (stamp.time(), leader.epochs(stamp.time(), local));
+        let (time, epochs) = (stamp.time(), leader.epochs(stamp.time(), cx));
         Some((
             leader,
             LeaderView {
                 state: &self.state,
                 index: self.index.as_ref()?,
-                now: local.now,
+                now: cx.now,
                 time,
                 date,
                 epochs,
@@ -236,13 +252,13 @@ impl Shard {
         requester: Requester,
         body: RequestBody,
         replica: &mut Replica,
-        local: &mut Local,
+        cx: &Context,
+        rpc: &mut Rpc,
+        load: &mut Load,
     ) -> Result<(), RequestBody> {
         let (shard, log) = (self.id, self.log());
         // With fewer than three voters, a leader is there only to repair the shard.
-        let Some((leader, view)) = self
-            .as_leader(replica, local)
-            .filter(|_| !replica.is_short())
+        let Some((leader, view)) = self.as_leader(replica, cx).filter(|_| !replica.is_short())
         else {
             return Err(body);
         };
@@ -253,9 +269,11 @@ impl Shard {
                 time_left,
             } => (id, call, time_left),
             RequestBody::Verdicts(batch) => {
-                leader.judge(requester, &batch, &view, log, local);
+                if let Some(refusals) = leader.judge(requester, &batch, &view, cx, load) {
+                    rpc.respond(log, requester, refusals);
+                }
                 if leader.has_full_draft() {
-                    leader.propose(replica, local);
+                    leader.propose(replica, cx, &mut load.counters);
                 }
                 return Ok(());
             }
@@ -273,11 +291,11 @@ impl Shard {
             }
             Call::Inventory(inventory) => {
                 self.history
-                    .on_inventory(requester, *inventory, replica, local.now);
+                    .on_inventory(requester, *inventory, replica, cx.now);
                 return Ok(());
             }
             Call::Transferred { id, outcome } => {
-                self.history.on_transferred(id, outcome, local.now);
+                self.history.on_transferred(id, outcome, cx.now);
                 return Ok(());
             }
             // The first such call begins it, and the operator repeats the call until it is answered.
@@ -286,22 +304,22 @@ impl Shard {
                     leader.command(Command::Compact { id: compaction }, &view);
                 }
                 if self.history.has_compacted(compaction, &self.state) {
-                    local.reply(log, requester, id, Reply::Done);
+                    rpc.reply(log, requester, id, Reply::Done);
                 }
                 return Ok(());
             }
             Call::MarkHistoryLost => {
-                if self.mark_history_lost(replica, local) {
-                    local.reply(log, requester, id, Reply::Done);
+                if self.mark_history_lost(replica, cx, rpc) {
+                    rpc.reply(log, requester, id, Reply::Done);
                 }
                 return Ok(());
             }
             Call::Ping => {
-                local.reply(log, requester, id, Reply::Done);
+                rpc.reply(log, requester, id, Reply::Done);
                 return Ok(());
             }
             call => {
-                if let Some(reply) = leader.carry_out(&call, &view, local) {
+                if let Some(reply) = leader.carry_out(&call, &view, cx) {
                     leader.withhold(requester, ResponseBody::Reply { id, reply });
                 }
                 return Ok(());
@@ -311,7 +329,7 @@ impl Shard {
             Query::Summary { session } => leader.refusals.last(session),
             _ => None,
         };
-        let deadline = local.now
+        let deadline = cx.now
             + time_left
                 .unwrap_or_default()
                 .min(HistoryRead::MAX_TIME_LEFT);
@@ -325,7 +343,7 @@ impl Shard {
                 deadline,
             },
             self.state.timeline.end,
-            local,
+            rpc,
         );
         // Someone is waiting for a query. The feed's readers ask again at once, so they keep to the batch interval.
         if !matches!(query, Query::Feed { .. }) {
@@ -335,53 +353,60 @@ impl Shard {
     }
 
     /// Call before proposing.
-    pub fn tick(&mut self, replica: &Replica, local: &mut Local, out: &mut Outbox) {
-        self.tick_leader(replica, local);
-        self.tick_history(replica, local, out);
-        if let Some((leader, view)) = self.as_leader(replica, local)
+    pub fn tick(
+        &mut self,
+        replica: &Replica,
+        cx: &Context,
+        rpc: &mut Rpc,
+        load: &Load,
+        out: &mut Outbox,
+    ) {
+        self.tick_leader(replica, cx, load);
+        self.tick_history(replica, cx, rpc, out);
+        if let Some((leader, view)) = self.as_leader(replica, cx)
             && !replica.is_short()
         {
             leader.update_admission(&view);
             if leader.probes.is_due(view.time) {
-                let outcome = leader.probe(&view, local);
+                let outcome = leader.probe(&view, cx);
                 leader.probes.on_tried(outcome, view.time, view.now);
             }
         }
     }
 
-    fn tick_leader(&mut self, replica: &Replica, local: &mut Local) {
+    fn tick_leader(&mut self, replica: &Replica, cx: &Context, load: &Load) {
         let log = self.log();
         self.low_disk = match self.leader {
-            Some(_) => local.disk_levels.policy(|| replica.status(local.now)),
+            Some(_) => cx.disk_levels.policy(|| replica.status(cx.now)),
             None => LowDiskPolicy::default(),
         };
-        self.reads.drop_the_late(local.now);
+        self.reads.drop_the_late(cx.now);
         // Making room in the log and expiring both force a flush, and can wait for those of reports.
         let may_force_a_flush = !self.history.are_flushes_queued();
         if may_force_a_flush
-            && self.is_in_the_logs_way(local)
-            && let Some((leader, view)) = self.as_leader(replica, local)
+            && self.is_in_the_logs_way(cx, load)
+            && let Some((leader, view)) = self.as_leader(replica, cx)
         {
             leader.command(Command::Flush, &view);
-            self.applied_at_last_flush = local.bytes_applied;
+            self.applied_at_last_flush = load.bytes_applied;
         }
         let extra_eighths = self
             .memtable
             .extra_eighths_for(self.index.as_ref().map_or(0, Index::sessions));
-        let Some((leader, view)) = self.as_leader(replica, local) else {
+        let Some((leader, view)) = self.as_leader(replica, cx) else {
             return;
         };
-        leader.judge_overdue(&view, local);
+        leader.judge_overdue(&view, cx);
         leader.retire_tickets(&view);
         if extra_eighths != leader.ledger.flush_extra_eighths {
             leader.command(Command::ResizeFlushes { extra_eighths }, &view);
         }
-        leader.meter.tick(local.directory().quota, local.now);
+        leader.meter.tick(cx.directory().quota, cx.now);
         if replica.is_short() {
-            leader.allow_for_loss(&view, local);
+            leader.allow_for_loss(&view, cx);
         }
         // The calendar knows of a blackout only once the new era has committed.
-        if let Some(retention) = &local.directory().retention
+        if let Some(retention) = &cx.directory().retention
             && may_force_a_flush
             && view.state.ledger.era == leader.ledger.era
             // A thief's retention must not reach reports that have yet to come.
@@ -392,7 +417,7 @@ impl Shard {
         {
             leader.command(Command::Expire { before }, &view);
         }
-        let Some(placement) = local.layout().placement(log) else {
+        let Some(placement) = cx.layout().placement(log) else {
             return;
         };
         let (revision, target) = (placement.revision, placement.target);
@@ -401,22 +426,22 @@ impl Shard {
             revision >= aim.revision && aim != Aim { revision, target }
         }) {
             assert!(
-                local.layout().is_spread(&target),
+                cx.layout().is_spread(&target),
                 "{log} was aimed at servers whose majority may be in one site"
             );
             leader.command(Command::Aim(Aim { revision, target }), &view);
         }
     }
 
-    fn is_in_the_logs_way(&self, local: &Local) -> bool {
-        let applied_since_flush = local.bytes_applied - self.applied_at_last_flush;
-        applied_since_flush >= FLUSH_AFTER_OTHERS * local.directory().flush_bytes as u64
+    fn is_in_the_logs_way(&self, cx: &Context, load: &Load) -> bool {
+        let applied_since_flush = load.bytes_applied - self.applied_at_last_flush;
+        applied_since_flush >= FLUSH_AFTER_OTHERS * cx.directory().flush_bytes as u64
             && self.memtable.is_worth_a_flush()
     }
 
     /// Moves the membership towards the committed aim. Not while another aim is on its way, or a
     /// change made for the old one could land after the new one had been reported reached.
-    pub fn reconfigure(&mut self, replica: &mut Replica, local: &mut Local) {
+    pub fn reconfigure(&mut self, replica: &mut Replica, cx: &Context, rpc: &mut Rpc) {
         let is_latest = |aim: &Aim| {
             self.leader
                 .as_ref()
@@ -427,11 +452,11 @@ impl Shard {
         };
         // Once the shard is whole again, no later leader could tell that it had been short.
         if replica.is_short()
-            && self.state.ledger.unsafe_recoveries() < local.layout().unsafe_recoveries.count
+            && self.state.ledger.unsafe_recoveries() < cx.layout().unsafe_recoveries.count
         {
             return;
         }
-        let looks_moving = local
+        let looks_moving = cx
             .layout()
             .placement(self.log())
             .is_some_and(|placement| placement.is_moving() && placement.target == target);
@@ -440,10 +465,11 @@ impl Shard {
             replica.reconfigure(target);
         } else if looks_moving
             && self.history.has_moved_to(target, &self.state, replica)
-            && local.now >= self.next_settled_report
+            && cx.now >= self.next_settled_report
         {
-            self.next_settled_report = local.now + REPORT_SETTLED_EVERY;
-            local.notify(
+            self.next_settled_report = cx.now + REPORT_SETTLED_EVERY;
+            rpc.notify(
+                cx,
                 LogId::Control,
                 Call::Settled {
                     shard: self.id,
@@ -462,20 +488,27 @@ impl Shard {
     }
 
     /// Hands the replica all that has been accepted since the last time, as one entry.
-    pub fn propose(&mut self, replica: &mut Replica, local: &mut Local) {
+    pub fn propose(&mut self, replica: &mut Replica, cx: &Context, counters: &mut Counters) {
         if let Some(leader) = &mut self.leader {
-            leader.propose(replica, local);
+            leader.propose(replica, cx, counters);
             self.reads.request_read_index(replica);
         }
     }
 
     /// Gives the answers that were waiting for a commit or a confirmation.
-    pub fn release(&mut self, replica: &Replica, local: &mut Local, out: &mut Outbox) {
+    pub fn release(
+        &mut self,
+        replica: &Replica,
+        cx: &Context,
+        rpc: &mut Rpc,
+        counters: &mut Counters,
+        out: &mut Outbox,
+    ) {
         let log = self.log();
         if let Some(leader) = self.leader.as_mut().filter(|_| !replica.is_short())
             && let Some(index) = &self.index
         {
-            leader.release(replica, log, local);
+            leader.release(replica, log, cx, rpc, counters);
             let State {
                 time,
                 timeline,
@@ -486,7 +519,7 @@ impl Shard {
             // More may yet be dated in the last entry's millisecond, unless our clock has left it
             // with nothing on its way. A later leader starts after it.
             let is_over =
-                leader.is_at_rest() && local.stamp().is_some_and(|stamp| stamp.time() > *time);
+                leader.is_at_rest() && cx.stamp().is_some_and(|stamp| stamp.time() > *time);
             let feed = Feed {
                 timeline,
                 manifest,
@@ -495,16 +528,16 @@ impl Shard {
                 closed_before: GroupTime(time.0 + u64::from(is_over)),
                 end: None,
             };
-            self.reads.silent = self.history.silent(local.layout());
-            self.reads.silent.extend(&local.hung_up);
+            self.reads.silent = self.history.silent(cx.layout());
+            self.reads.silent.extend(rpc.closed_peers());
             self.reads
-                .serve(replica.applied(), index, &feed, local, out);
+                .serve(replica.applied(), index, &feed, cx, rpc, out);
         }
     }
 
-    pub fn describe(&self, status: &mut LogStatus, replica: &Replica, local: &Local) {
-        let (ledger, schedule) = (&self.state.ledger, &local.directory().schedule);
-        status.epoch = local
+    pub fn describe(&self, status: &mut LogStatus, replica: &Replica, cx: &Context) {
+        let (ledger, schedule) = (&self.state.ledger, &cx.directory().schedule);
+        status.epoch = cx
             .stamp()
             .map(|stamp| Epochs::new(ledger, 0, schedule, stamp.time()).current());
         let as_of_last_flush =
@@ -516,7 +549,7 @@ impl Shard {
         status.out_of_space = self.low_disk.refuses_reports;
         status.reports = self.state.reports;
         status.last_rekey = ledger.rekeys.back().copied();
-        let view = self.history_view(replica, local);
+        let view = self.history_view(replica, cx);
         status.archive = self.history.archive_progress(&view);
         status.history = self.history.status(&view);
         status.evidence = self.evidence(&view);

@@ -26,12 +26,12 @@ use disk::DiskLag;
 use ejection::{Ejection, Standing};
 pub(crate) use link::Pulse;
 use link::{Link, Symptom, Usual};
-use replication::quorum::RecoveryState;
+use replication::{Replica, quorum::RecoveryState};
 use self_checks::SelfChecks;
 use serde::{Deserialize, Serialize};
 pub(crate) use takeover::Takeover;
 
-use crate::{Slowness, local::Local, messages::Message, raft_group::RaftGroup};
+use crate::{Slowness, context::Context, load::Load, messages::Message, rpc::Rpc};
 
 /// A suspicion is repeated at every tick, and lapses once its sender has been heard for this long without it.
 /// On a choked link the next may be seconds behind.
@@ -126,13 +126,20 @@ impl SlowServers {
         }
     }
 
-    pub fn on_suspicion(&mut self, from: ServerId, suspicion: Suspicion, local: &Local) {
-        let is_known = |id| id == local.me || self.links.contains_key(&id);
+    pub fn on_suspicion(&mut self, from: ServerId, suspicion: Suspicion, cx: &Context) {
+        let is_known = |id| id == cx.me || self.links.contains_key(&id);
         if is_known(from) && is_known(suspicion.server) && from != suspicion.server {
             self.suspicions
-                .insert((suspicion.server, from), (suspicion, local.now));
-            self.judge_self(local);
+                .insert((suspicion.server, from), (suspicion, cx.now));
+            self.judge_self(cx);
         }
+    }
+
+    /// Whether this server suspects `neighbour`, or it says itself that it is slow.
+    pub fn seems_slow(&self, neighbour: ServerId) -> bool {
+        self.links
+            .get(&neighbour)
+            .is_some_and(|link| link.symptom().is_some() || link.says_it_is_slow())
     }
 
     /// What to do about `leader`, if enough of `log`'s voters suspect it to do without it.
@@ -156,80 +163,86 @@ impl SlowServers {
         of_server.map(|(&(_, by), (suspicion, _))| (by, suspicion))
     }
 
-    pub fn tick(&mut self, raft_groups: &BTreeMap<LogId, RaftGroup>, local: &mut Local) {
-        let now = local.now;
-        self.checks.count_work(local);
-        self.checks.disk.time_flushes(
-            raft_groups
-                .values()
-                .filter_map(RaftGroup::oldest_write)
-                .min(),
-            now,
-        );
+    /// `oldest_write` is when the disk was given the oldest flush or checkpoint that it has yet to finish.
+    pub fn tick<'a>(
+        &mut self,
+        replicas: impl Iterator<Item = (LogId, &'a Replica)> + Clone,
+        oldest_write: Option<Duration>,
+        cx: &Context,
+        rpc: &mut Rpc,
+        load: &Load,
+    ) {
+        let now = cx.now;
+        self.checks.count_work(cx, load);
+        self.checks.disk.time_flushes(oldest_write, now);
         self.suspicions.retain(|(_, by), (_, repeated_at)| {
             let heard_at = self.links.get(by).and_then(|link| link.heard_at(now));
             heard_at.unwrap_or(now) < *repeated_at + SUSPICION_TIMEOUT
         });
-        self.check_for_choking(local);
-        self.judge_neighbours(raft_groups, local);
-        self.judge_self(local);
+        self.check_for_choking(cx);
+        self.judge_neighbours(replicas, cx, rpc);
+        self.judge_self(cx);
 
-        let padding = self.ejection.tick(&local.counters, now);
+        let padding = self.ejection.tick(&load.counters, now);
         let heard = || self.links.iter().filter(|(_, link)| link.is_heard(now));
         if let Some(bytes @ 1..) = padding.checked_div(heard().count()) {
-            heard().for_each(|(&to, _)| {
-                local
-                    .outbox
-                    .send(to, Message::Padding(vec![0; bytes].into()))
-            });
+            heard().for_each(|(&to, _)| rpc.send(to, Message::Padding(vec![0; bytes].into())));
         }
         // A lagging link is judged against the others, so all of them must then be timed afresh.
         let is_urgent = self.links.values().any(Link::is_lagging);
-        self.send_pulses(local, |link, _| link.is_owed_a_frame(is_urgent, now));
+        self.send_pulses(cx, rpc, |link, _| link.is_owed_a_frame(is_urgent, now));
     }
 
     /// Adds pulses to the frames that are about to go.
-    pub fn end_turn(&mut self, raft_groups: &BTreeMap<LogId, RaftGroup>, local: &mut Local) {
+    pub fn end_turn<'a>(
+        &mut self,
+        replicas: impl Iterator<Item = (LogId, &'a Replica)> + Clone,
+        cx: &Context,
+        rpc: &mut Rpc,
+    ) {
         // On a narrow link the queue grows faster than time passes, so a verdict does not wait for the tick.
         if self.links.values().any(Link::is_about_to_be_suspected) {
-            self.judge_neighbours(raft_groups, local);
+            self.judge_neighbours(replicas, cx, rpc);
         }
-        let now = local.now;
-        self.send_pulses(local, |link, has_frame| {
+        let now = cx.now;
+        self.send_pulses(cx, rpc, |link, has_frame| {
             has_frame && link.is_owed_a_pulse(now)
         });
     }
 
-    fn judge_neighbours(&mut self, raft_groups: &BTreeMap<LogId, RaftGroup>, local: &mut Local) {
-        self.compare_links(local);
-        local.slow_peers.clear();
+    fn judge_neighbours<'a>(
+        &mut self,
+        replicas: impl Iterator<Item = (LogId, &'a Replica)> + Clone,
+        cx: &Context,
+        rpc: &mut Rpc,
+    ) {
+        self.compare_links(cx);
+
         for (&server, link) in &self.links {
-            if link.symptom().is_some() || link.says_it_is_slow() {
-                local.slow_peers.insert(server);
-            }
             if let Some(symptom) = link.symptom() {
-                let led = raft_groups.iter().filter(|(_, it)| {
-                    it.replica.leader() == Some(server)
-                        && it.replica.recovery() == RecoveryState::Recovered
+                let led = replicas.clone().filter(|(_, replica)| {
+                    replica.leader() == Some(server)
+                        && replica.recovery() == RecoveryState::Recovered
                 });
                 announce(
                     Suspicion {
                         server,
                         symptom,
-                        logs: led.map(|(&log, _)| log).collect(),
+                        logs: led.map(|(log, _)| log).collect(),
                     },
-                    local,
+                    cx,
+                    rpc,
                 );
             }
         }
     }
 
-    fn send_pulses(&mut self, local: &mut Local, is_due: impl Fn(&Link, bool) -> bool) {
-        let (now, is_slow) = (local.now, self.slowness().is_some());
+    fn send_pulses(&mut self, cx: &Context, rpc: &mut Rpc, is_due: impl Fn(&Link, bool) -> bool) {
+        let (now, is_slow) = (cx.now, self.slowness().is_some());
         let sees_only_lag = self.compared_at >= self.prompt_at + ONLY_LAG_IS_TOLD_AFTER;
         for (&to, link) in &mut self.links {
-            if is_due(link, local.outbox.has_frame_for(to)) {
-                local.outbox.send(
+            if is_due(link, rpc.has_frame_for(to)) {
+                rpc.send(
                     to,
                     Message::Pulse(link.pulse(&self.checks, is_slow, sees_only_lag, now)),
                 );
@@ -238,11 +251,8 @@ impl SlowServers {
     }
 
     /// Each is compared with those outside its own site, so that a whole slow site stands out too.
-    fn compare_links(&mut self, local: &Local) {
-        let (now, home) = (
-            local.now,
-            local.layout().members.get(&local.me).map(|me| me.site),
-        );
+    fn compare_links(&mut self, cx: &Context) {
+        let (now, home) = (cx.now, cx.layout().members.get(&cx.me).map(|me| me.site));
         let elapsed = now - std::mem::replace(&mut self.compared_at, now);
         let compare = |link: &Link| {
             let others = || self.links.values().filter(|other| other.site != link.site);
@@ -268,11 +278,8 @@ impl SlowServers {
 
     /// If the way *in* is too narrow, suspicions queue for seconds behind the entries on it. So a server whose
     /// every round trip is late, unlike its neighbours', leaves the routes while that is so.
-    fn check_for_choking(&mut self, local: &Local) {
-        let (now, site) = (
-            local.now,
-            local.layout().members.get(&local.me).map(|me| me.site),
-        );
+    fn check_for_choking(&mut self, cx: &Context) {
+        let (now, site) = (cx.now, cx.layout().members.get(&cx.me).map(|me| me.site));
         let elsewhere = || self.links.values().filter(|link| Some(link.site) != site);
         self.prompt_at = elsewhere().map(|link| link.prompt_at).max().unwrap_or(now);
         let late = || elsewhere().filter_map(|link| link.late_while_others_are_prompt(now));
@@ -292,20 +299,20 @@ impl SlowServers {
     }
 
     /// Only other sites have a say: a site's own servers cannot see that its way out is slow.
-    fn judge_self(&mut self, local: &Local) {
-        let Some(me) = local.layout().members.get(&local.me) else {
+    fn judge_self(&mut self, cx: &Context) {
+        let Some(me) = cx.layout().members.get(&cx.me) else {
             return;
         };
         let is_elsewhere = |link: &Link| link.site != me.site;
         let suspicions = || {
-            self.suspicions_of(local.me)
+            self.suspicions_of(cx.me)
                 .filter(|(by, _)| self.links.get(by).is_some_and(is_elsewhere))
         };
         let suspecting = suspicions().count();
         let heard = self
             .links
             .values()
-            .filter(|link| is_elsewhere(link) && link.is_heard(local.now))
+            .filter(|link| is_elsewhere(link) && link.is_heard(cx.now))
             .count();
         // Not a majority, since half of a server's neighbours may only follow the same leaders, and seldom speak.
         let enough = heard.div_ceil(3).max(heard.clamp(2, QUORUM));
@@ -319,18 +326,18 @@ impl SlowServers {
             {
                 Standing::Slow(Slowness::Disk)
             }
-            _ if self.checks.is_starved(local.now) => Standing::Slow(Slowness::Cpu),
+            _ if self.checks.is_starved(cx.now) => Standing::Slow(Slowness::Cpu),
             _ => Standing::Slow(Slowness::Network),
         };
-        self.ejection.follow(standing, local.now);
+        self.ejection.follow(standing, cx.now);
     }
 }
 
-fn announce(suspicion: Suspicion, local: &mut Local) {
+fn announce(suspicion: Suspicion, cx: &Context, rpc: &mut Rpc) {
     let placements = suspicion
         .logs
         .iter()
-        .filter_map(|&log| local.layout().placement(log));
+        .filter_map(|&log| cx.layout().placement(log));
     let mut concerned = Vec::from_iter(
         placements
             .flat_map(|it| &it.holders)
@@ -341,5 +348,5 @@ fn announce(suspicion: Suspicion, local: &mut Local) {
     concerned.dedup();
     concerned
         .into_iter()
-        .for_each(|to| local.outbox.send(to, Message::Suspicion(suspicion.clone())));
+        .for_each(|to| rpc.send(to, Message::Suspicion(suspicion.clone())));
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use directory::REPLICAS;
 
 use super::{disk::DiskTimer, rate::Rate};
-use crate::local::Local;
+use crate::{context::Context, load::Load};
 
 /// A loop that uses this much of a core is late because of its load. A starved one uses little.
 const BUSY_SHARE: f32 = 0.75;
@@ -55,10 +55,10 @@ impl SelfChecks {
     }
 
     /// Call it every tick.
-    pub(super) fn count_work(&mut self, local: &Local) {
+    pub(super) fn count_work(&mut self, cx: &Context, load: &Load) {
         self.work.update(
-            local.counters.datagrams + local.reports_applied / REPLICAS as u64,
-            local.now,
+            load.counters.datagrams + load.reports_applied / REPLICAS as u64,
+            cx.now,
         );
     }
 

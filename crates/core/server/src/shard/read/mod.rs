@@ -11,6 +11,8 @@ use std::{
 
 use directory::{LogId, ServerId};
 use keys::GroupTime;
+use rand::SeedableRng;
+use rand_chacha::ChaCha12Rng;
 use replication::Replica;
 use wire::{SessionId, ShardId};
 
@@ -18,9 +20,10 @@ use self::feed::{Feed, Next, Window};
 use crate::{
     Answer, Batch, Found, HistoryRead, Job, Kept, Lookup, Outbox, Page, Query, Refusal, Refused,
     Scan, Start,
-    local::Local,
+    context::Context,
     messages::{Origin, Reply, Requester},
     overload::Queue,
+    rpc::Rpc,
     shard::state::{State, index::Index},
 };
 
@@ -87,10 +90,11 @@ pub(crate) struct Reads {
     on_disk: BTreeMap<u64, (Read, OnDisk)>,
     /// The calls that those are for.
     calls_on_disk: BTreeSet<(Origin, u64)>,
+    rng: ChaCha12Rng,
 }
 
 impl Reads {
-    pub fn new(shard: ShardId) -> Self {
+    pub fn new(shard: ShardId, rng: &mut ChaCha12Rng) -> Self {
         Self {
             shard,
             silent: Vec::new(),
@@ -102,23 +106,24 @@ impl Reads {
             read_index: (0, 0),
             on_disk: BTreeMap::new(),
             calls_on_disk: BTreeSet::new(),
+            rng: ChaCha12Rng::from_rng(rng),
         }
     }
 
     /// `reports_end` is just after the shard's last report.
-    pub fn admit(&mut self, read: Read, reports_end: GroupTime, local: &mut Local) {
+    pub fn admit(&mut self, read: Read, reports_end: GroupTime, rpc: &mut Rpc) {
         match read.query {
             // A caller repeats its call while it waits, and a slow read would only be slower for being done twice.
             _ if self
                 .calls_on_disk
                 .contains(&(read.requester.origin, read.call)) => {}
             _ if self.waiting.len() + self.ready.len() + self.on_disk.len() >= MAX_WAITING => {
-                self.answer(read, Err(Refusal::OVERLOADED), local)
+                self.answer(read, Err(Refusal::OVERLOADED), rpc)
             }
             Query::Feed { cursor, .. } if cursor.from + FAR_BEHIND < reports_end => {
                 match self.catching_up.len() < MAX_CATCHING_UP {
                     true => self.catching_up.push_back(read),
-                    false => self.answer(read, Err(Refusal::OVERLOADED), local),
+                    false => self.answer(read, Err(Refusal::OVERLOADED), rpc),
                 }
             }
             _ => self.push(read),
@@ -171,7 +176,8 @@ impl Reads {
         applied: replication::Index,
         index: &Index,
         feed: &Feed,
-        local: &mut Local,
+        cx: &Context,
+        rpc: &mut Rpc,
         out: &mut Outbox,
     ) {
         let (answered, must_see) = self.read_index;
@@ -179,10 +185,10 @@ impl Reads {
             .waiting
             .pop_front_if(|(token, _)| *token <= answered && must_see <= applied)
         {
-            self.ready.push(read, local.now);
+            self.ready.push(read, cx.now);
         }
-        while let Some(read) = self.ready.shed(local.now) {
-            self.answer(read, Err(Refusal::OVERLOADED), local);
+        while let Some(read) = self.ready.shed(cx.now) {
+            self.answer(read, Err(Refusal::OVERLOADED), rpc);
         }
         self.bytes_given = 0;
         while self.bytes_given < BYTES_A_TURN
@@ -196,7 +202,8 @@ impl Reads {
                     end: Some(feed.timeline.end),
                     ..*feed
                 },
-                local,
+                cx,
+                rpc,
                 out,
             );
         }
@@ -204,7 +211,7 @@ impl Reads {
             let Some(read) = self.catching_up.pop_front() else {
                 break;
             };
-            self.serve_one(read, index, feed, local, out);
+            self.serve_one(read, index, feed, cx, rpc, out);
         }
     }
 
@@ -213,11 +220,12 @@ impl Reads {
         read: Read,
         index: &Index,
         feed: &Feed,
-        local: &mut Local,
+        cx: &Context,
+        rpc: &mut Rpc,
         out: &mut Outbox,
     ) {
         match read.query {
-            _ if local.now >= read.deadline => {}
+            _ if cx.now >= read.deadline => {}
             Query::Reports {
                 session,
                 start,
@@ -229,13 +237,16 @@ impl Reads {
                     Start::Last(count) => end.saturating_sub(count),
                 };
                 let to = end.min(from + u64::from(limit.clamp(1, PAGE_REPORTS)));
-                self.serve_reports(read, (session, from..to), index, feed, local, out)
+                let wanted = (session, from..to);
+                if let Some(page) = self.reports_or_look_up(read, wanted, index, feed, cx, out) {
+                    self.answer_page(read, page, rpc);
+                }
             }
             Query::Summary { session: id } => {
                 let summary = index
                     .session(id)
                     .map(|session| session.summary(read.last_refusal, feed.calendar));
-                self.answer(read, Ok(Answer::Summary(summary)), local);
+                self.answer(read, Ok(Answer::Summary(summary)), rpc);
             }
             Query::Find { within_shard } => {
                 let id = SessionId::new(self.shard, within_shard);
@@ -243,8 +254,8 @@ impl Reads {
                     .session(id)
                     .is_some_and(|session| session.is_a_vehicles())
                 {
-                    true => self.answer(read, Ok(Answer::Found(Some(id))), local),
-                    false => local.reply(
+                    true => self.answer(read, Ok(Answer::Found(Some(id))), rpc),
+                    false => rpc.reply(
                         LogId::Shard(self.shard),
                         read.requester,
                         read.call,
@@ -253,27 +264,28 @@ impl Reads {
                 }
             }
             Query::Feed { cursor, most_bytes } => {
-                let is_local = read.requester.origin.server == local.me;
+                let is_local = read.requester.origin.server == cx.me;
                 let page_bytes = if is_local {
                     LOCAL_FEED_PAGE_BYTES
                 } else {
                     PAGE_BYTES
                 };
                 match feed.after(cursor, (most_bytes as usize).clamp(1, page_bytes)) {
-                    Ok(Next::Page(page)) => self.answer(read, Ok(Answer::Feed(page)), local),
+                    Ok(Next::Page(page)) => self.answer(read, Ok(Answer::Feed(page)), rpc),
                     Ok(Next::OnDisk(window, scan)) => {
-                        self.look_up(Lookup::Scan(scan), read, OnDisk::Feed(window), local, out)
+                        self.look_up(Lookup::Scan(scan), read, OnDisk::Feed(window), cx, out)
                     }
                     // Either we have been deposed or the cursor is not ours, and a quorum can tell which.
                     Ok(Next::Later) if feed.end.is_none() => self.push(read),
                     Ok(Next::Later) => {}
-                    Err(refusal) => self.answer(read, Err(refusal), local),
+                    Err(refusal) => self.answer(read, Err(refusal), rpc),
                 }
             }
         }
     }
 
-    fn serve_reports(
+    /// Returns the page if all of it is in memory. Otherwise it waits for the disk.
+    fn reports_or_look_up(
         &mut self,
         read: Read,
         (
@@ -287,9 +299,10 @@ impl Reads {
         &Feed {
             timeline, memtable, ..
         }: &Feed,
-        local: &mut Local,
+        cx: &Context,
+
         out: &mut Outbox,
-    ) {
+    ) -> Option<Page> {
         let session = index.session(id).unwrap_or_default();
         let end = session.position.next;
         let (reports, first_in_memory) = index.read(id, from..to, memtable);
@@ -303,7 +316,7 @@ impl Reads {
         );
         let seqs = from..first_in_memory.min(to);
         if seqs.is_empty() {
-            return self.answer_page(read, rest, local);
+            return Some(rest);
         }
         let on_disk = OnDisk::Reports {
             count: seqs.end - seqs.start,
@@ -324,7 +337,8 @@ impl Reads {
             kept,
             most_bytes: PAGE_BYTES,
         };
-        self.look_up(lookup, read, on_disk, local, out);
+        self.look_up(lookup, read, on_disk, cx, out);
+        None
     }
 
     fn look_up(
@@ -332,7 +346,7 @@ impl Reads {
         lookup: Lookup,
         read: Read,
         on_disk: OnDisk,
-        local: &mut Local,
+        cx: &Context,
         out: &mut Outbox,
     ) {
         if self
@@ -340,8 +354,8 @@ impl Reads {
             .insert((read.requester.origin, read.call))
         {
             let (id, time_left) = (
-                HistoryRead::new_id(self.shard, &mut local.rng),
-                read.deadline - local.now,
+                HistoryRead::new_id(self.shard, &mut self.rng),
+                read.deadline - cx.now,
             );
             self.on_disk.insert(id, (read, on_disk));
             let read = HistoryRead {
@@ -360,14 +374,15 @@ impl Reads {
         id: u64,
         found: Option<Found>,
         state: &State,
-        local: &mut Local,
+        cx: &Context,
+        rpc: &mut Rpc,
     ) {
         let Some((read, on_disk)) = self.on_disk.remove(&id) else {
             return;
         };
         self.calls_on_disk
             .remove(&(read.requester.origin, read.call));
-        let Some(found) = found.filter(|_| local.now < read.deadline) else {
+        let Some(found) = found.filter(|_| cx.now < read.deadline) else {
             return;
         };
         match (on_disk, found) {
@@ -377,7 +392,7 @@ impl Reads {
                 if reports.len() as u64 == count {
                     reports.extend(rest.reports);
                 }
-                self.answer_page(read, Page { reports, ..rest }, local);
+                self.answer_page(read, Page { reports, ..rest }, rpc);
             }
             (
                 OnDisk::Reports {
@@ -404,16 +419,16 @@ impl Reads {
             ) => self.answer(
                 read,
                 Ok(Answer::Feed(window.page(reports, stopped_after))),
-                local,
+                rpc,
             ),
-            (_, Found::Overloaded) => self.answer(read, Err(Refusal::OVERLOADED), local),
+            (_, Found::Overloaded) => self.answer(read, Err(Refusal::OVERLOADED), rpc),
             (_, Found::ArchiveUnavailable) => {
-                self.answer(read, Err(Refusal::ArchiveUnavailable), local)
+                self.answer(read, Err(Refusal::ArchiveUnavailable), rpc)
             }
             // Otherwise it has expired and been deleted since, and the caller's next try is told so.
             (_, Found::ArchiveDamaged(object)) if state.manifest.checksum_of(object).is_some() => {
-                let object = object.path(local.directory().group, self.shard);
-                self.answer(read, Err(Refusal::ArchiveDamaged { object }), local)
+                let object = object.path(cx.directory().group, self.shard);
+                self.answer(read, Err(Refusal::ArchiveDamaged { object }), rpc)
             }
             (on_disk, Found::Lost { segment, part }) if segment.last < state.manifest.flushes() => {
                 let resume = match on_disk {
@@ -431,23 +446,23 @@ impl Reads {
                         gap,
                         resume: resume.map(Box::new),
                     }),
-                    local,
+                    rpc,
                 )
             }
             _ => {}
         }
     }
 
-    fn answer_page(&mut self, read: Read, mut page: Page, local: &mut Local) {
+    fn answer_page(&mut self, read: Read, mut page: Page, rpc: &mut Rpc) {
         let mut bytes = 0;
         page.reports.retain(|report| {
             bytes += report.payload.len();
             bytes <= PAGE_BYTES
         });
-        self.answer(read, Ok(Answer::Reports(page)), local);
+        self.answer(read, Ok(Answer::Reports(page)), rpc);
     }
 
-    fn answer(&mut self, read: Read, answer: Result<Answer, Refusal>, local: &mut Local) {
+    fn answer(&mut self, read: Read, answer: Result<Answer, Refusal>, rpc: &mut Rpc) {
         self.bytes_given += match &answer {
             Ok(Answer::Reports(page)) => {
                 page.reports.iter().map(|report| report.payload.len()).sum()
@@ -455,7 +470,7 @@ impl Reads {
             Ok(Answer::Feed(page)) => page.reports.0.len(),
             _ => 0,
         };
-        local.reply(
+        rpc.reply(
             LogId::Shard(self.shard),
             read.requester,
             read.call,

@@ -25,10 +25,12 @@ use super::{
     reorder::{Held, Reorder},
 };
 use crate::{
-    ProbeRefusal, Refusal,
-    local::Local,
+    Counters, ProbeRefusal, Refusal,
+    context::Context,
+    load::Load,
     messages::{Call, Forwarded, Packet, Reply, Requester, ResponseBody, Uncommitted, Verdict},
-    overload::Class,
+    overload::{Class, Shedder},
+    rpc::Rpc,
     shard::state::{
         Command, Index, Ledger, State,
         compression::Compression,
@@ -89,7 +91,7 @@ pub(crate) struct LeaderView<'a> {
 }
 
 impl Leader {
-    pub fn new(term: u64, state: &State, local: &Local) -> Self {
+    pub fn new(term: u64, state: &State, cx: &Context) -> Self {
         Self {
             term,
             ledger: state.ledger.clone(),
@@ -97,11 +99,11 @@ impl Leader {
             grace: Grace::default(),
             reorder: Reorder::default(),
             refusals: Refusals::default(),
-            meter: Meter::new(local.directory().quota),
+            meter: Meter::new(cx.directory().quota),
             draft: Draft::after(state.time, state.calendar.offset()),
             lone_probe_bytes: None,
-            probes: Probes::new(local.now),
-            admission: AdmissionControl::new(local.now),
+            probes: Probes::new(cx.now),
+            admission: AdmissionControl::new(cx.now),
             compression: Compression::default(),
             is_pressed: false,
             withheld: CommitQueue::new(term),
@@ -109,28 +111,28 @@ impl Leader {
         }
     }
 
-    pub fn epochs(&self, time: GroupTime, local: &Local) -> Epochs {
+    pub fn epochs(&self, time: GroupTime, cx: &Context) -> Epochs {
         Epochs::new(
             &self.ledger,
-            self.grace.steps(local.now),
-            &local.directory().schedule,
+            self.grace.steps(cx.now),
+            &cx.directory().schedule,
             time,
         )
     }
 
     /// Comes before anything is drafted. The calendar takes the span that leads up to an era's first entry for
     /// a blackout, so that entry must be dated in the new era, and must be the first that is.
-    pub fn follow_clock(&mut self, stamp: Stamp, date: WallTime, local: &Local) {
+    pub fn follow_clock(&mut self, stamp: Stamp, date: WallTime, cx: &Context) {
         let (offset_before, offset) = (
             self.draft.offset(),
             ClockOffset::between(stamp.time(), date),
         );
         self.draft.follow_clock(stamp.time(), offset);
 
-        let key = local.directory().seeds.handshake_key();
+        let key = cx.directory().seeds.handshake_key();
         let has_begun = self.ledger.era != Era::default();
         if has_begun && stamp.era != self.ledger.era {
-            if local.clock.has_counted_since(self.ledger.era) {
+            if cx.clock.has_counted_since(self.ledger.era) {
                 self.draft_command(Command::EnterEra(stamp.era));
             } else {
                 self.end_keys(stamp, offset_before);
@@ -176,21 +178,16 @@ impl Leader {
 
     /// After an unsafe recovery, skips every grant and every key that the lost entries could have got to.
     /// It does not wait for the new series' seeds: until they come, no key is better than an old one.
-    pub fn allow_for_loss(&mut self, view: &LeaderView<'_>, local: &Local) {
-        let count = local.layout().unsafe_recoveries.count;
+    pub fn allow_for_loss(&mut self, view: &LeaderView<'_>, cx: &Context) {
+        let count = cx.layout().unsafe_recoveries.count;
         if count > self.ledger.unsafe_recoveries() {
-            self.end_tickets(local.directory().latest_key(), self.ledger.era);
+            self.end_tickets(cx.directory().latest_key(), self.ledger.era);
             self.command(Command::UnsafeRecovery { count }, view);
         }
     }
 
     /// Drafts what a call asks for. The reply, if there is to be one, must be withheld.
-    pub fn carry_out(
-        &mut self,
-        call: &Call,
-        view: &LeaderView<'_>,
-        local: &Local,
-    ) -> Option<Reply> {
+    pub fn carry_out(&mut self, call: &Call, view: &LeaderView<'_>, cx: &Context) -> Option<Reply> {
         match *call {
             Call::GrantNonces => {
                 let grant = self.ledger.next_grant()?;
@@ -201,8 +198,8 @@ impl Leader {
             Call::Rekey { .. } if !self.ledger.may_rekey_in(view.epochs.period) => {
                 return Some(Reply::Answer(Err(Refusal::TooManyRekeys)));
             }
-            Call::Rekey { id } => self.rekey(id, view, local),
-            Call::ReachSeries(series) if local.directory().seeds.series() >= series => {}
+            Call::Rekey { id } => self.rekey(id, view, cx),
+            Call::ReachSeries(series) if cx.directory().seeds.series() >= series => {}
             Call::Revoke { session } => self.revoke(session, view),
             Call::ReplaceKey {
                 session,
@@ -214,8 +211,8 @@ impl Leader {
         Some(Reply::Done)
     }
 
-    fn rekey(&mut self, id: u64, view: &LeaderView<'_>, local: &Local) {
-        self.grace.begin(local.now);
+    fn rekey(&mut self, id: u64, view: &LeaderView<'_>, cx: &Context) {
+        self.grace.begin(cx.now);
         self.command(
             Command::Rekey {
                 id,
@@ -244,12 +241,12 @@ impl Leader {
     }
 
     /// Drafts a probe if fresh reports are being accepted.
-    pub fn probe(&mut self, view: &LeaderView<'_>, local: &Local) -> Result<(), ProbeRefusal> {
+    pub fn probe(&mut self, view: &LeaderView<'_>, cx: &Context) -> Result<(), ProbeRefusal> {
         if view.out_of_space {
             return Err(ProbeRefusal::OutOfSpace);
         } else if !self.admission.admits_a_probe(view.now) {
             return Err(ProbeRefusal::Overloaded);
-        } else if view.epochs.offer.series != local.directory().seeds.series() {
+        } else if view.epochs.offer.series != cx.directory().seeds.series() {
             return Err(ProbeRefusal::NoKeys);
         }
         let is_alone = self.draft.is_empty();
@@ -316,22 +313,26 @@ impl Leader {
         }
     }
 
-    /// Judges one receiver's batch of packets and hellos.
+    /// Judges one receiver's batch of packets and hellos. Returns the refusals that can be sent at once.
     pub fn judge(
         &mut self,
         requester: Requester,
         batch: &[u8],
         view: &LeaderView<'_>,
-        log: LogId,
-        local: &mut Local,
-    ) {
+
+        cx: &Context,
+
+        load: &mut Load,
+    ) -> Option<ResponseBody> {
         self.update_admission(view);
         let batch: Vec<_> = Forwarded::all_in(batch).collect();
         view.index.prefetch(batch.iter().map(Forwarded::session));
         let (mut verdicts, mut refusals) = (Vec::with_capacity(batch.len()), Vec::new());
         for forwarded in batch {
             let decided = match forwarded {
-                _ if let Err(wait) = self.admit(requester, &forwarded, &view.headroom, local) => {
+                _ if let Err(wait) =
+                    self.admit(requester, &forwarded, &view.headroom, cx, &mut load.shedder) =>
+                {
                     Err(Verdict::overloaded(wait))
                 }
                 Forwarded::Hello {
@@ -343,7 +344,7 @@ impl Leader {
                 Forwarded::Packet { id, packet } => {
                     match self.judge_packet(requester, packet, view) {
                         Verdict::Gap { next }
-                            if self.reorder.hold(requester, id, packet, next, local.now) =>
+                            if self.reorder.hold(requester, id, packet, next, cx.now) =>
                         {
                             continue;
                         }
@@ -366,23 +367,17 @@ impl Leader {
             }
         }
         if mem::take(&mut self.is_pressed) {
-            local.pressed_at = Some(local.now);
+            load.pressed_at = Some(cx.now);
         }
         let offer = view.epochs.offer;
         if !verdicts.is_empty() {
             self.withhold(requester, ResponseBody::Verdicts { offer, verdicts });
         }
         // "Not now" promises nothing, and nor does naming a step that has committed, so they need not wait.
-        if !refusals.is_empty() {
-            local.respond(
-                log,
-                requester,
-                ResponseBody::Verdicts {
-                    offer,
-                    verdicts: refusals,
-                },
-            );
-        }
+        (!refusals.is_empty()).then_some(ResponseBody::Verdicts {
+            offer,
+            verdicts: refusals,
+        })
     }
 
     /// Takes a packet or a hello, or says how long its vehicle should wait.
@@ -391,7 +386,8 @@ impl Leader {
         requester: Requester,
         forwarded: &Forwarded<'_>,
         headroom: &Headroom,
-        local: &mut Local,
+        cx: &Context,
+        shedder: &mut Shedder,
     ) -> Result<(), Duration> {
         let (class, reports, fits) = match forwarded {
             // It writes nothing, and a refusal would throw away its curve work, at both ends.
@@ -407,10 +403,10 @@ impl Leader {
             }
         };
         if !fits || self.withheld_count >= MAX_WITHHELD {
-            Err(self.admission.refuse(class, local.now))
-        } else if class == Class::Backlog && requester.origin.server != local.me {
+            Err(self.admission.refuse(class, cx.now))
+        } else if class == Class::Backlog && requester.origin.server != cx.me {
             // Its receiver cannot know that our loop is behind. A fresh report that has come this far is nearly done.
-            local.shedder.admit(class, reports, local.now)
+            shedder.admit(class, reports, cx.now)
         } else {
             Ok(())
         }
@@ -557,8 +553,8 @@ impl Leader {
     }
 
     /// Answers the held packets whose predecessors have not come.
-    pub fn judge_overdue(&mut self, view: &LeaderView<'_>, local: &Local) {
-        while let Some(held) = self.reorder.take_overdue(local.now) {
+    pub fn judge_overdue(&mut self, view: &LeaderView<'_>, cx: &Context) {
+        while let Some(held) = self.reorder.take_overdue(cx.now) {
             self.judge_held(&held, view);
         }
     }
@@ -614,7 +610,7 @@ impl Leader {
     }
 
     /// Proposes the draft. If the replica cannot take it just now, it stays for the next batch interval.
-    pub fn propose(&mut self, replica: &mut Replica, local: &mut Local) {
+    pub fn propose(&mut self, replica: &mut Replica, cx: &Context, counters: &mut Counters) {
         let next_draft = self.withheld.next.draft + 1;
         if !self.draft.is_empty() {
             let is_work = self.lone_probe_bytes != Some(self.draft.bytes());
@@ -622,8 +618,8 @@ impl Leader {
             let Some(withheld) = self.withheld.propose(entry, replica) else {
                 return;
             };
-            withheld.proposed_at = Some(local.now);
-            local.counters.entries_proposed += u64::from(is_work);
+            withheld.proposed_at = Some(cx.now);
+            counters.entries_proposed += u64::from(is_work);
             self.lone_probe_bytes = None;
             self.draft.clear();
         } else if !self.withheld.next.responses.is_empty() {
@@ -635,14 +631,20 @@ impl Leader {
     }
 
     /// Sends the responses whose entries have committed.
-    pub fn release(&mut self, replica: &Replica, log: LogId, local: &mut Local) {
+    pub fn release(
+        &mut self,
+        replica: &Replica,
+        log: LogId,
+        cx: &Context,
+        rpc: &mut Rpc,
+        counters: &mut Counters,
+    ) {
         while let Some((withheld, proof)) = self.withheld.pop_committed(replica) {
             if let Some(proposed_at) = withheld.proposed_at {
-                local
-                    .counters
+                counters
                     .latencies
                     .commit
-                    .record(local.now.saturating_sub(proposed_at));
+                    .record(cx.now.saturating_sub(proposed_at));
             }
             for id in withheld.sessions {
                 if let Entry::Occupied(changing) = self.sessions.entry(id)
@@ -653,17 +655,17 @@ impl Leader {
             }
             for (requester, body) in withheld.responses {
                 self.withheld_count -= body.count();
-                local.respond(log, requester, body.committed(proof));
+                rpc.respond(log, requester, body.committed(proof));
             }
         }
     }
 
     /// Our entries may or may not commit now. Either way the vehicles' retries will find out.
-    pub fn resign(self, log: LogId, local: &mut Local) {
+    pub fn resign(self, log: LogId, rpc: &mut Rpc) {
         let withheld = self.withheld.abandon();
         for (requester, body) in withheld.flat_map(|withheld| withheld.responses) {
             if let ResponseBody::Verdicts { verdicts, .. } = body {
-                local.respond_without_leader(
+                rpc.respond_without_leader(
                     log,
                     requester,
                     ResponseBody::no_leader(verdicts.into_iter().map(|(id, _)| id)),

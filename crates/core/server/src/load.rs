@@ -1,0 +1,17 @@
+//! How much work a server has done and is doing, which sets its batch intervals and what it sheds.
+
+use std::time::Duration;
+
+use crate::{Counters, overload::Shedder};
+
+#[derive(Default)]
+pub(crate) struct Load {
+    pub counters: Counters,
+    pub shedder: Shedder,
+    /// By all of this process's replicas.
+    pub reports_applied: u64,
+    /// By all its shards' replicas: how far the log that they share has moved on.
+    pub bytes_applied: u64,
+    /// When a vehicle last seemed to be waiting on one of our shards' acks before it sent more.
+    pub pressed_at: Option<Duration>,
+}
