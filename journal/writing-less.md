@@ -9,7 +9,7 @@ copy of a segment costs 1.07.
 | Design | Written for history | Kept | |
 |---|---|---|---|
 | Five copies, compacted once | 10.7 | 5.3 | Built. It is `five-copies` |
-| Three copies, compacted once | 6.4 | 3.2 | Built, and the default at `66d14eb`. It is `three-copies` |
+| Three copies, compacted once | 6.4 | 3.2 | Built, and the default at `66d14eb`. It stayed as `three-copies`, whose last commit is `122c0fe` |
 | Three copies, never compacted | 3.2 | 3.2 | Not built. After five years a shard has 600,000 segments, and a vehicle's history is in all of them |
 | Three copies at a flush, coded at compaction | 5.0 | 1.8 | Not built, since it misses the aim |
 | **Reed-Solomon 3 + 2 from the flush on, compacted once** | **3.6** | **1.8** | Built, and the default from `11e2089` |
@@ -86,3 +86,9 @@ three disks are lost together 3λ(λT)² times a year. With two gone, one unread
 
 With disks that misread one bit in 10¹⁵, the fifth column is a hundred times higher. Failures that share a cause are not in this at all, and
 probably matter more. That is why an operator can ask for five copies.
+
+## Three copies are removed
+
+`three-copies` survived the same failures as `coded`, and wrote 12.8 bytes against 9.9 and kept 3.21 against 1.81. It rebuilt a disk with a third of
+the reads, but an operator who will pay for less risk has `five-copies`. It was also the only scheme in which a voter held nothing, a case that every
+user of `Holders` had to allow for. Check out `122c0fe` to run it. The formats of the directory and of checkpoints were raised, since both number the schemes.

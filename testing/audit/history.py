@@ -38,7 +38,7 @@ def coded(found, dice):
         stage.recover()
         stage.read_whole_sessions("after two of the three that had it lost their disks")
 
-    for scheme in ("three-copies", "coded", "five-copies", "coded"):
+    for scheme in ("five-copies", "coded"):
         stage.operate("redundancy", scheme)
         sleep(dice.uniform(0, 1))
         lose_and_read(stage, dice.sample(servers, 2), f"in the change to {scheme}")

@@ -256,7 +256,7 @@ paths:
       summary: Set how history is protected. Every shard then converts what it has, which status shows as repair
       requestBody:
         required: true
-        content: { application/json: { schema: { enum: [coded, three_copies, five_copies] } } }
+        content: { application/json: { schema: { enum: [coded, five_copies] } } }
       responses: *command
 
   /v1/quota:

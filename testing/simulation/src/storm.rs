@@ -386,11 +386,7 @@ impl<'a> Spell<'a> {
 
     /// One at a time, since two that were repeated together would undo each other for ever.
     fn change_redundancy(&mut self) {
-        let schemes = [
-            Redundancy::Coded,
-            Redundancy::ThreeCopies,
-            Redundancy::FiveCopies,
-        ];
+        let schemes = [Redundancy::Coded, Redundancy::FiveCopies];
         if self.world.has_done_all_commands() {
             self.world.command(Request::SetRedundancy(
                 *schemes.choose(self.rng).expect("some"),

@@ -57,8 +57,6 @@ fn history_is_converted_to_whichever_redundancy_an_operator_asks_for() {
     for (scheme, files) in [
         (Redundancy::FiveCopies, [3; 5]),
         (Redundancy::Coded, [1; 5]),
-        (Redundancy::ThreeCopies, [3, 3, 3, 0, 0]),
-        (Redundancy::Coded, [1; 5]),
     ] {
         world.command(Request::SetRedundancy(scheme));
         world.is_reporting = true;

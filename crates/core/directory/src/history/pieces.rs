@@ -216,8 +216,6 @@ pub enum Redundancy {
     /// Each voter holds one of the five pieces, which together take the room of 1.7 copies.
     #[default]
     Coded,
-    /// Three voters hold every part, and the other two only the log.
-    ThreeCopies,
     /// Every voter holds every part, so history survives whatever the log does.
     FiveCopies,
 }
@@ -235,8 +233,7 @@ impl Redundancy {
     fn pieces_at(self, place: usize) -> Pieces {
         match self {
             Self::Coded => Piece(place as u8).into(),
-            Self::ThreeCopies if place >= 3 => Pieces::NONE,
-            Self::ThreeCopies | Self::FiveCopies => Pieces::PARTS,
+            Self::FiveCopies => Pieces::PARTS,
         }
     }
 }
@@ -280,9 +277,8 @@ impl Holders {
         self.0.iter().all(|(server, _)| voters.contains(server))
     }
 
-    /// Those that hold anything.
     pub fn iter(&self) -> impl Iterator<Item = (ServerId, Pieces)> + use<> {
-        self.0.into_iter().filter(|(_, pieces)| !pieces.is_empty())
+        self.0.into_iter()
     }
 }
 

@@ -5,16 +5,15 @@ use clap::builder::{PossibleValuesParser, TypedValueParser};
 
 use crate::group::Target;
 
-const NAMES: [(&str, directory::Redundancy); 3] = [
+const NAMES: [(&str, directory::Redundancy); 2] = [
     ("coded", directory::Redundancy::Coded),
-    ("three-copies", directory::Redundancy::ThreeCopies),
     ("five-copies", directory::Redundancy::FiveCopies),
 ];
 
 /// Show or set how history is protected; by default it is erasure coded
 ///
-/// `coded` takes the room of 1.7 copies and `three-copies` of 3. Both survive the loss of any two disks
-/// or any one site. `five-copies` survives four. All history is converted, in the background, and
+/// `coded` takes the room of 1.7 copies, and survives the loss of any two disks or any one site.
+/// `five-copies` survives the loss of four disks. All history is converted, in the background, and
 /// `status` shows how far that has got.
 #[derive(clap::Args)]
 pub struct Redundancy {

@@ -44,7 +44,7 @@ pub(crate) use self::{
 use crate::{Checkpoint, Gap, encoding};
 
 /// It covers the session snapshot too.
-const CHECKPOINT_VERSION: u8 = 11;
+const CHECKPOINT_VERSION: u8 = 12;
 
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct State {
