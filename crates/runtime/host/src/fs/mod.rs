@@ -97,8 +97,12 @@ pub fn metadata(path: impl AsRef<Path>) -> io::Result<Metadata> {
     at(path.as_ref(), |it| it.metadata(path.as_ref()))
 }
 
-pub fn exists(path: impl AsRef<Path>) -> bool {
-    metadata(path).is_ok()
+/// An error says nothing either way, so it is not taken for absence.
+pub fn exists(path: impl AsRef<Path>) -> io::Result<bool> {
+    match metadata(path) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(false),
+        found => found.map(|_| true),
+    }
 }
 
 pub fn is_dir(path: impl AsRef<Path>) -> bool {

@@ -44,7 +44,7 @@ impl DataDir {
         // The owner is in a file's name, where a damaged block cannot make it look like a stranger.
         let expected = format!("group-{group:016x}.server-{}", server.0);
         let mark = path.join(format!("{MARK_PREFIX}{FORMAT}.{expected}"));
-        let was_empty = !fs::exists(log_folder(path));
+        let was_empty = !has_log(path)?;
         match owner(path)? {
             Some(found) if found == expected => {}
             Some(found) => {
@@ -132,7 +132,7 @@ impl DataDir {
     /// Without the file that names its owner, the next start would refuse this directory. If the log has gone too,
     /// the disk may have been unmounted, and what lies beneath it is not ours.
     pub(crate) fn restore_mark(&self) -> Result<(), Failure> {
-        if owner(&self.path)?.is_none() && fs::exists(log_folder(&self.path)) {
+        if owner(&self.path)?.is_none() && has_log(&self.path)? {
             tracing::error!(file = %self.mark.display(), "this file has been deleted, and is made again");
             NewFile::create(&self.path)?.commit(&self.mark)?;
         }
@@ -235,6 +235,11 @@ fn owner(path: &Path) -> Result<Option<String>, Failure> {
 
 pub fn log_folder(data_dir: &Path) -> PathBuf {
     data_dir.join("log")
+}
+
+fn has_log(data_dir: &Path) -> Result<bool, Failure> {
+    let log = log_folder(data_dir);
+    fs::exists(&log).map_err(Failure::reading(&log))
 }
 
 pub fn replica_folder(data_dir: &Path, log: LogId) -> PathBuf {

@@ -113,7 +113,7 @@ impl Replica {
         let _alone = self.users.write();
         // The checkpoint goes first: if a crash left it behind, the replica would start from it without its log.
         let path = self.path.join(CHECKPOINT);
-        if fs::exists(&path) {
+        if fs::exists(&path).map_err(Failure::writing(&path))? {
             fs::remove_file(&path).map_err(Failure::writing(&path))?;
             sync_folder(&self.path)?;
         }

@@ -44,7 +44,9 @@ impl Log {
                 let synced = lock(synced);
                 (synced.copies(), synced.prefixes())
             };
-            if !copies.iter().all(fs::exists) {
+            let is_gone =
+                |copy| fs::exists(copy).map_or_else(|error| is_unreadable(&error), |it| !it);
+            if copies.iter().any(is_gone) {
                 return Err(Failure::Log(
                     "its record of synced lengths has been deleted".into(),
                 ));

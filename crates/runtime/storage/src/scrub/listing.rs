@@ -51,7 +51,8 @@ fn look_for_everything(shared: &Shared) -> Result<u32, Failure> {
             continue;
         };
         // Its folder may have gone too. Writing to that fails, and the storage is then opened afresh.
-        if !fs::exists(replica.path().join(CHECKPOINT)) {
+        // If there is any doubt, reading the checkpoint will tell.
+        if !matches!(fs::exists(replica.path().join(CHECKPOINT)), Ok(true)) {
             replica.scrub_checkpoint()?;
         }
         pieces += replica.folder.as_ref().map_or(Ok(0), look_for_pieces)?;

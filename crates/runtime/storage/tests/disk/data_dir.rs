@@ -21,6 +21,20 @@ fn a_directory_in_use_is_refused_until_it_is_let_go() {
 }
 
 #[test]
+fn a_directory_whose_log_cannot_be_looked_at_is_not_taken_for_an_empty_one() {
+    let folder = TempDir::new().unwrap();
+    // A link to itself fails every look, even for root.
+    std::os::unix::fs::symlink("log", folder.path().join("log")).unwrap();
+
+    assert!(DataDir::lock(folder.path(), 1, ServerId(1)).is_err());
+    assert_eq!(
+        fs::read_dir(folder.path()).unwrap().count(),
+        1,
+        "it was claimed"
+    );
+}
+
+#[test]
 fn another_servers_or_groups_or_formats_directory_is_refused() {
     let refusal = |mark: &str| {
         let folder = TempDir::new().unwrap();
