@@ -20,6 +20,7 @@ mod interface;
 
 mod load;
 mod messages;
+mod outbox;
 pub mod overload;
 mod prefetch;
 mod raft_group;
@@ -32,6 +33,9 @@ mod slow;
 mod time;
 
 pub use interface::*;
+pub use outbox::Outbox;
 pub use receiver::{Handshake, WorkedHandshake};
 pub use server::{Server, Setup};
-pub use shard::{Flush, decompress, manifest_at, positions_at, released_by, reports_in};
+pub use shard::state::{
+    Checkpoint, Flush, decompress, manifest_at, positions_at, released_by, reports_in,
+};

@@ -2,19 +2,18 @@
 
 use std::{collections::BTreeMap, ops::Range, sync::Arc};
 
-use bytes::Bytes;
 use directory::{
     Description, Directory, DiskSpace, LogId, Manifest, Object, ObjectFault, PARTS, Piece, PieceId,
     Pieces, SegmentId, ServerId,
 };
 use keys::{GroupTime, WrappedSecret};
-use replication::{Checkpointed, Index, LogWrite, Proof, SavedLog};
+use replication::{Index, LogWrite, Proof, SavedLog};
 use serde::{Deserialize, Serialize};
 use wire::{SessionId, ShardId};
 
 use crate::{
-    Batch, Flush, HistoryRead, ReadMessage, Report, ReportKey, Sample, Sweep, SweptAsOf, Transfer,
-    Transferred,
+    Batch, Checkpoint, Flush, HistoryRead, ReadMessage, Report, ReportKey, Sample, Sweep,
+    SweptAsOf, Transfer, Transferred,
 };
 
 /// What a starting server found on its disk. Any part may be old or missing.
@@ -50,19 +49,6 @@ impl Saved {
                 .and_modify(|replica| replica.proof = Some(*proof));
         }
     }
-}
-
-/// Stands in for a log up to some index. It lists a shard's history, but needs none of it to be here.
-#[derive(Clone, Serialize, Deserialize)]
-pub struct Checkpoint {
-    pub at: Checkpointed,
-    /// Always 0 for the control group, which has no history.
-    pub flushes: u64,
-    /// The state machine, encoded, but for a shard's sessions.
-    pub state: Bytes,
-    /// A shard's sessions, in rows of one width.
-    #[serde(with = "crate::shard::state::snapshot_encoding")]
-    pub session_snapshot: Bytes,
 }
 
 /// One turn's changes to the write-ahead log. Batches are written in order.

@@ -2,15 +2,15 @@
 
 mod archive;
 mod disk;
-mod outbox;
 mod reads;
+mod replies;
 
 pub use archive::{Sample, Sweep, SweptAsOf, Transfer, TransferStep, Transferred};
 pub use disk::{
-    Checkpoint, Done, Found, Job, Kept, LogBatch, LogChange, Lookup, Proofs, Saved, SavedDirectory,
+    Done, Found, Job, Kept, LogBatch, LogChange, Lookup, Proofs, Saved, SavedDirectory,
     SavedReplica, Scan, Task, TaskKind,
 };
-pub use outbox::{Outbox, Replies, ReturnPath};
 pub use reads::{CallId, HistoryRead, ReadMessage, ReadReply, ReadRequest};
+pub use replies::{Replies, ReturnPath};
 // What callers of the API see too, and so is defined below this crate.
 pub use types::*;

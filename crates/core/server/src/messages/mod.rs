@@ -5,6 +5,7 @@
 //! server need not know who leads, or even be able to reach them.
 
 mod inventory;
+mod slowness;
 mod verdict;
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
@@ -19,11 +20,11 @@ use serde::{Deserialize, Serialize};
 use wire::{Fingerprint, SessionId, ShardId};
 
 pub(crate) use self::inventory::{Inventory, InventoryReply, ReplicaProgress, Unprotected};
+pub(crate) use self::slowness::{DiskLag, Pulse, Suspicion, Symptom};
 pub(crate) use self::verdict::{Forwarded, Packet, Uncommitted, Verdict};
 use crate::{
     Answer, LogStatus, Query, Refusal, ServerStatus,
     shard::state::Offer,
-    slow::{Pulse, Suspicion},
     time::{Reading, Stamp, TimeAnswer},
 };
 

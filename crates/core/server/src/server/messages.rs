@@ -1,5 +1,8 @@
 //! Takes each message from a peer, or from this server itself, to the part that it is for.
 
+use std::time::Duration;
+
+use bytes::Bytes;
 use directory::{LogId, ServerId};
 use keys::NonceRange;
 
@@ -10,16 +13,75 @@ use crate::{
         Detoured, Forwarded, Message, PeerRequest, PeerResponse, Reply, RequestBody, Requester,
         ResponseBody,
     },
+    rpc::Frame,
 };
 
 impl Server {
+    /// `from` has been authenticated.
+    pub fn on_frame(&mut self, now: Duration, from: ServerId, frame: Bytes, out: &mut Outbox) {
+        self.cx.now = now;
+        let Some(frame) =
+            Frame::decode(frame).filter(|_| !self.cx.layout().removed.contains(&from))
+        else {
+            return self.load.counters.count(Dropped::BadFrame);
+        };
+        if let Some(stamp) = frame.header.stamp {
+            self.cx.clock.hear(stamp);
+            if self.cx.clock.is_of_later_era(stamp) {
+                self.health_monitor
+                    .ask_time([from], &self.cx, &mut self.rpc);
+            }
+            self.health_monitor.has_time = Some(from);
+        }
+        self.health_monitor.isolation.on_frame(from, &self.cx);
+        self.rpc.on_frame(from, now);
+        self.cx.disk_levels.set(from, frame.header.disk_level);
+        if frame
+            .messages
+            .iter()
+            .any(|it| matches!(it, Message::Time { run, .. } if *run == self.cx.run))
+        {
+            self.cx.gossip.compare_with(from, &frame.header);
+        }
+        if self.cx.gossip.should_ask(&frame.header, now) {
+            self.rpc.send(from, Message::WantDirectory);
+        }
+        for (log, message) in frame.raft {
+            if let Some(raft_group) = self.raft_groups.get_mut(&log) {
+                raft_group.step(from, message, &self.cx);
+            }
+        }
+        for message in frame.messages {
+            self.on_message(from, message, out);
+        }
+    }
+
+    /// `peer` has closed its last connection, as a process does when it ends. It comes after that
+    /// connection's frames, and may be a false alarm.
+    pub fn on_connection_closed(&mut self, now: Duration, peer: ServerId) {
+        self.cx.now = now;
+
+        self.raft_groups
+            .values_mut()
+            .for_each(|raft_group| raft_group.replica.leader_lost(peer));
+        for log in self.rpc.on_connection_closed(&self.cx, peer) {
+            self.resend(log);
+        }
+    }
+
+    /// For when what was last sent to `log` may have gone to a server that will never answer.
+    fn resend(&mut self, log: LogId) {
+        self.ingress.resend(log, &self.cx, &mut self.rpc);
+        self.requests.resend_reads(log, &self.cx, &mut self.rpc);
+    }
+
     pub(super) fn handle_messages_to_self(&mut self, out: &mut Outbox) {
         while let Some(message) = self.rpc.take_message_to_self() {
             self.on_message(self.cx.me, message, out);
         }
     }
 
-    pub(super) fn on_message(&mut self, from: ServerId, message: Message, out: &mut Outbox) {
+    fn on_message(&mut self, from: ServerId, message: Message, out: &mut Outbox) {
         let wall = self.wall_clock();
         match message {
             Message::Request(request) => self.on_peer_request(from, request, out),

@@ -9,8 +9,12 @@
 
 mod history;
 mod history_driver;
+mod membership;
 mod read;
+mod requests;
 pub(crate) mod state;
+mod status;
+mod tick;
 mod trial;
 mod write;
 
@@ -22,33 +26,23 @@ pub(crate) use history::History;
 use keys::GroupTime;
 use rand::SeedableRng;
 use rand_chacha::ChaCha12Rng;
-use read::{Read, Reads, feed::Feed};
+use read::{Reads, feed::Feed};
 use replication::Replica;
-use state::State;
-use state::{Command, Index, Memtable, entry::Records, ledger::Aim};
-pub use state::{Flush, decompress, manifest_at, positions_at, released_by, reports_in};
+use state::{Index, Memtable, entry::Records};
+use state::{State, decompress};
 use wire::ShardId;
 
 use write::{
     admission::{Headroom, Unwritten},
-    epochs::Epochs,
     leader::{Leader, LeaderView},
 };
 
 use crate::{
-    Checkpoint, Counters, Done, HistoryRead, LogStatus, Outbox, Query, ShardEvidence,
+    Checkpoint, Counters, Done, Outbox,
     context::{Context, LowDiskPolicy},
     load::Load,
-    messages::{Call, Reply, RequestBody, Requester, ResponseBody},
     rpc::Rpc,
 };
-
-/// How often to tell the control group that a move is complete, until the directory shows it.
-const REPORT_SETTLED_EVERY: Duration = Duration::from_secs(1);
-
-/// A server's replicas share one log, whose files cannot be reused while a quiet shard has entries in
-/// them. So a leader asks for a flush once its server has applied this many flushes' worth since the last.
-const FLUSH_AFTER_OTHERS: u64 = directory::REPLICAS as u64 + 1;
 
 pub(crate) struct Shard {
     id: ShardId,
@@ -246,240 +240,6 @@ impl Shard {
         ))
     }
 
-    /// Gives the question back if this replica cannot answer it.
-    pub fn on_peer_request(
-        &mut self,
-        requester: Requester,
-        body: RequestBody,
-        replica: &mut Replica,
-        cx: &Context,
-        rpc: &mut Rpc,
-        load: &mut Load,
-    ) -> Result<(), RequestBody> {
-        let (shard, log) = (self.id, self.log());
-        // With fewer than three voters, a leader is there only to repair the shard.
-        let Some((leader, view)) = self.as_leader(replica, cx).filter(|_| !replica.is_short())
-        else {
-            return Err(body);
-        };
-        let (id, call, time_left) = match body {
-            RequestBody::Call {
-                id,
-                call,
-                time_left,
-            } => (id, call, time_left),
-            RequestBody::Verdicts(batch) => {
-                if let Some(refusals) = leader.judge(requester, &batch, &view, cx, load) {
-                    rpc.respond(log, requester, refusals);
-                }
-                if leader.has_full_draft() {
-                    leader.propose(replica, cx, &mut load.counters);
-                }
-                return Ok(());
-            }
-        };
-        let query = match call {
-            Call::Query(query) => query,
-            Call::Register {
-                mut vehicles,
-                by_admin,
-            } => {
-                vehicles.retain(|(session, _)| session.shard() == shard);
-                let reply = leader.register(&vehicles, by_admin, &view);
-                leader.withhold(requester, ResponseBody::Reply { id, reply });
-                return Ok(());
-            }
-            Call::Inventory(inventory) => {
-                self.history
-                    .on_inventory(requester, *inventory, replica, cx.now);
-                return Ok(());
-            }
-            Call::Transferred { id, outcome } => {
-                self.history.on_transferred(id, outcome, cx.now);
-                return Ok(());
-            }
-            // The first such call begins it, and the operator repeats the call until it is answered.
-            Call::Compact { id: compaction } => {
-                if !leader.ledger.compactions.contains(&compaction) {
-                    leader.command(Command::Compact { id: compaction }, &view);
-                }
-                if self.history.has_compacted(compaction, &self.state) {
-                    rpc.reply(log, requester, id, Reply::Done);
-                }
-                return Ok(());
-            }
-            Call::MarkHistoryLost => {
-                if self.mark_history_lost(replica, cx, rpc) {
-                    rpc.reply(log, requester, id, Reply::Done);
-                }
-                return Ok(());
-            }
-            Call::Ping => {
-                rpc.reply(log, requester, id, Reply::Done);
-                return Ok(());
-            }
-            call => {
-                if let Some(reply) = leader.carry_out(&call, &view, cx) {
-                    leader.withhold(requester, ResponseBody::Reply { id, reply });
-                }
-                return Ok(());
-            }
-        };
-        let last_refusal = match query {
-            Query::Summary { session } => leader.refusals.last(session),
-            _ => None,
-        };
-        let deadline = cx.now
-            + time_left
-                .unwrap_or_default()
-                .min(HistoryRead::MAX_TIME_LEFT);
-        self.reads.admit(
-            Read {
-                requester,
-                call: id,
-                query,
-                last_refusal,
-                kept_from: None,
-                deadline,
-            },
-            self.state.timeline.end,
-            rpc,
-        );
-        // Someone is waiting for a query. The feed's readers ask again at once, so they keep to the batch interval.
-        if !matches!(query, Query::Feed { .. }) {
-            self.reads.request_read_index(replica);
-        }
-        Ok(())
-    }
-
-    /// Call before proposing.
-    pub fn tick(
-        &mut self,
-        replica: &Replica,
-        cx: &Context,
-        rpc: &mut Rpc,
-        load: &Load,
-        out: &mut Outbox,
-    ) {
-        self.tick_leader(replica, cx, load);
-        self.tick_history(replica, cx, rpc, out);
-        if let Some((leader, view)) = self.as_leader(replica, cx)
-            && !replica.is_short()
-        {
-            leader.update_admission(&view);
-            if leader.probes.is_due(view.time) {
-                let outcome = leader.probe(&view, cx);
-                leader.probes.on_tried(outcome, view.time, view.now);
-            }
-        }
-    }
-
-    fn tick_leader(&mut self, replica: &Replica, cx: &Context, load: &Load) {
-        let log = self.log();
-        self.low_disk = match self.leader {
-            Some(_) => cx.disk_levels.policy(|| replica.status(cx.now)),
-            None => LowDiskPolicy::default(),
-        };
-        self.reads.drop_the_late(cx.now);
-        // Making room in the log and expiring both force a flush, and can wait for those of reports.
-        let may_force_a_flush = !self.history.are_flushes_queued();
-        if may_force_a_flush
-            && self.is_in_the_logs_way(cx, load)
-            && let Some((leader, view)) = self.as_leader(replica, cx)
-        {
-            leader.command(Command::Flush, &view);
-            self.applied_at_last_flush = load.bytes_applied;
-        }
-        let extra_eighths = self
-            .memtable
-            .extra_eighths_for(self.index.as_ref().map_or(0, Index::sessions));
-        let Some((leader, view)) = self.as_leader(replica, cx) else {
-            return;
-        };
-        leader.judge_overdue(&view, cx);
-        leader.retire_tickets(&view);
-        if extra_eighths != leader.ledger.flush_extra_eighths {
-            leader.command(Command::ResizeFlushes { extra_eighths }, &view);
-        }
-        leader.meter.tick(cx.directory().quota, cx.now);
-        if replica.is_short() {
-            leader.allow_for_loss(&view, cx);
-        }
-        // The calendar knows of a blackout only once the new era has committed.
-        if let Some(retention) = &cx.directory().retention
-            && may_force_a_flush
-            && view.state.ledger.era == leader.ledger.era
-            // A thief's retention must not reach reports that have yet to come.
-            && retention.expire_before <= view.time
-            && let before = view.state.calendar.expire_before(retention, view.time)
-            && before > leader.ledger.expire_before
-            && view.state.timeline.holds_reports()
-        {
-            leader.command(Command::Expire { before }, &view);
-        }
-        let Some(placement) = cx.layout().placement(log) else {
-            return;
-        };
-        let (revision, target) = (placement.revision, placement.target);
-        // A control group that has lost entries to an unsafe recovery may give one revision a second target.
-        if leader.ledger.aim.map_or(revision > 0, |aim| {
-            revision >= aim.revision && aim != Aim { revision, target }
-        }) {
-            assert!(
-                cx.layout().is_spread(&target),
-                "{log} was aimed at servers whose majority may be in one site"
-            );
-            leader.command(Command::Aim(Aim { revision, target }), &view);
-        }
-    }
-
-    fn is_in_the_logs_way(&self, cx: &Context, load: &Load) -> bool {
-        let applied_since_flush = load.bytes_applied - self.applied_at_last_flush;
-        applied_since_flush >= FLUSH_AFTER_OTHERS * cx.directory().flush_bytes as u64
-            && self.memtable.is_worth_a_flush()
-    }
-
-    /// Moves the membership towards the committed aim. Not while another aim is on its way, or a
-    /// change made for the old one could land after the new one had been reported reached.
-    pub fn reconfigure(&mut self, replica: &mut Replica, cx: &Context, rpc: &mut Rpc) {
-        let is_latest = |aim: &Aim| {
-            self.leader
-                .as_ref()
-                .is_some_and(|leader| leader.ledger.aim == Some(*aim))
-        };
-        let Some(Aim { revision, target }) = self.state.ledger.aim.filter(is_latest) else {
-            return;
-        };
-        // Once the shard is whole again, no later leader could tell that it had been short.
-        if replica.is_short()
-            && self.state.ledger.unsafe_recoveries() < cx.layout().unsafe_recoveries.count
-        {
-            return;
-        }
-        let looks_moving = cx
-            .layout()
-            .placement(self.log())
-            .is_some_and(|placement| placement.is_moving() && placement.target == target);
-        if !replica.settled_on(target) {
-            self.history.on_reconfiguring();
-            replica.reconfigure(target);
-        } else if looks_moving
-            && self.history.has_moved_to(target, &self.state, replica)
-            && cx.now >= self.next_settled_report
-        {
-            self.next_settled_report = cx.now + REPORT_SETTLED_EVERY;
-            rpc.notify(
-                cx,
-                LogId::Control,
-                Call::Settled {
-                    shard: self.id,
-                    revision,
-                    at: replica.position(),
-                },
-            );
-        }
-    }
-
     /// Whether [`Self::propose`] would send anything.
     pub fn has_proposal(&self) -> bool {
         self.leader
@@ -533,47 +293,5 @@ impl Shard {
             self.reads
                 .serve(replica.applied(), index, &feed, cx, rpc, out);
         }
-    }
-
-    pub fn describe(&self, status: &mut LogStatus, replica: &Replica, cx: &Context) {
-        let (ledger, schedule) = (&self.state.ledger, &cx.directory().schedule);
-        status.epoch = cx
-            .stamp()
-            .map(|stamp| Epochs::new(ledger, 0, schedule, stamp.time()).current());
-        let as_of_last_flush =
-            state::session_snapshot::rows(self.memtable.session_snapshot()).len();
-        status.sessions = self
-            .index
-            .as_ref()
-            .map_or(as_of_last_flush, Index::sessions) as u64;
-        status.out_of_space = self.low_disk.refuses_reports;
-        status.reports = self.state.reports;
-        status.last_rekey = ledger.rekeys.back().copied();
-        let view = self.history_view(replica, cx);
-        status.archive = self.history.archive_progress(&view);
-        status.history = self.history.status(&view);
-        status.evidence = self.evidence(&view);
-    }
-
-    fn evidence(&self, view: &history::View<'_>) -> Option<ShardEvidence> {
-        let (leader, history, now) = (
-            self.leader.as_ref()?,
-            self.history.evidence(view)?,
-            view.now,
-        );
-        let (admission, (probe, probed_at)) = (&leader.admission, leader.probes.check(now));
-        let (local_read, read_at) = history.local_read;
-        let (archive_read, archive_read_at) = history.archive_read;
-        Some(ShardEvidence {
-            probe,
-            probe_refusal: leader.probes.refusal,
-            backlogs_refused_ms: admission.backlogs_refused_for(now).as_millis() as u64,
-            flushes_stuck_ms: admission.flushes_stuck_for(now).as_millis() as u64,
-            local_read,
-            archive_read,
-            age_ms: (now - probed_at.min(read_at)).as_millis() as u64,
-            archive_age_ms: (now - archive_read_at).as_millis() as u64,
-            census: history.census,
-        })
     }
 }

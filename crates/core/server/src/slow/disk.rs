@@ -5,10 +5,8 @@
 
 use std::{collections::VecDeque, time::Duration};
 
-use serde::{Deserialize, Serialize};
-
 use super::peak::Peak;
-use crate::Histogram;
+use crate::{Histogram, messages::DiskLag};
 
 /// Syncs this slow are beyond any busy disk.
 const MIN_SYNC_LAG: Duration = Duration::from_millis(200);
@@ -20,13 +18,6 @@ const TIMES_SLOWER: u32 = 3;
 const SYNC_REMEMBERED_FOR: Duration = Duration::from_secs(1);
 /// Where all disks are slow, the first to finish a flush must not take the others for slower than itself.
 const FLUSH_REMEMBERED_FOR: Duration = Duration::from_secs(60);
-
-#[derive(Clone, Copy, Default, Serialize, Deserialize)]
-pub(super) struct DiskLag {
-    sync_ms: u32,
-    /// Checkpoints count as flushes.
-    flush_ms: u32,
-}
 
 impl DiskLag {
     fn new(sync: Duration, flush: Duration) -> Self {

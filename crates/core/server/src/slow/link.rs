@@ -5,9 +5,9 @@
 use std::time::Duration;
 
 use directory::SiteId;
-use serde::{Deserialize, Serialize};
 
-use super::{disk::DiskLag, peak::Peak, self_checks::SelfChecks};
+use super::{peak::Peak, self_checks::SelfChecks};
+use crate::messages::{DiskLag, Pulse, Symptom};
 
 const fn ms(ms: u64) -> Duration {
     Duration::from_millis(ms)
@@ -34,26 +34,6 @@ const WORST_LAG_SPAN: Duration = Duration::from_secs(15);
 
 /// The least round trip rises by 1 ms a minute. So a new route becomes distance within hours.
 const DISTANCE_AGES_SLOWER_BY: u32 = 60_000;
-
-#[derive(Clone, Copy, Serialize, Deserialize)]
-pub(crate) struct Pulse {
-    /// By the sender's monotonic clock, which the receiver only echoes.
-    sent_us: u64,
-    /// Of the pulses that the sender has read since its last, the `sent_us` of the one that took longest,
-    /// and how long it has held it. Any other could hide a stall, during which that one waited unread.
-    echo: Option<(u64, u32)>,
-    disk_lag: DiskLag,
-    is_busy: bool,
-    is_slow: bool,
-    /// No round trip of the sender's to another site has lately been on time.
-    sees_only_lag: bool,
-}
-
-#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) enum Symptom {
-    RoundTrips,
-    Disk,
-}
 
 pub(super) struct Link {
     pub site: SiteId,

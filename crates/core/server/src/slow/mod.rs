@@ -22,16 +22,21 @@ mod takeover;
 use std::{collections::BTreeMap, time::Duration};
 
 use directory::{Layout, LogId, ServerId};
-use disk::DiskLag;
+
 use ejection::{Ejection, Standing};
-pub(crate) use link::Pulse;
-use link::{Link, Symptom, Usual};
+
+use link::{Link, Usual};
 use replication::{Replica, quorum::RecoveryState};
 use self_checks::SelfChecks;
-use serde::{Deserialize, Serialize};
 pub(crate) use takeover::Takeover;
 
-use crate::{Slowness, context::Context, load::Load, messages::Message, rpc::Rpc};
+use crate::{
+    Slowness,
+    context::Context,
+    load::Load,
+    messages::{DiskLag, Message, Pulse, Suspicion, Symptom},
+    rpc::Rpc,
+};
 
 /// A suspicion is repeated at every tick, and lapses once its sender has been heard for this long without it.
 /// On a choked link the next may be seconds behind.
@@ -45,15 +50,6 @@ const CHOKED_AFTER: Duration = Duration::from_millis(400);
 const MAX_CHOKED_CREDIT: Duration = Duration::from_secs(3);
 /// A majority of five: those that can elect a leader by themselves.
 const QUORUM: usize = directory::REPLICAS / 2 + 1;
-
-/// "I find this server slow." It goes to that server, and to the other voters of the logs that it leads.
-#[derive(Clone, Serialize, Deserialize)]
-pub(crate) struct Suspicion {
-    server: ServerId,
-    symptom: Symptom,
-    /// The logs that it leads in which the sender's vote counts.
-    logs: Vec<LogId>,
-}
 
 /// How a log gets rid of a slow leader.
 pub(crate) enum Remedy {

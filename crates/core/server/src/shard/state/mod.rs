@@ -5,6 +5,7 @@
 //! [`State`] is all the rest, which every replica keeps up to date.
 
 pub mod calendar;
+mod checkpoint;
 pub mod compression;
 pub mod entry;
 mod flush;
@@ -15,7 +16,7 @@ pub mod retirement;
 mod run;
 pub mod session;
 pub mod session_snapshot;
-pub mod snapshot_encoding;
+mod snapshot_encoding;
 mod table;
 pub mod timeline;
 
@@ -33,7 +34,8 @@ use self::{
     timeline::Timeline,
 };
 pub use self::{
-    compression::decompress, entry::reports_in, flush::Flush, session_snapshot::positions_at,
+    checkpoint::Checkpoint, compression::decompress, entry::reports_in, flush::Flush,
+    session_snapshot::positions_at,
 };
 pub(crate) use self::{
     index::Index,
@@ -41,7 +43,7 @@ pub(crate) use self::{
     memtable::Memtable,
     run::Run,
 };
-use crate::{Checkpoint, Gap, encoding};
+use crate::{Gap, encoding};
 
 /// It covers the session snapshot too.
 const CHECKPOINT_VERSION: u8 = 12;

@@ -1,0 +1,88 @@
+//! What each of an operator's changes does to the directory, and how to tell that it has taken effect.
+
+use directory::{Archive, Directory, LogId, RedundancySetting, Retention};
+
+use crate::{Refusal, messages::Change};
+
+/// Every change can be made twice.
+pub(super) fn apply(change: &Change, draft: &mut Directory) -> Result<(), Refusal> {
+    match change {
+        Change::Add { id, member, site } => draft.layout.add(*id, member.clone(), site.clone())?,
+        Change::Drain(id) => draft.layout.drain(*id)?,
+        Change::CancelDrain(id) => draft.layout.cancel_drain(*id)?,
+        Change::Remove(id) => draft.layout.remove(*id)?,
+        // Gossip brings these.
+        Change::UnsafeRecovery(_) | Change::FreshRekey | Change::Credentials(_) => {}
+        Change::Retain { age_s } if retained_s(draft) == *age_s => {}
+        Change::Retain { age_s } => draft.retention = age_s.map(Retention::new),
+        Change::Redundancy(scheme) if draft.redundancy.scheme == *scheme => {}
+        Change::Redundancy(scheme) => {
+            draft.redundancy = RedundancySetting {
+                scheme: *scheme,
+                version: draft.version + 1,
+            };
+        }
+        Change::Quota(quota) => draft.quota = *quota,
+        Change::Archive(archive) if has_archive(draft, archive.as_ref()) => {}
+        Change::Archive(archive) => {
+            let url = archive.as_ref().map(|archive| &archive.url);
+            if draft
+                .archive
+                .as_ref()
+                .is_some_and(|present| !present.paused && Some(&present.url) != url)
+            {
+                return Err(Refusal::ArchiveNotPaused);
+            }
+            let epoch = (draft.version + 1).max(Directory::first_version_of(draft.seeds.series()));
+            draft.archive = archive.clone().map(|archive| Archive { epoch, ..archive });
+        }
+    }
+    Ok(())
+}
+
+/// The logs that have yet to carry out `change`.
+pub(crate) fn outstanding(change: &Change, committed: &Directory) -> Vec<LogId> {
+    let layout = &committed.layout;
+    match change {
+        Change::Add { id, .. } if layout.members.contains_key(id) => Vec::new(),
+        Change::Drain(id) if layout.members.get(id).is_some_and(|member| member.draining) => {
+            layout.logs_held_by(*id).collect()
+        }
+        Change::CancelDrain(id)
+            if layout
+                .members
+                .get(id)
+                .is_some_and(|member| !member.draining) =>
+        {
+            Vec::new()
+        }
+        Change::Remove(id) if layout.removed.contains(id) => layout.logs_held_by(*id).collect(),
+        Change::UnsafeRecovery(servers)
+            if servers.is_subset(&layout.unsafe_recoveries.servers)
+                && committed.seeds.series() == committed.latest_series() =>
+        {
+            let unrepaired = layout
+                .placements()
+                .filter(|(_, placement)| !placement.holders.is_disjoint(servers));
+            unrepaired.map(|(log, _)| log).collect()
+        }
+        Change::Retain { age_s } if retained_s(committed) == *age_s => Vec::new(),
+        Change::Archive(archive) if has_archive(committed, archive.as_ref()) => Vec::new(),
+        Change::Redundancy(scheme) if committed.redundancy.scheme == *scheme => Vec::new(),
+        Change::Quota(quota) if committed.quota == *quota => Vec::new(),
+        Change::Credentials(list) if committed.signed.credentials.includes(list) => Vec::new(),
+        // A fresh rekey is the shards' business once the requester's own directory has the new seeds.
+        _ => vec![LogId::Control],
+    }
+}
+
+/// Settings from an earlier series are made afresh, since a thief may have given shards a higher epoch.
+fn has_archive(directory: &Directory, wanted: Option<&Archive>) -> bool {
+    let first_epoch = Directory::first_version_of(directory.seeds.series());
+    Archive::same(directory.archive.as_ref(), wanted)
+        && directory.archive.iter().all(|it| it.epoch >= first_epoch)
+}
+
+fn retained_s(directory: &Directory) -> Option<u64> {
+    directory.retention.map(|retention| retention.age_s)
+}

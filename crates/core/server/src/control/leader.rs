@@ -1,0 +1,201 @@
+//! What the control group's leader knows from servers' check-ins, and the moves that it plans from them.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
+
+use directory::{Directory, DiskSpace, REPLICAS, ServerId};
+use keys::GroupTime;
+use replication::Index;
+
+use super::slow_cap::Cap;
+use crate::{
+    Health, ServerStatus,
+    context::Context,
+    messages::{Message, Reply},
+    rpc::Rpc,
+    time::{Reading, wall_clocks},
+};
+
+pub(crate) const CHECK_IN_EVERY: Duration = Duration::from_secs(1);
+/// A server that has checked in this recently can be given replicas.
+const PRESENT_WITHIN: Duration = Duration::from_secs(4);
+const PLAN_EVERY: Duration = Duration::from_secs(1);
+
+pub(super) struct Leader {
+    pub term: u64,
+    since: Duration,
+    pub draft: Directory,
+    /// The next entry is proposed only once this one has been applied.
+    pub proposed: Index,
+    check_ins: BTreeMap<ServerId, (Duration, ServerStatus)>,
+    /// What most of their wall clocks said at the last plan.
+    date: Option<Reading>,
+    slow_cap: Cap,
+    next_plan: Duration,
+    /// What the last plan was made from: the draft's version, and who was present and away, and roughly
+    /// how much space each had.
+    planned_for: Option<PlanInputs>,
+}
+
+type PlanInputs = (
+    u64,
+    BTreeSet<ServerId>,
+    BTreeSet<ServerId>,
+    Vec<(u64, Option<u32>, bool)>,
+);
+
+impl Leader {
+    pub fn new(term: u64, draft: Directory, now: Duration) -> Self {
+        Self {
+            term,
+            since: now,
+            draft,
+            proposed: 0,
+            check_ins: BTreeMap::new(),
+            date: None,
+            slow_cap: Cap::default(),
+            // Time for everyone to check in, so that a replacement is chosen from all of them.
+            next_plan: now + 2 * CHECK_IN_EVERY,
+            planned_for: None,
+        }
+    }
+
+    pub fn on_check_in(
+        &mut self,
+        from: ServerId,
+        status: ServerStatus,
+        committed: &Directory,
+        now: Duration,
+    ) -> Reply {
+        let may_leave_routes = self.slow_cap.admits(from, &status, &committed.layout);
+        self.check_ins.insert(from, (now, status));
+        Reply::CheckedIn {
+            directory_version: committed.version,
+            may_leave_routes,
+            date: self.date,
+        }
+    }
+
+    pub fn tick(&mut self, replace_after: Duration, cx: &Context, rpc: &mut Rpc) {
+        if cx.now < self.next_plan {
+            return;
+        }
+        self.next_plan = cx.now + PLAN_EVERY;
+        self.plan(replace_after, cx.now);
+        let present = self
+            .check_ins
+            .iter()
+            .filter(|(_, (at, _))| cx.now < *at + PRESENT_WITHIN);
+        self.slow_cap.review(
+            present.map(|(&id, (_, status))| (id, status)),
+            &self.draft.layout,
+        );
+        self.hail_the_absent(cx, rpc);
+        if let Some(stamp) = cx.stamp() {
+            self.poll_wall_clocks(stamp.time(), cx.now);
+        }
+    }
+
+    pub fn present(&self, now: Duration) -> impl Iterator<Item = (ServerId, &ServerStatus)> {
+        let lately = self
+            .check_ins
+            .iter()
+            .filter(move |(_, (at, _))| now < *at + PRESENT_WITHIN);
+        lately.map(|(&id, (_, status))| (id, status))
+    }
+
+    /// The servers of which a majority speaks for the group: all but those that are absent and hold nothing.
+    fn counted(&self, now: Duration) -> BTreeSet<ServerId> {
+        let layout = &self.draft.layout;
+        let is_member =
+            |id: &ServerId| layout.members.contains_key(id) && !layout.removed.contains(id);
+        self.present(now)
+            .map(|(id, _)| id)
+            .filter(is_member)
+            .chain(layout.holders())
+            .collect()
+    }
+
+    /// The secret is in no log, so a series must not begin until it would survive what an entry would.
+    pub fn is_secret_saved(&self, series: u16, is_short: bool, now: Duration) -> bool {
+        let saved = self
+            .present(now)
+            .filter(|(_, status)| status.saved_series >= series)
+            .count();
+        saved > REPLICAS / 2 || is_short && saved >= self.present(now).count().max(1)
+    }
+
+    fn plan(&mut self, replace_after: Duration, now: Duration) {
+        let staying = self
+            .present(now)
+            .filter(|(_, status)| status.health != Health::Stopping);
+        let present: BTreeSet<_> = staying.map(|(id, _)| id).collect();
+        let last_heard = |id: &ServerId| self.check_ins.get(id).map_or(self.since, |(at, _)| *at);
+        let servers = || self.draft.layout.servers().map(|(id, _)| id);
+        let mut away: BTreeSet<_> = servers()
+            .filter(|id| now >= last_heard(id) + replace_after)
+            .collect();
+        // If most servers seem to be away, it is more likely we who are, and their shards are fine.
+        let counted = self.counted(now);
+        if counted.intersection(&away).count() * 2 > counted.len() {
+            away.clear();
+        }
+        // Planning holds up this server's reports, for 10 ms in a group of 1,000.
+        let disks = || {
+            self.present(now)
+                .filter_map(|(id, status)| Some((id, status.disk.as_ref()?)))
+        };
+        let inputs = (
+            self.draft.version,
+            present,
+            away,
+            disks().map(|(_, disk)| roughly(disk.space)).collect(),
+        );
+        if self.planned_for.as_ref() != Some(&inputs) {
+            let disks = disks().map(|(id, disk)| (id, disk.clone())).collect();
+            self.draft.layout.plan(&inputs.1, &inputs.2, &disks);
+            self.planned_for = Some(inputs);
+        }
+    }
+
+    /// A server with an empty disk knows only the initial voters, who may all be gone. A frame from us shows
+    /// it that there is a later directory, and whom to ask for it.
+    fn hail_the_absent(&self, cx: &Context, rpc: &mut Rpc) {
+        let present: BTreeSet<_> = self.present(cx.now).map(|(id, _)| id).collect();
+        for (id, _) in self
+            .draft
+            .layout
+            .servers()
+            .filter(|(id, _)| !present.contains(id))
+        {
+            rpc.send(id, Message::Hail);
+        }
+    }
+
+    /// Finds the date, and with it which reports are old.
+    fn poll_wall_clocks(&mut self, time: GroupTime, now: Duration) {
+        let counted = self.counted(now);
+        let members = self.present(now).filter(|(id, _)| counted.contains(id));
+        let readings = members.filter_map(|(_, it)| {
+            Some(Reading {
+                time: it.time?,
+                date: it.wall_clock,
+            })
+        });
+        self.date = wall_clocks::agreed(readings, counted.len(), time);
+        if let Some((retention, agreed)) = self.draft.retention.as_mut().zip(self.date) {
+            retention.advance(time, agreed.date);
+        }
+    }
+}
+
+/// Changes whenever free space crosses one of the planner's thresholds, and seldom otherwise.
+fn roughly(space: DiskSpace) -> (u64, Option<u32>, bool) {
+    (
+        space.free_bytes / (space.total_bytes / 40).max(1),
+        space.free_bytes.checked_ilog2(),
+        space.has_headroom(),
+    )
+}

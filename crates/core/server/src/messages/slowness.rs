@@ -1,0 +1,41 @@
+//! What neighbours exchange in order to find the servers that are slow.
+
+use directory::{LogId, ServerId};
+use serde::{Deserialize, Serialize};
+
+/// Times a round trip, and carries what the sender has measured of itself.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct Pulse {
+    /// By the sender's monotonic clock, which the receiver only echoes.
+    pub sent_us: u64,
+    /// Of the pulses that the sender has read since its last, the `sent_us` of the one that took longest,
+    /// and how long it has held it. Any other could hide a stall, during which that one waited unread.
+    pub echo: Option<(u64, u32)>,
+    pub disk_lag: DiskLag,
+    pub is_busy: bool,
+    pub is_slow: bool,
+    /// No round trip of the sender's to another site has lately been on time.
+    pub sees_only_lag: bool,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Symptom {
+    RoundTrips,
+    Disk,
+}
+
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub(crate) struct DiskLag {
+    pub sync_ms: u32,
+    /// Checkpoints count as flushes.
+    pub flush_ms: u32,
+}
+
+/// "I find this server slow." It goes to that server, and to the other voters of the logs that it leads.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Suspicion {
+    pub server: ServerId,
+    pub symptom: Symptom,
+    /// The logs that it leads in which the sender's vote counts.
+    pub logs: Vec<LogId>,
+}

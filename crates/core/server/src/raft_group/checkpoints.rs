@@ -1,0 +1,145 @@
+//! Checkpoints, which are Raft's snapshots: saving our own to shorten the log, and installing a peer's to catch up.
+
+use std::{mem, time::Duration};
+
+use directory::{DiskLevel, ServerId};
+use replication::Index;
+
+use super::{Machine, RaftGroup};
+use crate::{
+    Checkpoint, Done, Job, Outbox, context::Context, load::Load, messages::Call, rpc::Rpc,
+    shard::History,
+};
+
+/// How often a replica that has been left behind for want of space asks what has expired or been archived.
+const EXPIRY_POLL_INTERVAL: Duration = Duration::from_secs(5);
+/// How far a replica that is behind has got with a peer's checkpoint.
+pub(super) enum Fetch {
+    Idle,
+    Asking,
+    Arrived(Box<Checkpoint>),
+    Saving(Index),
+}
+
+impl RaftGroup {
+    pub(super) fn fetch_checkpoint(&mut self, from: ServerId, out: &mut Outbox) {
+        self.fetch = Fetch::Asking;
+        out.jobs.push(Job::Fetch {
+            log: self.log,
+            from,
+            after: self.replica.applied(),
+        });
+    }
+
+    pub fn is_fetching(&self) -> bool {
+        !matches!(self.fetch, Fetch::Idle)
+    }
+
+    /// A full replica is sent no entries, so only a checkpoint can tell it what it may delete.
+    pub(super) fn poll_for_expiry(&mut self, cx: &Context, out: &mut Outbox) {
+        if cx.disk_levels.of(cx.me) == DiskLevel::Full
+            && (cx.directory().retention.is_some() || cx.directory().archive.is_some())
+            && matches!(self.machine, Machine::Shard(_))
+            && cx.now >= self.next_expiry_poll
+            && let Some(from) = self.other_leader(cx).filter(|_| !self.is_fetching())
+        {
+            self.next_expiry_poll = cx.now + EXPIRY_POLL_INTERVAL;
+            self.fetch_checkpoint(from, out);
+        }
+    }
+
+    /// Our log may be one of only three copies of a flush that the fetched checkpoint lists, and goes once
+    /// that checkpoint is saved. So any such flush is first applied and written here in full.
+    pub(super) fn save_any_fetched(
+        &mut self,
+        cx: &mut Context,
+        rpc: &mut Rpc,
+        load: &mut Load,
+        out: &mut Outbox,
+    ) {
+        let Fetch::Arrived(checkpoint) = &self.fetch else {
+            return;
+        };
+        let checkpoint = Checkpoint::clone(checkpoint);
+        if let Machine::Shard(_) = self.machine {
+            History::not_yet_durable_in(&checkpoint)
+                .into_iter()
+                .for_each(|end| self.replica.commit_if_held(end));
+        }
+        self.catch_up(cx, rpc, load, out);
+        self.fetch = Fetch::Idle;
+        if checkpoint.at.index > self.replica.applied()
+            && !self.replica.is_of_a_fork(&checkpoint.at)
+        {
+            let jobs = out.jobs.len();
+            if let Machine::Shard(shard) = &mut self.machine {
+                shard.before_installing(&checkpoint, out);
+            }
+            self.fetch = Fetch::Saving(checkpoint.at.index);
+            out.jobs.push(Job::SaveCheckpoint {
+                log: self.log,
+                checkpoint,
+            });
+            self.note_writes(&out.jobs[jobs..], cx.now);
+        }
+    }
+
+    pub fn on_done(&mut self, done: Done, cx: &mut Context, rpc: &mut Rpc, load: &mut Load) {
+        if matches!(done, Done::Flushed { .. } | Done::Checkpointed { .. }) {
+            self.writes_in_flight.pop_front();
+        }
+        match (done, &mut self.machine) {
+            (Done::Fetched { checkpoint, .. }, _) if matches!(self.fetch, Fetch::Asking) => {
+                self.fetch = checkpoint.map_or(Fetch::Idle, |checkpoint| {
+                    Fetch::Arrived(Box::new(checkpoint))
+                });
+            }
+            (Done::Checkpointed { checkpoint, .. }, _) => self.checkpointed(&checkpoint, cx, load),
+            (Done::Transferred { id, outcome, .. }, _) => {
+                rpc.notify(cx, self.log, Call::Transferred { id, outcome })
+            }
+            (done, Machine::Shard(shard)) => shard.on_done(done, cx, rpc),
+            _ => {}
+        }
+    }
+
+    fn checkpointed(&mut self, checkpoint: &Checkpoint, cx: &mut Context, load: &mut Load) {
+        if matches!(self.fetch, Fetch::Saving(index) if index == checkpoint.at.index) {
+            self.fetch = Fetch::Idle;
+            if self.replica.install(&checkpoint.at) {
+                let new = Machine::new(
+                    self.log,
+                    Some(checkpoint),
+                    self.replace_after,
+                    cx,
+                    load,
+                    &mut self.rng,
+                );
+                if let (Machine::Shard(old), Machine::Shard(new)) =
+                    (mem::replace(&mut self.machine, new), &mut self.machine)
+                {
+                    new.history.inherit_pieces(old.history);
+                }
+            }
+            return;
+        }
+        let is_current = match &mut self.machine {
+            Machine::Shard(shard) => shard.flush_written(checkpoint.flushes),
+            Machine::Control(_) => true,
+        };
+        if is_current {
+            self.replica.compact(&checkpoint.at);
+        }
+    }
+
+    pub(super) fn note_writes(&mut self, jobs: &[Job], now: Duration) {
+        let writes = jobs
+            .iter()
+            .filter(|job| matches!(job, Job::Flush { .. } | Job::SaveCheckpoint { .. }));
+        self.writes_in_flight.extend(writes.map(|_| now));
+    }
+
+    pub fn oldest_write(&self) -> Option<Duration> {
+        self.writes_in_flight.front().copied()
+    }
+}

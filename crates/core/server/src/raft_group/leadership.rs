@@ -1,0 +1,152 @@
+//! Who leads: telling the servers that need to know, and moving the lead to where it should be.
+
+use std::{collections::BTreeSet, mem, time::Duration};
+
+use directory::ServerId;
+
+use super::RaftGroup;
+use crate::{
+    context::Context,
+    messages::Message,
+    rpc::Rpc,
+    slow::{Remedy, SlowServers, Takeover},
+};
+
+/// A leader waits this long before it hands back to the preferred one, which may be on its way out.
+const HAND_BACK_AFTER: Duration = Duration::from_secs(4);
+/// The wait doubles each time, up to this, in case the preferred server cannot hold on to the lead.
+const LONGEST_HAND_BACK: Duration = Duration::from_secs(256);
+
+pub(super) struct Leadership {
+    leader: Option<ServerId>,
+    /// The leader that can take requests, as far as we know, and its term.
+    working_leader: Option<(ServerId, u64)>,
+    /// Those who have asked us anything since we last told of a new one.
+    pub requesters: BTreeSet<ServerId>,
+    pub takeover: Takeover,
+    hand_back_after: Duration,
+    /// When the leader last changed, or we last tried to change it.
+    steady_since: Duration,
+}
+
+impl Leadership {
+    pub fn new(now: Duration) -> Self {
+        Self {
+            leader: None,
+            working_leader: None,
+            requesters: BTreeSet::new(),
+            takeover: Takeover::default(),
+            hand_back_after: HAND_BACK_AFTER,
+            steady_since: now,
+        }
+    }
+}
+
+impl RaftGroup {
+    pub(super) fn follow_leader(&mut self, cx: &Context, rpc: &mut Rpc) {
+        let (leader, known) = (self.replica.leader(), &mut self.leadership);
+        if leader != known.leader {
+            (known.leader, known.steady_since) = (leader, cx.now);
+        }
+        let is_working = |leader: &ServerId| {
+            *leader != cx.me || cx.holds_lease(&self.replica) && self.replica.can_propose()
+        };
+        let working = leader
+            .filter(is_working)
+            .map(|leader| (leader, self.replica.term()));
+        if mem::replace(&mut known.working_leader, working) != working
+            && let Some((leader, term)) = working
+        {
+            self.announce(leader, term, cx, rpc);
+        }
+    }
+
+    /// Tells the receivers that may be waiting on an earlier leader. Most reports come by way of the
+    /// log's home site, whose servers may have been asking nobody but that leader.
+    fn announce(&mut self, leader: ServerId, term: u64, cx: &Context, rpc: &mut Rpc) {
+        let mut receivers = mem::take(&mut self.leadership.requesters);
+        receivers.insert(cx.me);
+        if leader == cx.me {
+            let home = cx
+                .layout()
+                .placement(self.log)
+                .map(|placement| placement.home);
+            let at_home = cx
+                .layout()
+                .servers()
+                .filter(|(_, member)| Some(member.site) == home);
+            receivers.extend(at_home.map(|(id, _)| id));
+        }
+        receivers.into_iter().for_each(|to| {
+            rpc.send(
+                to,
+                Message::Leader {
+                    log: self.log,
+                    leader,
+                    term,
+                },
+            )
+        });
+    }
+
+    pub fn other_leader(&self, cx: &Context) -> Option<ServerId> {
+        self.replica.leader().filter(|leader| *leader != cx.me)
+    }
+
+    pub fn replace_a_slow_leader(&mut self, slow: &SlowServers, cx: &Context) {
+        if let Some(leader) = self.other_leader(cx)
+            && let Some(Remedy::TakeOver) = slow.remedy(leader, self.log)
+        {
+            self.leadership
+                .takeover
+                .begin(leader, &mut self.replica, cx.now);
+        }
+    }
+
+    pub(super) fn transfer_leadership_if_due(
+        &mut self,
+        stopping: bool,
+        slow: &SlowServers,
+        cx: &Context,
+    ) {
+        if self.replica.leading().is_none() {
+            return;
+        }
+        if stopping {
+            self.replica.transfer_leadership(None);
+        } else if self.is_left_behind(cx.me) {
+            self.hand_over_to_any(self.replica.status(cx.now).voters);
+        } else if let Some(Remedy::HandOver(quicker)) = slow.remedy(cx.me, self.log) {
+            self.hand_over_to_any(quicker);
+        } else {
+            self.hand_back(slow, cx);
+        }
+    }
+
+    fn hand_over_to_any(&mut self, voters: Vec<ServerId>) {
+        voters
+            .into_iter()
+            .any(|to| !self.is_left_behind(to) && self.replica.transfer_leadership(Some(to)));
+    }
+
+    /// Returns the lead to the server nearest the vehicles, which also spreads leaders evenly.
+    fn hand_back(&mut self, slow: &SlowServers, cx: &Context) {
+        let Some(placement) = cx.layout().placement(self.log) else {
+            return;
+        };
+        let (preferred, steady_for) = (placement.target[0], cx.now - self.leadership.steady_since);
+        if steady_for > 2 * LONGEST_HAND_BACK {
+            self.leadership.hand_back_after = HAND_BACK_AFTER;
+        }
+        if preferred != cx.me
+            && !slow.seems_slow(preferred)
+            && !self.is_left_behind(preferred)
+            && steady_for >= self.leadership.hand_back_after
+            && self.replica.transfer_leadership(Some(preferred))
+        {
+            self.leadership.steady_since = cx.now;
+            self.leadership.hand_back_after =
+                LONGEST_HAND_BACK.min(self.leadership.hand_back_after * 2);
+        }
+    }
+}

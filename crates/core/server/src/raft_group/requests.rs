@@ -1,0 +1,146 @@
+//! Requests that any Raft group answers in the same way. All others go to its state machine.
+
+use std::time::Duration;
+
+use directory::{ReplicaState, ServerId};
+use replication::RaftStatus;
+
+use super::{Machine, RaftGroup};
+use crate::{
+    LogStatus, Outbox,
+    context::Context,
+    load::Load,
+    messages::{Call, Reply, RequestBody, Requester, ResponseBody},
+    rpc::Rpc,
+};
+
+const ASK_TO_DISCARD_EVERY: Duration = Duration::from_millis(500);
+
+impl RaftGroup {
+    /// Gives the question back if it is for another replica, or none can answer it now.
+    pub fn on_peer_request(
+        &mut self,
+        requester: Requester,
+        body: RequestBody,
+        cx: &mut Context,
+        rpc: &mut Rpc,
+        load: &mut Load,
+        out: &mut Outbox,
+    ) -> Result<(), RequestBody> {
+        self.catch_up(cx, rpc, load, out);
+        self.leadership.requesters.insert(requester.origin.server);
+        match &body {
+            RequestBody::Call {
+                id,
+                call: Call::Status,
+                ..
+            } if self.other_leader(cx).is_none() => {
+                self.respond_with_status(requester, *id, cx, rpc);
+                return Ok(());
+            }
+            RequestBody::Call {
+                id,
+                call: Call::MayDiscard,
+                ..
+            } if cx.holds_lease(&self.replica) => {
+                if !self.needs(requester.origin.server, cx.now) {
+                    rpc.reply(self.log, requester, *id, Reply::NotAMember);
+                }
+                return Ok(());
+            }
+            _ => {}
+        }
+        match &mut self.machine {
+            Machine::Shard(shard) => {
+                shard.on_peer_request(requester, body, &mut self.replica, cx, rpc, load)
+            }
+            Machine::Control(control) => {
+                control.on_peer_request(requester, body, &self.replica, cx, rpc)
+            }
+        }
+    }
+
+    fn respond_with_status(&self, requester: Requester, id: u64, cx: &Context, rpc: &mut Rpc) {
+        let log = Box::new(self.status(cx));
+        let servers = match &self.machine {
+            Machine::Shard(_) => None,
+            Machine::Control(control) => control.servers(cx.now),
+        };
+        // This says nothing of whether the log can take a report, so it must not count as an answer.
+        rpc.respond_without_leader(
+            self.log,
+            requester,
+            ResponseBody::Reply {
+                id,
+                reply: Reply::Status { log, servers },
+            },
+        );
+    }
+
+    pub fn status(&self, cx: &Context) -> LogStatus {
+        let (seen_by, replica) = (cx.me, self.replica.status(cx.now));
+        let mut log = LogStatus {
+            seen_by,
+            replica,
+            epoch: None,
+            sessions: 0,
+            reports: 0,
+            last_rekey: None,
+            out_of_space: false,
+            archive: Default::default(),
+            history: Default::default(),
+            evidence: None,
+        };
+        if let Machine::Shard(shard) = &self.machine {
+            shard.describe(&mut log, &self.replica, cx);
+        }
+        log
+    }
+
+    pub fn state(&self, now: Duration) -> ReplicaState {
+        let RaftStatus {
+            voters,
+            outgoing,
+            learners,
+            ..
+        } = self.replica.status(now);
+        let (voters, others) = (
+            voters.into_iter().collect(),
+            outgoing.into_iter().chain(learners).collect(),
+        );
+        ReplicaState {
+            log: self.log,
+            applied: self.replica.position(),
+            voters,
+            others,
+        }
+    }
+
+    /// Whether `server` is a member, or may hold history that is needed.
+    fn needs(&mut self, server: ServerId, now: Duration) -> bool {
+        let ReplicaState { voters, others, .. } = self.state(now);
+        let keeps_history = match &mut self.machine {
+            Machine::Shard(shard) => shard.relies_on(server, &self.replica),
+            Machine::Control(_) => false,
+        };
+        voters.contains(&server) || others.contains(&server) || keeps_history
+    }
+
+    /// Whether both the directory and the log's own leader say that this replica is no longer needed, so that
+    /// no false directory can delete anything. Until the leader has said so, this asks it.
+    pub fn may_be_discarded(&mut self, cx: &Context, rpc: &mut Rpc) -> bool {
+        if cx
+            .layout()
+            .placement(self.log)
+            .is_some_and(|placement| placement.holders.contains(&cx.me))
+        {
+            self.has_left = false;
+        } else if !self.has_left && cx.now >= self.next_discard_ask {
+            self.next_discard_ask = cx.now + ASK_TO_DISCARD_EVERY;
+            rpc.notify(cx, self.log, Call::MayDiscard);
+        }
+        // The disk must owe it no answer that a successor in this process could take for its own. A fetch's
+        // could do no harm, since any checkpoint is good for any replica of the log.
+        self.has_left && self.writes_in_flight.is_empty()
+    }
+}

@@ -1,0 +1,203 @@
+//! Turns a request into a call and the logs to make it to. A change that must not wait for a quorum takes effect here.
+
+use std::collections::BTreeSet;
+
+use directory::{Directory, Invalid, LogId};
+use keys::SeriesSecret;
+use wire::SessionId;
+
+use crate::{
+    Query, Refusal, Request,
+    context::Gossip,
+    messages::{Call, Change},
+};
+
+/// The call that carries out a request, and the logs to make it to.
+pub(super) fn plan(
+    request: Request,
+    gossip: &mut Gossip,
+) -> Result<(Call, BTreeSet<LogId>), Refusal> {
+    check_is_current(&request, gossip)?;
+    let layout = &gossip.directory().layout;
+    let log_of = |session: SessionId| match LogId::Shard(session.shard()) {
+        log if layout.placement(log).is_some() => Ok(log),
+        _ => Err(Refusal::NoSuchShard(session)),
+    };
+    let to_shard = |session, call| log_of(session).map(|log| (call, [log].into()));
+    let to_all_shards = |call| Ok((call, layout.shard_ids().map(LogId::Shard).collect()));
+    let to_control = |change| Ok((Call::Change(Box::new(change)), [LogId::Control].into()));
+    match request {
+        Request::Query(query) => match query {
+            Query::Reports { session, .. } | Query::Summary { session } => {
+                to_shard(session, Call::Query(query))
+            }
+            Query::Find { .. } => to_all_shards(Call::Query(query)),
+            Query::Feed { cursor, .. } => {
+                to_shard(SessionId::new(cursor.shard, 0), Call::Query(query))
+                    .map_err(|_| Refusal::ForeignCursor)
+            }
+        },
+        Request::Register { vehicles, by_admin } => {
+            let logs = vehicles
+                .iter()
+                .map(|&(session, _)| log_of(session))
+                .collect::<Result<_, _>>()?;
+            Ok((Call::Register { vehicles, by_admin }, logs))
+        }
+        Request::ReplaceKey {
+            session,
+            public_key,
+        } => to_shard(
+            session,
+            Call::ReplaceKey {
+                session,
+                public_key,
+            },
+        ),
+        Request::Revoke { session } => to_shard(session, Call::Revoke { session }),
+        Request::InitialVoters | Request::Bootstrap { .. } => {
+            unreachable!("a server answers these by itself")
+        }
+        Request::Status => Ok((
+            Call::Status,
+            layout.placements().map(|(log, _)| log).collect(),
+        )),
+        Request::Rekey { id } => to_all_shards(Call::Rekey { id }),
+        Request::Flush => to_all_shards(Call::Flush),
+        Request::Compact { id } => to_all_shards(Call::Compact { id }),
+        Request::MarkHistoryLost => to_all_shards(Call::MarkHistoryLost),
+        Request::FreshRekey {
+            secret,
+            signed,
+            removed,
+        } => begin_series(gossip, *secret, |directory| {
+            directory.signed.merge(&signed);
+            directory.layout.unsafe_recoveries = directory.signed.unsafe_recoveries();
+            directory.layout.removed.extend(removed);
+        }),
+        Request::Recover {
+            secret,
+            recovery,
+            layout,
+        } => {
+            let version = Directory::first_version_of(secret.series());
+            begin_series(gossip, *secret, |directory| {
+                (directory.layout, directory.signed.recovery) = (*layout, Some(recovery));
+                directory.layout.unsafe_recoveries = directory.signed.unsafe_recoveries();
+                (directory.version, directory.retention, directory.quota) =
+                    (version, None, Default::default());
+                // A thief may have named a store of their own. `status` asks for the real one.
+                directory.archive = None;
+            })
+        }
+        Request::Credentials(list) => {
+            change_by_gossip(gossip, None, |directory| {
+                directory.signed.credentials.merge(&list);
+                Ok(())
+            })?;
+            to_control(Change::Credentials(list))
+        }
+        Request::Add { id, member, site } => to_control(Change::Add { id, member, site }),
+        Request::Retain { age_s } => to_control(Change::Retain { age_s }),
+        Request::SetArchive(archive) => to_control(Change::Archive(archive)),
+        Request::SetRedundancy(scheme) => to_control(Change::Redundancy(scheme)),
+        Request::SetQuota(quota) => to_control(Change::Quota(quota)),
+        Request::Drain { id } => to_control(Change::Drain(id)),
+        Request::CancelDrain { id } => to_control(Change::CancelDrain(id)),
+        Request::Remove { id } => {
+            change_by_gossip(gossip, None, |directory| Ok(directory.layout.remove(id)?))?;
+            to_control(Change::Remove(id))
+        }
+        Request::UnsafeRecovery {
+            unsafe_recoveries,
+            secret,
+        } => {
+            let servers = unsafe_recoveries.value.servers.clone();
+            if !servers.is_subset(&layout.unsafe_recoveries.servers)
+                || secret.series() > gossip.directory().latest_series()
+            {
+                layout.clone().unsafe_recovery(&servers)?;
+                // It must count as a new one, or shards would not skip the nonces that it has lost.
+                if !servers.is_subset(&layout.unsafe_recoveries.servers)
+                    && unsafe_recoveries.value.count <= layout.unsafe_recoveries.count
+                {
+                    return Err(Refusal::Invalid(Invalid::Forged));
+                }
+                begin_series(gossip, *secret, |directory| {
+                    directory.layout.unsafe_recoveries = unsafe_recoveries.value.clone();
+                    directory.signed.unsafe_recoveries = Some(unsafe_recoveries);
+                })?;
+            }
+            to_control(Change::UnsafeRecovery(servers))
+        }
+    }
+}
+
+/// A caller's credentials mean nothing until this server knows who has been revoked.
+fn check_is_current(request: &Request, gossip: &Gossip) -> Result<(), Refusal> {
+    let is_current = match request {
+        // These carry the root's own authority, and status is how an operator finds out what is wrong.
+        Request::FreshRekey { .. }
+        | Request::Recover { .. }
+        | Request::UnsafeRecovery { .. }
+        | Request::Credentials(_)
+        | Request::Status => true,
+        Request::Query(_) => gossip.may_serve_data(),
+        _ => gossip.may_take_commands(),
+    };
+    is_current.then_some(()).ok_or(Refusal::NotCurrent)
+}
+
+/// For a change that the control group may be unable to elect a leader without. It takes effect here.
+fn change_by_gossip(
+    gossip: &mut Gossip,
+    secret: Option<SeriesSecret>,
+    change: impl FnOnce(&mut Directory) -> Result<(), Refusal>,
+) -> Result<(), Refusal> {
+    let mut directory = Directory::clone(gossip.directory());
+    change(&mut directory)?;
+    Ok(gossip.learn(&directory, secret.into_iter().collect())?)
+}
+
+/// Makes `change` together with the step to a later series, unless that step has been taken. It may skip some:
+/// the root signs each only once, and some never reach the group or are lost by it.
+fn begin_series(
+    gossip: &mut Gossip,
+    secret: SeriesSecret,
+    change: impl FnOnce(&mut Directory),
+) -> Result<(Call, BTreeSet<LogId>), Refusal> {
+    let (key, series, after) = (
+        *secret.handshake_key(),
+        secret.series(),
+        gossip.directory().latest_series(),
+    );
+    let latest = *gossip.directory().latest_key();
+    if key != latest {
+        // Servers go by the series, and vehicles by the date.
+        let is_later = series > after && key.id().is_after(latest.id());
+        if !is_later || !secret.matches_its_key() || key.verify_after(&latest).is_err() {
+            return Err(Refusal::WrongHandshakeKey { after });
+        }
+        change_by_gossip(gossip, Some(secret), |directory| {
+            change(directory);
+            directory.signed.series = Some(key);
+            Ok(())
+        })?;
+    }
+    // It is the control group's business until our own directory has the new seeds, and then the shards'.
+    Ok(match gossip.directory().seeds.series() == series {
+        true => (
+            Call::ReachSeries(series),
+            gossip
+                .directory()
+                .layout
+                .shard_ids()
+                .map(LogId::Shard)
+                .collect(),
+        ),
+        false => (
+            Call::Change(Box::new(Change::FreshRekey)),
+            [LogId::Control].into(),
+        ),
+    })
+}

@@ -1,0 +1,65 @@
+//! Takes what the disk has finished, or measured, to the part that waits for it.
+
+use std::time::Duration;
+
+use directory::{DiskUsage, LogId};
+use keys::WrappedSecret;
+
+use super::Server;
+use crate::{Done, SavedDirectory, context::Scrubbed, messages::Message, shard::Shard};
+
+impl Server {
+    pub fn on_done(&mut self, now: Duration, done: Done) {
+        self.cx.now = now;
+        if let Done::Send { to, message } = done {
+            return self.rpc.send(to, Message::Read(message));
+        }
+        let log = match &done {
+            Done::Send { .. } => unreachable!("it has been sent"),
+            Done::Synced(batch) => {
+                self.slow
+                    .checks
+                    .disk
+                    .synced(*batch, now, &mut self.load.counters.latencies.sync);
+                return self
+                    .raft_groups
+                    .values_mut()
+                    .for_each(|raft_group| raft_group.replica.synced(*batch));
+            }
+            Done::Checkpointed { log, .. } | Done::Fetched { log, .. } => *log,
+            Done::Flushed { shard, .. }
+            | Done::Pieces { shard, .. }
+            | Done::Transferred { shard, .. }
+            | Done::Swept { shard, .. }
+            | Done::Sampled { shard, .. } => LogId::Shard(*shard),
+            &Done::Listed {
+                seconds_left,
+                can_use_archive,
+            } => {
+                self.can_use_archive = can_use_archive;
+                return self.cx.disk.scrubbed = Scrubbed {
+                    listed_at: Some(now),
+                    seconds_left,
+                };
+            }
+            Done::DirectorySaved(SavedDirectory { secrets, .. }) => {
+                return self.saved_series = secrets.last().map_or(0, WrappedSecret::series);
+            }
+            Done::Read { id, .. } => LogId::Shard(crate::HistoryRead::shard_of(*id)),
+        };
+        if let Some(raft_group) = self.raft_groups.get_mut(&log) {
+            raft_group.on_done(done, &mut self.cx, &mut self.rpc, &mut self.load);
+        }
+    }
+
+    /// Takes a fresh measurement of the disk. The memtables count as written, since they soon must be.
+    pub fn on_disk_usage(&mut self, mut usage: DiskUsage) {
+        self.cx.disk.space = Some(usage.space);
+        usage.space = usage
+            .space
+            .after(self.shards().map(Shard::unflushed_bytes).sum());
+        let level = usage.space.level_after(self.cx.disk_levels.of(self.cx.me));
+        self.cx.disk_levels.set(self.cx.me, level);
+        self.disk = Some(usage);
+    }
+}

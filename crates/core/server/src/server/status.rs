@@ -1,0 +1,114 @@
+//! What a server can say of itself.
+
+use std::{sync::Arc, time::Duration};
+
+use directory::{Directory, LogId, ReplicaState};
+use keys::{GroupTime, WallTime};
+
+use super::Server;
+use crate::{Counters, Health, LogStatus, ServerStatus, Slowness};
+
+impl Server {
+    pub fn health(&self) -> Health {
+        let health = self
+            .health_monitor
+            .health(self.ingress.has_nonces(), &self.cx, &self.rpc);
+        match (health, self.slowness()) {
+            _ if self.stopping_since.is_some() => Health::Stopping,
+            (Health::Healthy | Health::CutOff | Health::CatchingUp, Some(cause))
+                if self.slow.may_leave_routes =>
+            {
+                cause.into()
+            }
+            _ => health,
+        }
+    }
+
+    /// Why its neighbours find it slow, if they do. It may be in the routes all the same, if too many are out.
+    pub fn slowness(&self) -> Option<Slowness> {
+        self.slow.slowness()
+    }
+
+    pub fn counters(&self) -> &Counters {
+        &self.load.counters
+    }
+
+    /// `None` until it has been learnt.
+    pub fn time(&self) -> Option<GroupTime> {
+        self.cx.stamp().map(|stamp| stamp.time())
+    }
+
+    /// Names the span in which group time has been measured without a break. A blackout changes it.
+    pub fn era(&self) -> Option<u64> {
+        self.cx.stamp().map(|stamp| stamp.era.0)
+    }
+
+    /// What a report would be dated now. `None` until it has been learnt.
+    pub fn date(&self) -> Option<WallTime> {
+        self.cx.clock.date(self.cx.now)
+    }
+
+    /// The logs that are held here, as this server's replicas see them.
+    pub fn logs(&self) -> Vec<(LogId, LogStatus)> {
+        self.raft_groups
+            .iter()
+            .map(|(&log, raft_group)| (log, raft_group.status(&self.cx)))
+            .collect()
+    }
+
+    pub fn replicas(&self) -> Vec<ReplicaState> {
+        self.raft_groups
+            .values()
+            .map(|raft_group| raft_group.state(self.cx.now))
+            .collect()
+    }
+
+    pub fn directory(&self) -> &Arc<Directory> {
+        self.cx.directory()
+    }
+
+    /// What it tells the control group of itself.
+    pub fn status(&self) -> ServerStatus {
+        let health = self.health();
+        let fetching = self
+            .raft_groups
+            .iter()
+            .filter(|(_, raft_group)| raft_group.is_fetching())
+            .map(|(&log, _)| log);
+        let forked = self
+            .raft_groups
+            .iter()
+            .filter(|(_, raft_group)| raft_group.replica.has_forked())
+            .map(|(&log, _)| log);
+        let wall_clock = WallTime::from_unix(self.wall_clock().unwrap_or_default());
+        ServerStatus {
+            health,
+            version: env!("CARGO_PKG_VERSION").into(),
+            run: self.cx.run,
+            serves_queries: self.cx.gossip.may_serve_data(),
+            scrub: self.cx.disk.scrubbed.at(self.cx.now),
+            listed_ms_ago: self
+                .cx
+                .disk
+                .scrubbed
+                .listed_at
+                .map(|at| (self.cx.now - at).as_millis() as u64),
+            unreached: self.health_monitor.unreached(self.cx.now),
+            forked: forked.collect(),
+            can_use_archive: self.can_use_archive,
+            slow: self.slowness(),
+            shedding_ms: self.load.shedder.has_shed_for(self.cx.now).as_millis() as u64,
+            saved_series: self.saved_series,
+            fetching: fetching.collect(),
+            wall_clock,
+            time: self.time(),
+            disk: self.disk.clone(),
+        }
+    }
+
+    /// `None` until the first turn has ended.
+    pub(super) fn wall_clock(&self) -> Option<Duration> {
+        self.wall
+            .map(|(wall, read_at)| wall + self.cx.now.saturating_sub(read_at))
+    }
+}

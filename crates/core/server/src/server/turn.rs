@@ -1,0 +1,186 @@
+//! The end of a turn: forward, propose, tick, write and send, each if the batch timer says that it is due.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use directory::LogId;
+use replication::Replica;
+
+use super::Server;
+use crate::{Job, LogBatch, LogChange, Outbox, raft_group::RaftGroup, shard::Shard};
+
+impl Server {
+    /// Finishes the turn, and returns when the next is due if nothing arrives first. `wall` is the
+    /// time since 1970, by a clock that may be wrong.
+    pub fn end_turn(&mut self, now: Duration, wall: Duration, out: &mut Outbox) -> Duration {
+        self.cx.now = now;
+        self.wall = Some((wall, now));
+        self.cx.clock.set_ceiling(self.cx.gossip.directory(), wall);
+        self.cx.clock.end_turn(now);
+        self.follow_directory(out);
+        self.rpc.refresh_header(&self.cx);
+
+        let going = self.batch_timer.forwards(self.ingress.waiting(), &self.cx);
+        self.ingress
+            .forward(going, &self.cx, &mut self.rpc, &mut self.load.counters);
+        self.handle_messages_to_self(out);
+        if self.batch_timer.proposes(self.has_proposal(), &self.cx) {
+            self.raft_groups.values_mut().for_each(|raft_group| {
+                raft_group.propose(&mut self.cx, &mut self.rpc, &mut self.load, out)
+            });
+        }
+        if self.batch_timer.ticks(&self.cx, &self.load) {
+            self.tick(out);
+            self.handle_messages_to_self(out);
+        }
+        self.replicate(out);
+        self.cx.disk.flushes_unwritten = self.shards().map(Shard::memtables_flushing).sum();
+        self.cx.disk.bytes_unwritten = self.shards().map(Shard::bytes_flushing).sum();
+        self.slow
+            .end_turn(replicas(&self.raft_groups), &self.cx, &mut self.rpc);
+        // Verdicts for our own receiver go out in this turn.
+        self.handle_messages_to_self(out);
+
+        self.update_proofs(out);
+
+        let counters = &mut self.load.counters;
+        for (to, frame) in self.rpc.take_frames(&self.cx) {
+            counters.frames_sent += 1;
+            counters.frame_bytes_sent += frame.len() as u64;
+            out.frames.push((to, frame));
+        }
+        self.batch_timer
+            .plan_proposal(self.has_proposal(), &self.cx);
+        let due = self.batch_timer.next_turn(self.ingress.waiting());
+        self.slow.checks.ended_turn(due, now);
+        due
+    }
+
+    /// A datagram that arrives before this would only wait, so it need not wake anyone.
+    pub fn takes_datagrams_at(&self) -> Duration {
+        self.batch_timer.takes_datagrams_at(self.cx.now)
+    }
+
+    /// Nothing that arrives before this need wake anyone.
+    pub fn rests_until(&self) -> Duration {
+        self.batch_timer
+            .rests_until(self.ingress.waiting(), self.cx.now)
+    }
+
+    fn has_proposal(&self) -> bool {
+        self.shards().any(Shard::has_proposal)
+    }
+
+    /// Sends and writes what every replica has made ready.
+    fn replicate(&mut self, out: &mut Outbox) {
+        let number = self.last_batch + 1;
+        for (&log, raft_group) in &mut self.raft_groups {
+            if let Some(change) = raft_group.end_turn(
+                number,
+                &mut self.output,
+                &mut self.cx,
+                &mut self.rpc,
+                &mut self.load,
+                out,
+            ) {
+                self.changes.push((log, change));
+            }
+        }
+        if self.batch_timer.writes(!self.changes.is_empty(), &self.cx) {
+            self.last_batch = number;
+            self.slow.checks.disk.wrote(number, self.cx.now);
+            out.log = Some(LogBatch {
+                number,
+                changes: std::mem::take(&mut self.changes),
+            });
+        }
+    }
+
+    fn update_proofs(&mut self, out: &mut Outbox) {
+        let proofs = self
+            .raft_groups
+            .iter()
+            .filter_map(|(&log, raft_group)| Some((log, raft_group.replica.proof()?)));
+        if self
+            .proofs
+            .as_ref()
+            .is_none_or(|last| !proofs.clone().eq(last.iter().copied()))
+        {
+            self.proofs = Some(proofs.collect());
+            out.proofs.clone_from(&self.proofs);
+        }
+    }
+
+    fn tick(&mut self, out: &mut Outbox) {
+        let status = self.status();
+        if self.cx.stamp().is_none() {
+            let led = self
+                .raft_groups
+                .iter()
+                .filter(|(_, raft_group)| self.cx.holds_lease(&raft_group.replica));
+            let led = Vec::from_iter(led.map(|(&log, _)| log));
+            self.cx
+                .clock
+                .try_to_found(self.cx.gossip.directory(), &led, self.cx.now);
+        }
+        let is_behind = self
+            .raft_groups
+            .values()
+            .any(|raft_group| raft_group.replica.is_catching_up());
+        self.health_monitor
+            .await_answers(self.ingress.overdue_shards(self.cx.now), self.cx.now);
+        self.health_monitor.tick(
+            status,
+            is_behind,
+            &self.cx,
+            &mut self.rpc,
+            &self.load.shedder,
+        );
+        let is_isolated = self.health_monitor.isolation.is_isolated();
+        self.ingress.tick(
+            is_isolated,
+            &self.health_monitor.nearby,
+            &self.cx,
+            &mut self.rpc,
+            &mut self.load.counters,
+            out,
+        );
+        self.requests.tick(&self.cx, &mut self.rpc, out);
+        let oldest_write = self
+            .raft_groups
+            .values()
+            .filter_map(RaftGroup::oldest_write)
+            .min();
+        self.slow.tick(
+            replicas(&self.raft_groups),
+            oldest_write,
+            &self.cx,
+            &mut self.rpc,
+            &self.load,
+        );
+        for raft_group in self.raft_groups.values_mut() {
+            raft_group.tick(
+                self.stopping_since.is_some(),
+                &self.slow,
+                &mut self.cx,
+                &mut self.rpc,
+                &mut self.load,
+                out,
+            );
+        }
+
+        if self.health_monitor.directory_is_current(&self.cx) {
+            for (log, _) in self.raft_groups.extract_if(.., |_, raft_group| {
+                raft_group.may_be_discarded(&self.cx, &mut self.rpc)
+            }) {
+                self.changes.push((log, LogChange::Discard));
+                out.jobs.push(Job::Discard { log });
+            }
+        }
+    }
+}
+
+fn replicas(
+    raft_groups: &BTreeMap<LogId, RaftGroup>,
+) -> impl Iterator<Item = (LogId, &Replica)> + Clone {
+    raft_groups.iter().map(|(&log, it)| (log, &it.replica))
+}

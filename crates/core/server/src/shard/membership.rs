@@ -1,0 +1,55 @@
+//! Moves a shard's membership to the servers that the directory names.
+
+use std::time::Duration;
+
+use directory::LogId;
+use replication::Replica;
+
+use super::{Shard, state::ledger::Aim};
+use crate::{context::Context, messages::Call, rpc::Rpc};
+
+/// How often to tell the control group that a move is complete, until the directory shows it.
+const REPORT_SETTLED_EVERY: Duration = Duration::from_secs(1);
+
+impl Shard {
+    /// Moves the membership towards the committed aim. Not while another aim is on its way, or a
+    /// change made for the old one could land after the new one had been reported reached.
+    pub fn reconfigure(&mut self, replica: &mut Replica, cx: &Context, rpc: &mut Rpc) {
+        let is_latest = |aim: &Aim| {
+            self.leader
+                .as_ref()
+                .is_some_and(|leader| leader.ledger.aim == Some(*aim))
+        };
+        let Some(Aim { revision, target }) = self.state.ledger.aim.filter(is_latest) else {
+            return;
+        };
+        // Once the shard is whole again, no later leader could tell that it had been short.
+        if replica.is_short()
+            && self.state.ledger.unsafe_recoveries() < cx.layout().unsafe_recoveries.count
+        {
+            return;
+        }
+        let looks_moving = cx
+            .layout()
+            .placement(self.log())
+            .is_some_and(|placement| placement.is_moving() && placement.target == target);
+        if !replica.settled_on(target) {
+            self.history.on_reconfiguring();
+            replica.reconfigure(target);
+        } else if looks_moving
+            && self.history.has_moved_to(target, &self.state, replica)
+            && cx.now >= self.next_settled_report
+        {
+            self.next_settled_report = cx.now + REPORT_SETTLED_EVERY;
+            rpc.notify(
+                cx,
+                LogId::Control,
+                Call::Settled {
+                    shard: self.id,
+                    revision,
+                    at: replica.position(),
+                },
+            );
+        }
+    }
+}

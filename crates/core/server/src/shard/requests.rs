@@ -1,0 +1,120 @@
+//! Takes each request that reaches a shard's leader to its write path, its history or its reads.
+
+use replication::Replica;
+
+use super::{Shard, read::Read, state::Command};
+use crate::{
+    HistoryRead, Query,
+    context::Context,
+    load::Load,
+    messages::{Call, Reply, RequestBody, Requester, ResponseBody},
+    rpc::Rpc,
+};
+
+impl Shard {
+    /// Gives the question back if this replica cannot answer it.
+    pub fn on_peer_request(
+        &mut self,
+        requester: Requester,
+        body: RequestBody,
+        replica: &mut Replica,
+        cx: &Context,
+        rpc: &mut Rpc,
+        load: &mut Load,
+    ) -> Result<(), RequestBody> {
+        let (shard, log) = (self.id, self.log());
+        // With fewer than three voters, a leader is there only to repair the shard.
+        let Some((leader, view)) = self.as_leader(replica, cx).filter(|_| !replica.is_short())
+        else {
+            return Err(body);
+        };
+        let (id, call, time_left) = match body {
+            RequestBody::Call {
+                id,
+                call,
+                time_left,
+            } => (id, call, time_left),
+            RequestBody::Verdicts(batch) => {
+                if let Some(refusals) = leader.judge(requester, &batch, &view, cx, load) {
+                    rpc.respond(log, requester, refusals);
+                }
+                if leader.has_full_draft() {
+                    leader.propose(replica, cx, &mut load.counters);
+                }
+                return Ok(());
+            }
+        };
+        let query = match call {
+            Call::Query(query) => query,
+            Call::Register {
+                mut vehicles,
+                by_admin,
+            } => {
+                vehicles.retain(|(session, _)| session.shard() == shard);
+                let reply = leader.register(&vehicles, by_admin, &view);
+                leader.withhold(requester, ResponseBody::Reply { id, reply });
+                return Ok(());
+            }
+            Call::Inventory(inventory) => {
+                self.history
+                    .on_inventory(requester, *inventory, replica, cx.now);
+                return Ok(());
+            }
+            Call::Transferred { id, outcome } => {
+                self.history.on_transferred(id, outcome, cx.now);
+                return Ok(());
+            }
+            // The first such call begins it, and the operator repeats the call until it is answered.
+            Call::Compact { id: compaction } => {
+                if !leader.ledger.compactions.contains(&compaction) {
+                    leader.command(Command::Compact { id: compaction }, &view);
+                }
+                if self.history.has_compacted(compaction, &self.state) {
+                    rpc.reply(log, requester, id, Reply::Done);
+                }
+                return Ok(());
+            }
+            Call::MarkHistoryLost => {
+                if self.mark_history_lost(replica, cx, rpc) {
+                    rpc.reply(log, requester, id, Reply::Done);
+                }
+                return Ok(());
+            }
+            Call::Ping => {
+                rpc.reply(log, requester, id, Reply::Done);
+                return Ok(());
+            }
+            call => {
+                if let Some(reply) = leader.carry_out(&call, &view, cx) {
+                    leader.withhold(requester, ResponseBody::Reply { id, reply });
+                }
+                return Ok(());
+            }
+        };
+        let last_refusal = match query {
+            Query::Summary { session } => leader.refusals.last(session),
+            _ => None,
+        };
+        let deadline = cx.now
+            + time_left
+                .unwrap_or_default()
+                .min(HistoryRead::MAX_TIME_LEFT);
+        self.reads.admit(
+            Read {
+                requester,
+                call: id,
+                query,
+                last_refusal,
+                kept_from: None,
+                deadline,
+            },
+            self.state.timeline.end,
+            rpc,
+        );
+        // Someone is waiting for a query. The feed's readers ask again at once, so they keep to the batch interval.
+        if !matches!(query, Query::Feed { .. }) {
+            self.reads.request_read_index(replica);
+        }
+        Ok(())
+    }
+}

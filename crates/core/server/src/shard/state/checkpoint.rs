@@ -1,0 +1,18 @@
+//! A Raft group's snapshot, as it is saved and sent to peers.
+
+use bytes::Bytes;
+use replication::Checkpointed;
+use serde::{Deserialize, Serialize};
+
+/// Stands in for a log up to some index. It lists a shard's history, but needs none of it to be here.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Checkpoint {
+    pub at: Checkpointed,
+    /// Always 0 for the control group, which has no history.
+    pub flushes: u64,
+    /// The state machine, encoded, but for a shard's sessions.
+    pub state: Bytes,
+    /// A shard's sessions, in rows of one width.
+    #[serde(with = "super::snapshot_encoding")]
+    pub session_snapshot: Bytes,
+}

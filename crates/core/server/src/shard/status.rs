@@ -1,0 +1,54 @@
+//! What a shard's replica says of itself in `status`.
+
+use replication::Replica;
+
+use super::{
+    Shard, history,
+    state::{self, Index},
+    write::epochs::Epochs,
+};
+use crate::{LogStatus, ShardEvidence, context::Context};
+
+impl Shard {
+    pub fn describe(&self, status: &mut LogStatus, replica: &Replica, cx: &Context) {
+        let (ledger, schedule) = (&self.state.ledger, &cx.directory().schedule);
+        status.epoch = cx
+            .stamp()
+            .map(|stamp| Epochs::new(ledger, 0, schedule, stamp.time()).current());
+        let as_of_last_flush =
+            state::session_snapshot::rows(self.memtable.session_snapshot()).len();
+        status.sessions = self
+            .index
+            .as_ref()
+            .map_or(as_of_last_flush, Index::sessions) as u64;
+        status.out_of_space = self.low_disk.refuses_reports;
+        status.reports = self.state.reports;
+        status.last_rekey = ledger.rekeys.back().copied();
+        let view = self.history_view(replica, cx);
+        status.archive = self.history.archive_progress(&view);
+        status.history = self.history.status(&view);
+        status.evidence = self.evidence(&view);
+    }
+
+    fn evidence(&self, view: &history::View<'_>) -> Option<ShardEvidence> {
+        let (leader, history, now) = (
+            self.leader.as_ref()?,
+            self.history.evidence(view)?,
+            view.now,
+        );
+        let (admission, (probe, probed_at)) = (&leader.admission, leader.probes.check(now));
+        let (local_read, read_at) = history.local_read;
+        let (archive_read, archive_read_at) = history.archive_read;
+        Some(ShardEvidence {
+            probe,
+            probe_refusal: leader.probes.refusal,
+            backlogs_refused_ms: admission.backlogs_refused_for(now).as_millis() as u64,
+            flushes_stuck_ms: admission.flushes_stuck_for(now).as_millis() as u64,
+            local_read,
+            archive_read,
+            age_ms: (now - probed_at.min(read_at)).as_millis() as u64,
+            archive_age_ms: (now - archive_read_at).as_millis() as u64,
+            census: history.census,
+        })
+    }
+}

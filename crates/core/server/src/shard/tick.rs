@@ -1,0 +1,107 @@
+//! What a shard does with the passing of time: the commands that its leader drafts without being asked.
+
+use replication::Replica;
+
+use super::{
+    Shard,
+    state::{Command, Index, ledger::Aim},
+};
+use crate::{
+    Outbox,
+    context::{Context, LowDiskPolicy},
+    load::Load,
+    rpc::Rpc,
+};
+
+/// A server's replicas share one log, whose files cannot be reused while a quiet shard has entries in
+/// them. So a leader asks for a flush once its server has applied this many flushes' worth since the last.
+const FLUSH_AFTER_OTHERS: u64 = directory::REPLICAS as u64 + 1;
+
+impl Shard {
+    /// Call before proposing.
+    pub fn tick(
+        &mut self,
+        replica: &Replica,
+        cx: &Context,
+        rpc: &mut Rpc,
+        load: &Load,
+        out: &mut Outbox,
+    ) {
+        self.tick_leader(replica, cx, load);
+        self.tick_history(replica, cx, rpc, out);
+        if let Some((leader, view)) = self.as_leader(replica, cx)
+            && !replica.is_short()
+        {
+            leader.update_admission(&view);
+            if leader.probes.is_due(view.time) {
+                let outcome = leader.probe(&view, cx);
+                leader.probes.on_tried(outcome, view.time, view.now);
+            }
+        }
+    }
+
+    fn tick_leader(&mut self, replica: &Replica, cx: &Context, load: &Load) {
+        let log = self.log();
+        self.low_disk = match self.leader {
+            Some(_) => cx.disk_levels.policy(|| replica.status(cx.now)),
+            None => LowDiskPolicy::default(),
+        };
+        self.reads.drop_the_late(cx.now);
+        // Making room in the log and expiring both force a flush, and can wait for those of reports.
+        let may_force_a_flush = !self.history.are_flushes_queued();
+        if may_force_a_flush
+            && self.is_in_the_logs_way(cx, load)
+            && let Some((leader, view)) = self.as_leader(replica, cx)
+        {
+            leader.command(Command::Flush, &view);
+            self.applied_at_last_flush = load.bytes_applied;
+        }
+        let extra_eighths = self
+            .memtable
+            .extra_eighths_for(self.index.as_ref().map_or(0, Index::sessions));
+        let Some((leader, view)) = self.as_leader(replica, cx) else {
+            return;
+        };
+        leader.judge_overdue(&view, cx);
+        leader.retire_tickets(&view);
+        if extra_eighths != leader.ledger.flush_extra_eighths {
+            leader.command(Command::ResizeFlushes { extra_eighths }, &view);
+        }
+        leader.meter.tick(cx.directory().quota, cx.now);
+        if replica.is_short() {
+            leader.allow_for_loss(&view, cx);
+        }
+        // The calendar knows of a blackout only once the new era has committed.
+        if let Some(retention) = &cx.directory().retention
+            && may_force_a_flush
+            && view.state.ledger.era == leader.ledger.era
+            // A thief's retention must not reach reports that have yet to come.
+            && retention.expire_before <= view.time
+            && let before = view.state.calendar.expire_before(retention, view.time)
+            && before > leader.ledger.expire_before
+            && view.state.timeline.holds_reports()
+        {
+            leader.command(Command::Expire { before }, &view);
+        }
+        let Some(placement) = cx.layout().placement(log) else {
+            return;
+        };
+        let (revision, target) = (placement.revision, placement.target);
+        // A control group that has lost entries to an unsafe recovery may give one revision a second target.
+        if leader.ledger.aim.map_or(revision > 0, |aim| {
+            revision >= aim.revision && aim != Aim { revision, target }
+        }) {
+            assert!(
+                cx.layout().is_spread(&target),
+                "{log} was aimed at servers whose majority may be in one site"
+            );
+            leader.command(Command::Aim(Aim { revision, target }), &view);
+        }
+    }
+
+    fn is_in_the_logs_way(&self, cx: &Context, load: &Load) -> bool {
+        let applied_since_flush = load.bytes_applied - self.applied_at_last_flush;
+        applied_since_flush >= FLUSH_AFTER_OTHERS * cx.directory().flush_bytes as u64
+            && self.memtable.is_worth_a_flush()
+    }
+}
