@@ -3,8 +3,8 @@
 
 Usage: credentials.py < credentials.json > credentials.bin
 
-A vehicle that made its own key pair has no private key in the file. Its place is then zeros, for the firmware to fill
-unless the key is in a secure element.
+A vehicle that made its own key pair has no private key in the file. Its place is then zeros, for the
+firmware to fill unless the key is in a secure element.
 """
 
 import json

@@ -1,4 +1,7 @@
-"""Runs the one SQL query in a guide, in the current folder, and prints its rows. Usage: check_guides.py GUIDE"""
+"""Runs the one SQL query in a guide, in the current folder, and prints its rows.
+
+Usage: check_guides.py GUIDE
+"""
 
 import re
 import sys

@@ -5,7 +5,7 @@ import sys
 import duckdb
 
 reports = duckdb.read_parquet(f"{sys.argv[1]}/group-*/shard-*/*.parquet", filename=True)
-# An upload that was overtaken may leave a second copy of some reports for an hour, so they are counted by seq.
+# An overtaken upload may leave a second copy of some reports for an hour, so they are counted by seq.
 duckdb.sql("""
     SELECT regexp_extract(filename, 'group-[0-9a-f]{16}') AS "group",
            printf('%016x', session) AS session,

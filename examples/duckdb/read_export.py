@@ -14,4 +14,6 @@ vehicles = duckdb.sql("""
     FROM reports GROUP BY session ORDER BY reports DESC, session
 """)
 vehicles.limit(5).show(max_width=200)
-sys.exit(0 if vehicles.aggregate("bool_and(whole)").fetchall()[0][0] else "some reports are missing or repeated")
+sys.exit(
+    0 if vehicles.aggregate("bool_and(whole)").fetchall()[0][0] else "some reports are missing or repeated"
+)

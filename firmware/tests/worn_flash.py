@@ -1,6 +1,7 @@
 """Fills the C library's outbox out of coverage, lets its flash age, and checks what a real group then saves.
 
-Usage: worn_flash.py WRENFIELD HOST:PORT SEND FOLDER, where SEND is the Linux example linked with worn_flash.c.
+Usage: worn_flash.py WRENFIELD HOST:PORT SEND FOLDER
+SEND is the Linux example linked with worn_flash.c.
 """
 
 import os
@@ -23,7 +24,11 @@ class Van:
     """It has had one report saved, and holds the rest."""
 
     def __init__(self, name, **faults):
-        self.name, self.credentials, self.flash = name, Path(folder, f"{name}.bin"), Path(folder, f"{name}.flash")
+        self.name, self.credentials, self.flash = (
+            name,
+            Path(folder, f"{name}.bin"),
+            Path(folder, f"{name}.flash"),
+        )
         output(wrenfield, "enroll", name)
         enrolled = Path(os.environ["WRENFIELD_DIR"], "vehicles", name, "credentials.json").read_bytes()
         self.credentials.write_bytes(output(Path(__file__).parent.parent / "credentials.py", input=enrolled))
@@ -45,7 +50,9 @@ class Van:
     def start(self, to, faults):
         environment = os.environ | {name: str(value) for name, value in faults.items()}
         command = [program, self.credentials, self.flash, *map(str, to)]
-        return subprocess.Popen(command, stdin=subprocess.PIPE, stderr=subprocess.PIPE, text=True, env=environment)
+        return subprocess.Popen(
+            command, stdin=subprocess.PIPE, stderr=subprocess.PIPE, text=True, env=environment
+        )
 
     def send(self, reports, **faults):
         van = self.start(address.rsplit(":", 1), faults)
@@ -65,8 +72,12 @@ class Van:
         warnings = self.send(["the next day"], **faults)
         assert warning in warnings and ("lost" in warnings) == bool(lost), warnings
         saved = output(wrenfield, "query", self.name, text=True).splitlines()
-        assert saved == [report for number, report in enumerate(REPORTS) if number not in lost] + ["the next day"]
-        print(f"{self.name}: the group saved {len(saved) - 1} of {len(REPORTS)} reports, once each and in order")
+        assert saved == [report for number, report in enumerate(REPORTS) if number not in lost] + [
+            "the next day"
+        ]
+        print(
+            f"{self.name}: the group saved {len(saved) - 1} of {len(REPORTS)} reports, once each and in order"
+        )
 
 
 van = Van("flipped-bit-in-every-sector")
@@ -94,7 +105,10 @@ van.send([])
 saved, later = [f"saved {number}" for number in range(5)], [f"later {number}" for number in range(9)]
 van.send(saved)
 contents = bytearray(van.flash.read_bytes())
-start, end = contents.index(b"saved 0") - HEADER_BYTES, contents.index(b"saved 4") + 7 + 8 + 44  # And the mark.
+start, end = (
+    contents.index(b"saved 0") - HEADER_BYTES,
+    contents.index(b"saved 4") + 7 + 8 + 44,
+)  # And the mark.
 contents[start:end] = bytes(end - start)
 van.flash.write_bytes(contents)
 van.keep(later)

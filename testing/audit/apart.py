@@ -53,7 +53,9 @@ def main():
     watching.add_argument(
         "--router", metavar="HOST", help="run the group's router, here, and send through it"
     )
-    watching.add_argument("--bulk-senders", type=int, default=30, help="vehicles that send up to 30 KiB a second")
+    watching.add_argument(
+        "--bulk-senders", type=int, default=30, help="vehicles that send up to 30 KiB a second"
+    )
     step(judge, "out").add_argument("notes", type=Path, nargs="+", help="each machine's folder of notes")
     options = parser.parse_args()
     return options.function(options)

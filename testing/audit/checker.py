@@ -12,6 +12,7 @@ from os.path import commonprefix
 
 from group import shard_of
 from record import (
+    Abandoned,
     Answered,
     BlackedOut,
     Disks,
@@ -30,7 +31,6 @@ from record import (
     Tried,
     Verdict,
     Welcomed,
-    Abandoned,
 )
 from wire import CLOCK_BYTES, DETAILS_BYTES, Outcome, Position
 

@@ -6,6 +6,7 @@ from itertools import pairwise
 from checker import ACK_TIMEOUT_S, OLD_KEY_LIMIT_S, Checker
 from group import shard_of
 from record import (
+    Abandoned,
     Answered,
     BlackedOut,
     Disks,
@@ -21,7 +22,6 @@ from record import (
     Revoked,
     Sent,
     Verdict,
-    Abandoned,
 )
 from wire import Outcome, Position
 
@@ -112,7 +112,7 @@ def a_period_ended_earlier(record):
 
 
 def a_rekey_returned_earlier(record):
-    """Timed from the last report saved before it, since none may be for many seconds before an unsafe recovery."""
+    """Timed from the last report saved, since an unsafe recovery may follow many seconds with none."""
     rekey, checker = last(record[Rekeyed]), Checker(record)
     saves = (a for a in record[Answered] if a.ack.saved_now and a.at < rekey.began)
     answer = last(a for a in saves if checker.grants[a.ticket].clock.epoch.step == a.ack.answers.epoch.step)

@@ -122,7 +122,7 @@ def safe_to(found, dice):
 
 
 def advice(found, dice):
-    """An empty initial voter starts before most others, and must not take the initial voters for the voters."""
+    """An empty initial voter starts before most others, and must not take the old voters for the new."""
     stage, _ = with_a_past(found, dice, can_lose_power=True)
     faults, group = stage.faults, stage.group
     initial_voter, other_initial_voter, newcomer, *_ = group.servers

@@ -119,5 +119,7 @@ def failovers(found, dice):
         stage.expect_progress("after its heir failed too")
         stage.recover()
     for asleep_s in (0.3, 0.5, 0.8, 2):  # about as long as its followers wait
-        stage.read_as_it_wakes(group.leader_of(stage.bulk_senders[0].session), lambda s=asleep_s: sleep(s - 0.3))
+        stage.read_as_it_wakes(
+            group.leader_of(stage.bulk_senders[0].session), lambda s=asleep_s: sleep(s - 0.3)
+        )
     stage.recover()

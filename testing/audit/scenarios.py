@@ -1,4 +1,6 @@
-"""What is done to each group. Only those that end in an unsafe recovery lose more than two disks between repairs.
+"""What is done to each group.
+
+Only those that end in an unsafe recovery lose more than two disks between repairs.
 
 Each takes a function that founds a group and puts it under load, and a seeded source of choices.
 """

@@ -7,7 +7,7 @@ from time import sleep
 from api import Connection
 from group import shard_of, wait_until
 from pasts import with_a_past
-from record import Answered, Granted, Abandoned
+from record import Abandoned, Answered, Granted
 
 PERIOD_S = 45
 HOARDING_S = 8
@@ -138,7 +138,9 @@ def lost_coded(found, dice):
         path = f"/v1/sessions/{session:016x}/reports"
         status = wait_until("an answer", lambda p=path: {connection.call("GET", p)[0]} & {200, 410}).pop()
         is_named = any(first <= session <= last for first, last in named)
-        stage.tried("unsafe recovery", status == 200 or is_named, f"session {session:016x} is whole, or is named")
+        stage.tried(
+            "unsafe recovery", status == 200 or is_named, f"session {session:016x} is whole, or is named"
+        )
         if status == 200:  # the checker holds these to the whole history, so a short answer fails
             for read in filter(None, (connection.read(session, limit=1), connection.read(session))):
                 stage.record.add(read)

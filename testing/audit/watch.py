@@ -4,11 +4,11 @@ import random
 import time
 
 from api import Connection, Reader, tls_context
-from drivers import Equivocator, BulkSender, Hoarder, Honest, Straggler
+from drivers import BulkSender, Equivocator, Hoarder, Honest, Straggler
 from feed import Feed
 from fleet import Fleet
 from group import asking, shard_of, wait_until
-from record import Fault, Fed, History, Rekeyed, Revoked, Tried, Abandoned
+from record import Abandoned, Fault, Fed, History, Rekeyed, Revoked, Tried
 
 MAX_READERS = 7
 
@@ -22,7 +22,8 @@ class Watch:
         self.group, self.record = group, record
         self.reader_tls = tls_context(group.dir / "reader", group.dir / "reader")
         self._enrolled = self._series = 0
-        self.lost_beginnings = {}  # by session: reports that were read before an unsafe recovery named them as lost
+        # By session: reports that were read before an unsafe recovery named them as lost.
+        self.lost_beginnings = {}
         self.honest = [Honest(self.enroll(), record, reboots) for _ in range(honest)]
         self.stragglers = [Straggler(self.enroll(), record) for _ in range(stragglers)]
         equivocators = [Equivocator(self.enroll(), record) for _ in range(equivocators)]
@@ -167,7 +168,9 @@ class Watch:
             if beginning := self.lost_beginnings.get(session):
                 left = [(seq, report) for seq, report in reports if seq < len(beginning)]
                 in_order = left == sorted(set(left) & set(beginning))
-                self.tried("unsafe recovery", in_order, "the feed gives what is left of lost history in order")
+                self.tried(
+                    "unsafe recovery", in_order, "the feed gives what is left of lost history in order"
+                )
                 reports = beginning + reports[len(left) :]
             self.record.add(Fed(time.monotonic(), session, reports))
 

@@ -1,6 +1,9 @@
-"""Boots the tracker in QEMU, plays its modem, and has a real group save its reports through a flap, a rekey and a reset.
+"""Boots the tracker in QEMU, plays its modem, and has a real group save its reports.
 
-Usage: road_test.py WRENFIELD HOST:PORT IMAGE.ELF NAME CREDENTIALS.BIN [KEY.PEM], for a running group that has enrolled NAME.
+They must survive a flap, a rekey and a reset.
+
+Usage: road_test.py WRENFIELD HOST:PORT IMAGE.ELF NAME CREDENTIALS.BIN [KEY.PEM]
+The group must be running, and have enrolled NAME.
 Given a private key, it also plays a secure element that holds it.
 """
 
@@ -29,7 +32,16 @@ class Tracker:
         qemu += ["-device", f"loader,file={credentials},addr=0x21000000,force-raw=on"]
         for name, (_, theirs) in ports.items():
             qemu += ["-chardev", f"socket,id={name},fd={theirs.fileno()}"]
-        qemu += ["-serial", "chardev:console", "-serial", "chardev:modem", "-serial", "chardev:element", "-mon", "monitor"]
+        qemu += [
+            "-serial",
+            "chardev:console",
+            "-serial",
+            "chardev:modem",
+            "-serial",
+            "chardev:element",
+            "-mon",
+            "monitor",
+        ]
         process = subprocess.Popen(qemu, pass_fds=[theirs.fileno() for _, theirs in ports.values()])
         atexit.register(process.kill)
 
@@ -50,7 +62,17 @@ class Tracker:
             if self.agreements in (2, 4):
                 self.element.sendall(b"\0")
                 continue
-            derive = ["openssl", "pkeyutl", "-derive", "-inkey", *element_key, "-peerform", "der", "-peerkey", "/dev/stdin"]
+            derive = [
+                "openssl",
+                "pkeyutl",
+                "-derive",
+                "-inkey",
+                *element_key,
+                "-peerform",
+                "der",
+                "-peerkey",
+                "/dev/stdin",
+            ]
             self.element.sendall(b"\1" + subprocess.check_output(derive, input=X25519_DER_PREFIX + peer))
 
     def uplink(self):
@@ -63,7 +85,9 @@ class Tracker:
     def downlink(self):
         while datagram := self.radio.recv(4096):
             if self.hears:
-                self.modem.sendall(datagram.replace(b"\xdb", b"\xdb\xdd").replace(b"\xc0", b"\xdb\xdc") + b"\xc0")
+                self.modem.sendall(
+                    datagram.replace(b"\xdb", b"\xdb\xdd").replace(b"\xc0", b"\xdb\xdc") + b"\xc0"
+                )
 
     def wait_for(self, wanted):
         """Returns the number that the tracker says with that word."""
