@@ -66,6 +66,8 @@ pub use self::archive::{ArchiveInspection, ArchiveListing};
 use ::archive::Store;
 pub use copy::{CopySource, Dial, Stream};
 use directory::{Directory, DiskUsage};
+#[cfg(fuzzing)]
+pub use disk::checksummed::VERSION as FILE_VERSION;
 pub use disk::data_dir::DataDir;
 pub use disk::proof_file::ProofFile;
 pub use error::{Failure, OpenError};

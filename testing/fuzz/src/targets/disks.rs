@@ -8,7 +8,7 @@ use std::{
 };
 
 use directory::{LogId, Manifest, Milestone, ServerId};
-use segments::Folder;
+use ::segments::Folder;
 use serde::Serialize;
 use server::{Checkpoint, Done, HistoryRead, Job, Kept, Lookup, ReadMessage, ReadReply};
 use storage::{DataDir, Dial, Event, OpenError, Storage};
@@ -33,7 +33,7 @@ pub const COPY_REQUEST: Target = Target {
             );
             write_in(
                 &folder,
-                &format!("shards/0/{}", segments::file_name(segments::PIECE)),
+                &format!("shards/0/{}", ::segments::file_name(segments::PIECE)),
                 &segments::VALID,
             );
             let storage = open(&data_dir, no_peers()).unwrap().0;
@@ -110,7 +110,7 @@ pub const COPY_REPLY: Target = Target {
         let path = scratch();
         write_in(
             &path,
-            &segments::file_name(segments::PIECE),
+            &::segments::file_name(segments::PIECE),
             &segments::VALID,
         );
         let description = Folder::open(path.path(), SHARD, Box::new(drop))
@@ -276,7 +276,7 @@ fn postcard(value: &impl Serialize) -> Vec<u8> {
 
 /// Puts storage's version and checksum around `value`.
 fn with_checksum(value: &[u8]) -> Vec<u8> {
-    let checked = [&7u32.to_le_bytes(), value].concat();
+    let checked = [&storage::FILE_VERSION.to_le_bytes(), value].concat();
     [&checked[..], &xxh3_64(&checked).to_le_bytes()].concat()
 }
 

@@ -75,6 +75,18 @@ fn empty(group: &Group, server: u16) {
     fs::remove_dir_all(group.paths.data_dir(ServerId(server))).unwrap();
 }
 
+fn assert_survives_a_wipe_once_it_is_safe(group: &Group, server: u16, reports: &[String]) {
+    assert_mentions(
+        &group.run(&format!("safe-to wipe {server} --wait")),
+        &["safe to wipe"],
+    );
+    empty(group, server);
+    let _restarted = group.start_server(server);
+
+    assert_eq!(ask(group, "status --wait").0, 0);
+    assert!(group.query("lorry") == reports);
+}
+
 #[test]
 fn files_that_vanish_from_two_servers_are_rebuilt_before_a_third_is_safe_to_wipe() {
     let group = Group::new();
@@ -85,15 +97,7 @@ fn files_that_vanish_from_two_servers_are_rebuilt_before_a_third_is_safe_to_wipe
         .iter()
         .flat_map(|id| group.segments(*id, shard))
         .for_each(|it| fs::remove_file(it).unwrap());
-    assert_mentions(
-        &group.run(&format!("safe-to wipe {third} --wait")),
-        &["safe to wipe"],
-    );
-    empty(&group, third);
-    let _restarted = group.start_server(third);
-
-    assert_eq!(ask(&group, "status --wait").0, 0);
-    assert!(group.query("lorry") == reports);
+    assert_survives_a_wipe_once_it_is_safe(&group, third, &reports);
 }
 
 /// No query, and so no sampled read, ever opens parity.
@@ -116,15 +120,7 @@ fn parity_that_is_cut_short_on_two_servers_is_rebuilt_before_a_third_is_safe_to_
             .set_len(1000)
             .unwrap();
     }
-    assert_mentions(
-        &group.run(&format!("safe-to wipe {third} --wait")),
-        &["safe to wipe"],
-    );
-    empty(&group, third);
-    let _restarted = group.start_server(third);
-
-    assert_eq!(ask(&group, "status --wait").0, 0);
-    assert!(group.query("lorry") == reports);
+    assert_survives_a_wipe_once_it_is_safe(&group, third, &reports);
 }
 
 #[test]
