@@ -7,7 +7,7 @@
 //! together and syncs them once.
 //!
 //! Reports for a far site's shards are the slowest of all, and miss the proposal that they were sent
-//! for. So they may have a quicker batch interval of their own. At the brief's 833 reports a second:
+//! for. So they may have a quicker batch interval of their own. At the design's 833 reports a second:
 //!
 //! ```text
 //! 0 ms          5         10                 25            30        35                 50

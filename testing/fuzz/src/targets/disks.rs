@@ -7,8 +7,8 @@ use std::{
     time::Duration,
 };
 
-use directory::{LogId, Manifest, Milestone, ServerId};
 use ::segments::Folder;
+use directory::{LogId, Manifest, Milestone, ServerId};
 use serde::Serialize;
 use server::{Checkpoint, Done, HistoryRead, Job, Kept, Lookup, ReadMessage, ReadReply};
 use storage::{DataDir, Dial, Event, OpenError, Storage};
