@@ -28,8 +28,7 @@ use rand::SeedableRng;
 use rand_chacha::ChaCha12Rng;
 use read::{Reads, feed::Feed};
 use replication::Replica;
-use state::{Index, Memtable, entry::Records};
-use state::{State, decompress};
+use state::{Index, Memtable, State, compression::position_of};
 use wire::ShardId;
 
 use write::{
@@ -153,9 +152,7 @@ impl Shard {
     /// Whether to leave out the entries that `message` carries. Positions never fall, so one that this clock will
     /// not follow would hold the shard in that millisecond for good, and the feed gives only those that are over.
     pub fn refuses(&self, message: &replication::Message, cx: &Context) -> bool {
-        let mut positions = message
-            .proposals()
-            .filter_map(|it| Some(Records::of(&decompress(it)?)?.time));
+        let mut positions = message.proposals().filter_map(position_of);
         // Only entries cost memory. Heartbeats are still answered, since they confirm queries.
         message.has_entries() && self.is_swamped(cx)
             || positions.any(|it| cx.clock.is_above_ceiling(it))

@@ -26,7 +26,7 @@ use crate::{
 
 const VERSION: u8 = 8;
 const TIME_ENDS_AT: usize = 1 + 8;
-const HEADER_BYTES: usize = TIME_ENDS_AT + 8 + 4;
+pub(super) const HEADER_BYTES: usize = TIME_ENDS_AT + 8 + 4;
 
 /// More than group time differs by between continents, so that a change of leader changes no offset.
 const MAX_DATE_ERROR: Duration = Duration::from_millis(250);
