@@ -101,7 +101,12 @@ impl Shard {
         let (entry, effects) = self.state.apply(entry);
         let number = self.memtable.push(entry.clone());
         if let Some(index) = &mut self.index {
-            index.add(number, &entry);
+            // A deposed leader's judgements may not be what its successor committed.
+            let leader = self
+                .leader
+                .as_ref()
+                .filter(|it| replica.leading() == Some(it.term));
+            index.add(number, &entry, |id| leader?.judged_position(id));
         }
         load.bytes_applied += entry.len() as u64;
         load.reports_applied += self.state.reports - reports_before;

@@ -145,18 +145,29 @@ impl<'a> Merge<'a> {
         let record = entry.next_committed()?;
         prefetch(entry.rest.get(..PREFETCH_BYTES).unwrap_or(entry.rest));
         match head(place, entry) {
-            Some(next) => *first = next,
+            Some(next) => {
+                *first = next;
+                drop(first);
+            }
             None => drop(PeekMut::pop(first)),
         }
-        Some((record, entry.time, entry.offset))
+        let taken = (record, entry.time, entry.offset);
+        // So many entries do not fit in the nearest cache. The next record comes while this one is hashed.
+        if let Some(Reverse(next)) = self.heads.peek() {
+            let rest = self.entries[*next as u64 as usize].rest;
+            prefetch(rest.get(..PREFETCH_BYTES).unwrap_or(rest));
+        }
+        Some(taken)
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use std::collections::BTreeMap;
+
     use directory::ServerId;
     use rand::{Rng, SeedableRng};
-    use wire::{Generation, ShardId};
+    use wire::{Generation, Position, ShardId};
 
     use super::*;
     use crate::shard::state::{Command, Index, Memtable, Run, entry::Draft};
@@ -170,7 +181,7 @@ mod tests {
         let mut memtable = Memtable::new(ShardId(0), usize::MAX, None);
         let mut leader = Index::of(&memtable);
         let (mut next, mut run) = ([0; SESSIONS as usize], Vec::new());
-        let mut waiting = Vec::new();
+        let (mut waiting, mut judged) = (Vec::new(), BTreeMap::<_, Position>::new());
         for second in 1..=200 {
             let mut draft = Draft::after(GroupTime(second * 1000 - 1), ClockOffset(0));
             for _ in 0..rng.random_range(1..20) {
@@ -188,6 +199,8 @@ mod tests {
                         *next += count;
                         let payload = rng.random::<[u8; 9]>();
                         let reports = Run::pack((0..count).map(|_| &payload[..]), &mut run);
+                        let position = judged.entry(session).or_default();
+                        *position = reports.fold(*position, Position::after);
                         Record::Reports {
                             session,
                             first_seq: *next - count,
@@ -199,7 +212,9 @@ mod tests {
                 draft.push(&record);
             }
             let entry = draft.finish();
-            leader.add(memtable.push(entry.clone()), &entry);
+            leader.add(memtable.push(entry.clone()), &entry, |id| {
+                judged.get(&id).copied()
+            });
 
             if rng.random_ratio(1, 4) {
                 let (at, state, session_snapshot) = Default::default();

@@ -6,7 +6,7 @@
 
 use std::{collections::VecDeque, ops::Range};
 
-use wire::SessionId;
+use wire::{Position, SessionId};
 
 use super::{
     entry::{Record, Records},
@@ -62,18 +62,24 @@ impl Index {
         }
         memtable
             .entries()
-            .for_each(|(number, entry)| index.add(number, entry));
+            .for_each(|(number, entry)| index.add(number, entry, |_| None));
         index
     }
 
-    pub fn add(&mut self, number: u32, entry: &[u8]) {
+    /// `judged` gives the latest position that this leader has worked out for a session, if the entry is its own.
+    pub fn add(
+        &mut self,
+        number: u32,
+        entry: &[u8],
+        judged: impl Fn(SessionId) -> Option<Position>,
+    ) {
         prefetch(entry);
         let time = Records::of(entry).expect("it was applied").time;
         self.prefetch(Records::placed_in(entry).filter_map(|(_, record)| record.session()));
         for (offset, record) in Records::placed_in(entry) {
             let Some(id) = record.session() else { continue };
             let (session, last) = self.sessions.get_or_add(id);
-            session.apply(&record, time);
+            session.apply_judged(&record, time, judged(id));
             if let Record::Reports { .. } = record {
                 self.places.push_back(Place {
                     entry: number,

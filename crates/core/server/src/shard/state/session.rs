@@ -48,6 +48,13 @@ impl Session {
     /// this replica's state would be wrong, and to go on would spread that.
     #[inline]
     pub fn apply(&mut self, record: &Record<'_>, time: GroupTime) {
+        self.apply_judged(record, time, None);
+    }
+
+    /// Like [`Self::apply`], for the leader that accepted the record. `judged` is a position that it worked out for
+    /// this session. If the record's reports end there, they are not hashed again.
+    #[inline]
+    pub fn apply_judged(&mut self, record: &Record<'_>, time: GroupTime, judged: Option<Position>) {
         match *record {
             Record::Reports {
                 session,
@@ -60,7 +67,9 @@ impl Session {
                     { self.position.next },
                     "session {session} would have a gap or a repeat"
                 );
-                self.position = reports.fold(self.position, Position::after);
+                self.position = judged
+                    .filter(|judged| judged.next == first_seq + reports.count() as u64)
+                    .unwrap_or_else(|| reports.fold(self.position, Position::after));
                 (self.via, self.heard_s) = (via.0, (time.0 / 1000) as u32);
             }
             Record::Open {

@@ -584,6 +584,11 @@ impl Leader {
             .unwrap_or_default()
     }
 
+    /// Where the session will stand, if it has changes that have yet to be released.
+    pub fn judged_position(&self, id: SessionId) -> Option<wire::Position> {
+        self.sessions.get(&id).map(|(session, _)| session.position)
+    }
+
     fn change(&mut self, id: SessionId, session: Session) {
         self.sessions
             .insert(id, (session, self.withheld.next.draft));

@@ -56,8 +56,12 @@ impl Meter {
         let (count, bytes) = reports.fold((0, 0), |(count, bytes), report| {
             (count + 1, bytes + report.len())
         });
-        let full_at = self.full_at.entry(session).or_default();
-        *full_at = now.max(*full_at) + self.quota.cost(count, bytes as u32);
+        let cost = self.quota.cost(count, bytes as u32);
+        // A usual vehicle's bucket is new. To insert a default and read it back would wait for memory.
+        self.full_at
+            .entry(session)
+            .and_modify(|full_at| *full_at = now.max(*full_at) + cost)
+            .or_insert(now + cost);
     }
 
     /// How long the session must wait for another ticket, if it has used too many.
