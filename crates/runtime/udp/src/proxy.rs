@@ -156,8 +156,17 @@ pub struct Encoded {
 }
 
 impl Encoded {
-    /// Ends the header with a no-op extension, whose value is `zeros` bytes that the caller must add.
-    pub fn pad(&mut self, zeros: u8) {
+    /// Makes the header as much longer as `payload` is shorter than usual, so that most datagrams have one size and
+    /// can share a send (`UDP_SEGMENT`). Returns the zeros, which the caller must put between the two.
+    pub fn pad_for(&mut self, payload: &[u8]) -> &'static [u8] {
+        const USUAL_BYTES: usize = u8::MAX as usize;
+        let zeros = &[0; USUAL_BYTES][payload.len().min(USUAL_BYTES)..];
+        self.pad(zeros.len() as u8);
+        zeros
+    }
+
+    /// Ends the header with a no-op extension, whose value is `zeros` bytes.
+    fn pad(&mut self, zeros: u8) {
         self.append(&[&[NO_OP, 0, zeros]]);
         let length = (self.length - FIXED_BYTES) as u16 + u16::from(zeros);
         self.bytes[FIXED_BYTES - 2..FIXED_BYTES].copy_from_slice(&length.to_be_bytes());

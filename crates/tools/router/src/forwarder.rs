@@ -33,6 +33,8 @@ const GATHER: Duration = Duration::from_micros(500);
 const MAX_QUEUE_AGE: Duration = Duration::from_millis(150);
 /// One batch of requests can hold 64 datagrams in each slot, whose replies may come one by one.
 const MAX_REPLY_BATCHES: usize = 64;
+/// From this many requests in a batch, several are likely to be for the same server.
+const PAD_FROM_REQUESTS: usize = 16;
 /// How soon an idle thread notices that the router is stopping.
 const LONGEST_SLEEP: Duration = Duration::from_millis(200);
 
@@ -131,8 +133,10 @@ impl Forwarder {
             }
         }
 
-        largest = largest.max(self.vehicles.receive(&mut self.incoming)?);
-        self.relay(shared, Switch::on_request);
+        let requests = self.vehicles.receive(&mut self.incoming)?;
+        self.relay(shared, |switch, datagram, table, now| {
+            switch.on_request(datagram, requests >= PAD_FROM_REQUESTS, table, now);
+        });
         let now = shared.now();
         let since = self.backed_up_since.unwrap_or(now);
         self.backed_up_since = self.incoming.is_full().then_some(since);
@@ -143,7 +147,7 @@ impl Forwarder {
         {
             self.drop_requests(shared)?;
         }
-        Ok(largest)
+        Ok(largest.max(requests))
     }
 
     /// Empties a standing queue. Under a flood that it cannot even drop, it goes back to forwarding after a while.
@@ -182,7 +186,7 @@ impl Forwarder {
 }
 
 impl Switch {
-    fn on_request(&mut self, datagram: Datagram<'_>, table: &Table, now: Duration) {
+    fn on_request(&mut self, datagram: Datagram<'_>, is_busy: bool, table: &Table, now: Duration) {
         if datagram.truncated {
             self.counters.oversized += 1;
             return;
@@ -194,9 +198,18 @@ impl Switch {
         };
         entry.forwarded.fetch_add(1, Ordering::Relaxed);
         let detour = table.detour(header.source.ip(), entry.server.site);
+        // Datagrams of one size share a trip through the kernel, which parts them again at the server's socket.
+        // On a real network the padding would cost more than that saves.
+        let mut header = header.encode();
+        let should_pad = is_busy && entry.server.address.ip().is_loopback();
+        let zeros = if should_pad {
+            header.pad_for(payload)
+        } else {
+            &[]
+        };
         self.forward(
             Hop::Server(entry.server.address),
-            &[&header.encode(), payload],
+            &[&header, zeros, payload],
             detour,
             now,
         );

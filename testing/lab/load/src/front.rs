@@ -16,8 +16,6 @@ use udp::{
 
 /// The kernel gives each socket's datagrams to one of the router's threads. Taking turns evens that out.
 const SOCKETS: usize = 24;
-/// Shorter datagrams are padded to this, within the header, and the router takes the padding off.
-const USUAL_BYTES: u8 = 255;
 
 pub struct Front {
     router: SocketAddr,
@@ -49,13 +47,9 @@ impl Front {
             destination: self.sockets[0].local_addr(),
         }
         .encode();
-        let zeros = usize::from(USUAL_BYTES).saturating_sub(datagram.len());
-        header.pad(zeros as u8);
-        self.outgoing.push(
-            self.router,
-            None,
-            &[&header, &[0; USUAL_BYTES as usize][..zeros], datagram],
-        );
+        let zeros = header.pad_for(datagram);
+        self.outgoing
+            .push(self.router, None, &[&header, zeros, datagram]);
     }
 
     pub fn flush(&mut self) {
