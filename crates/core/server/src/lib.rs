@@ -22,7 +22,7 @@ mod load;
 mod messages;
 mod outbox;
 pub mod overload;
-mod prefetch;
+pub mod prefetch;
 mod raft_group;
 mod receiver;
 mod requests;

@@ -4,7 +4,7 @@
 const CACHE_LINE_BYTES: usize = 64;
 
 /// Starts to bring `items` into the cache, and returns at once.
-pub(crate) fn prefetch<T>(items: &[T]) {
+pub fn prefetch<T>(items: &[T]) {
     let start = items.as_ptr().cast::<u8>();
     for offset in
         (0..size_of_val(items) + start.addr() % CACHE_LINE_BYTES).step_by(CACHE_LINE_BYTES)

@@ -3,9 +3,10 @@
 //! The checker needs them all: also those that the link drops, that go to an attacker, or that arrive after
 //! the vehicle has forgotten their packet. An ack opens only with what that packet said.
 
-use std::{collections::VecDeque, time::Duration};
+use std::{collections::VecDeque, slice, time::Duration};
 
 use check::record::{Ack, Key, Reply, Time};
+use server::prefetch::prefetch;
 use vehicle::{Outbox, Vehicle};
 use wire::{Datagram, Expected, Header, SealedAck, Secret};
 
@@ -44,6 +45,14 @@ struct Packet {
 }
 
 impl Decoder {
+    /// For one that is about to be used. Most have a single packet.
+    pub fn prefetch(&self) {
+        self.packets
+            .back()
+            .into_iter()
+            .for_each(|last| prefetch(slice::from_ref(last)));
+    }
+
     /// Notes a packet that is on its way to a server.
     pub fn on_packet(&mut self, key: AckKey, packet: &[u8], now: Time) {
         let Ok(Datagram::Packet(sealed)) = Datagram::parse(packet) else {

@@ -48,6 +48,16 @@ pub enum Way {
     ToVehicle { seat: Seat, at: SocketAddr },
 }
 
+impl Way {
+    /// The vehicle that it leads to, if any.
+    pub fn seat(self) -> Option<Seat> {
+        match self {
+            Self::ToRouter { .. } => None,
+            Self::ToVehicle { seat, .. } => Some(seat),
+        }
+    }
+}
+
 /// Datagrams that the link is holding.
 #[derive(Default)]
 pub struct InFlight {

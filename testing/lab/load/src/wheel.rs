@@ -6,6 +6,7 @@
 use std::{collections::VecDeque, mem, time::Duration};
 
 use check::record::Time;
+use server::prefetch::prefetch;
 
 use crate::assignment::Seat;
 
@@ -47,6 +48,11 @@ impl Wheel {
         if mem::replace(&mut self.alarms[seat as usize], tick) != tick && tick != NEVER {
             self.slots[(tick % SLOTS) as usize].push(seat);
         }
+    }
+
+    /// For a seat whose alarm is about to be set.
+    pub fn prefetch(&self, seat: Seat) {
+        prefetch(&self.alarms[seat as usize..][..1]);
     }
 
     /// The next seat whose alarm has rung, earliest first.

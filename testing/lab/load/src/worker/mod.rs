@@ -5,7 +5,7 @@ mod events;
 mod member;
 mod traffic;
 
-use std::{mem, sync::Arc, thread, time::Duration};
+use std::{hint, mem, sync::Arc, thread, time::Duration};
 
 use check::record::{Seen, Time, Writer};
 use rand::{
@@ -13,6 +13,7 @@ use rand::{
     rngs::{SmallRng, StdRng},
     seq::SliceRandom,
 };
+use server::prefetch::prefetch;
 use udp::{BATCH, Incoming};
 use wire::Credentials;
 use workload::{Site, Vehicle};
@@ -33,6 +34,8 @@ use crate::{
 /// enough that all workers together do not overflow the servers' queues.
 const WARM_UP_WINDOW: usize = 768;
 const WARM_UP_TIMEOUT: Duration = Duration::from_secs(60);
+/// More than a tick's worth at three times the fleet's rate, so that they leave in one send.
+const MIN_ALARMS_PER_TURN: usize = 4 * BATCH;
 /// A step is mostly another worker's, and then costs next to nothing.
 const STEPS_PER_TURN: usize = 16 * BATCH;
 
@@ -181,27 +184,56 @@ impl<'a> Worker<'a> {
     fn turn(&mut self, incoming: &mut Incoming) -> Result<bool, Error> {
         self.world.remote.carry_on()?;
         let replies = self.front.receive(incoming)?;
-        front::replies(incoming).for_each(|(address, datagram)| self.on_reply(address, datagram));
+        let (world, number) = (self.world.clone(), self.number);
+        let ours = front::replies(incoming).filter_map(|(address, datagram)| {
+            Some((
+                world.assignment.seat(number, address.ip())?,
+                address,
+                datagram,
+            ))
+        });
+        for replies in Vec::from_iter(ours).chunks(BATCH) {
+            self.prefetch(replies.iter().map(|(seat, ..)| *seat));
+            for &(seat, address, datagram) in replies {
+                self.on_reply(seat, address, datagram);
+            }
+        }
         // One receive can yield thousands, with GRO. Falling behind on reports would close the loop.
-        let (now, batch) = (Time::now(), 0..replies.max(BATCH));
-        let arrive = |_| {
-            self.in_flight
-                .pop(now)
-                .map(|(way, bytes)| self.arrive(way, &bytes))
-        };
-        let arrivals = batch.clone().map_while(arrive).count();
-        let alarms = batch
-            .map_while(|_| self.wheel.pop(now).map(|seat| self.on_alarm(seat)))
-            .count();
+        let (now, most) = (Time::now(), replies.max(MIN_ALARMS_PER_TURN));
+        let arrivals = Vec::from_iter((0..most).map_while(|_| self.in_flight.pop(now)));
+        for arrivals in arrivals.chunks(BATCH) {
+            self.prefetch(arrivals.iter().filter_map(|(way, _)| way.seat()));
+            arrivals
+                .iter()
+                .for_each(|(way, bytes)| self.arrive(*way, bytes));
+        }
+        let alarms = Vec::from_iter((0..most).map_while(|_| self.wheel.pop(now)));
+        for seats in alarms.chunks(BATCH) {
+            self.prefetch(seats.iter().copied());
+            seats.iter().for_each(|seat| self.on_alarm(*seat));
+        }
 
         // Attackers go first, so that their copy can win the race with its original.
         let elapsed = self.elapsed(now);
         let attacks = self.attackers.turn(elapsed, incoming, &mut self.record)?;
         self.front.flush();
         self.world.remote.count(mem::take(&mut self.tally));
-        Ok([replies, arrivals, alarms, attacks]
-            .iter()
-            .any(|&done| done >= BATCH))
+        Ok(replies.max(attacks) >= BATCH || arrivals.len().max(alarms.len()) == most)
+    }
+
+    /// Asks for these vehicles' memory, and then for what that points to. None of it is in the cache, and met one
+    /// at a time it took longer than all the cryptography.
+    fn prefetch(&self, seats: impl Iterator<Item = Seat> + Clone) {
+        for seat in seats.clone() {
+            prefetch(&self.members[seat as usize..][..1]);
+            self.wheel.prefetch(seat);
+        }
+        for seat in seats {
+            let member = &self.members[seat as usize];
+            member.decoder.prefetch();
+            // The library keeps its packets to itself, so they are fetched by reading them.
+            hint::black_box(member.vehicle.remembered().next());
+        }
     }
 
     /// Sleeping through arrivals adds up to a tick to a wait, but waking for each would double the CPU.

@@ -140,10 +140,7 @@ impl Worker<'_> {
     }
 
     /// A server's datagram has come from the router, to the far end of the link.
-    pub(super) fn on_reply(&mut self, address: SocketAddr, datagram: &[u8]) {
-        let Some(seat) = self.world.assignment.seat(self.number, address.ip()) else {
-            return;
-        };
+    pub(super) fn on_reply(&mut self, seat: Seat, address: SocketAddr, datagram: &[u8]) {
         let (member, now) = (&mut self.members[seat as usize], Time::now());
         let seen = Seen::Reply(
             Datagram::new(datagram),
