@@ -13,6 +13,7 @@ use crate::{
 
 /// How often a replica that has been left behind for want of space asks what has expired or been archived.
 const EXPIRY_POLL_INTERVAL: Duration = Duration::from_secs(5);
+
 /// How far a replica that is behind has got with a peer's checkpoint.
 pub(super) enum Fetch {
     Idle,

@@ -6,6 +6,8 @@
 //! | `state` | Every replica applies committed entries to its memtable, its sessions and its manifest |
 //! | `history` | Each flush of the memtable becomes a durable segment, which is compacted, repaired and archived |
 //! | `read` | The leader answers queries and the feed |
+//!
+//! Requests from other servers come in through `requests`, and the passing of time through `tick`.
 
 mod history;
 mod history_driver;
