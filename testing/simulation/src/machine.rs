@@ -252,6 +252,7 @@ impl World {
         process.server.on_cpu_time(
             now + process.uptime_offset,
             now * u32::from(machine.is_busy) + process.cpu_used,
+            Duration::ZERO,
         );
         process.server.on_input_delay(
             now + process.uptime_offset,

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use directory::{Archive, ServerId};
+use health::Reason;
 use wrenfield_simulation::{Calls, DiskFault, Effect, Fault, OnDisk, Queries, Shape, World};
 
 const VEHICLES: usize = 30;
@@ -66,6 +67,51 @@ fn a_burst_of_queries_and_a_restart_leave_no_lasting_collapse() {
         after.answered > 950 && after.refused + after.timed_out == 0,
         "{after:?}"
     );
+}
+
+#[test]
+fn queries_give_way_to_reports_on_servers_with_no_time_to_spare() {
+    let mut world = World::new(1, Shape::calm(5, 1, VEHICLES));
+    world.run_until_whole(60 * SECOND);
+    let mut answered_a_second = |is_busy| {
+        let servers = world.servers().into_iter();
+        servers.for_each(|id| world.inflict(Fault::Busy(id, is_busy)));
+        for step in 0..200 {
+            if step == 150 {
+                world.take_queries();
+            }
+            (0..VEHICLES).for_each(|vehicle| world.push_reports(vehicle, 1));
+            (0..80).for_each(|_| world.query_old_reports());
+            world.run_for(STEP);
+        }
+        world.take_queries().answered
+    };
+
+    let rates = [false, true, false].map(&mut answered_a_second);
+
+    let [before, busy, after] = rates;
+    assert!(
+        before > 3900 && (2300..2800).contains(&busy) && after > 3900,
+        "{rates:?}"
+    );
+}
+
+#[test]
+fn refused_queries_are_counted_and_status_names_them_only_while_that_lasts() {
+    let mut world = with_history(1);
+    let is_named = |world: &mut World| {
+        let doubts = world.verdict().doubts;
+        doubts.iter().any(|it| it.reason == Reason::SheddingQueries)
+    };
+    let burst = query(&mut world, 3000, 4);
+    assert!(!is_named(&mut world));
+    assert!(burst.refused > 0 && world.count(|it| it.queries_refused) >= burst.refused);
+
+    query(&mut world, 3000, 13);
+    assert!(is_named(&mut world));
+
+    query(&mut world, 200, 5);
+    assert!(!is_named(&mut world));
 }
 
 #[test]

@@ -80,6 +80,8 @@ pub enum Reason {
     BacklogsDelayed,
     /// More comes than the server's loop can handle, and for seconds it has been asking vehicles to wait.
     Shedding,
+    /// For many seconds it has been telling some callers that there are too many queries.
+    SheddingQueries,
     DiskNearlyFull,
     DiskFillingUp,
     ArchiveHeldUp,

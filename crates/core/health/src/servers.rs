@@ -11,6 +11,8 @@ use crate::{Claim, Doubt, Reason, Subject, is_skewed};
 const MIN_ROOM: Duration = Duration::from_secs(2 * 60);
 /// A burst is over sooner.
 const MAX_SHEDDING_MS: u64 = 3_000;
+/// Longer, since a reader that is refused loses only time, and a batch job may well ask in bursts.
+const MAX_SHEDDING_QUERIES_MS: u64 = 10_000;
 
 /// `clock_skew_ms` is how far its wall clock is ahead of the dates that reports are given.
 pub fn judge_server(id: ServerId, server: &ServerStatus, clock_skew_ms: Option<i64>) -> Vec<Doubt> {
@@ -41,6 +43,11 @@ pub fn judge_server(id: ServerId, server: &ServerStatus, clock_skew_ms: Option<i
             server.shedding_ms <= MAX_SHEDDING_MS,
             Claim::Service,
             Reason::Shedding,
+        ),
+        (
+            server.shedding_queries_ms <= MAX_SHEDDING_QUERIES_MS,
+            Claim::Service,
+            Reason::SheddingQueries,
         ),
         (
             server.serves_queries,

@@ -21,6 +21,10 @@ pub struct Counters {
     pub frame_bytes_sent: u64,
     /// Entries that shards led from here have proposed, not counting those with only a probe. Replays must not add to it.
     pub entries_proposed: u64,
+    /// Queries and pages of the feed that callers have asked of this server.
+    pub queries: u64,
+    /// Those that it told to try again because there were too many, here or further on.
+    pub queries_refused: u64,
     /// Input that saved nothing, by reason.
     pub dropped: BTreeMap<Dropped, u64>,
     /// Only the metrics give these.

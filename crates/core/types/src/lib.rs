@@ -14,6 +14,7 @@ mod request;
 mod retry_budget;
 mod status;
 mod storage;
+mod throttle;
 
 pub use counters::{Counters, Dropped};
 pub use evidence::{Census, Check, HeardFrom, ProbeRefusal, Scrub, ShardEvidence, Spread};
@@ -32,3 +33,4 @@ pub use storage::{
     ArchiveProbe, ArchiveStatus, CopyProgress, DiskStatus, ProbeStep, Probed, ReplicaStatus,
     StorageStatus, Traffic,
 };
+pub use throttle::Throttle;

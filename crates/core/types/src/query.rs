@@ -46,7 +46,7 @@ pub enum Start {
 }
 
 /// These tend to use different things: memory, disks or the archive. An excess of one must not throttle the others.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum QueryKind {
     /// A summary or a search, which reads no reports.
     Session,

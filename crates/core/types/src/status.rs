@@ -109,6 +109,8 @@ pub struct ServerStatus {
     pub slow: Option<Slowness>,
     /// For how long it has been making vehicles wait because its loop is behind.
     pub shedding_ms: u64,
+    /// For how long it has had to tell some of its callers that there are too many queries.
+    pub shedding_queries_ms: u64,
     /// The logs that it is copying from peers.
     pub fetching: Vec<LogId>,
     /// Reports are dated by what most of these agree on.

@@ -6,9 +6,7 @@ use api::{Replicas, Revoked};
 use bytes::Bytes;
 use directory::{Directory, ServerId};
 use rand::{Rng, TryRngCore};
-use server::{
-    Answer, Health, Outbox, Refusal, Request, RequestId, Server, Setup, overload::QueueDelay,
-};
+use server::{Answer, Health, Outbox, Refusal, Request, RequestId, Server, Setup};
 use storage::Storage;
 use tracing::info;
 
@@ -26,9 +24,6 @@ use crate::{
 const HANDOVER_LIMIT: Duration = Duration::from_secs(3);
 /// It takes a system call, so not every turn does it.
 const READ_CPU_EVERY: Duration = Duration::from_millis(100);
-/// A loop that has kept every call waiting this long, for that long, has no time to spare from reports.
-const LOOP_DELAY: QueueDelay =
-    QueueDelay::new(Duration::from_millis(20), Duration::from_millis(500));
 /// Peers' frames are work that is nearly done, so they must not get less of a turn than new datagrams. This
 /// many shares of a link hold as much as a turn's datagrams can.
 const MAX_PEER_ROUNDS: usize = 20;
@@ -53,7 +48,6 @@ pub struct Service<'p> {
     frames: Vec<(ServerId, Bytes)>,
     unanswered: HashMap<RequestId, Responder<Result<Answer, Refusal>>>,
     requests: u64,
-    call_delay: QueueDelay,
     turns: u64,
     cpu_read_at: Duration,
     health: Option<Health>,
@@ -119,7 +113,6 @@ impl<'p> Service<'p> {
             frames: Vec::new(),
             unanswered: HashMap::new(),
             requests: 0,
-            call_delay: LOOP_DELAY,
             turns: 0,
             cpu_read_at: Duration::ZERO,
             health: None,
@@ -184,7 +177,8 @@ impl<'p> Service<'p> {
         let now = clock::now();
         if now >= self.cpu_read_at + READ_CPU_EVERY {
             self.cpu_read_at = now;
-            self.server.on_cpu_time(now, clock::thread_cpu());
+            self.server
+                .on_cpu_time(now, clock::thread_cpu(), clock::thread_wait());
         }
         let due = self.server.end_turn(now, clock::wall(), &mut self.out);
         if let Some(proofs) = self.out.proofs.take() {
@@ -239,12 +233,8 @@ impl<'p> Service<'p> {
                 call.refuse(Unavailable::Revoked)
             }
             Call::Ask(request, responder) => {
-                self.call_delay
-                    .observe(now.saturating_sub(responder.made_at), now);
                 let time_left = responder.time_left(now);
-                if matches!(request, Request::Query(_))
-                    && (time_left.is_zero() || self.call_delay.is_standing(now))
-                {
+                if matches!(request, Request::Query(_)) && time_left.is_zero() {
                     return responder.answer(Err(Refusal::OVERLOADED));
                 }
                 self.requests += 1;

@@ -8,13 +8,17 @@ use keys::GroupTime;
 use reqwest::{Method, RequestBuilder, StatusCode, header::ACCEPT};
 use serde::de::{DeserializeOwned, Error as _};
 use tokio::runtime::{self, Runtime};
+use types::QueryKind;
 use wire::{SessionId, ShardId};
 
 use crate::{
     Compact, Counters, Credentials, Cursor, FeedPage, FreshRekey, GroupStatus, Health,
     InitialVoters, NewServer, Page, Problem, Progress, PublicDirectory, Recover, Refusal,
     Registration, Rekey, Replicas, Report, ReportsQuery, Retain, RevokeQuery, ServerStatus, Start,
-    Summary, UnsafeRecovery, Vehicle, any_server::AnyServer, feed, limiter::Limiter,
+    Summary, UnsafeRecovery, Vehicle,
+    any_server::AnyServer,
+    feed,
+    limiter::{Lane, Limiter},
 };
 
 /// Longer than a server takes to give up on a shard, so that its reason is heard.
@@ -29,7 +33,7 @@ pub const TIMEOUT_HEADER: &str = "wrenfield-timeout-ms";
 ///
 /// A read that is refused for overload is made again after the time that the refusal gives, while its timeout
 /// allows. Clones share a budget for that, of about one retry for every ten reads. They also refuse a read
-/// themselves if they already have 200 under way at that server.
+/// themselves if they already have 200 under way at that server, and in proportion as it refuses such reads.
 #[derive(Clone)]
 pub struct Client {
     http: reqwest::Client,
@@ -212,12 +216,19 @@ impl Client {
             self.request(Method::GET, &format!("sessions/{session}/reports"))
                 .query(&query)
         };
-        self.read_async(request, from_json).await
+        let kind = if query.last.is_some() {
+            QueryKind::Latest
+        } else {
+            QueryKind::Older
+        };
+        self.read_async((kind, Some(session.shard())), request, from_json)
+            .await
     }
 
     /// `None` if the session has never connected, nor been registered or revoked.
     pub fn summary(&self, session: SessionId) -> Result<Option<Summary>, Error> {
         self.read(
+            (QueryKind::Session, Some(session.shard())),
             || self.request(Method::GET, &format!("sessions/{session}")),
             from_json,
         )
@@ -226,6 +237,7 @@ impl Client {
     /// The session of the vehicle enrolled as `name`. `None` if it has never connected, nor been registered.
     pub fn find(&self, name: &str) -> Result<Option<SessionId>, Error> {
         let found: Option<Vehicle> = self.read(
+            (QueryKind::Session, None),
             || self.request(Method::GET, &format!("vehicles/{name}")),
             from_json,
         )?;
@@ -252,7 +264,11 @@ impl Client {
             self.request(Method::GET, &format!("feed/{cursor}"))
                 .header(ACCEPT, feed::BINARY_PAGE)
         };
-        self.read(request, feed::decode_binary)
+        self.read(
+            (QueryKind::Feed, Some(cursor.shard)),
+            request,
+            feed::decode_binary,
+        )
     }
 
     /// A cursor that has reached this time is past every report acknowledged before the call.
@@ -449,21 +465,24 @@ impl Client {
     /// Makes one of the calls that an overloaded group refuses.
     fn read<T>(
         &self,
+        lane: Lane,
         request: impl Fn() -> RequestBuilder,
         decode: impl FnOnce(Bytes) -> serde_json::Result<T>,
     ) -> Result<T, Error> {
-        self.runtime.block_on(self.read_async(request, decode))
+        self.runtime
+            .block_on(self.read_async(lane, request, decode))
     }
 
     async fn read_async<T>(
         &self,
+        lane: Lane,
         request: impl Fn() -> RequestBuilder,
         decode: impl FnOnce(Bytes) -> serde_json::Result<T>,
     ) -> Result<T, Error> {
         let fetch = |time_left| self.fetch_within(request(), time_left);
         let body = self
             .limiter
-            .read(&self.address, self.timeout, self.is_patient, fetch)
+            .read(&self.address, lane, self.timeout, self.is_patient, fetch)
             .await?;
         decode(body).map_err(|cause| self.unreadable(cause))
     }

@@ -6,7 +6,8 @@ use std::{
     time::{Duration, Instant},
 };
 
-use types::{Refusal, RetryBudget};
+use types::{QueryKind, Refusal, RetryBudget, Throttle};
+use wire::ShardId;
 
 use crate::Error;
 
@@ -22,7 +23,12 @@ pub struct Limiter {
     retries: Mutex<RetryBudget>,
     /// By address. Each read under way holds a clone.
     under_way: Mutex<HashMap<String, Arc<()>>>,
+    /// A refusal costs both ends nearly as much HTTP as an answer, so most of an excess is refused here.
+    throttles: Mutex<HashMap<(String, Lane), Throttle>>,
 }
+
+/// Reads that are likely to be refused together. Some have no one shard.
+pub type Lane = (QueryKind, Option<ShardId>);
 
 impl Limiter {
     pub fn new() -> Self {
@@ -30,6 +36,7 @@ impl Limiter {
             started: Instant::now(),
             retries: Mutex::default(),
             under_way: Mutex::default(),
+            throttles: Mutex::default(),
         }
     }
 
@@ -37,6 +44,7 @@ impl Limiter {
     pub async fn read<T, F: Future<Output = Result<T, Error>>>(
         &self,
         address: &str,
+        lane: Lane,
         timeout: Duration,
         is_patient: bool,
         mut read: impl FnMut(Duration) -> F,
@@ -46,8 +54,24 @@ impl Limiter {
         retries().on_first_try();
         loop {
             let outcome = match self.take_place(address) {
-                Ok(_place) => read(time_left()).await,
-                Err(refusal) => Err(refusal),
+                Some(_place) if is_patient => read(time_left()).await,
+                Some(_place)
+                    if self.throttle(address, lane, |it| it.admits(self.started.elapsed())) =>
+                {
+                    let outcome = read(time_left()).await;
+                    self.throttle(
+                        address,
+                        lane,
+                        match outcome.as_ref().err().and_then(Error::retry_after) {
+                            Some(_) => Throttle::on_refused,
+                            None => Throttle::on_accepted,
+                        },
+                    );
+                    outcome
+                }
+                // The server has been refusing most, so a retry would fare no better.
+                Some(_) => return Err(Error::Refused(Refusal::OVERLOADED)),
+                None => Err(Error::Refused(Refusal::OVERLOADED)),
             };
             let Some(wait) = outcome.as_ref().err().and_then(Error::retry_after) else {
                 return outcome;
@@ -62,13 +86,21 @@ impl Limiter {
         }
     }
 
-    fn take_place(&self, address: &str) -> Result<Arc<()>, Error> {
+    fn throttle<T>(&self, address: &str, lane: Lane, with: impl FnOnce(&mut Throttle) -> T) -> T {
+        with(
+            self.throttles
+                .lock()
+                .expect(POISONED)
+                .entry((address.into(), lane))
+                .or_default(),
+        )
+    }
+
+    fn take_place(&self, address: &str) -> Option<Arc<()>> {
         let mut under_way = self.under_way.lock().expect(POISONED);
         let places = under_way.entry(address.into()).or_default();
         let has_room = Arc::strong_count(places) <= MAX_READS_TO_A_SERVER;
-        has_room
-            .then(|| places.clone())
-            .ok_or(Error::Refused(Refusal::OVERLOADED))
+        has_room.then(|| places.clone())
     }
 }
 
@@ -79,13 +111,34 @@ mod tests {
     use super::*;
 
     const MINUTE: Duration = Duration::from_secs(60);
+    const LANE: Lane = (QueryKind::Latest, None);
+
+    #[tokio::test]
+    async fn few_reads_are_sent_to_a_server_that_refuses_them_and_other_kinds_still_are() {
+        let (limiter, mut sent) = (Limiter::new(), 0);
+        for _ in 0..5000 {
+            let refuse = |_| {
+                sent += 1;
+                ready(Err::<(), _>(Error::Refused(Refusal::OVERLOADED)))
+            };
+            limiter
+                .read("a", LANE, Duration::ZERO, false, refuse)
+                .await
+                .unwrap_err();
+        }
+        assert!(sent < 2500, "{sent}");
+        let other = limiter.read("a", (QueryKind::Older, None), MINUTE, false, |_| {
+            ready(Ok(()))
+        });
+        assert!(other.await.is_ok());
+    }
 
     #[tokio::test]
     async fn only_a_patient_caller_outlasts_the_budget() {
         for is_patient in [false, true] {
-            let mut refusals = 0..5000;
+            let mut refusals = 0..1000;
             let outcome = Limiter::new()
-                .read("a", MINUTE, is_patient, |_| {
+                .read("a", LANE, MINUTE, is_patient, |_| {
                     ready(match refusals.next() {
                         Some(_) => Err(Error::Refused(Refusal::Overloaded { retry_after_ms: 0 })),
                         None => Ok(()),
@@ -99,11 +152,10 @@ mod tests {
     #[tokio::test]
     async fn a_read_that_would_need_one_connection_too_many_is_refused_without_being_sent() {
         let limiter = Limiter::new();
-        let mut places =
-            Vec::from_iter(std::iter::from_fn(|| limiter.take_place("a").ok()).take(1000));
+        let mut places = Vec::from_iter(std::iter::from_fn(|| limiter.take_place("a")).take(1000));
         let is_sent = async |address| {
             limiter
-                .read(address, Duration::ZERO, false, |_| ready(Ok(())))
+                .read(address, LANE, Duration::ZERO, false, |_| ready(Ok(())))
                 .await
                 .is_ok()
         };

@@ -3,14 +3,16 @@
 //! They are shared by the server and its storage. Every `now` is a monotonic time.
 
 mod delay;
+mod query_gate;
+mod query_limit;
 mod queue;
 mod shedder;
-mod throttle;
 mod waitlist;
 
 pub use delay::QueueDelay;
+pub(crate) use query_gate::QueryGate;
+pub(crate) use query_limit::{LoopReading, QueryLimits};
 pub use queue::Queue;
 pub(crate) use shedder::{Class, Shedder};
-pub use throttle::Throttle;
 pub use types::RetryBudget;
 pub(crate) use waitlist::Waitlist;

@@ -7,6 +7,7 @@ mod plan;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    mem,
     time::Duration,
 };
 
@@ -14,12 +15,12 @@ use directory::{LogId, ServerId};
 
 use self::plan::plan;
 use crate::{
-    Answer, GroupStatus, HistoryRead, LogStatus, Outbox, Query, QueryKind, Refusal, Request,
-    RequestId, ServerStatus,
+    Answer, Counters, GroupStatus, HistoryRead, LogStatus, Outbox, Query, QueryKind, Refusal,
+    Request, RequestId, ServerStatus,
     context::Context,
     control,
     messages::{Call, Reply, RequestBody},
-    overload::{RetryBudget, Throttle},
+    overload::{QueryGate, QueryLimits, RetryBudget},
     rpc::Rpc,
 };
 
@@ -38,12 +39,18 @@ pub(crate) struct Requests {
     last_call: u64,
     /// For reads. Each log has its own, so that one that is down leaves the others theirs.
     retries: BTreeMap<LogId, RetryBudget>,
-    throttles: BTreeMap<(LogId, QueryKind), Throttle>,
+    gate: QueryGate,
+    pub limits: QueryLimits,
+    /// Since the counters last took them.
+    queries: u64,
+    refused: u64,
 }
 
 struct Open {
     request: RequestId,
     call: Call,
+    /// The first of those called. A query counts against its share of the gate.
+    log: Option<LogId>,
     unanswered: BTreeSet<LogId>,
     retry_at: Duration,
     give_up_at: Duration,
@@ -62,11 +69,12 @@ impl Requests {
         rpc: &mut Rpc,
         out: &mut Outbox,
     ) {
+        self.queries += u64::from(matches!(what, Request::Query(_)));
         let planned = plan(what, &mut cx.gossip)
             .and_then(|(call, logs)| self.admit(&call, &logs, cx.now).map(|()| (call, logs)));
         let (call, unanswered) = match planned {
             Ok(planned) => planned,
-            Err(refusal) => return out.answers.push((request, Err(refusal))),
+            Err(refusal) => return self.answer(request, Err(refusal), cx, out),
         };
         let patience = if matches!(call, Call::Status) {
             GIVE_UP_ON_STATUS_AFTER
@@ -83,6 +91,7 @@ impl Requests {
         let mut open = Open {
             request,
             call,
+            log: unanswered.first().copied(),
             unanswered,
             retry_at,
             give_up_at,
@@ -103,8 +112,10 @@ impl Requests {
                 .then_some(())
                 .ok_or(Refusal::Unavailable(log));
         };
+        // The feed's readers limit themselves, by waiting for each page.
         if self.open.len() >= MAX_OPEN / 2
-            || !self.throttles.entry((log, kind)).or_default().admits(now)
+            || kind != QueryKind::Feed && !self.limits.from_callers.admits(now)
+            || !self.gate.opens(log, kind, now)
         {
             return Err(Refusal::OVERLOADED);
         }
@@ -137,13 +148,6 @@ impl Requests {
             return;
         };
         open.unanswered.remove(&log);
-        if let Some(kind) = open.call.query_kind() {
-            let throttle = self.throttles.entry((log, kind)).or_default();
-            match reply {
-                Reply::Answer(Err(Refusal::Overloaded { .. })) => throttle.on_refused(),
-                _ => throttle.on_accepted(),
-            }
-        }
         let answer = match reply {
             // Done only once our own directory shows it, or the next `status` here could deny it.
             Reply::Answer(Ok(Answer::WaitingFor(logs))) if logs.is_empty() => {
@@ -166,15 +170,53 @@ impl Requests {
         };
         if answer.is_some() || open.unanswered.is_empty() {
             let open = self.open.remove(&id).expect("it was found above");
-            out.answers
-                .push((open.request, answer.unwrap_or_else(|| open.conclude(cx))));
+            self.close(open, answer, cx, out);
         }
+    }
+
+    fn close(
+        &mut self,
+        open: Open,
+        answer: Option<Result<Answer, Refusal>>,
+        cx: &Context,
+        out: &mut Outbox,
+    ) {
+        let (request, lane) = (open.request, open.log.zip(open.call.query_kind()));
+        let answer = answer.unwrap_or_else(|| open.conclude(cx));
+        if let Some((log, kind)) = lane {
+            self.gate.close(log, kind, &answer);
+        }
+        self.answer(request, answer, cx, out);
+    }
+
+    fn answer(
+        &mut self,
+        request: RequestId,
+        answer: Result<Answer, Refusal>,
+        cx: &Context,
+        out: &mut Outbox,
+    ) {
+        if matches!(answer, Err(Refusal::Overloaded { .. })) {
+            self.refused += 1;
+            self.gate.on_refused(cx.now);
+        }
+        out.answers.push((request, answer));
+    }
+
+    pub fn add_to(&mut self, counters: &mut Counters) {
+        counters.queries += mem::take(&mut self.queries);
+        counters.queries_refused += mem::take(&mut self.refused);
+    }
+
+    pub fn has_shed_queries_for(&self, now: Duration) -> Duration {
+        self.gate.has_refused_for(now)
     }
 
     pub fn tick(&mut self, cx: &Context, rpc: &mut Rpc, out: &mut Outbox) {
         let now = cx.now;
-        for (_, open) in self.open.extract_if(.., |_, open| now >= open.give_up_at) {
-            out.answers.push((open.request, open.conclude(cx)));
+        for (_, open) in Vec::from_iter(self.open.extract_if(.., |_, open| now >= open.give_up_at))
+        {
+            self.close(open, None, cx, out);
         }
         for (&id, open) in self
             .open

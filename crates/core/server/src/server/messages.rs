@@ -8,10 +8,11 @@ use keys::NonceRange;
 
 use super::Server;
 use crate::{
-    Dropped, Job, Outbox,
+    Dropped, Found, HistoryRead, Job, Lookup, Outbox, QueryKind, ReadMessage, ReadReply,
+    ReadRequest, Refusal,
     messages::{
-        Detoured, Forwarded, Message, PeerRequest, PeerResponse, Reply, RequestBody, Requester,
-        ResponseBody,
+        Call, Detoured, Forwarded, Message, PeerRequest, PeerResponse, Reply, RequestBody,
+        Requester, ResponseBody,
     },
     rpc::Frame,
 };
@@ -147,6 +148,18 @@ impl Server {
                     .for_each(|raft_group| raft_group.replace_a_slow_leader(&self.slow, &self.cx));
             }
             Message::Detoured(detoured) => self.on_detoured(from, detoured),
+            Message::Read(ReadMessage::Request {
+                call,
+                request:
+                    ReadRequest::Lookup(HistoryRead {
+                        lookup: Lookup::Session { .. },
+                        ..
+                    }),
+            }) if !self.requests.limits.from_peers.admits(self.cx.now) => {
+                let reply = ReadReply::Found(Found::Overloaded);
+                self.rpc
+                    .send(from, Message::Read(ReadMessage::Reply { call, reply }));
+            }
             Message::Read(message) => out.jobs.push(Job::Receive { from, message }),
             Message::Hail | Message::Padding(_) => {}
             // For an earlier process of this server.
@@ -184,6 +197,22 @@ impl Server {
             origin,
             through: from,
         };
+        if let RequestBody::Call {
+            id,
+            call: Call::Query(query),
+            ..
+        } = body
+            && query.kind() != QueryKind::Feed
+            && self
+                .raft_groups
+                .get(&log)
+                .is_some_and(|it| it.replica.leading().is_some())
+            && !self.requests.limits.from_peers.admits(self.cx.now)
+        {
+            return self
+                .rpc
+                .reply(log, requester, id, Reply::Answer(Err(Refusal::OVERLOADED)));
+        }
         let (body, leader) = match self.raft_groups.get_mut(&log) {
             Some(raft_group) => match raft_group.on_peer_request(
                 requester,

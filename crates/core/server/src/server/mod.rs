@@ -28,6 +28,7 @@ use crate::{
     health::HealthMonitor,
     ingress::Ingress,
     load::Load,
+    overload::LoopReading,
     raft_group::RaftGroup,
     requests::Requests,
     rpc::Rpc,
@@ -183,8 +184,15 @@ impl Server {
         }
     }
 
-    /// Takes a fresh reading of all the CPU time that the calling thread has used. Ten a second are enough.
-    pub fn on_cpu_time(&mut self, now: Duration, cpu: Duration) {
+    /// Takes a fresh reading of all the CPU time that the calling thread has used, and of all that it has spent
+    /// waiting for a core. Ten a second are enough.
+    pub fn on_cpu_time(&mut self, now: Duration, cpu: Duration, waiting: Duration) {
+        self.requests.limits.observe(LoopReading {
+            at: now,
+            running: cpu,
+            waiting,
+            reports: self.load.counters.reports_saved + self.load.reports_applied,
+        });
         self.slow.checks.used_cpu(cpu, now);
     }
 

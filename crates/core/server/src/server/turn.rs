@@ -41,6 +41,7 @@ impl Server {
         self.handle_messages_to_self(out);
 
         self.update_proofs(out);
+        self.requests.add_to(&mut self.load.counters);
 
         let counters = &mut self.load.counters;
         for (to, frame) in self.rpc.take_frames(&self.cx) {

@@ -1,6 +1,6 @@
 //! Who gets a connection to the API, for how long, and on which thread.
 
-use std::{collections::VecDeque, sync::Arc, time::Duration};
+use std::{collections::VecDeque, io, os::fd::AsFd, sync::Arc, time::Duration};
 
 use api::{Credentials, Holder, Identity, Revoked};
 use axum::{Extension, Router, http::StatusCode};
@@ -116,7 +116,9 @@ async fn admit(socket: TcpStream, gate: Arc<Gate>) -> Option<()> {
     match gate.shares.take(&holder.identity) {
         Some(place) => thread.spawn(async move {
             let caller = Caller::new(gate.inbox.clone(), holder, place.calls.clone());
-            serve(stream, gate.router.clone().layer(Extension(caller)), true).await;
+            if let Ok(stream) = move_here(stream) {
+                serve(stream, gate.router.clone().layer(Extension(caller)), true).await;
+            }
             drop(place);
         }),
         None => {
@@ -136,6 +138,13 @@ async fn admit(socket: TcpStream, gate: Arc<Gate>) -> Option<()> {
         }
     };
     Some(())
+}
+
+/// A socket is polled by the runtime that made it, so each call would otherwise wake the first thread too.
+fn move_here(mut stream: TlsStream<TcpStream>) -> io::Result<TlsStream<TcpStream>> {
+    let (socket, _) = stream.get_mut();
+    *socket = TcpStream::from_std(socket.as_fd().try_clone_to_owned()?.into())?;
+    Ok(stream)
 }
 
 async fn serve(stream: TlsStream<TcpStream>, router: Router, keep_alive: bool) {

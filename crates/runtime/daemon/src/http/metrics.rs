@@ -271,6 +271,16 @@ impl Page {
                 "By the shards that it leads.",
                 server.entries_proposed,
             ),
+            (
+                "queries_total",
+                "That callers asked of it, pages of the feed included.",
+                server.queries,
+            ),
+            (
+                "queries_refused_total",
+                "Those that it told to retry because there were too many.",
+                server.queries_refused,
+            ),
             ("turns_total", "Of the loop.", *turns),
             ("peer_dials_total", "Connections begun.", peers.dials),
             (

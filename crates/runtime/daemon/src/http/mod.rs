@@ -1,5 +1,5 @@
 //! The API's threads. One takes connections, answers health checks and, having a runtime to hand, waits for
-//! signals. Readers have a second, which gives way to the loop, and admins a third.
+//! signals. Readers have a second and admins a third, and both give way to the loop.
 
 mod call;
 mod connections;
@@ -46,7 +46,11 @@ impl Api {
             Thread::start("api-data")?,
             Thread::start("api-admin")?,
         );
-        data.runtime.spawn(async { host::thread::lower_priority() });
+        for thread in [&data, &admins] {
+            thread
+                .runtime
+                .spawn(async { host::thread::lower_priority() });
+        }
         let entered = main.runtime.enter();
         signals::forward(&inbox)?;
         listener.set_nonblocking(true)?;

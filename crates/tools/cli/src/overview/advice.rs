@@ -101,6 +101,10 @@ impl Overview {
                 "Getting more packets than one core can handle, and asking vehicles to wait, backlogs first: \
                  {servers}. Vehicles keep their reports. Unless there is a surge, add servers to that site."
             ),
+            Reason::SheddingQueries => format!(
+                "Asked more queries than the group can spare the time for, and refusing the excess: {servers}. \
+                 Reports go first. Find the reader that asks so much, or add servers."
+            ),
             Reason::RefusesQueries => {
                 format!(
                     "Refusing queries until peers confirm whose credentials have been revoked: {servers}."

@@ -10,6 +10,7 @@ const SENT_PER_ACCEPTED: f64 = 1.5;
 const ALLOWANCE: f64 = 8.0;
 const HALF_LIFE: Duration = Duration::from_millis(250);
 
+/// For one kind of request to one place.
 #[derive(Default)]
 pub struct Throttle {
     accepted: f64,
@@ -40,10 +41,12 @@ impl Throttle {
         false
     }
 
+    /// The far end did the work.
     pub fn on_accepted(&mut self) {
         self.accepted += 1.0;
     }
 
+    /// The far end was too busy.
     pub fn on_refused(&mut self) {
         self.refused += 1.0;
     }

@@ -1,0 +1,99 @@
+//! Refuses a query at the server that was called, if its shard would refuse it or its page would crowd a link.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use directory::LogId;
+use types::{Answer, QueryKind, Refusal, Throttle};
+
+/// Of the pages that one shard owes this server, for one kind of query. They share a link with the log, and this
+/// is about the most that they put ahead of an entry: 17 ms at 1 Gbit/s. At 45 ms a round trip it allows 46 MB/s.
+const WINDOW_BYTES: usize = 2 << 20;
+/// A run of refusals is over after this long without one.
+const REFUSALS_LINGER: Duration = Duration::from_secs(1);
+
+#[derive(Default)]
+pub(crate) struct QueryGate {
+    lanes: BTreeMap<(LogId, QueryKind), Lane>,
+    /// The first and the last of the latest run of refusals.
+    refusing: Option<(Duration, Duration)>,
+}
+
+#[derive(Default)]
+struct Lane {
+    throttle: Throttle,
+    open: usize,
+    /// A moving average, since a page's size is not known until it comes.
+    page_bytes: usize,
+}
+
+impl QueryGate {
+    /// If so, [`close`](Self::close) must follow.
+    pub fn opens(&mut self, log: LogId, kind: QueryKind, now: Duration) -> bool {
+        let lane = self.lanes.entry((log, kind)).or_default();
+        let opens = lane.open * lane.page_bytes < WINDOW_BYTES && lane.throttle.admits(now);
+        lane.open += usize::from(opens);
+        opens
+    }
+
+    pub fn close(&mut self, log: LogId, kind: QueryKind, answer: &Result<Answer, Refusal>) {
+        let lane = self.lanes.entry((log, kind)).or_default();
+        lane.open -= 1;
+        let bytes = match answer {
+            Err(Refusal::Overloaded { .. }) => return lane.throttle.on_refused(),
+            Err(Refusal::Unavailable(_)) => return,
+            Ok(Answer::Reports(page)) => page.reports.iter().map(|it| it.payload.len()).sum(),
+            // A reader of the feed has one page under way for each shard, and must not fall behind for a query.
+            _ => 0,
+        };
+        lane.throttle.on_accepted();
+        lane.page_bytes = (7 * lane.page_bytes + bytes) / 8;
+    }
+
+    /// For each query that a caller is told to retry, whoever refused it.
+    pub fn on_refused(&mut self, now: Duration) {
+        self.refusing = Some((self.run(now).map_or(now, |(first, _)| first), now));
+    }
+
+    pub fn has_refused_for(&self, now: Duration) -> Duration {
+        self.run(now)
+            .map_or(Duration::ZERO, |(first, last)| last - first)
+    }
+
+    fn run(&self, now: Duration) -> Option<(Duration, Duration)> {
+        self.refusing
+            .filter(|(_, last)| now < *last + REFUSALS_LINGER)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use types::{Page, Report};
+
+    use super::*;
+
+    #[test]
+    fn the_larger_the_pages_the_fewer_are_asked_for_at_once() {
+        let open_at_once = |bytes| {
+            let (mut gate, log, kind) = (QueryGate::default(), LogId::Control, QueryKind::Older);
+            let report = Report {
+                seq: 0,
+                position: Default::default(),
+                received: Default::default(),
+                payload: vec![0; bytes].into(),
+            };
+            let page = Ok(Answer::Reports(Page {
+                reports: vec![report],
+                end: 1,
+                kept_from: None,
+            }));
+            for _ in 0..100 {
+                assert!(gate.opens(log, kind, Duration::ZERO));
+                gate.close(log, kind, &page);
+            }
+            (0..1000)
+                .filter(|_| gate.opens(log, kind, Duration::ZERO))
+                .count()
+        };
+        assert_eq!([1 << 10, 256 << 10].map(open_at_once), [1000, 9]);
+    }
+}

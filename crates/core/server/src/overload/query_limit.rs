@@ -1,0 +1,170 @@
+//! Leaves queries only the processor time that reports can spare.
+//!
+//! A queue's delay cannot do this. Queries fill a machine's cores long before any of their own queues stands, and by
+//! then a report waits for a core at each of its hops. So the signal is the loop's: how long it waits for a core,
+//! and how busy it is. While either is too much, the rate of queries is cut, as TCP cuts its window.
+
+use std::time::Duration;
+
+/// Of the loop's time, spent ready to run but without a core.
+const MAX_WAITING: f64 = 0.1;
+/// Of its time, spent running or waiting to. Beyond this, delay in a queue climbs steeply.
+const MAX_BUSY: f64 = 0.7;
+/// A shorter stall, as for a flush, cuts nothing.
+const BURST: Duration = Duration::from_millis(300);
+const MIN_SPAN: Duration = Duration::from_millis(100);
+/// For each such span. So the rate halves in 0.7 s, and doubles in 2.3 s.
+const CUT: f64 = 0.9;
+const RAISE: f64 = 1.03;
+/// Far more than a loop could take.
+const MAX_PER_S: f64 = 1e6;
+/// Queries may come this far ahead of their rate.
+const SAVED_S: f64 = 0.25;
+
+/// Each is a running total.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct LoopReading {
+    pub at: Duration,
+    pub running: Duration,
+    pub waiting: Duration,
+    /// Those that have passed through this server, in any role.
+    pub reports: u64,
+}
+
+/// Reports cannot starve queries, since each rate has a floor.
+pub(crate) struct QueryLimits {
+    /// At its floor, the API and the lookups that these lead to take about a quarter of a core.
+    pub from_callers: Rate,
+    /// As a leader, or as a holder of history. These have been paid for in part, and come from the whole group.
+    pub from_peers: Rate,
+    last: Option<LoopReading>,
+    last_spare_at: Duration,
+}
+
+/// A token bucket.
+pub(crate) struct Rate {
+    floor_per_s: f64,
+    per_s: f64,
+    tokens: f64,
+    filled_at: Duration,
+    /// Since the last reading, and a moving average up to it.
+    admitted: u32,
+    admitted_per_s: f64,
+}
+
+impl Default for QueryLimits {
+    fn default() -> Self {
+        Self {
+            from_callers: Rate::with_floor(500.0),
+            from_peers: Rate::with_floor(5000.0),
+            last: None,
+            last_spare_at: Duration::ZERO,
+        }
+    }
+}
+
+impl QueryLimits {
+    pub fn observe(&mut self, reading: LoopReading) {
+        let last = *self.last.get_or_insert(reading);
+        let span = reading.at.saturating_sub(last.at);
+        if span < MIN_SPAN {
+            return;
+        }
+        self.last = Some(reading);
+        let waiting = reading.waiting.saturating_sub(last.waiting);
+        let busy = reading.running.saturating_sub(last.running) + waiting;
+        let is_short = waiting > span.mul_f64(MAX_WAITING) || busy > span.mul_f64(MAX_BUSY);
+        // With no reports, there is nothing to make way for.
+        let has_spare = !is_short || reading.reports == last.reports;
+        if has_spare {
+            self.last_spare_at = reading.at;
+        }
+        for rate in [&mut self.from_callers, &mut self.from_peers] {
+            rate.measure(span);
+            if has_spare {
+                rate.per_s = MAX_PER_S.min(rate.per_s * RAISE);
+            } else if rate.is_binding() || reading.at >= self.last_spare_at + BURST {
+                rate.per_s = (rate.per_s.min(rate.admitted_per_s) * CUT).max(rate.floor_per_s);
+            }
+        }
+    }
+}
+
+impl Rate {
+    fn with_floor(floor_per_s: f64) -> Self {
+        Self {
+            floor_per_s,
+            per_s: MAX_PER_S,
+            tokens: floor_per_s,
+            filled_at: Duration::ZERO,
+            admitted: 0,
+            admitted_per_s: 0.0,
+        }
+    }
+
+    pub fn admits(&mut self, now: Duration) -> bool {
+        let earned = now.saturating_sub(self.filled_at).as_secs_f64() * self.per_s;
+        (self.tokens, self.filled_at) = ((self.tokens + earned).min(self.per_s * SAVED_S), now);
+        let has_one = self.tokens >= 1.0;
+        self.tokens -= f64::from(u8::from(has_one));
+        self.admitted += u32::from(has_one);
+        has_one
+    }
+
+    fn measure(&mut self, span: Duration) {
+        let per_s = f64::from(std::mem::take(&mut self.admitted)) / span.as_secs_f64();
+        self.admitted_per_s = self.admitted_per_s.midpoint(per_s);
+    }
+
+    fn is_binding(&self) -> bool {
+        self.tokens < 2.0
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const MS: Duration = Duration::from_millis(1);
+
+    /// Offers 10,000 queries a second. `waits_ms` is given the tenth of a second and how many were admitted in it.
+    fn admitted_each_s(has_reports: bool, waits_ms: impl Fn(u32, u32) -> u32) -> [u32; 20] {
+        let (mut limits, mut reading, mut each_s) =
+            (QueryLimits::default(), LoopReading::default(), [0; 20]);
+        for tenth in 0..200 {
+            let is_admitted = |nth: &u32| limits.from_callers.admits(reading.at + MS * *nth / 10);
+            let admitted = (0..1000).filter(is_admitted).count() as u32;
+            each_s[tenth as usize / 10] += admitted;
+            reading.at += 100 * MS;
+            reading.waiting += waits_ms(tenth, admitted) * MS;
+            reading.reports += u64::from(has_reports);
+            limits.observe(reading);
+        }
+        each_s
+    }
+
+    #[test]
+    fn queries_settle_at_the_rate_that_the_machine_can_spare() {
+        let each_s = admitted_each_s(true, |_, admitted| admitted / 30);
+        assert!(
+            each_s[5..].iter().all(|it| (2850..3400).contains(it)),
+            "{each_s:?}"
+        );
+    }
+
+    #[test]
+    fn a_machine_with_nothing_to_spare_still_answers_some_and_all_soon_after() {
+        let each_s = admitted_each_s(true, |tenth, _| if tenth < 70 { 50 } else { 0 });
+        assert!(
+            (490..510).contains(&each_s[6]) && each_s[19] == 10_000,
+            "{each_s:?}"
+        );
+    }
+
+    #[test]
+    fn nothing_is_refused_for_a_short_stall_or_while_there_are_no_reports() {
+        let stalls = |tenth, _| if tenth % 10 > 7 { 90 } else { 0 };
+        assert_eq!(admitted_each_s(true, stalls), [10_000; 20]);
+        assert_eq!(admitted_each_s(false, |_, _| 90), [10_000; 20]);
+    }
+}
