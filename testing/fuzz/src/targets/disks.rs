@@ -84,6 +84,7 @@ pub const COPY_REPLY: Target = Target {
         let read = HistoryRead {
             shard: SHARD,
             lookup: lookup(),
+            is_in_archive: false,
             silent: Vec::new(),
             time_left: Duration::MAX,
         };

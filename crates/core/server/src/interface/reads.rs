@@ -14,6 +14,8 @@ use crate::{Found, Lookup};
 pub struct HistoryRead {
     pub shard: ShardId,
     pub lookup: Lookup,
+    /// The asker has found that the reports are archived, and lacks the indexes that say where.
+    pub is_in_archive: bool,
     /// The holders not to wait for.
     pub silent: Vec<ServerId>,
     /// Until nobody awaits it. Servers share no monotonic clock, so each makes a deadline of its own from this.

@@ -4,7 +4,8 @@
 //! request for each row group that holds a report it wants.
 //!
 //! They are only a cache. They are never synced, a failure to write one harms nothing, and every byte is checked
-//! as it is used, against the fingerprint in the manifest. Without one, a lookup reads the object's own indexes.
+//! as it is used, against the fingerprint in the manifest. A replica that lacks some, as a new one does, copies
+//! them from its peers, and meanwhile passes its lookups to those. Only what no peer has is read from the store.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -15,12 +16,17 @@ use std::{
 };
 
 use bytes::Bytes;
-use directory::{DiskLevel, Manifest, Object};
-use host::{fs, thread, time::Instant};
+use directory::{DiskLevel, Manifest, Object, ServerId};
+use host::{fs, sync::Mutex, thread, time::Instant};
 use segments::{Folder, Part, ReadAt, Source};
 
 use super::{Connection, connect};
-use crate::{disk::replica::Replica, lock, shared::Shared};
+use crate::{
+    copy::{Reply, Request},
+    disk::replica::Replica,
+    lock,
+    shared::Shared,
+};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
 /// Between passes over a shard whose list of objects has not changed.
@@ -47,6 +53,11 @@ pub fn open<'a>(folder: &Folder, object: Object, source: Source<'a>) -> Option<P
     Part::open_with_indexes(source, copy, folder.shard(), object)
         .inspect_err(|_| discard(folder, object))
         .ok()
+}
+
+/// For a peer, which checks it.
+pub fn read(folder: &Folder, object: Object) -> Option<Bytes> {
+    fs::read(path_of(folder, object)).ok().map(Bytes::from)
 }
 
 /// For a copy that has failed its checks. The next pass fetches it again.
@@ -97,6 +108,7 @@ fn pass(shared: &Shared, replica: &Replica, folder: &Folder, manifest: &Manifest
         .ok()
         .filter(|it| lock(&it.failure).is_none())?;
     let (taken, failures) = (AtomicUsize::new(0), AtomicUsize::new(0));
+    let peers = Mutex::new(shared.peers_of(replica.log));
     thread::map_in_parallel([(); FETCHES_AT_ONCE], |()| {
         while !shared.is_stopped()
             && !replica.is_retired()
@@ -109,6 +121,7 @@ fn pass(shared: &Shared, replica: &Replica, folder: &Folder, manifest: &Manifest
             if let Err(error) = fetch(
                 shared,
                 folder,
+                &peers,
                 Remote {
                     connection: &connection,
                     object,
@@ -127,9 +140,19 @@ fn pass(shared: &Shared, replica: &Replica, folder: &Folder, manifest: &Manifest
     Some(())
 }
 
-fn fetch(shared: &Shared, folder: &Folder, remote: Remote<'_>) -> Result<(), Box<dyn Error>> {
+fn fetch(
+    shared: &Shared,
+    folder: &Folder,
+    peers: &Mutex<Vec<ServerId>>,
+    remote: Remote<'_>,
+) -> Result<(), Box<dyn Error>> {
     let object = remote.object;
-    let copy = Part::open(Box::new(remote), folder.shard(), object.id)?.copy_indexes()?;
+    let copy = match from_a_peer(shared, folder, peers, &remote) {
+        Some(copy) => copy,
+        None => Part::open(Box::new(remote), folder.shard(), object.id)?
+            .copy_indexes()?
+            .into(),
+    };
     if !shared.data_dir.has_room_for(copy.len() as u64) {
         return Err(segments::Error::NoRoom(copy.len() as u64).into());
     }
@@ -140,7 +163,34 @@ fn fetch(shared: &Shared, folder: &Folder, remote: Remote<'_>) -> Result<(), Box
     Ok(fs::rename(temporary, path)?)
 }
 
+/// A peer that does not answer is taken out of `peers`, so that it costs a pass one timeout.
+fn from_a_peer(
+    shared: &Shared,
+    folder: &Folder,
+    peers: &Mutex<Vec<ServerId>>,
+    remote: &Remote<'_>,
+) -> Option<Bytes> {
+    let (shard, object, untried) = (folder.shard(), remote.object, lock(peers).clone());
+    untried.into_iter().find_map(|peer| {
+        let reply = shared.peers.ask(peer, &Request::Indexes { shard, object });
+        let reply = reply.inspect_err(|_| lock(peers).retain(|it| *it != peer));
+        let Ok(Reply::Indexes(copy)) = reply else {
+            return None;
+        };
+        shared.copy_limits.incoming.spend(copy.len() as u64);
+        Part::open_with_indexes(
+            Box::new(remote.clone()),
+            Box::new(copy.clone()),
+            shard,
+            object,
+        )
+        .ok()?;
+        Some(copy)
+    })
+}
+
 /// An object that is read without the readers' cache, and whose failures say nothing about the store's health.
+#[derive(Clone)]
 struct Remote<'a> {
     connection: &'a Connection,
     object: Object,

@@ -1,4 +1,4 @@
-//! What servers' disks ask of each other: a checkpoint, or some bytes of a piece. This is for background work,
+//! What servers' disks ask of each other: a checkpoint, a piece's bytes, or indexes. This is for background work,
 //! which may wait. Queries use [messages](crate::reads).
 //!
 //! A connection carries one request after another, and the answering end keeps nothing between them.
@@ -15,7 +15,7 @@ use std::{
 
 use bytes::Bytes;
 pub use client::Peers;
-use directory::{Description, LogId, PieceId, ServerId};
+use directory::{Description, LogId, Object, PieceId, ServerId};
 use replication::Index;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use server::Checkpoint;
@@ -74,6 +74,8 @@ pub enum Request {
         offset: u64,
         len: u32,
     },
+    /// The peer's copy of the indexes of an archived part.
+    Indexes { shard: ShardId, object: Object },
 }
 
 #[derive(Serialize, Deserialize)]
@@ -81,6 +83,7 @@ pub enum Reply {
     Checkpoint(Checkpoint),
     Range(Description, Bytes),
     Nothing,
+    Indexes(Bytes),
 }
 
 #[derive(Debug, thiserror::Error)]

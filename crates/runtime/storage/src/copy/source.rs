@@ -8,7 +8,7 @@ use segments::ReadAt;
 use wire::ShardId;
 
 use super::{CopyError, MAX_RANGE_BYTES, Reply, Request, Stream, receive, send};
-use crate::shared::Shared;
+use crate::{archive::indexes, shared::Shared};
 
 /// Serves peers for as long as the [`Storage`](crate::Storage) that made it is open.
 #[derive(Clone)]
@@ -61,6 +61,13 @@ fn answer(shared: &Shared, request: Request) -> Option<Reply> {
             shared.copy_limits.outgoing.spend(left.min(len as u64));
             read_range(shared, shard, id, offset, len)
                 .map(|(file, bytes)| Reply::Range(file, bytes))
+        }
+        Request::Indexes { shard, object } => {
+            let replica = shared.replica(LogId::Shard(shard))?;
+            let (_held, folder) = (replica.hold()?, replica.folder.as_ref()?);
+            let copy = indexes::read(folder, object)?;
+            shared.copy_limits.outgoing.spend(copy.len() as u64);
+            Some(Reply::Indexes(copy))
         }
     }
 }

@@ -178,31 +178,46 @@ impl Dispatcher {
             .or_else(stand_in)
             .filter(|_| pending.asker.is_none() && !time_left.is_zero())
         {
-            Some(holder) => {
-                let (shard, mut lookup, silent) = (
-                    pending.shard,
-                    pending.lookup.clone(),
-                    pending.silent.clone(),
-                );
-                if let Lookup::Scan(scan) = &mut lookup {
-                    scan.most_bytes = scan.most_bytes.min(MAX_PAGE_BYTES_ON_A_LINK);
-                }
-                let read = HistoryRead {
-                    shard,
-                    lookup,
-                    silent,
-                    time_left: time_left.min(CALL_TIMEOUT),
-                };
-                self.calls.make(
-                    holder,
-                    pending.id,
-                    ReadRequest::Lookup(read),
-                    Purpose::Lookup(pending),
-                );
-            }
+            Some(holder) => self.pass_on(pending, holder),
             None if self.workers.are_all_stuck() => self.finish(pending, None),
             None => self.new.push(pending, self.started.elapsed()),
         }
+    }
+
+    /// To a peer that may have the copies of indexes that this disk lacks.
+    fn route_to_copies(&mut self, mut pending: Box<PendingLookup>) {
+        pending.silent.extend(self.calls.avoided());
+        if pending.asker.is_some() || Instant::now() >= pending.deadline {
+            return self.finish(pending, None);
+        }
+        let peer = pending.untried_peers(&self.shared).next();
+        match peer {
+            Some(peer) => self.pass_on(pending, peer),
+            None => {
+                pending.needs_copies = false;
+                self.new.push(pending, self.started.elapsed());
+            }
+        }
+    }
+
+    fn pass_on(&mut self, pending: Box<PendingLookup>, peer: ServerId) {
+        let mut lookup = pending.lookup.clone();
+        if let Lookup::Scan(scan) = &mut lookup {
+            scan.most_bytes = scan.most_bytes.min(MAX_PAGE_BYTES_ON_A_LINK);
+        }
+        let read = HistoryRead {
+            shard: pending.shard,
+            lookup,
+            is_in_archive: pending.is_in_archive,
+            silent: pending.silent.clone(),
+            time_left: (pending.deadline - Instant::now()).min(CALL_TIMEOUT),
+        };
+        self.calls.make(
+            peer,
+            pending.id,
+            ReadRequest::Lookup(read),
+            Purpose::Lookup(pending),
+        );
     }
 
     fn reply(&self, (to, call): (ServerId, CallId), reply: ReadReply) {
@@ -261,7 +276,10 @@ impl Dispatcher {
             }
             (Purpose::Lookup(mut pending), _) => {
                 pending.tried.push(peer);
-                self.route(pending);
+                match pending.is_in_archive {
+                    true => self.route_to_copies(pending),
+                    false => self.route(pending),
+                }
             }
             (Purpose::Fetch { key, .. }, None) => {
                 self.on_fetched(key, |pending| pending.silent.push(peer))
@@ -337,6 +355,7 @@ impl Dispatcher {
     fn on_outcome(&mut self, pending: Box<PendingLookup>, outcome: Outcome) {
         match outcome {
             Outcome::Finished(found) => self.finish(pending, found),
+            Outcome::LacksCopy => self.route_to_copies(pending),
             Outcome::Lacks(wants) if pending.has_slot => self.fetch(pending, wants),
             Outcome::Lacks(wants) => {
                 let slots = &mut self.slots[usize::from(pending.is_in_archive)];

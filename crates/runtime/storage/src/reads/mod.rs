@@ -4,6 +4,7 @@
 //! workers read the disk and decode.
 //!
 //! - A lookup concerns one part of each segment. It is sent whole, as a message, to a server that holds that part.
+//! - One that needs the archive goes to a peer only if this disk lacks the copies of its indexes.
 //! - If none answers, or the part is archived, it is done here. A worker goes as far as it can with the
 //!   [bytes to hand](remote), and names those that it lacks. The dispatcher asks for them, and has the
 //!   [lookup](pending) run again when they have come.

@@ -37,6 +37,9 @@ pub struct PendingLookup {
     pub tried: Vec<ServerId>,
     /// The archive is read only once the servers' disks are known not to have what comes first.
     pub is_in_archive: bool,
+    /// A search that asked the store for indexes could take thousands of requests, so that is done only once
+    /// every peer has been found to lack the copies too.
+    pub needs_copies: bool,
     pub connection: Option<Arc<Connection>>,
     /// Whether it holds one of the dispatcher's slots for lookups that fetch.
     pub has_slot: bool,
@@ -54,6 +57,8 @@ pub enum Outcome {
     /// `None` if no server that could be reached had what was needed.
     Finished(Option<Found>),
     Lacks(Vec<Want>),
+    /// This disk has no copy of the indexes of an archived part that it must look in.
+    LacksCopy,
 }
 
 impl PendingLookup {
@@ -66,11 +71,13 @@ impl PendingLookup {
         let HistoryRead {
             shard,
             lookup,
+            is_in_archive,
             silent,
             time_left,
         } = read;
         let time_left = time_left.min(HistoryRead::MAX_TIME_LEFT);
         Box::new(Self {
+            needs_copies: matches!(lookup, Lookup::Session { .. }),
             id,
             asker,
             shard,
@@ -78,7 +85,7 @@ impl PendingLookup {
             silent,
             deadline: came + time_left,
             tried: Vec::new(),
-            is_in_archive: false,
+            is_in_archive,
             connection: None,
             has_slot: false,
             remote: Remote::default(),
@@ -125,7 +132,8 @@ impl PendingLookup {
     /// Whether a holder's page is the one asked for, with no gap.
     pub fn is_answered_by(&self, found: &Found) -> bool {
         let (Lookup::Session { seqs, .. }, Found::Reports(reports)) = (&self.lookup, found) else {
-            return true;
+            // Another server may well be able to reach the store.
+            return !(self.is_in_archive && matches!(found, Found::ArchiveUnavailable));
         };
         reports
             .iter()
@@ -135,6 +143,7 @@ impl PendingLookup {
 
     pub fn turn_to_archive(&mut self) {
         (self.is_in_archive, self.gathered, self.failed_tries) = (true, Gathered::default(), 0);
+        self.tried.clear();
     }
 
     /// Goes as far as it can without a network.
@@ -173,6 +182,8 @@ impl PendingLookup {
             archive: archive.map(|connection| (connection, &self.remote)),
             damaged: &self.damaged,
             bad_copies: &self.bad_copies,
+            needs_copies: self.needs_copies,
+            lacks_copy: false.into(),
             page_due: self.page_due,
         };
         let found = match &self.lookup {
@@ -200,6 +211,10 @@ impl PendingLookup {
             |id: PieceId| Some(manifest.segment_of(id.segment.last)?.object(id.piece)?.0);
         match found {
             Ok(found) => return found.map(|found| Outcome::Finished(Some(found))),
+            Err(Error::WouldBlock) if reader.lacks_copy.get() => {
+                let page = self.gathered.take();
+                return Some(page.map_or(Outcome::LacksCopy, |page| Outcome::Finished(Some(page))));
+            }
             Err(Error::WouldBlock) => {
                 let page = (Instant::now() >= self.page_due)
                     .then(|| self.gathered.take())

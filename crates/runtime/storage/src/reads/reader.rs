@@ -4,6 +4,7 @@
 //! on from there.
 
 use std::{
+    cell::Cell,
     mem,
     ops::{ControlFlow, Range},
 };
@@ -44,6 +45,10 @@ pub struct Reader<'a> {
     pub damaged: &'a [Object],
     /// Those whose indexes on this disk it found damaged.
     pub bad_copies: &'a [Object],
+    /// Whether an archived part is opened only with a copy of its indexes.
+    pub needs_copies: bool,
+    /// Set if that is why it failed with [`Error::WouldBlock`].
+    pub lacks_copy: Cell<bool>,
     pub page_due: Instant,
 }
 
@@ -114,9 +119,14 @@ impl<'a> Reader<'a> {
                     let is_usable = !self.bad_copies.contains(&object);
                     let near =
                         is_usable.then(|| indexes::open(self.sources.folder, object, source()));
-                    near.flatten()
-                        .map_or_else(|| Part::open(source(), self.shard, id), Ok)
-                        .map(Ok)
+                    match near.flatten() {
+                        Some(part) => Ok(Ok(part)),
+                        None if self.needs_copies => {
+                            self.lacks_copy.set(true);
+                            Err(Error::WouldBlock)
+                        }
+                        None => Part::open(source(), self.shard, id).map(Ok),
+                    }
                 }
             };
         }

@@ -1,10 +1,10 @@
 //! What it costs to find a vehicle's reports in a year of archive.
 
 use std::{
-    fs,
+    fs, mem,
     ops::Range,
     path::PathBuf,
-    sync::Arc,
+    sync::{Arc, mpsc},
     time::{Duration, Instant},
 };
 
@@ -30,18 +30,23 @@ const RARE: SessionId = SessionId(4);
 const LAID_UP: SessionId = SessionId(5);
 const SESSIONS: [SessionId; 5] = [BULK, STEADY, LATE, RARE, LAID_UP];
 
-fn reports_in(segment: u64, session: SessionId) -> u64 {
+fn reports_in(segment: u64, segments: u64, session: SessionId) -> u64 {
     match session {
         BULK => BULK_REPORTS * u64::from(segment % 1000 == 7),
         STEADY => 1,
-        LATE => (segment >= SEGMENTS_IN_A_YEAR - 10).into(),
+        LATE => (segment + 10 >= segments).into(),
         RARE => (segment % 300 == 7).into(),
-        _ => 3 * u64::from(!(2..SEGMENTS_IN_A_YEAR - 3).contains(&segment)),
+        _ => 3 * u64::from(segment < 2 || segment + 3 >= segments),
     }
+}
+
+fn requests_by(disk: &Disk) -> u64 {
+    disk.storage().status().archive.traffic.requests
 }
 
 struct Archived {
     disk: Disk,
+    peer: Option<Disk>,
     manifest: Manifest,
     lake: TempDir,
     /// How many reports each of `SESSIONS` has.
@@ -60,7 +65,7 @@ impl Archived {
         for segment in 0..segments {
             let mut writer = Writer::new(Vec::new(), lake.path()).unwrap();
             for (session, end) in SESSIONS.into_iter().zip(&mut ends) {
-                for seq in *end..*end + reports_in(segment, session) {
+                for seq in *end..*end + reports_in(segment, segments, session) {
                     let payload = &crate::group::payload(seq)[..200];
                     writer
                         .push(Report {
@@ -90,6 +95,7 @@ impl Archived {
         }
         let mut archived = Self {
             disk,
+            peer: None,
             manifest,
             lake,
             ends,
@@ -125,7 +131,7 @@ impl Archived {
 
     /// Reads `seqs` a page at a time, checks them, and says how many requests that took.
     fn requests_for(&self, session: SessionId, mut seqs: Range<u64>) -> u64 {
-        let requests = || self.disk.storage().status().archive.traffic.requests;
+        let requests = || requests_by(&self.disk) + self.peer.as_ref().map_or(0, requests_by);
         let before = requests();
         while !seqs.is_empty() {
             let kept = Kept {
@@ -187,6 +193,32 @@ fn any_ten_reports_of_any_vehicle_take_one_request_for_each_row_group_that_they_
         );
         assert_eq!(requests, row_groups, "session {session} from {first}");
     }
+}
+
+#[test]
+fn a_new_server_needs_no_more_requests_than_that_and_none_to_get_the_indexes() {
+    let mut archived = Archived::new(320);
+    let network = archived.disk.network.clone();
+    // Its copying gets nowhere until `release` is dropped.
+    let (release, held) = mpsc::channel::<()>();
+    *network.on_read.lock().unwrap() = Some(Box::new(move |_| held.recv().or(Ok(()))));
+    archived.peer = Some(mem::replace(&mut archived.disk, Disk::new(2, &network)));
+    archived.disk.flush(0..1);
+    archived.restart();
+    // A server that starts asks once whether the store is there.
+    let at_start = eventually(|| Some(requests_by(&archived.disk)).filter(|it| *it > 0));
+
+    let requests = [(LATE, 0..10), (LAID_UP, 1..11), (STEADY, 100..110)]
+        .map(|(session, seqs)| archived.requests_for(session, seqs));
+    let had_copies = !archived.copies().is_empty();
+    drop(release);
+    // LAID_UP's last three segments have just been read for LATE.
+    assert_eq!((requests, had_copies), ([10, 2, 10], false));
+
+    archived.wait_for_copies();
+    archived.peer = None;
+    assert_eq!(requests_by(&archived.disk), at_start);
+    assert_eq!(archived.requests_for(LATE, 0..10), 10);
 }
 
 #[test]

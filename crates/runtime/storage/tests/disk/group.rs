@@ -123,6 +123,7 @@ pub fn read_job(lookup: Lookup) -> Job {
         read: HistoryRead {
             shard: ShardId(0),
             lookup,
+            is_in_archive: false,
             silent: Vec::new(),
             time_left: TIMEOUT,
         },

@@ -101,6 +101,7 @@ impl Sampler {
         let read = HistoryRead {
             shard: self.shard,
             lookup: Lookup::Scan(scan),
+            is_in_archive: false,
             silent,
             time_left: READ_TIMEOUT,
         };

@@ -361,6 +361,7 @@ impl Reads {
             let read = HistoryRead {
                 shard: self.shard,
                 lookup,
+                is_in_archive: false,
                 silent: self.silent.clone(),
                 time_left,
             };
