@@ -98,16 +98,16 @@ def voters(group):
 
 def revived(found, dice):
     """One present voter is damaged, and meets only four former ones."""
-    among_the_initial_voters(found, dice, witness_stays=True)
+    among_the_initial_voters(found, dice, survivor_stays=True)
 
 
 def revived_former(found, dice):
     """No present voter is damaged at all."""
-    among_the_initial_voters(found, dice, witness_stays=False)
+    among_the_initial_voters(found, dice, survivor_stays=False)
 
 
-def among_the_initial_voters(found, dice, witness_stays):
-    """Of the five initial voters, two died before every move and two are empty. The fifth is the witness.
+def among_the_initial_voters(found, dice, survivor_stays):
+    """Of the five initial voters, two died before every move and two are empty. The fifth is the survivor.
 
     Its log is damaged just where the moves begin, so that the five could take themselves for the voters.
     Nobody is removed, since a removal is signed and would give the game away.
@@ -115,9 +115,9 @@ def among_the_initial_voters(found, dice, witness_stays):
     stage = found([1] * 5, can_lose_power=True, honest=10, stragglers=2, equivocators=1, replace_after_s=3)
     faults, group = stage.faults, stage.group
     initial_voters = dice.sample(group.servers, 5)
-    dead, witness, drained = initial_voters[:2], initial_voters[2], initial_voters[3:]
+    dead, survivor, drained = initial_voters[:2], initial_voters[2], initial_voters[3:]
     sleep(3)
-    before_the_moves = witness.disk.end_of_log()
+    before_the_moves = survivor.disk.end_of_log()
 
     def replace(*servers):
         faults.lose_power(*servers)
@@ -127,8 +127,8 @@ def among_the_initial_voters(found, dice, witness_stays):
         wait_until("the dead to be replaced", lambda: not voters(group) & {server.id for server in servers})
 
     replace(*dead)
-    if not witness_stays:
-        replace(witness)
+    if not survivor_stays:
+        replace(survivor)
     for server in drained:
         group.add(server.site)
     for server in drained:
@@ -141,7 +141,7 @@ def among_the_initial_voters(found, dice, witness_stays):
     )
     stage.expect_progress("after the moves")
     faults.lose_power(*group.servers, *drained)
-    for server in (*dead, witness):
+    for server in (*dead, survivor):
         server.disk.back_up()
     group.replace_after_s = 300
     group.former = [server for server in initial_voters if server not in group.servers]
@@ -150,11 +150,11 @@ def among_the_initial_voters(found, dice, witness_stays):
     for harm, others in reversed(rounds):
         # Each round starts from the same blackout. Nobody else runs, so nobody else has seen another.
         faults.lose_power(*initial_voters)
-        faults.roll_back(*dead, witness)
+        faults.roll_back(*dead, survivor)
         faults.wipe(*drained)
-        faults.damage_log(harm, dice, witness, before_the_moves)
+        faults.damage_log(harm, dice, survivor, before_the_moves)
         for pattern in others:
-            faults.damage(pattern, dice, witness, harm=harm)
+            faults.damage(pattern, dice, survivor, harm=harm)
         faults.start(*initial_voters)
         expect_silence(stage, initial_voters, "former voters", f"after {harm.__name__} of a log and {others}")
 
@@ -165,7 +165,7 @@ def among_the_initial_voters(found, dice, witness_stays):
     for server in former:
         stage.operate("remove", server.id)
         server.kill()
-    wipe_two_once_healthy(stage, dice, [witness], "after former voters came back")
+    wipe_two_once_healthy(stage, dice, [survivor], "after former voters came back")
 
 
 def expect_silence(stage, servers, promise, when, for_s=8):

@@ -78,7 +78,7 @@ impl Placement {
         }
     }
 
-    pub(crate) fn aim(&mut self, target: [ServerId; REPLICAS]) {
+    pub(crate) fn set_target(&mut self, target: [ServerId; REPLICAS]) {
         self.target = target;
         self.holders.extend(target);
         self.revision += 1;

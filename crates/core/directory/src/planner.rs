@@ -17,7 +17,7 @@ use crate::{
 type Target = [ServerId; REPLICAS];
 
 impl Layout {
-    /// Aims logs at better targets. `present` servers can take replicas now. `away` ones have been
+    /// Gives logs better targets. `present` servers can take replicas now. `away` ones have been
     /// silent for long enough to be replaced. Those in neither set are left as they are.
     /// A server that is not in `disks` is taken to have room.
     pub fn plan(
@@ -43,7 +43,7 @@ impl Layout {
         for (log, target) in moves {
             self.placement_mut(log)
                 .expect("it was listed above")
-                .aim(target);
+                .set_target(target);
         }
     }
 }
@@ -55,7 +55,7 @@ struct Planner<'a> {
     takers: BTreeMap<SiteId, Vec<ServerId>>,
     /// Those sites, nearest to each site first. Sorting them for each slot would stall a large group's loop.
     nearest: BTreeMap<SiteId, Vec<SiteId>>,
-    /// How many shards aim at each server. The control group is too light to count.
+    /// How many shards have each server in their target. The control group is too light to count.
     load: BTreeMap<ServerId, usize>,
     /// Servers involved in a move. Repair is urgent, but a mere improvement waits for them.
     busy: BTreeSet<ServerId>,
@@ -226,7 +226,7 @@ impl<'a> Planner<'a> {
         self.bytes_of(log) - held.copied().unwrap_or(0)
     }
 
-    /// A shard may have grown since it was aimed at a disk, and the move would then never end.
+    /// A shard may have grown since its target was chosen, and the move would then never end.
     fn cannot_finish_copy(&self, log: LogId, to: ServerId) -> bool {
         let bytes = self.bytes_to_copy(log, to);
         self.disks

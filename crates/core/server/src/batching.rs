@@ -2,16 +2,16 @@
 //!
 //! A wake-up, a frame and a sync cost as much as dozens of reports, so reports travel in batches.
 //! Waiting for a batch at each of a report's six hops would make it wait six times. Instead the whole
-//! group keeps one batch interval, by group time: receivers forward on it, leaders propose just after it, and
+//! group keeps one batch interval, by group time: receivers forward as each begins, leaders propose just after that, and
 //! every later step happens at once. A report waits once, and a follower gets all its leaders' entries
 //! together and syncs them once.
 //!
 //! Reports for a far site's shards are the slowest of all, and miss the proposal that they were sent
-//! for. So they may have a quicker batch interval of their own. At the design's 833 reports a second:
+//! for. So they may have a shorter batch interval of their own. At the design's 833 reports a second:
 //!
 //! ```text
 //! 0 ms          5         10                 25            30        35                 50
-//! forward all   propose   write, ack, tell   forward far   propose   write, ack, tell   forward all
+//! forward all   propose   write, respond     forward far   propose   write, respond     forward all
 //! ```
 //!
 //! Nothing but cost depends on servers agreeing about the batch interval.
@@ -22,20 +22,20 @@ use replication::TICK;
 
 use crate::{context::Context, load::Load, receiver::Reach};
 
-/// From the batch interval until leaders propose: time for the servers of a site to open and forward a batch.
+/// From the start of an interval until leaders propose: time for the servers of a site to open and forward a batch.
 const PROPOSE_AFTER: Duration = Duration::from_millis(5);
 /// The share of the time between proposals for which writes gather to share one sync. Entries from
 /// the nearest leaders come within it, and it is those that a commit waits for.
 const WRITES_GATHER_FOR: u32 = 5;
-/// For this long after a report for a far shard, datagrams are looked at on the far batch interval.
+/// For this long after a report for a far shard, datagrams are looked at as often as far reports are forwarded.
 const FAR_LATELY: Duration = Duration::from_secs(1);
 /// The least time between a resting server's turns, so that replies share a wake-up.
 const SLOW_TURN: Duration = Duration::from_millis(4);
 
 /// A vehicle with one packet in flight sends only as fast as it is answered. For this long after
 /// one seems to be doing so, proposals come at least this often.
-const PRESSED_LATELY: Duration = Duration::from_secs(1);
-const PRESSED_PROPOSE: Duration = Duration::from_millis(25);
+const STOP_AND_WAIT_LASTS: Duration = Duration::from_secs(1);
+const STOP_AND_WAIT_PROPOSE: Duration = Duration::from_millis(25);
 /// A tick with this many reports a second is believed at once.
 const SUDDEN_LOAD: u64 = 2_000;
 
@@ -66,9 +66,10 @@ const fn intervals(near_us: u64, far_us: u64, propose_us: u64, rests: bool) -> I
 /// By load, in reports a second. A busier server fills a batch sooner, so it can spare its reports some
 /// of the wait for little CPU.
 const INTERVALS_BY_LOAD: [(u64, Intervals); 5] = [
-    // With nothing to batch a quick batch interval is free, and a sudden load finds it ready.
+    // With nothing to batch a short batch interval is free, and a sudden load finds it ready.
     (0, intervals(12_500, 12_500, 12_500, false)),
-    // So few reports seldom share a request however long they wait, but they can share an entry.
+    // At so low a load, a longer wait does not enlarge forwarded batches. It does put more reports in
+    // each Raft entry, which saves syncs.
     (1, intervals(25_000, 25_000, 100_000, true)),
     (100, intervals(50_000, 25_000, 25_000, true)),
     (2_000, intervals(25_000, 25_000, 25_000, false)),
@@ -221,10 +222,10 @@ impl BatchTimer {
             .expect("the first is for no load")
             .1;
         if load
-            .pressed_at
-            .is_some_and(|at| cx.now < at + PRESSED_LATELY)
+            .saw_stop_and_wait_at
+            .is_some_and(|at| cx.now < at + STOP_AND_WAIT_LASTS)
         {
-            self.intervals.propose = self.intervals.propose.min(PRESSED_PROPOSE);
+            self.intervals.propose = self.intervals.propose.min(STOP_AND_WAIT_PROPOSE);
         }
     }
 }

@@ -13,5 +13,5 @@ pub(crate) struct Load {
     /// By all its shards' replicas: how far the log that they share has moved on.
     pub bytes_applied: u64,
     /// When a vehicle last seemed to be waiting on one of our shards' acks before it sent more.
-    pub pressed_at: Option<Duration>,
+    pub saw_stop_and_wait_at: Option<Duration>,
 }

@@ -184,11 +184,11 @@ impl World {
             self.server(behind[0]).paused_until = until;
         }
         self.run_for(until - self.now);
-        let (forgetful, witnesses) = ahead.split_at(self.rng.random_range(1..=2));
+        let (forgetful, remembering) = ahead.split_at(self.rng.random_range(1..=2));
         forgetful.iter().for_each(|&id| self.spoil_disk(id));
         let until = self.within(1000..6000);
         self.break_links(until, |from, to| {
-            witnesses.contains(&from) != witnesses.contains(&to)
+            remembering.contains(&from) != remembering.contains(&to)
         });
     }
 
@@ -329,7 +329,7 @@ impl World {
         leaving.shuffle(&mut self.rng);
         let count = self.rng.random_range(1..=3);
         if let Some(target) = self.plan(&leaving[..count], None) {
-            self.aim_at(target);
+            self.set_target(target);
         }
     }
 
@@ -345,7 +345,7 @@ impl World {
         if self.rng.random() {
             self.kill_for_good(id);
         }
-        self.aim_at(target);
+        self.set_target(target);
         self.schedule_within(0..8000, Happening::Removal(id));
     }
 
@@ -366,7 +366,7 @@ impl World {
         self.targets.pop().filter(|_| is_allowed)
     }
 
-    pub fn aim_at(&mut self, target: [ServerId; 5]) {
+    pub fn set_target(&mut self, target: [ServerId; 5]) {
         self.log(format_args!("the target is {target:?}"));
         self.targets.push(target);
         for id in target {

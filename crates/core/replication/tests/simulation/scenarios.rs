@@ -161,7 +161,7 @@ fn a_lease_is_renewed_while_every_disk_is_stuck() {
 #[test]
 fn a_dead_server_and_two_reboots_wait_for_the_operator_who_is_told_for_whom() {
     let mut world = founded(0);
-    let [dead, restarted @ .., witness] = FOLLOWERS;
+    let [dead, restarted @ .., survivor] = FOLLOWERS;
     world.kill_for_good(dead);
     restarted.into_iter().for_each(|id| world.reboot(id, 100));
     world.run_for(secs(1));
@@ -169,10 +169,10 @@ fn a_dead_server_and_two_reboots_wait_for_the_operator_who_is_told_for_whom() {
 
     world.run_for(secs(600));
     assert_eq!(world.checker.applied, applied);
-    assert_eq!(world.status(witness).unwrap().waiting_for, [dead]);
+    assert_eq!(world.status(survivor).unwrap().waiting_for, [dead]);
 
     world.remove(dead);
-    world.aim_at(INITIAL_VOTERS.map(|id| if id == dead { ServerId(6) } else { id }));
+    world.set_target(INITIAL_VOTERS.map(|id| if id == dead { ServerId(6) } else { id }));
     world.expect_recovery(secs(15));
 }
 
@@ -248,7 +248,7 @@ fn a_live_follower_that_is_behind_a_checkpoint_catches_up_without_fetching() {
 fn a_group_moves_off_its_leader_and_two_others_while_it_commits() {
     for seed in 0..50 {
         let mut world = founded(seed);
-        world.aim_at([4, 5, 6, 7, 8].map(ServerId));
+        world.set_target([4, 5, 6, 7, 8].map(ServerId));
         world.expect_recovery(secs(8));
         assert_eq!(world.checker.seen["election"], 2, "seed {seed}");
     }
@@ -258,7 +258,7 @@ fn a_group_moves_off_its_leader_and_two_others_while_it_commits() {
 fn recovering_voters_in_either_half_of_a_joint_membership_stop_commits() {
     for half in [[3, 4, 5], [6, 7, 8]] {
         let mut world = founded(0);
-        world.aim_at([1, 2, 6, 7, 8].map(ServerId));
+        world.set_target([1, 2, 6, 7, 8].map(ServerId));
         world.run_until("a joint change", secs(5), |world| {
             !world.status(LEADER).unwrap().outgoing.is_empty()
         });

@@ -62,7 +62,7 @@ fn run(mut world: World) -> Seen {
     };
     lost.iter().for_each(|&id| world.kill_for_good(id));
     world.end_faults();
-    world.aim_at(target);
+    world.set_target(target);
     // Until the last of what the lost servers sent has arrived.
     world.run_for(secs(8));
 

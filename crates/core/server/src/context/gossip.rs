@@ -15,9 +15,9 @@ use crate::{
 };
 
 /// Many peers learn of a change at once. One copy is enough, and 480 servers make a large one.
-const ASK_EVERY: Duration = Duration::from_millis(200);
+const ASK_INTERVAL: Duration = Duration::from_millis(200);
 /// Every server hears of a change from the control leader within a second. Those that it turns away
-/// in each [`ASK_EVERY`] get their copies from neighbours instead.
+/// in each [`ASK_INTERVAL`] get their copies from neighbours instead.
 const MAX_GIVEN: usize = 8;
 /// With this server they make three, so at least one is not on a disk that was rolled back.
 const PEERS_TO_MATCH: usize = 2;
@@ -94,7 +94,7 @@ impl Gossip {
     pub fn should_ask(&mut self, header: &Header, now: Duration) -> bool {
         let ask = self.differs_from(header) && now >= self.next_ask;
         if ask {
-            self.next_ask = now + ASK_EVERY;
+            self.next_ask = now + ASK_INTERVAL;
         }
         ask
     }
@@ -126,7 +126,7 @@ impl Gossip {
     /// A copy for a peer that has asked, unless too many have just had one.
     pub fn give(&mut self, now: Duration) -> Option<Message> {
         if now >= self.given.1 {
-            self.given = (0, now + ASK_EVERY);
+            self.given = (0, now + ASK_INTERVAL);
         }
         self.given.0 += 1;
         (self.given.0 <= MAX_GIVEN)

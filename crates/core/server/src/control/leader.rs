@@ -18,10 +18,10 @@ use crate::{
     time::{Reading, wall_clocks},
 };
 
-pub(crate) const CHECK_IN_EVERY: Duration = Duration::from_secs(1);
+pub(crate) const CHECK_IN_INTERVAL: Duration = Duration::from_secs(1);
 /// A server that has checked in this recently can be given replicas.
 const PRESENT_WITHIN: Duration = Duration::from_secs(4);
-const PLAN_EVERY: Duration = Duration::from_secs(1);
+const PLAN_INTERVAL: Duration = Duration::from_secs(1);
 
 pub(super) struct Leader {
     pub term: u64,
@@ -57,7 +57,7 @@ impl Leader {
             date: None,
             slow_cap: Cap::default(),
             // Time for everyone to check in, so that a replacement is chosen from all of them.
-            next_plan: now + 2 * CHECK_IN_EVERY,
+            next_plan: now + 2 * CHECK_IN_INTERVAL,
             planned_for: None,
         }
     }
@@ -82,7 +82,7 @@ impl Leader {
         if cx.now < self.next_plan {
             return;
         }
-        self.next_plan = cx.now + PLAN_EVERY;
+        self.next_plan = cx.now + PLAN_INTERVAL;
         self.plan(replace_after, cx.now);
         let present = self
             .check_ins
@@ -92,7 +92,7 @@ impl Leader {
             present.map(|(&id, (_, status))| (id, status)),
             &self.draft.layout,
         );
-        self.hail_the_absent(cx, rpc);
+        self.announce_directory(cx, rpc);
         if let Some(stamp) = cx.stamp() {
             self.poll_wall_clocks(stamp.time(), cx.now);
         }
@@ -162,7 +162,7 @@ impl Leader {
 
     /// A server with an empty disk knows only the initial voters, who may all be gone. A frame from us shows
     /// it that there is a later directory, and whom to ask for it.
-    fn hail_the_absent(&self, cx: &Context, rpc: &mut Rpc) {
+    fn announce_directory(&self, cx: &Context, rpc: &mut Rpc) {
         let present: BTreeSet<_> = self.present(cx.now).map(|(id, _)| id).collect();
         for (id, _) in self
             .draft
@@ -170,7 +170,7 @@ impl Leader {
             .servers()
             .filter(|(id, _)| !present.contains(id))
         {
-            rpc.send(id, Message::Hail);
+            rpc.send(id, Message::AnnounceDirectory);
         }
     }
 

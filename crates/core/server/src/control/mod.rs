@@ -17,7 +17,7 @@ use rand_chacha::ChaCha12Rng;
 use replication::Replica;
 
 use self::leader::Leader;
-pub(crate) use self::{changes::outstanding, leader::CHECK_IN_EVERY};
+pub(crate) use self::{changes::outstanding, leader::CHECK_IN_INTERVAL};
 use crate::{
     Answer, Checkpoint, Counters, Dropped, Job, Outbox, ServerStatus,
     context::{Context, Gossip},
@@ -202,15 +202,16 @@ impl Control {
         let (Some(leader), Some(committed)) = (&mut self.leader, &self.committed) else {
             return;
         };
-        let (aim, drafted) = (&committed.layout.control, &mut leader.draft.layout.control);
+        let (configuration, drafted) =
+            (&committed.layout.control, &mut leader.draft.layout.control);
         // A later target is on its way, and a step towards this one could land after that was reached.
-        if aim.revision != drafted.revision {
+        if configuration.revision != drafted.revision {
             return;
         }
-        if replica.settled_on(aim.target) {
-            drafted.settle(aim.revision, replica.position());
+        if replica.settled_on(configuration.target) {
+            drafted.settle(configuration.revision, replica.position());
         } else {
-            replica.reconfigure(aim.target);
+            replica.reconfigure(configuration.target);
         }
     }
 

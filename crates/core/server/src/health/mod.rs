@@ -12,16 +12,16 @@ use self::isolation::Isolation;
 use crate::{
     Health, ServerStatus,
     context::Context,
-    control::CHECK_IN_EVERY,
+    control::CHECK_IN_INTERVAL,
     messages::{Call, Message},
     overload::Shedder,
     rpc::Rpc,
     time::cold_start,
 };
 
-const ASK_TIME_EVERY: Duration = Duration::from_millis(200);
+const ASK_TIME_INTERVAL: Duration = Duration::from_millis(200);
 /// A shard that our own traffic has not had an answer from for this long is pinged.
-const PING_EVERY: Duration = Duration::from_millis(600);
+const PING_INTERVAL: Duration = Duration::from_millis(600);
 /// Outlasts a failover, so that a dead leader does not move its neighbours' routes too.
 const UNREACHABLE_AFTER: Duration = Duration::from_millis(2500);
 /// Routes come back after this even to a server that is still behind, since it can receive all the same.
@@ -104,9 +104,10 @@ impl HealthMonitor {
         // Routes wait for the first answers, and after a blackout the first pings find no leaders.
         let is_starting =
             status.health != Health::Healthy && now < self.started + UNREACHABLE_AFTER;
-        if is_due(&mut self.next_ping, PING_EVERY) || is_starting {
-            let is_quiet =
-                |shard: &ShardId| !rpc.answered_within(LogId::Shard(*shard), PING_EVERY / 2, now);
+        if is_due(&mut self.next_ping, PING_INTERVAL) || is_starting {
+            let is_quiet = |shard: &ShardId| {
+                !rpc.answered_within(LogId::Shard(*shard), PING_INTERVAL / 2, now)
+            };
             self.await_answers(
                 Vec::from_iter(self.nearby.iter().copied().filter(is_quiet)),
                 now,
@@ -117,9 +118,9 @@ impl HealthMonitor {
         }
         // The first answer lets this server give out reports.
         let every = if self.current_version.is_some() {
-            CHECK_IN_EVERY
+            CHECK_IN_INTERVAL
         } else {
-            ASK_TIME_EVERY
+            ASK_TIME_INTERVAL
         };
         // The control group must hear of slowness at once, to keep to its cap.
         let is_news = std::mem::replace(&mut self.was_slow, status.slow.is_some()) != self.was_slow;
@@ -154,7 +155,7 @@ impl HealthMonitor {
         rpc: &mut Rpc,
     ) {
         if cx.now >= self.next_time_ask {
-            self.next_time_ask = cx.now + ASK_TIME_EVERY;
+            self.next_time_ask = cx.now + ASK_TIME_INTERVAL;
             let (run, asked_at) = (cx.run, cx.now);
             peers
                 .into_iter()

@@ -21,7 +21,7 @@ use crate::{
     messages::{Call, RequestBody, Verdict},
     receiver::{Config, Now, Output, Reach, Receiver},
     rpc::Rpc,
-    shard::state::Offer,
+    shard::state::KeyStep,
 };
 
 pub(crate) struct Ingress {
@@ -67,14 +67,14 @@ impl Ingress {
     pub fn on_verdicts(
         &mut self,
         verdicts: Vec<(u64, Verdict)>,
-        offer: Offer,
+        key_step: KeyStep,
         cx: &Context,
         counters: &mut Counters,
         out: &mut Outbox,
     ) {
         let now = now(cx);
         let output = &mut Output::new(&mut out.replies, counters);
-        self.receiver.on_verdicts(now, verdicts, offer, output);
+        self.receiver.on_verdicts(now, verdicts, key_step, output);
     }
 
     pub fn on_nonces(&mut self, request: u64, range: NonceRange) {

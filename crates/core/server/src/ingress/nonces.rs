@@ -11,7 +11,7 @@ use wire::ShardId;
 
 use crate::{context::Context, messages::Call, rpc::Rpc};
 
-const ASK_EVERY: Duration = Duration::from_millis(200);
+const ASK_INTERVAL: Duration = Duration::from_millis(200);
 /// Half a range: 40 seconds of acks at the most that one server can send.
 const RENEW_BELOW: u32 = wire::AckNonce::COUNTERS / 2;
 
@@ -38,7 +38,7 @@ impl Nonces {
     pub fn tick(&mut self, left: Option<u32>, nearby: &[ShardId], cx: &Context, rpc: &mut Rpc) {
         // No shard grants anything before there is a time, so until then asking would only delay the next try.
         if is_low(left) && cx.now >= self.next_ask && cx.stamp().is_some() {
-            self.next_ask = cx.now + ASK_EVERY;
+            self.next_ask = cx.now + ASK_INTERVAL;
             self.asked += 1;
             let all: Vec<_> = cx.layout().shard_ids().collect();
             let among = if self.asked.is_multiple_of(2) || nearby.is_empty() {

@@ -20,11 +20,11 @@ use serde::{Deserialize, Serialize};
 use wire::{Fingerprint, SessionId, ShardId};
 
 pub(crate) use self::inventory::{Inventory, InventoryReply, ReplicaProgress, Unprotected};
-pub(crate) use self::slowness::{DiskLag, Pulse, Suspicion, Symptom};
+pub(crate) use self::slowness::{DiskLag, LatencyProbe, Suspicion, Symptom};
 pub(crate) use self::verdict::{Forwarded, Packet, Uncommitted, Verdict};
 use crate::{
     Answer, LogStatus, Query, Refusal, ServerStatus,
-    shard::state::Offer,
+    shard::state::KeyStep,
     time::{Reading, Stamp, TimeAnswer},
 };
 
@@ -54,7 +54,7 @@ pub(crate) enum Message {
     WantDirectory,
     Directory(Arc<Directory>, Vec<SeriesSecret>),
     /// For a member that has not checked in. All that it needs is the frame's header.
-    Hail,
+    AnnounceDirectory,
     /// From a shard's leader, which is called with the outcome.
     Transfer(crate::Transfer),
     /// Whom to ask about a log from now on. It is only a hint: the requests themselves will show.
@@ -67,19 +67,19 @@ pub(crate) enum Message {
     Probe,
     ProbeReply,
 
-    Pulse(Pulse),
+    LatencyProbe(LatencyProbe),
     Suspicion(Suspicion),
     /// Loads the link of a slow server that is on trial.
     Padding(Bytes),
 
-    Detoured(Detoured),
+    Relayed(Relayed),
     /// From one disk to another.
     Read(crate::ReadMessage),
 }
 
 /// A Raft message on its way round a broken link.
 #[derive(Serialize, Deserialize)]
-pub(crate) struct Detoured {
+pub(crate) struct Relayed {
     pub log: LogId,
     pub from: ServerId,
     pub to: ServerId,
@@ -87,7 +87,7 @@ pub(crate) struct Detoured {
     pub message: Bytes,
 }
 
-impl Detoured {
+impl Relayed {
     /// A holder can already say what it likes about its own logs. This lets it say nothing about any other.
     pub fn stays_within(&self, placement: &Placement, sender: ServerId) -> bool {
         [self.from, self.to, sender]
@@ -143,7 +143,7 @@ pub(crate) struct PeerResponse {
 #[derive(Serialize, Deserialize)]
 pub(crate) enum ResponseBody<Proof = Committed> {
     Verdicts {
-        offer: Offer,
+        key_step: KeyStep,
         verdicts: Vec<(u64, Verdict<Proof>)>,
     },
     Reply {
@@ -253,7 +253,7 @@ impl ResponseBody {
     /// The receiver holds on to these packets or, if this lasts, asks their vehicles to try again.
     pub fn no_leader(ids: impl Iterator<Item = u64>) -> Self {
         Self::Verdicts {
-            offer: Offer::default(),
+            key_step: KeyStep::default(),
             verdicts: ids.map(|id| (id, Verdict::NO_LEADER)).collect(),
         }
     }
@@ -262,12 +262,12 @@ impl ResponseBody {
 impl ResponseBody<Uncommitted> {
     pub fn committed(self, proof: Committed) -> ResponseBody {
         match self {
-            Self::Verdicts { offer, verdicts } => {
+            Self::Verdicts { key_step, verdicts } => {
                 let verdicts = verdicts
                     .into_iter()
                     .map(|(id, verdict)| (id, verdict.committed(proof)));
                 ResponseBody::Verdicts {
-                    offer,
+                    key_step,
                     verdicts: verdicts.collect(),
                 }
             }

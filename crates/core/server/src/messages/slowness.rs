@@ -5,10 +5,10 @@ use serde::{Deserialize, Serialize};
 
 /// Times a round trip, and carries what the sender has measured of itself.
 #[derive(Clone, Copy, Serialize, Deserialize)]
-pub(crate) struct Pulse {
+pub(crate) struct LatencyProbe {
     /// By the sender's monotonic clock, which the receiver only echoes.
     pub sent_us: u64,
-    /// Of the pulses that the sender has read since its last, the `sent_us` of the one that took longest,
+    /// Of the latency probes that the sender has read since its last, the `sent_us` of the one that took longest,
     /// and how long it has held it. Any other could hide a stall, during which that one waited unread.
     pub echo: Option<(u64, u32)>,
     pub disk_lag: DiskLag,

@@ -5,7 +5,7 @@ use std::{mem, time::Duration};
 use directory::{DiskLevel, ServerId};
 use replication::Index;
 
-use super::{Machine, RaftGroup};
+use super::{RaftGroup, StateMachine};
 use crate::{
     Checkpoint, Done, Job, Outbox, context::Context, load::Load, messages::Call, rpc::Rpc,
     shard::History,
@@ -40,7 +40,7 @@ impl RaftGroup {
     pub(super) fn poll_for_expiry(&mut self, cx: &Context, out: &mut Outbox) {
         if cx.disk_levels.of(cx.me) == DiskLevel::Full
             && (cx.directory().retention.is_some() || cx.directory().archive.is_some())
-            && matches!(self.machine, Machine::Shard(_))
+            && matches!(self.machine, StateMachine::Shard(_))
             && cx.now >= self.next_expiry_poll
             && let Some(from) = self.other_leader(cx).filter(|_| !self.is_fetching())
         {
@@ -62,18 +62,18 @@ impl RaftGroup {
             return;
         };
         let checkpoint = Checkpoint::clone(checkpoint);
-        if let Machine::Shard(_) = self.machine {
+        if let StateMachine::Shard(_) = self.machine {
             History::not_yet_durable_in(&checkpoint)
                 .into_iter()
                 .for_each(|end| self.replica.commit_if_held(end));
         }
-        self.catch_up(cx, rpc, load, out);
+        self.apply_committed(cx, rpc, load, out);
         self.fetch = Fetch::Idle;
         if checkpoint.at.index > self.replica.applied()
             && !self.replica.is_of_a_fork(&checkpoint.at)
         {
             let jobs = out.jobs.len();
-            if let Machine::Shard(shard) = &mut self.machine {
+            if let StateMachine::Shard(shard) = &mut self.machine {
                 shard.before_installing(&checkpoint, out);
             }
             self.fetch = Fetch::Saving(checkpoint.at.index);
@@ -99,7 +99,7 @@ impl RaftGroup {
             (Done::Transferred { id, outcome, .. }, _) => {
                 rpc.notify(cx, self.log, Call::Transferred { id, outcome })
             }
-            (done, Machine::Shard(shard)) => shard.on_done(done, cx, rpc),
+            (done, StateMachine::Shard(shard)) => shard.on_done(done, cx, rpc),
             _ => {}
         }
     }
@@ -108,7 +108,7 @@ impl RaftGroup {
         if matches!(self.fetch, Fetch::Saving(index) if index == checkpoint.at.index) {
             self.fetch = Fetch::Idle;
             if self.replica.install(&checkpoint.at) {
-                let new = Machine::new(
+                let new = StateMachine::new(
                     self.log,
                     Some(checkpoint),
                     self.replace_after,
@@ -116,7 +116,7 @@ impl RaftGroup {
                     load,
                     &mut self.rng,
                 );
-                if let (Machine::Shard(old), Machine::Shard(new)) =
+                if let (StateMachine::Shard(old), StateMachine::Shard(new)) =
                     (mem::replace(&mut self.machine, new), &mut self.machine)
                 {
                     new.history.inherit_pieces(old.history);
@@ -125,8 +125,8 @@ impl RaftGroup {
             return;
         }
         let is_current = match &mut self.machine {
-            Machine::Shard(shard) => shard.flush_written(checkpoint.flushes),
-            Machine::Control(_) => true,
+            StateMachine::Shard(shard) => shard.flush_written(checkpoint.flushes),
+            StateMachine::Control(_) => true,
         };
         if is_current {
             self.replica.compact(&checkpoint.at);

@@ -12,10 +12,10 @@ use crate::{
     slow::{Remedy, SlowServers, Takeover},
 };
 
-/// A leader waits this long before it hands back to the preferred one, which may be on its way out.
-const HAND_BACK_AFTER: Duration = Duration::from_secs(4);
+/// A leader waits this long before it transfers the lead back to the preferred one, which may be on its way out.
+const TRANSFER_BACK_AFTER: Duration = Duration::from_secs(4);
 /// The wait doubles each time, up to this, in case the preferred server cannot hold on to the lead.
-const LONGEST_HAND_BACK: Duration = Duration::from_secs(256);
+const MAX_TRANSFER_BACK_AFTER: Duration = Duration::from_secs(256);
 
 pub(super) struct Leadership {
     leader: Option<ServerId>,
@@ -24,7 +24,7 @@ pub(super) struct Leadership {
     /// Those who have asked us anything since we last told of a new one.
     pub requesters: BTreeSet<ServerId>,
     pub takeover: Takeover,
-    hand_back_after: Duration,
+    transfer_back_after: Duration,
     /// When the leader last changed, or we last tried to change it.
     steady_since: Duration,
 }
@@ -36,7 +36,7 @@ impl Leadership {
             working_leader: None,
             requesters: BTreeSet::new(),
             takeover: Takeover::default(),
-            hand_back_after: HAND_BACK_AFTER,
+            transfer_back_after: TRANSFER_BACK_AFTER,
             steady_since: now,
         }
     }
@@ -115,38 +115,38 @@ impl RaftGroup {
         if stopping {
             self.replica.transfer_leadership(None);
         } else if self.is_left_behind(cx.me) {
-            self.hand_over_to_any(self.replica.status(cx.now).voters);
-        } else if let Some(Remedy::HandOver(quicker)) = slow.remedy(cx.me, self.log) {
-            self.hand_over_to_any(quicker);
+            self.transfer_to_any(self.replica.status(cx.now).voters);
+        } else if let Some(Remedy::TransferLeadership(quicker)) = slow.remedy(cx.me, self.log) {
+            self.transfer_to_any(quicker);
         } else {
-            self.hand_back(slow, cx);
+            self.transfer_to_preferred(slow, cx);
         }
     }
 
-    fn hand_over_to_any(&mut self, voters: Vec<ServerId>) {
+    fn transfer_to_any(&mut self, voters: Vec<ServerId>) {
         voters
             .into_iter()
             .any(|to| !self.is_left_behind(to) && self.replica.transfer_leadership(Some(to)));
     }
 
     /// Returns the lead to the server nearest the vehicles, which also spreads leaders evenly.
-    fn hand_back(&mut self, slow: &SlowServers, cx: &Context) {
+    fn transfer_to_preferred(&mut self, slow: &SlowServers, cx: &Context) {
         let Some(placement) = cx.layout().placement(self.log) else {
             return;
         };
         let (preferred, steady_for) = (placement.target[0], cx.now - self.leadership.steady_since);
-        if steady_for > 2 * LONGEST_HAND_BACK {
-            self.leadership.hand_back_after = HAND_BACK_AFTER;
+        if steady_for > 2 * MAX_TRANSFER_BACK_AFTER {
+            self.leadership.transfer_back_after = TRANSFER_BACK_AFTER;
         }
         if preferred != cx.me
             && !slow.seems_slow(preferred)
             && !self.is_left_behind(preferred)
-            && steady_for >= self.leadership.hand_back_after
+            && steady_for >= self.leadership.transfer_back_after
             && self.replica.transfer_leadership(Some(preferred))
         {
             self.leadership.steady_since = cx.now;
-            self.leadership.hand_back_after =
-                LONGEST_HAND_BACK.min(self.leadership.hand_back_after * 2);
+            self.leadership.transfer_back_after =
+                MAX_TRANSFER_BACK_AFTER.min(self.leadership.transfer_back_after * 2);
         }
     }
 }

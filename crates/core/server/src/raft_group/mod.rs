@@ -23,7 +23,7 @@ use crate::{
 pub(crate) struct RaftGroup {
     log: LogId,
     pub replica: Replica,
-    machine: Machine,
+    machine: StateMachine,
     replace_after: Duration,
     fetch: Fetch,
     /// When the disk was given each flush and checkpoint that it has yet to finish. It does them in order.
@@ -36,12 +36,12 @@ pub(crate) struct RaftGroup {
     rng: ChaCha12Rng,
 }
 
-enum Machine {
+enum StateMachine {
     Shard(Box<Shard>),
     Control(Box<Control>),
 }
 
-impl Machine {
+impl StateMachine {
     fn new(
         log: LogId,
         checkpoint: Option<&Checkpoint>,
@@ -95,7 +95,7 @@ impl RaftGroup {
                 checkpoint.map(|checkpoint| &checkpoint.at),
                 saved.log,
             ),
-            machine: Machine::new(log, checkpoint, replace_after, cx, load, rng),
+            machine: StateMachine::new(log, checkpoint, replace_after, cx, load, rng),
             replace_after,
             fetch: Fetch::Idle,
             writes_in_flight: VecDeque::new(),
@@ -105,7 +105,7 @@ impl RaftGroup {
             next_expiry_poll: cx.now,
             rng: ChaCha12Rng::from_rng(rng),
         };
-        if let Machine::Shard(shard) = &mut raft_group.machine {
+        if let StateMachine::Shard(shard) = &mut raft_group.machine {
             shard.history.recover(saved.pieces);
         }
         saved
@@ -138,20 +138,26 @@ impl RaftGroup {
         {
             return;
         }
-        if !matches!(&self.machine, Machine::Shard(shard) if shard.refuses(&message, cx)) {
+        if !matches!(&self.machine, StateMachine::Shard(shard) if shard.refuses(&message, cx)) {
             self.replica.step(from, message, cx.now);
         }
     }
 
     /// Applies all that has committed, and takes up or lays down leadership.
-    fn catch_up(&mut self, cx: &mut Context, rpc: &mut Rpc, load: &mut Load, out: &mut Outbox) {
+    fn apply_committed(
+        &mut self,
+        cx: &mut Context,
+        rpc: &mut Rpc,
+        load: &mut Load,
+        out: &mut Outbox,
+    ) {
         while let Some((_, entry)) = self.replica.next_committed() {
             match &mut self.machine {
-                Machine::Shard(shard) => {
+                StateMachine::Shard(shard) => {
                     shard.apply(&entry, &self.replica, load);
                     cx.clock.recall(shard.time());
                 }
-                Machine::Control(control) => {
+                StateMachine::Control(control) => {
                     control.apply(
                         &entry,
                         &self.replica,
@@ -164,8 +170,8 @@ impl RaftGroup {
             }
         }
         match &mut self.machine {
-            Machine::Shard(shard) => shard.follow_role(&self.replica, cx, rpc),
-            Machine::Control(control) => control.follow_role(&self.replica, cx),
+            StateMachine::Shard(shard) => shard.follow_role(&self.replica, cx, rpc),
+            StateMachine::Control(control) => control.follow_role(&self.replica, cx),
         }
         self.follow_leader(cx, rpc);
     }
@@ -180,16 +186,16 @@ impl RaftGroup {
         out: &mut Outbox,
     ) {
         self.replica.tick(cx.now);
-        self.catch_up(cx, rpc, load, out);
+        self.apply_committed(cx, rpc, load, out);
         match &mut self.machine {
-            Machine::Shard(shard) => {
+            StateMachine::Shard(shard) => {
                 shard.tick(&self.replica, cx, rpc, load, out);
                 // A transfer of leadership refuses proposals, so what has been accepted goes first.
                 // Ticks fall when proposals are due, so this makes no extra entry.
                 shard.propose(&mut self.replica, cx, &mut load.counters);
                 shard.reconfigure(&mut self.replica, cx, rpc);
             }
-            Machine::Control(control) => {
+            StateMachine::Control(control) => {
                 control.tick(&mut self.replica, cx, rpc);
                 control.reconfigure(&mut self.replica);
             }
@@ -206,14 +212,14 @@ impl RaftGroup {
     /// `None` for the control group.
     pub fn shard(&self) -> Option<&Shard> {
         match &self.machine {
-            Machine::Shard(shard) => Some(shard),
-            Machine::Control(_) => None,
+            StateMachine::Shard(shard) => Some(shard),
+            StateMachine::Control(_) => None,
         }
     }
 
     pub fn propose(&mut self, cx: &mut Context, rpc: &mut Rpc, load: &mut Load, out: &mut Outbox) {
-        self.catch_up(cx, rpc, load, out);
-        if let Machine::Shard(shard) = &mut self.machine {
+        self.apply_committed(cx, rpc, load, out);
+        if let StateMachine::Shard(shard) = &mut self.machine {
             shard.propose(&mut self.replica, cx, &mut load.counters);
         }
     }
@@ -230,15 +236,15 @@ impl RaftGroup {
     ) -> Option<LogChange> {
         self.save_any_fetched(cx, rpc, load, out);
         self.replica.drain(cx.now, batch, output);
-        let may_detour = !output.messages.is_empty() && self.replica.may_need_every_voter(cx.now);
+        let may_relay = !output.messages.is_empty() && self.replica.may_need_every_voter(cx.now);
         for (to, message) in output.messages.drain(..) {
             if !(message.has_entries() && self.is_left_behind(to)) {
-                rpc.send_raft(cx, to, self.log, &message, may_detour);
+                rpc.send_raft(cx, to, self.log, &message, may_relay);
             }
         }
         for event in output.events.drain(..) {
             match (event, &mut self.machine) {
-                (Event::ReadIndex { token, index }, Machine::Shard(shard)) => {
+                (Event::ReadIndex { token, index }, StateMachine::Shard(shard)) => {
                     shard.reads.on_read_index(token, index)
                 }
                 (Event::NeedsCheckpoint { from }, _) if matches!(self.fetch, Fetch::Idle) => {
@@ -247,8 +253,8 @@ impl RaftGroup {
                 _ => {}
             }
         }
-        self.catch_up(cx, rpc, load, out);
-        if let Machine::Shard(shard) = &mut self.machine {
+        self.apply_committed(cx, rpc, load, out);
+        if let StateMachine::Shard(shard) = &mut self.machine {
             let jobs = out.jobs.len();
             shard.keep_history(&self.replica, cx, rpc, out);
             shard.release(&self.replica, cx, rpc, &mut load.counters, out);
@@ -264,7 +270,7 @@ impl RaftGroup {
         rpc: &mut Rpc,
         out: &mut Outbox,
     ) {
-        if let Machine::Shard(shard) = &mut self.machine {
+        if let StateMachine::Shard(shard) = &mut self.machine {
             shard.on_inventory_reply(reply, &self.replica, cx, rpc, out);
         }
     }

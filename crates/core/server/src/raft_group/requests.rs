@@ -5,7 +5,7 @@ use std::time::Duration;
 use directory::{ReplicaState, ServerId};
 use replication::RaftStatus;
 
-use super::{Machine, RaftGroup};
+use super::{RaftGroup, StateMachine};
 use crate::{
     LogStatus, Outbox,
     context::Context,
@@ -14,7 +14,7 @@ use crate::{
     rpc::Rpc,
 };
 
-const ASK_TO_DISCARD_EVERY: Duration = Duration::from_millis(500);
+const ASK_TO_DISCARD_INTERVAL: Duration = Duration::from_millis(500);
 
 impl RaftGroup {
     /// Gives the question back if it is for another replica, or none can answer it now.
@@ -27,7 +27,7 @@ impl RaftGroup {
         load: &mut Load,
         out: &mut Outbox,
     ) -> Result<(), RequestBody> {
-        self.catch_up(cx, rpc, load, out);
+        self.apply_committed(cx, rpc, load, out);
         self.leadership.requesters.insert(requester.origin.server);
         match &body {
             RequestBody::Call {
@@ -51,10 +51,10 @@ impl RaftGroup {
             _ => {}
         }
         match &mut self.machine {
-            Machine::Shard(shard) => {
+            StateMachine::Shard(shard) => {
                 shard.on_peer_request(requester, body, &mut self.replica, cx, rpc, load)
             }
-            Machine::Control(control) => {
+            StateMachine::Control(control) => {
                 control.on_peer_request(requester, body, &self.replica, cx, rpc)
             }
         }
@@ -63,8 +63,8 @@ impl RaftGroup {
     fn respond_with_status(&self, requester: Requester, id: u64, cx: &Context, rpc: &mut Rpc) {
         let log = Box::new(self.status(cx));
         let servers = match &self.machine {
-            Machine::Shard(_) => None,
-            Machine::Control(control) => control.servers(cx.now),
+            StateMachine::Shard(_) => None,
+            StateMachine::Control(control) => control.servers(cx.now),
         };
         // This says nothing of whether the log can take a report, so it must not count as an answer.
         rpc.respond_without_leader(
@@ -91,7 +91,7 @@ impl RaftGroup {
             history: Default::default(),
             evidence: None,
         };
-        if let Machine::Shard(shard) = &self.machine {
+        if let StateMachine::Shard(shard) = &self.machine {
             shard.describe(&mut log, &self.replica, cx);
         }
         log
@@ -120,8 +120,8 @@ impl RaftGroup {
     fn needs(&mut self, server: ServerId, now: Duration) -> bool {
         let ReplicaState { voters, others, .. } = self.state(now);
         let keeps_history = match &mut self.machine {
-            Machine::Shard(shard) => shard.relies_on(server, &self.replica),
-            Machine::Control(_) => false,
+            StateMachine::Shard(shard) => shard.relies_on(server, &self.replica),
+            StateMachine::Control(_) => false,
         };
         voters.contains(&server) || others.contains(&server) || keeps_history
     }
@@ -136,7 +136,7 @@ impl RaftGroup {
         {
             self.has_left = false;
         } else if !self.has_left && cx.now >= self.next_discard_ask {
-            self.next_discard_ask = cx.now + ASK_TO_DISCARD_EVERY;
+            self.next_discard_ask = cx.now + ASK_TO_DISCARD_INTERVAL;
             rpc.notify(cx, self.log, Call::MayDiscard);
         }
         // The disk must owe it no answer that a successor in this process could take for its own. A fetch's

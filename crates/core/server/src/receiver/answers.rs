@@ -6,7 +6,7 @@ use rand::Rng;
 use wire::{Ack, BusyReason, Greeted, KeyId, Outcome, Reply, Welcome};
 
 use super::pending::ToAnswer;
-use crate::{Counters, messages::Verdict, shard::state::Offer};
+use crate::{Counters, messages::Verdict, shard::state::KeyStep};
 
 /// Room takes an operator, or retention, so retries need come no faster than reports usually do.
 const DISK_FULL_RETRY_MS: u16 = 5000;
@@ -14,7 +14,7 @@ const DISK_FULL_RETRY_MS: u16 = 5000;
 /// `None` if this server cannot seal, or the answer would be longer than the packet.
 pub(super) fn to_packet(
     packet: &ToAnswer,
-    (verdict, offer): (Verdict, Offer),
+    (verdict, key_step): (Verdict, KeyStep),
     time: Option<GroupTime>,
     directory: &Directory,
     sealer: Option<&mut AckSealer>,
@@ -48,7 +48,7 @@ pub(super) fn to_packet(
             return Some(Reply::expired(
                 packet.tag,
                 KeyId {
-                    series: series.max(offer.series),
+                    series: series.max(key_step.series),
                     date,
                 },
             ));
@@ -57,7 +57,7 @@ pub(super) fn to_packet(
     };
 
     // Only these verdicts come with a step that has committed.
-    let clock = directory.schedule.clock(offer.step, time?);
+    let clock = directory.schedule.clock(key_step.step, time?);
     let is_in_force =
         steps_behind(packet.epoch, clock.step) == 0 && packet.epoch.period == clock.period;
     let tells_time = match verdict {
@@ -78,7 +78,7 @@ pub(super) fn to_packet(
 
 pub(super) fn to_hello(
     greeted: Greeted,
-    (verdict, offer): (Verdict, Offer),
+    (verdict, key_step): (Verdict, KeyStep),
     time: Option<GroupTime>,
     keyring: &mut Keyring,
     rng: &mut impl Rng,
@@ -90,10 +90,15 @@ pub(super) fn to_hello(
         Verdict::Known {
             generation,
             position,
-        } if [offer.series, keyring.series()] == [greeted.key.series; 2] => {
+        } if [key_step.series, keyring.series()] == [greeted.key.series; 2] => {
             let generation = generation.successor(rng.random());
-            let grant =
-                keyring.grant(greeted.session(), generation, position, offer.step, time?)?;
+            let grant = keyring.grant(
+                greeted.session(),
+                generation,
+                position,
+                key_step.step,
+                time?,
+            )?;
             counters.handshakes += 1;
             Welcome::Granted(grant)
         }

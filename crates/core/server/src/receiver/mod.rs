@@ -31,7 +31,7 @@ use crate::{
     messages::{Forwarded, Packet, Verdict},
     overload::{Class, Shedder},
     rpc::REQUEST_TIMEOUT,
-    shard::state::{Offer, Run},
+    shard::state::{KeyStep, Run},
 };
 
 /// The window only saves shards some work, so it is kept small enough to stay in the cache.
@@ -161,7 +161,7 @@ impl Receiver {
         };
         let class = Class::of(reports.into(), bytes.into());
         if let Err(wait) = shedder.admit(class, reports.into(), now.monotonic) {
-            let verdict = (Verdict::overloaded(wait), Offer::default());
+            let verdict = (Verdict::overloaded(wait), KeyStep::default());
             let (directory, sealer) = (&self.config.directory, self.sealer.as_mut());
             let reply =
                 answers::to_packet(&packet, verdict, now.group, directory, sealer, out.counters);
@@ -288,7 +288,7 @@ impl Receiver {
         &mut self,
         now: Now,
         verdicts: Vec<(u64, Verdict)>,
-        offer: Offer,
+        key_step: KeyStep,
         out: &mut Output<'_>,
     ) {
         verdicts
@@ -296,7 +296,7 @@ impl Receiver {
             .for_each(|(id, _)| self.pending.prefetch(*id));
         verdicts
             .into_iter()
-            .for_each(|(id, verdict)| self.on_verdict(now, id, verdict, offer, out));
+            .for_each(|(id, verdict)| self.on_verdict(now, id, verdict, key_step, out));
     }
 
     fn on_verdict(
@@ -304,7 +304,7 @@ impl Receiver {
         now: Now,
         id: u64,
         verdict: Verdict,
-        offer: Offer,
+        key_step: KeyStep,
         out: &mut Output<'_>,
     ) {
         let Some(slot) = self.pending.get_mut(id) else {
@@ -331,7 +331,7 @@ impl Receiver {
                     );
                     out.replies.push_any(path, reply);
                 };
-                answer(slot.path, (verdict, offer));
+                answer(slot.path, (verdict, key_step));
                 // Only one datagram ever says "saved now".
                 let for_copies = *kept.insert(match verdict {
                     Verdict::Saved {
@@ -342,9 +342,9 @@ impl Receiver {
                             now: 0,
                             proof,
                         },
-                        offer,
+                        key_step,
                     ),
-                    other => (other, offer),
+                    other => (other, key_step),
                 });
                 if !self.copies.is_empty() {
                     let copies = self
@@ -361,7 +361,7 @@ impl Receiver {
                 let reply = greeted.take().and_then(|greeted| {
                     answers::to_hello(
                         *greeted,
-                        (verdict, offer),
+                        (verdict, key_step),
                         now.group,
                         keyring,
                         &mut self.rng,
@@ -416,7 +416,7 @@ impl Receiver {
             let refusals = waiting
                 .map(|forwarded| (forwarded.id(), Verdict::NO_LEADER))
                 .collect();
-            self.on_verdicts(now, refusals, Offer::default(), out);
+            self.on_verdicts(now, refusals, KeyStep::default(), out);
         }
     }
 

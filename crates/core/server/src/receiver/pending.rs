@@ -4,7 +4,7 @@ use std::{collections::VecDeque, slice, time::Duration};
 
 use wire::{Epoch, Greeted, Secret, SessionId, Tag};
 
-use crate::{ReturnPath, messages::Verdict, prefetch::prefetch, shard::state::Offer};
+use crate::{ReturnPath, messages::Verdict, prefetch::prefetch, shard::state::KeyStep};
 
 /// For this long a copy of a packet shares its verdict. An attacker's copy may have come first.
 pub(super) const SHARE_FOR: Duration = Duration::from_millis(500);
@@ -22,7 +22,7 @@ pub(super) struct Slot {
 pub(super) enum About {
     Packet {
         packet: ToAnswer,
-        verdict: Option<(Verdict, Offer)>,
+        verdict: Option<(Verdict, KeyStep)>,
     },
     /// `None` once answered.
     Hello(Option<Box<Greeted>>),

@@ -76,18 +76,18 @@ impl Requests {
             Ok(planned) => planned,
             Err(refusal) => return self.answer(request, Err(refusal), cx, out),
         };
-        let patience = if matches!(call, Call::Status) {
+        let timeout = if matches!(call, Call::Status) {
             GIVE_UP_ON_STATUS_AFTER
         } else {
             GIVE_UP_AFTER
         };
         // A command is carried out even if its caller has gone.
-        let patience = if call.query_kind().is_some() {
-            patience.min(time_left)
+        let timeout = if call.query_kind().is_some() {
+            timeout.min(time_left)
         } else {
-            patience
+            timeout
         };
-        let (retry_at, give_up_at) = (cx.now, cx.now + patience);
+        let (retry_at, give_up_at) = (cx.now, cx.now + timeout);
         let mut open = Open {
             request,
             call,

@@ -10,9 +10,9 @@ use directory::{Layout, LogId, Placement, ServerId};
 /// Longer than a far round trip and a commit, and no longer than it takes replicas to miss their leader.
 pub(crate) const REQUEST_TIMEOUT: Duration = Duration::from_millis(300);
 /// How long to keep going through another replica to a leader that we could not reach ourselves.
-const DETOUR: Duration = Duration::from_secs(3);
+const VIA_REPLICA_FOR: Duration = Duration::from_secs(3);
 /// Likewise through a neighbour. It is longer, because finding that way again takes several timeouts.
-const LONG_DETOUR: Duration = Duration::from_secs(30);
+const VIA_NEIGHBOUR_FOR: Duration = Duration::from_secs(30);
 
 /// For this long after a change of leader, late messages from before it are not believed.
 const STALE_MESSAGES_LAST: Duration = Duration::from_secs(3);
@@ -48,7 +48,10 @@ struct Route {
 impl Route {
     /// Gives up on `from`, and returns the log's next replica.
     fn move_on(&mut self, from: ServerId, placement: &Placement, now: Duration) -> ServerId {
-        if self.avoided.is_none_or(|(_, since)| now >= since + DETOUR) {
+        if self
+            .avoided
+            .is_none_or(|(_, since)| now >= since + VIA_REPLICA_FOR)
+        {
             self.avoided = Some((from, now));
         }
         self.waiting_since = Some(now);
@@ -95,7 +98,7 @@ impl Leaders {
         let is_silent = now >= *route.waiting_since.get_or_insert(now) + REQUEST_TIMEOUT;
         if route
             .neighbour
-            .take_if(|(_, since)| is_silent || now >= *since + LONG_DETOUR)
+            .take_if(|(_, since)| is_silent || now >= *since + VIA_NEIGHBOUR_FOR)
             .is_some()
         {
             route.waiting_since = Some(now);
@@ -127,7 +130,7 @@ impl Leaders {
         }
         let unreachable = route
             .avoided
-            .is_some_and(|(avoided, since)| avoided == leader && now < since + DETOUR);
+            .is_some_and(|(avoided, since)| avoided == leader && now < since + VIA_REPLICA_FOR);
         route.to = Some(if unreachable { through } else { leader });
         route
             .neighbour

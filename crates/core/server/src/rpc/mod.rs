@@ -1,11 +1,11 @@
 //! Gets each message to the right server. No other part of a server decides which way a message goes.
 //!
 //! A part names a log, and [`Rpc`] finds a way to its leader (`leaders`). Raft's own messages may have to go round
-//! a broken link (`detours`). All that a turn has for one peer leaves as one `frame`.
+//! a broken link (`relays`). All that a turn has for one peer leaves as one `frame`.
 
-mod detours;
 mod frame;
 mod leaders;
+mod relays;
 
 use std::{collections::BTreeSet, time::Duration};
 
@@ -13,12 +13,12 @@ use directory::{LogId, ServerId};
 use rand::{SeedableRng, seq::IteratorRandom};
 use rand_chacha::ChaCha12Rng;
 
-use self::{detours::Detours, frame::PeerOutbox, leaders::Leaders};
 pub(crate) use self::{frame::Frame, leaders::REQUEST_TIMEOUT};
+use self::{frame::PeerOutbox, leaders::Leaders, relays::Relays};
 use crate::{
     context::Context,
     messages::{
-        Call, Detoured, Message, PeerRequest, PeerResponse, Reply, RequestBody, Requester,
+        Call, Message, PeerRequest, PeerResponse, Relayed, Reply, RequestBody, Requester,
         ResponseBody,
     },
 };
@@ -27,7 +27,7 @@ pub(crate) struct Rpc {
     me: ServerId,
     outbox: PeerOutbox,
     leaders: Leaders,
-    detours: Detours,
+    relays: Relays,
     closed_peers: BTreeSet<ServerId>,
     rng: ChaCha12Rng,
 }
@@ -39,7 +39,7 @@ impl Rpc {
             me,
             outbox: PeerOutbox::new(me),
             leaders: Leaders::default(),
-            detours: Detours::new(now),
+            relays: Relays::new(now),
             closed_peers: BTreeSet::new(),
             rng: ChaCha12Rng::from_rng(rng),
         }
@@ -108,21 +108,21 @@ impl Rpc {
         to: ServerId,
         log: LogId,
         message: &replication::Message,
-        may_detour: bool,
+        may_relay: bool,
     ) {
-        let placement = cx.layout().placement(log).filter(|_| may_detour);
-        let Some(through) = placement.and_then(|it| self.detours.way_round(to, it, cx.now)) else {
+        let placement = cx.layout().placement(log).filter(|_| may_relay);
+        let Some(through) = placement.and_then(|it| self.relays.relay_for(to, it, cx.now)) else {
             return self.outbox.send_raft(to, log, message);
         };
         let mut bytes = Vec::new();
         message.encode(&mut bytes);
-        let detoured = Detoured {
+        let relayed = Relayed {
             log,
             from: self.me,
             to,
             message: bytes.into(),
         };
-        self.send(through, Message::Detoured(detoured));
+        self.send(through, Message::Relayed(relayed));
     }
 
     /// Our best guess at the way to `log`'s leader.
@@ -163,12 +163,12 @@ impl Rpc {
 /// Learning the way.
 impl Rpc {
     pub fn on_frame(&mut self, from: ServerId, now: Duration) {
-        self.detours.on_frame(from, now);
+        self.relays.on_frame(from, now);
         self.closed_peers.remove(&from);
     }
 
-    pub fn on_detoured(&mut self, from: ServerId, now: Duration) {
-        self.detours.on_detoured(from, now);
+    pub fn on_relayed(&mut self, from: ServerId, now: Duration) {
+        self.relays.on_relayed(from, now);
     }
 
     /// Returns the logs whose requests may have been lost with it.

@@ -11,7 +11,7 @@ use crate::{
     Dropped, Found, HistoryRead, Job, Lookup, Outbox, QueryKind, ReadMessage, ReadReply,
     ReadRequest, Refusal,
     messages::{
-        Call, Detoured, Forwarded, Message, PeerRequest, PeerResponse, Reply, RequestBody,
+        Call, Forwarded, Message, PeerRequest, PeerResponse, Relayed, Reply, RequestBody,
         Requester, ResponseBody,
     },
     rpc::Frame,
@@ -140,14 +140,14 @@ impl Server {
             }
             Message::Probe => self.rpc.send(from, Message::ProbeReply),
             Message::ProbeReply => self.health_monitor.isolation.on_probe_reply(),
-            Message::Pulse(pulse) => self.slow.on_pulse(from, pulse, self.cx.now),
+            Message::LatencyProbe(probe) => self.slow.on_latency_probe(from, probe, self.cx.now),
             Message::Suspicion(suspicion) => {
                 self.slow.on_suspicion(from, suspicion, &self.cx);
                 self.raft_groups
                     .values_mut()
                     .for_each(|raft_group| raft_group.replace_a_slow_leader(&self.slow, &self.cx));
             }
-            Message::Detoured(detoured) => self.on_detoured(from, detoured),
+            Message::Relayed(relayed) => self.on_relayed(from, relayed),
             Message::Read(ReadMessage::Request {
                 call,
                 request:
@@ -161,28 +161,28 @@ impl Server {
                     .send(from, Message::Read(ReadMessage::Reply { call, reply }));
             }
             Message::Read(message) => out.jobs.push(Job::Receive { from, message }),
-            Message::Hail | Message::Padding(_) => {}
+            Message::AnnounceDirectory | Message::Padding(_) => {}
             // For an earlier process of this server.
             Message::Response(_) | Message::Time { .. } => {}
         }
     }
 
-    fn on_detoured(&mut self, sender: ServerId, detoured: Detoured) {
-        let Detoured { log, from, to, .. } = detoured;
+    fn on_relayed(&mut self, sender: ServerId, relayed: Relayed) {
+        let Relayed { log, from, to, .. } = relayed;
         let is_sound = self
             .cx
             .layout()
             .placement(log)
-            .is_some_and(|it| detoured.stays_within(it, sender));
+            .is_some_and(|it| relayed.stays_within(it, sender));
         let Some(raft_group) = self.raft_groups.get_mut(&log).filter(|_| is_sound) else {
             return;
         };
         if to != self.cx.me {
             if from == sender {
-                self.rpc.send(to, Message::Detoured(detoured));
+                self.rpc.send(to, Message::Relayed(relayed));
             }
-        } else if let Ok(message) = replication::Message::decode(detoured.message) {
-            self.rpc.on_detoured(from, self.cx.now);
+        } else if let Ok(message) = replication::Message::decode(relayed.message) {
+            self.rpc.on_relayed(from, self.cx.now);
             raft_group.step(from, message, &self.cx);
         }
     }
@@ -260,9 +260,9 @@ impl Server {
             // They will be sent again as soon as there is a leader, which is sooner than vehicles would.
             (ResponseBody::Verdicts { .. }, _)
                 if leader.is_none() && self.rpc.on_no_leader(log, self.cx.now) => {}
-            (ResponseBody::Verdicts { offer, verdicts }, _) => {
+            (ResponseBody::Verdicts { key_step, verdicts }, _) => {
                 self.ingress
-                    .on_verdicts(verdicts, offer, &self.cx, &mut self.load.counters, out)
+                    .on_verdicts(verdicts, key_step, &self.cx, &mut self.load.counters, out)
             }
             (
                 ResponseBody::Reply {

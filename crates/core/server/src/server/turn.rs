@@ -121,7 +121,7 @@ impl Server {
             let led = Vec::from_iter(led.map(|(&log, _)| log));
             self.cx
                 .clock
-                .try_to_found(self.cx.gossip.directory(), &led, self.cx.now);
+                .try_to_begin_era(self.cx.gossip.directory(), &led, self.cx.now);
         }
         let is_behind = self
             .raft_groups

@@ -44,7 +44,7 @@ impl Shard {
             ..history_view(
                 &self.state,
                 &self.memtable,
-                self.is_swamped(cx),
+                self.is_behind_with_flushes(cx),
                 replica,
                 cx,
             )
@@ -105,7 +105,7 @@ impl Shard {
         history_view(
             &self.state,
             &self.memtable,
-            self.is_swamped(cx),
+            self.is_behind_with_flushes(cx),
             replica,
             cx,
         )
@@ -120,7 +120,7 @@ impl Shard {
         let view = history_view(
             &self.state,
             &self.memtable,
-            self.is_swamped(cx),
+            self.is_behind_with_flushes(cx),
             replica,
             cx,
         );

@@ -5,22 +5,24 @@ use std::time::Duration;
 use directory::LogId;
 use replication::Replica;
 
-use super::{Shard, state::ledger::Aim};
+use super::{Shard, state::ledger::TargetConfiguration};
 use crate::{context::Context, messages::Call, rpc::Rpc};
 
 /// How often to tell the control group that a move is complete, until the directory shows it.
-const REPORT_SETTLED_EVERY: Duration = Duration::from_secs(1);
+const REPORT_SETTLED_INTERVAL: Duration = Duration::from_secs(1);
 
 impl Shard {
-    /// Moves the membership towards the committed aim. Not while another aim is on its way, or a
+    /// Moves the membership towards the committed target. Not while another target is on its way, or a
     /// change made for the old one could land after the new one had been reported reached.
     pub fn reconfigure(&mut self, replica: &mut Replica, cx: &Context, rpc: &mut Rpc) {
-        let is_latest = |aim: &Aim| {
+        let is_latest = |configuration: &TargetConfiguration| {
             self.leader
                 .as_ref()
-                .is_some_and(|leader| leader.ledger.aim == Some(*aim))
+                .is_some_and(|leader| leader.ledger.configuration == Some(*configuration))
         };
-        let Some(Aim { revision, target }) = self.state.ledger.aim.filter(is_latest) else {
+        let Some(TargetConfiguration { revision, target }) =
+            self.state.ledger.configuration.filter(is_latest)
+        else {
             return;
         };
         // Once the shard is whole again, no later leader could tell that it had been short.
@@ -40,7 +42,7 @@ impl Shard {
             && self.history.has_moved_to(target, &self.state, replica)
             && cx.now >= self.next_settled_report
         {
-            self.next_settled_report = cx.now + REPORT_SETTLED_EVERY;
+            self.next_settled_report = cx.now + REPORT_SETTLED_INTERVAL;
             rpc.notify(
                 cx,
                 LogId::Control,

@@ -152,7 +152,7 @@ impl Shard {
     }
 
     /// The disk is so far behind with segments that this replica should take no more entries.
-    fn is_swamped(&self, cx: &Context) -> bool {
+    fn is_behind_with_flushes(&self, cx: &Context) -> bool {
         self.unwritten(cx).is_too_many()
     }
 
@@ -161,7 +161,7 @@ impl Shard {
     pub fn refuses(&self, message: &replication::Message, cx: &Context) -> bool {
         let mut positions = message.proposals().filter_map(position_of);
         // Only entries cost memory. Heartbeats are still answered, since they confirm queries.
-        message.has_entries() && self.is_swamped(cx)
+        message.has_entries() && self.is_behind_with_flushes(cx)
             || positions.any(|it| cx.clock.is_above_ceiling(it))
     }
 

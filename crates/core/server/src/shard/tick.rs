@@ -4,7 +4,7 @@ use replication::Replica;
 
 use super::{
     Shard,
-    state::{Command, Index, ledger::Aim},
+    state::{Command, Index, ledger::TargetConfiguration},
 };
 use crate::{
     Outbox,
@@ -88,14 +88,22 @@ impl Shard {
         };
         let (revision, target) = (placement.revision, placement.target);
         // A control group that has lost entries to an unsafe recovery may give one revision a second target.
-        if leader.ledger.aim.map_or(revision > 0, |aim| {
-            revision >= aim.revision && aim != Aim { revision, target }
-        }) {
+        if leader
+            .ledger
+            .configuration
+            .map_or(revision > 0, |configuration| {
+                revision >= configuration.revision
+                    && configuration != TargetConfiguration { revision, target }
+            })
+        {
             assert!(
                 cx.layout().is_spread(&target),
-                "{log} was aimed at servers whose majority may be in one site"
+                "{log} was given a target of servers whose majority may be in one site"
             );
-            leader.command(Command::Aim(Aim { revision, target }), &view);
+            leader.command(
+                Command::SetTarget(TargetConfiguration { revision, target }),
+                &view,
+            );
         }
     }
 

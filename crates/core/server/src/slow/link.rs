@@ -7,16 +7,16 @@ use std::time::Duration;
 use directory::SiteId;
 
 use super::{peak::Peak, self_checks::SelfChecks};
-use crate::messages::{DiskLag, Pulse, Symptom};
+use crate::messages::{DiskLag, LatencyProbe, Symptom};
 
 const fn ms(ms: u64) -> Duration {
     Duration::from_millis(ms)
 }
 
-/// A pulse rides on a frame that is going anyway, at most this often.
-const PULSE_INTERVAL: Duration = ms(40);
-/// A link with no traffic gets a frame for its pulse this often.
-const IDLE_PULSE_INTERVAL: Duration = Duration::from_secs(1);
+/// A latency probe rides on a frame that is going anyway, at most this often.
+const PROBE_INTERVAL: Duration = ms(40);
+/// A link with no traffic gets a frame for its latency probe this often.
+const IDLE_PROBE_INTERVAL: Duration = Duration::from_secs(1);
 /// An older measurement may date from before everything became slow.
 const FRESH_FOR: Duration = ms(250);
 
@@ -39,8 +39,8 @@ pub(super) struct Link {
     pub site: SiteId,
     began: Duration,
     sent_at: Duration,
-    /// The last pulse, and when it came.
-    heard: Option<(Pulse, Duration)>,
+    /// The last latency probe, and when it came.
+    heard: Option<(LatencyProbe, Duration)>,
     unechoed: Option<(u64, Duration)>,
     /// The least round trip, which is the distance. Lag is what a round trip takes beyond it.
     distance: Duration,
@@ -116,30 +116,30 @@ impl Link {
         }
     }
 
-    pub fn is_owed_a_pulse(&self, now: Duration) -> bool {
-        now >= self.sent_at + PULSE_INTERVAL
+    pub fn is_owed_a_probe(&self, now: Duration) -> bool {
+        now >= self.sent_at + PROBE_INTERVAL
     }
 
-    /// Even if the pulse is all that the frame holds.
+    /// Even if the latency probe is all that the frame holds.
     pub fn is_owed_a_frame(&self, is_urgent: bool, now: Duration) -> bool {
         now >= self.sent_at
             + if is_urgent && self.is_heard(now) {
-                PULSE_INTERVAL
+                PROBE_INTERVAL
             } else {
-                IDLE_PULSE_INTERVAL
+                IDLE_PROBE_INTERVAL
             }
     }
 
-    pub fn pulse(
+    pub fn probe(
         &mut self,
         own: &SelfChecks,
         is_slow: bool,
         sees_only_lag: bool,
         now: Duration,
-    ) -> Pulse {
+    ) -> LatencyProbe {
         self.sent_at = now;
         let held_us = |since: Duration| u32::try_from((now - since).as_micros()).ok();
-        Pulse {
+        LatencyProbe {
             sent_us: now.as_micros() as u64,
             echo: self
                 .unechoed
@@ -152,17 +152,17 @@ impl Link {
         }
     }
 
-    pub fn on_pulse(&mut self, pulse: Pulse, now: Duration) {
+    pub fn on_latency_probe(&mut self, probe: LatencyProbe, now: Duration) {
         // A frame that was overtaken, on a connection since replaced, held nothing up. A rebooted
         // neighbour's clock may go back too, but only after a silence.
         if self
             .heard
-            .is_some_and(|(last, _)| pulse.sent_us <= last.sent_us)
+            .is_some_and(|(last, _)| probe.sent_us <= last.sent_us)
             && self.is_heard(now)
         {
             return;
         }
-        self.heard = Some((pulse, now));
+        self.heard = Some((probe, now));
         // The two clocks differ by a constant, which a comparison cancels.
         let transit = |&(sent_us, read_at): &(u64, Duration)| {
             read_at.as_micros() as i128 - i128::from(sent_us)
@@ -170,9 +170,9 @@ impl Link {
         self.unechoed = self
             .unechoed
             .into_iter()
-            .chain([(pulse.sent_us, now)])
+            .chain([(probe.sent_us, now)])
             .max_by_key(transit);
-        let round_trip = pulse.echo.and_then(|(sent_us, held_us)| {
+        let round_trip = probe.echo.and_then(|(sent_us, held_us)| {
             // An earlier one was sent by another process.
             let sent = Some(Duration::from_micros(sent_us)).filter(|sent| *sent >= self.began)?;
             now.checked_sub(sent + Duration::from_micros(held_us.into()))
@@ -211,7 +211,7 @@ impl Link {
         now: Duration,
     ) {
         // To take work from a server that is late because it is flat out would only move the overload on.
-        let is_busy = self.heard.is_some_and(|(pulse, _)| pulse.is_busy);
+        let is_busy = self.heard.is_some_and(|(probe, _)| probe.is_busy);
         let lags = usual.is_some_and(|usual| self.lags[0] > MIN_LAG + 2 * usual.lag) && !is_busy;
         // Where every machine stalls now and then, one stall singles nobody out.
         let is_common = usual.is_some_and(|usual| self.lags[0] < 2 * usual.worst_lag);
@@ -241,22 +241,22 @@ impl Link {
     }
 
     pub fn says_it_is_slow(&self) -> bool {
-        self.heard.is_some_and(|(pulse, _)| pulse.is_slow)
+        self.heard.is_some_and(|(probe, _)| probe.is_slow)
     }
 
     /// If its last round trip was late, whether the neighbour had links of its own that were not.
     pub fn late_while_others_are_prompt(&self, now: Duration) -> Option<bool> {
-        let (pulse, _) = self
+        let (probe, _) = self
             .heard
             .filter(|_| self.timed_at > self.prompt_at && self.is_heard(now))?;
-        Some(!pulse.sees_only_lag)
+        Some(!probe.sees_only_lag)
     }
 
     /// `None` unless it was lately.
     pub fn heard_at(&self, now: Duration) -> Option<Duration> {
         self.heard
             .map(|(_, at)| at)
-            .filter(|&at| now < at + 2 * IDLE_PULSE_INTERVAL)
+            .filter(|&at| now < at + 2 * IDLE_PROBE_INTERVAL)
     }
 
     pub fn is_heard(&self, now: Duration) -> bool {
@@ -274,7 +274,7 @@ impl Link {
     pub fn disk_lag(&self, now: Duration) -> Option<DiskLag> {
         self.heard
             .filter(|_| self.is_heard(now))
-            .map(|(pulse, _)| pulse.disk_lag)
+            .map(|(probe, _)| probe.disk_lag)
     }
 }
 

@@ -4,7 +4,7 @@
 //!
 //! 1. Each neighbour times its round trips ([`link`]) and hears of its [`disk`], and *suspects* a server that lags
 //!    far more than its other neighbours do. If most lag alike, or the judge is itself the slow one, nobody stands out.
-//! 2. A leader whose disk three voters suspect hands over to one of them. If they suspect its round trips, they
+//! 2. A leader whose disk three voters suspect transfers the lead to one of them. If they suspect its round trips, they
 //!    elect another without a word from it ([`takeover`]).
 //! 3. A server that enough neighbours suspect leaves the routes, until it has passed a trial ([`ejection`]).
 //! 4. The control group limits how many may be out at once (`control/slow_cap.rs`).
@@ -34,16 +34,16 @@ use crate::{
     Slowness,
     context::Context,
     load::Load,
-    messages::{DiskLag, Message, Pulse, Suspicion, Symptom},
+    messages::{DiskLag, LatencyProbe, Message, Suspicion, Symptom},
     rpc::Rpc,
 };
 
 /// A suspicion is repeated at every tick, and lapses once its sender has been heard for this long without it.
 /// On a choked link the next may be seconds behind.
 const SUSPICION_TIMEOUT: Duration = Duration::from_millis(500);
-/// With no round trip on time for this long, a server says so in its pulses. It acts on that only after
+/// With no round trip on time for this long, a server says so in its latency probes. It acts on that only after
 /// the longer span, by when its neighbours would have said the same if all were slow alike.
-const ONLY_LAG_IS_TOLD_AFTER: Duration = Duration::from_millis(200);
+const REPORT_ONLY_LAG_AFTER: Duration = Duration::from_millis(200);
 const CHOKED_AFTER: Duration = Duration::from_millis(400);
 /// Time spent choked is banked up to this, and spent afterwards. So one prompt round trip on a link that
 /// is still choked brings no routes back, and the lag that follows a healed partition costs only a moment.
@@ -54,7 +54,7 @@ const QUORUM: usize = directory::REPLICAS / 2 + 1;
 /// How a log gets rid of a slow leader.
 pub(crate) enum Remedy {
     /// To one of these, whose disks are far quicker. An election could be won by another whose flushes hang.
-    HandOver(Vec<ServerId>),
+    TransferLeadership(Vec<ServerId>),
     TakeOver,
 }
 
@@ -116,9 +116,9 @@ impl SlowServers {
         }
     }
 
-    pub fn on_pulse(&mut self, from: ServerId, pulse: Pulse, now: Duration) {
+    pub fn on_latency_probe(&mut self, from: ServerId, probe: LatencyProbe, now: Duration) {
         if let Some(link) = self.links.get_mut(&from) {
-            link.on_pulse(pulse, now);
+            link.on_latency_probe(probe, now);
         }
     }
 
@@ -146,7 +146,7 @@ impl SlowServers {
         };
         (of_voters().count() >= QUORUM).then(|| {
             match of_voters().all(|(_, it)| it.symptom == Symptom::Disk) {
-                true => Remedy::HandOver(of_voters().map(|(voter, _)| voter).collect()),
+                true => Remedy::TransferLeadership(of_voters().map(|(voter, _)| voter).collect()),
                 false => Remedy::TakeOver,
             }
         })
@@ -186,10 +186,10 @@ impl SlowServers {
         }
         // A lagging link is judged against the others, so all of them must then be timed afresh.
         let is_urgent = self.links.values().any(Link::is_lagging);
-        self.send_pulses(cx, rpc, |link, _| link.is_owed_a_frame(is_urgent, now));
+        self.send_latency_probes(cx, rpc, |link, _| link.is_owed_a_frame(is_urgent, now));
     }
 
-    /// Adds pulses to the frames that are about to go.
+    /// Adds latency probes to the frames that are about to go.
     pub fn end_turn<'a>(
         &mut self,
         replicas: impl Iterator<Item = (LogId, &'a Replica)> + Clone,
@@ -201,8 +201,8 @@ impl SlowServers {
             self.judge_neighbours(replicas, cx, rpc);
         }
         let now = cx.now;
-        self.send_pulses(cx, rpc, |link, has_frame| {
-            has_frame && link.is_owed_a_pulse(now)
+        self.send_latency_probes(cx, rpc, |link, has_frame| {
+            has_frame && link.is_owed_a_probe(now)
         });
     }
 
@@ -233,14 +233,19 @@ impl SlowServers {
         }
     }
 
-    fn send_pulses(&mut self, cx: &Context, rpc: &mut Rpc, is_due: impl Fn(&Link, bool) -> bool) {
+    fn send_latency_probes(
+        &mut self,
+        cx: &Context,
+        rpc: &mut Rpc,
+        is_due: impl Fn(&Link, bool) -> bool,
+    ) {
         let (now, is_slow) = (cx.now, self.slowness().is_some());
-        let sees_only_lag = self.compared_at >= self.prompt_at + ONLY_LAG_IS_TOLD_AFTER;
+        let sees_only_lag = self.compared_at >= self.prompt_at + REPORT_ONLY_LAG_AFTER;
         for (&to, link) in &mut self.links {
             if is_due(link, rpc.has_frame_for(to)) {
                 rpc.send(
                     to,
-                    Message::Pulse(link.pulse(&self.checks, is_slow, sees_only_lag, now)),
+                    Message::LatencyProbe(link.probe(&self.checks, is_slow, sees_only_lag, now)),
                 );
             }
         }

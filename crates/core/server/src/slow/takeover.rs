@@ -1,6 +1,6 @@
 //! How followers replace a leader whose round trips three of them find slow.
 //!
-//! A hand-over would cross the slow link twice, behind all that is queued on it. So they stop listening
+//! A transfer of leadership would cross the slow link twice, behind all that is queued on it. So they stop listening
 //! to the leader instead, and hold the election that its death would have caused. To Raft that is only
 //! lost messages. The old leader's lease runs from when it *sent* its heartbeats, so it ends as it would
 //! have behind a partition.
@@ -12,15 +12,15 @@ use replication::Replica;
 
 /// Time for an election, and for a second candidate if the first fails.
 const TAKEOVER_TIMEOUT: Duration = Duration::from_secs(1);
-/// If the log cannot do without its leader, each attempt stops it. So each failure doubles the rest.
-const MIN_REST: Duration = Duration::from_secs(5);
-const MAX_REST: Duration = Duration::from_secs(160);
+/// If the log cannot do without its leader, each attempt stops it. So each failure doubles the backoff.
+const MIN_BACKOFF: Duration = Duration::from_secs(5);
+const MAX_BACKOFF: Duration = Duration::from_secs(160);
 
 #[derive(Default)]
 pub(crate) struct Takeover {
     /// The leader that is not being listened to, and until when.
     ignored: Option<(ServerId, Duration)>,
-    /// The leader that outlasted the last attempt, the rest that it earned, and when that ends.
+    /// The leader that outlasted the last attempt, the backoff that it earned, and when that ends.
     survivor: Option<(ServerId, Duration, Duration)>,
 }
 
@@ -29,10 +29,10 @@ impl Takeover {
     pub fn begin(&mut self, leader: ServerId, replica: &mut Replica, now: Duration) {
         let last = self
             .survivor
-            .filter(|(survivor, _, until)| *survivor == leader && now < *until + MAX_REST);
+            .filter(|(survivor, _, until)| *survivor == leader && now < *until + MAX_BACKOFF);
         if last.is_none_or(|(_, _, until)| now >= until) {
-            let rest = last.map_or(MIN_REST, |(_, rest, _)| MAX_REST.min(2 * rest));
-            self.survivor = Some((leader, rest, now + rest));
+            let backoff = last.map_or(MIN_BACKOFF, |(_, backoff, _)| MAX_BACKOFF.min(2 * backoff));
+            self.survivor = Some((leader, backoff, now + backoff));
             self.ignored = Some((leader, now + TAKEOVER_TIMEOUT));
             replica.leader_lost(leader);
         }

@@ -21,7 +21,7 @@ use serde::{Deserialize, Serialize};
 use super::{Reading, cold_start::ColdStart};
 
 /// An answer that took longer may have sat out a pause, and would set this clock behind.
-const LONGEST_ROUND_TRIP: Duration = Duration::from_millis(500);
+const MAX_ROUND_TRIP: Duration = Duration::from_millis(500);
 /// Clocks of one era differ by less than this, even just after a start.
 const MAX_CLOCK_ERROR: Duration = Duration::from_secs(1);
 /// How far ahead of our own wall clock, or the founding, anyone can put us. Time never goes back, and a
@@ -205,7 +205,7 @@ impl Clock {
     ) {
         let round_trip = now.saturating_sub(asked_at);
         match answer {
-            _ if round_trip > LONGEST_ROUND_TRIP => {}
+            _ if round_trip > MAX_ROUND_TRIP => {}
             TimeAnswer::Known { stamp, date }
                 if self.era < Some(stamp.era) && self.believes(stamp) =>
             {
@@ -239,7 +239,7 @@ impl Clock {
     }
 
     /// Starts an era if enough servers have lately said that they have no time. We lead the logs in `led`.
-    pub fn try_to_found(&mut self, directory: &Directory, led: &[LogId], now: Duration) {
+    pub fn try_to_begin_era(&mut self, directory: &Directory, led: &[LogId], now: Duration) {
         let Some(walls) = self.cold_start.decide(&directory.layout, led, now) else {
             return;
         };

@@ -1,7 +1,7 @@
 //! Acknowledged means saved: a report is acknowledged only once it is stored on 3 servers in at least 2
 //! sites, and it stays readable.
 //!
-//! There are three witnesses. Queries and the audit show what can be read. Disks, read with their servers
+//! There are three sources. Queries and the audit show what can be read. Disks, read with their servers
 //! stopped, show how many copies there are. And an ack either states the session's position or finds a gap, so a loss shows
 //! at the vehicle's next packet, even in a session that nobody queries.
 

@@ -29,7 +29,11 @@ impl HistoryLeader {
     pub fn end_turn(&mut self, view: &View<'_>, out: &mut Output) {
         self.coordinator.update_plan(view, out);
         let placement = view.layout().placement(LogId::Shard(self.shard));
-        let target = view.state.ledger.aim.map(|aim| aim.target);
+        let target = view
+            .state
+            .ledger
+            .configuration
+            .map(|configuration| configuration.target);
         if view.may_propose
             && let Some(voters) = target.or(placement.map(|it| it.initial_voters))
         {

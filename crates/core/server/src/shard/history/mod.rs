@@ -344,7 +344,10 @@ impl History {
             it.durable
                 .is_none_or(|it| !it.holders.of(server).is_empty())
         });
-        let target = state.ledger.aim.map(|aim| aim.target);
+        let target = state
+            .ledger
+            .configuration
+            .map(|configuration| configuration.target);
         may_hold_any
             && target.is_some_and(|it| {
                 !(replica.settled_on(it) && self.has_moved_to(it, state, replica))

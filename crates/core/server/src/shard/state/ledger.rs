@@ -43,13 +43,13 @@ pub(crate) struct Ledger {
     grants: u32,
     /// The placement that the shard is moving to. Because it is in the log, a new leader with an
     /// older directory cannot move it back onto a server that has since deleted its replica.
-    pub aim: Option<Aim>,
+    pub configuration: Option<TargetConfiguration>,
     /// Each flush lets go of the flushes whose reports all lie before this.
     pub expire_before: GroupTime,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Aim {
+pub(crate) struct TargetConfiguration {
     pub revision: u32,
     pub target: [ServerId; REPLICAS],
 }
@@ -67,7 +67,7 @@ pub(crate) enum Command {
         era: Era,
     },
     GrantNonces,
-    Aim(Aim),
+    SetTarget(TargetConfiguration),
     /// Ends the present flush with this entry.
     Flush,
     /// Likewise, having raised [`Ledger::expire_before`].
@@ -99,8 +99,8 @@ pub(crate) enum Command {
 }
 
 impl Ledger {
-    pub fn offer(&self) -> Offer {
-        Offer {
+    pub fn key_step(&self) -> KeyStep {
+        KeyStep {
             series: self.series.map_or(0, |key| key.series),
             step: self.step,
         }
@@ -157,7 +157,7 @@ impl Ledger {
                 }
             }
             Command::GrantNonces => self.grants += 1,
-            Command::Aim(aim) => self.aim = Some(aim),
+            Command::SetTarget(configuration) => self.configuration = Some(configuration),
             Command::UnsafeRecovery { count } => self.grants = u32::from(count) << GRANT_BITS,
             Command::Flush | Command::Manifest(_) | Command::Probe => {}
             Command::ResizeFlushes { extra_eighths } => {
@@ -176,7 +176,7 @@ impl Ledger {
 
 /// What a receiver needs, besides the time, to name a shard's epoch to a vehicle.
 #[derive(Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Offer {
+pub(crate) struct KeyStep {
     pub series: u16,
     pub step: u16,
 }

@@ -39,7 +39,7 @@ pub use self::{
 };
 pub(crate) use self::{
     index::Index,
-    ledger::{Command, Ledger, Offer},
+    ledger::{Command, KeyStep, Ledger},
     memtable::Memtable,
     run::Run,
 };

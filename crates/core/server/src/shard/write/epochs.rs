@@ -19,7 +19,7 @@ use wire::Epoch;
 
 use crate::{
     messages::{Uncommitted, Verdict},
-    shard::state::{Ledger, Offer},
+    shard::state::{KeyStep, Ledger},
 };
 
 /// A vehicle has its time from a server whose group time may be a little ahead of ours.
@@ -31,7 +31,7 @@ const GRACE: Duration = Duration::from_secs(7);
 /// The epochs of one shard at one moment.
 #[derive(Clone)]
 pub(crate) struct Epochs {
-    pub offer: Offer,
+    pub key_step: KeyStep,
     pub period: u32,
     periods: RangeInclusive<u32>,
     steps_in_grace: u16,
@@ -40,7 +40,7 @@ pub(crate) struct Epochs {
 impl Epochs {
     pub fn new(ledger: &Ledger, steps_in_grace: u16, schedule: &Schedule, time: GroupTime) -> Self {
         Self {
-            offer: ledger.offer(),
+            key_step: ledger.key_step(),
             period: schedule.period_at(time),
             periods: schedule.period_at(time - GRACE)..=schedule.period_at(time + EARLY),
             steps_in_grace,
@@ -49,24 +49,24 @@ impl Epochs {
 
     pub fn current(&self) -> Epoch {
         Epoch {
-            series: self.offer.series,
-            step: self.offer.step,
+            series: self.key_step.series,
+            step: self.key_step.step,
             period: self.period,
         }
     }
 
     /// `None` if a packet under this epoch may be accepted.
     pub fn refusal(&self, epoch: Epoch) -> Option<Verdict<Uncommitted>> {
-        if epoch.series != self.offer.series {
+        if epoch.series != self.key_step.series {
             // If the receiver is ahead, the new seeds are about to reach this leader too.
-            return Some(if epoch.series < self.offer.series {
+            return Some(if epoch.series < self.key_step.series {
                 Verdict::Expired
             } else {
                 Verdict::NO_LEADER
             });
         }
         let is_in_force = self.periods.contains(&epoch.period)
-            && steps_behind(epoch, self.offer.step) <= self.steps_in_grace;
+            && steps_behind(epoch, self.key_step.step) <= self.steps_in_grace;
         (!is_in_force).then_some(Verdict::Stale)
     }
 }

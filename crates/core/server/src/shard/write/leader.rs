@@ -62,7 +62,7 @@ pub(crate) struct Leader {
     pub admission: AdmissionControl,
     compression: Compression,
     /// A session has reported twice in one second, so its vehicle may be waiting for each ack to send more.
-    is_pressed: bool,
+    saw_stop_and_wait: bool,
     /// What waits for the draft, and for each entry before it that has yet to commit.
     withheld: CommitQueue<Withheld>,
     withheld_count: usize,
@@ -105,7 +105,7 @@ impl Leader {
             probes: Probes::new(cx.now),
             admission: AdmissionControl::new(cx.now),
             compression: Compression::default(),
-            is_pressed: false,
+            saw_stop_and_wait: false,
             withheld: CommitQueue::new(term),
             withheld_count: 0,
         }
@@ -246,7 +246,7 @@ impl Leader {
             return Err(ProbeRefusal::OutOfSpace);
         } else if !self.admission.admits_a_probe(view.now) {
             return Err(ProbeRefusal::Overloaded);
-        } else if view.epochs.offer.series != cx.directory().seeds.series() {
+        } else if view.epochs.key_step.series != cx.directory().seeds.series() {
             return Err(ProbeRefusal::NoKeys);
         }
         let is_alone = self.draft.is_empty();
@@ -348,7 +348,7 @@ impl Leader {
                         {
                             continue;
                         }
-                        Verdict::Stale if view.epochs.offer == view.state.ledger.offer() => {
+                        Verdict::Stale if view.epochs.key_step == view.state.ledger.key_step() => {
                             Err(Verdict::Stale)
                         }
                         verdict => Ok(verdict),
@@ -366,16 +366,16 @@ impl Leader {
                 Err(refusal) => refusals.push((forwarded.id(), refusal)),
             }
         }
-        if mem::take(&mut self.is_pressed) {
-            load.pressed_at = Some(cx.now);
+        if mem::take(&mut self.saw_stop_and_wait) {
+            load.saw_stop_and_wait_at = Some(cx.now);
         }
-        let offer = view.epochs.offer;
+        let key_step = view.epochs.key_step;
         if !verdicts.is_empty() {
-            self.withhold(requester, ResponseBody::Verdicts { offer, verdicts });
+            self.withhold(requester, ResponseBody::Verdicts { key_step, verdicts });
         }
         // "Not now" promises nothing, and nor does naming a step that has committed, so they need not wait.
         (!refusals.is_empty()).then_some(ResponseBody::Verdicts {
-            offer,
+            key_step,
             verdicts: refusals,
         })
     }
@@ -503,7 +503,7 @@ impl Leader {
         let saves = already_saved.is_some() && new > 0;
         if saves {
             session.position = reports.fold(session.position, wire::Position::after);
-            self.is_pressed |= view.time <= session.heard_by();
+            self.saw_stop_and_wait |= view.time <= session.heard_by();
             self.meter.charge(id, reports, view.now);
             self.admission.charge(
                 Class::of(new.into(), reports.0.len()),
@@ -570,7 +570,7 @@ impl Leader {
         self.withhold(
             held.requester,
             ResponseBody::Verdicts {
-                offer: view.epochs.offer,
+                key_step: view.epochs.key_step,
                 verdicts: vec![(held.id, verdict)],
             },
         );

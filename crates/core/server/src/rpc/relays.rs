@@ -9,24 +9,24 @@ use std::{collections::BTreeMap, time::Duration};
 
 use directory::{Placement, ServerId};
 
-/// Even idle neighbours exchange a pulse every second.
+/// Even idle neighbours exchange a latency probe every second.
 const SILENCE: Duration = Duration::from_millis(1500);
 /// A link can be broken in one direction alone, and then only its far end knows. This outlasts the gap between
 /// that end's requests for votes.
 const RETURN_ROUTE_LASTS: Duration = Duration::from_secs(2);
 
-pub(super) struct Detours {
+pub(super) struct Relays {
     started: Duration,
     heard_directly: BTreeMap<ServerId, Duration>,
-    heard_by_detour: BTreeMap<ServerId, Duration>,
+    heard_by_relay: BTreeMap<ServerId, Duration>,
 }
 
-impl Detours {
+impl Relays {
     pub fn new(now: Duration) -> Self {
         Self {
             started: now,
             heard_directly: BTreeMap::new(),
-            heard_by_detour: BTreeMap::new(),
+            heard_by_relay: BTreeMap::new(),
         }
     }
 
@@ -34,13 +34,13 @@ impl Detours {
         self.heard_directly.insert(from, now);
     }
 
-    pub fn on_detoured(&mut self, from: ServerId, now: Duration) {
-        self.heard_by_detour.insert(from, now);
+    pub fn on_relayed(&mut self, from: ServerId, now: Duration) {
+        self.heard_by_relay.insert(from, now);
     }
 
     /// The holder through which to reach `to`, if the direct link seems broken. They take turns by the
     /// second, since some may be unable to reach it either.
-    pub fn way_round(
+    pub fn relay_for(
         &self,
         to: ServerId,
         placement: &Placement,
@@ -51,7 +51,7 @@ impl Detours {
                 .get(peer)
                 .is_some_and(|&at| now < at + SILENCE)
                 && self
-                    .heard_by_detour
+                    .heard_by_relay
                     .get(peer)
                     .is_none_or(|&at| now >= at + RETURN_ROUTE_LASTS)
         };
