@@ -30,6 +30,8 @@ pub(crate) struct Context {
     pub me: ServerId,
     /// Random for each process.
     pub run: u64,
+    /// How long a server may stay away before its replicas are rebuilt elsewhere.
+    pub replace_after: Duration,
     /// Monotonic time, as of the input being handled.
     pub now: Duration,
     pub clock: Clock,
@@ -51,10 +53,17 @@ pub(crate) struct DiskState {
 }
 
 impl Context {
-    pub fn new(me: ServerId, run: u64, gossip: Gossip, now: Duration) -> Self {
+    pub fn new(
+        me: ServerId,
+        run: u64,
+        replace_after: Duration,
+        gossip: Gossip,
+        now: Duration,
+    ) -> Self {
         Self {
             me,
             run,
+            replace_after,
             now,
             clock: Clock::new(run),
             gossip,

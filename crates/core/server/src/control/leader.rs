@@ -78,12 +78,12 @@ impl Leader {
         }
     }
 
-    pub fn tick(&mut self, replace_after: Duration, cx: &Context, rpc: &mut Rpc) {
+    pub fn tick(&mut self, cx: &Context, rpc: &mut Rpc) {
         if cx.now < self.next_plan {
             return;
         }
         self.next_plan = cx.now + PLAN_INTERVAL;
-        self.plan(replace_after, cx.now);
+        self.plan(cx.replace_after, cx.now);
         let present = self
             .check_ins
             .iter()

@@ -30,14 +30,12 @@ pub(crate) struct Control {
     /// `None` until the log's first entry.
     committed: Option<Directory>,
     leader: Option<Leader>,
-    replace_after: Duration,
     rng: ChaCha12Rng,
 }
 
 impl Control {
     pub fn new(
         checkpoint: Option<&Checkpoint>,
-        replace_after: Duration,
         gossip: &mut Gossip,
         counters: &mut Counters,
         rng: &mut ChaCha12Rng,
@@ -45,7 +43,6 @@ impl Control {
         let mut control = Self {
             committed: None,
             leader: None,
-            replace_after,
             rng: ChaCha12Rng::from_rng(rng),
         };
         if let Some(checkpoint) = checkpoint {
@@ -173,7 +170,7 @@ impl Control {
                 .mint_ahead(&draft.schedule, stamp.time(), &mut self.rng);
             draft.seeds.erase_ended(&draft.schedule, stamp.time());
         }
-        leader.tick(self.replace_after, cx, rpc);
+        leader.tick(cx, rpc);
         if replica.applied() >= leader.proposed && self.committed.as_ref() != Some(&leader.draft) {
             let series = leader.draft.latest_series();
             let is_new_series = self

@@ -108,14 +108,7 @@ impl RaftGroup {
         if matches!(self.fetch, Fetch::Saving(index) if index == checkpoint.at.index) {
             self.fetch = Fetch::Idle;
             if self.replica.install(&checkpoint.at) {
-                let new = StateMachine::new(
-                    self.log,
-                    Some(checkpoint),
-                    self.replace_after,
-                    cx,
-                    load,
-                    &mut self.rng,
-                );
+                let new = StateMachine::new(self.log, Some(checkpoint), cx, load, &mut self.rng);
                 if let (StateMachine::Shard(old), StateMachine::Shard(new)) =
                     (mem::replace(&mut self.machine, new), &mut self.machine)
                 {

@@ -89,7 +89,7 @@ impl RaftGroup {
         });
     }
 
-    pub fn other_leader(&self, cx: &Context) -> Option<ServerId> {
+    pub(super) fn other_leader(&self, cx: &Context) -> Option<ServerId> {
         self.replica.leader().filter(|leader| *leader != cx.me)
     }
 

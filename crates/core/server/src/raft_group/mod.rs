@@ -24,7 +24,6 @@ pub(crate) struct RaftGroup {
     log: LogId,
     pub replica: Replica,
     machine: StateMachine,
-    replace_after: Duration,
     fetch: Fetch,
     /// When the disk was given each flush and checkpoint that it has yet to finish. It does them in order.
     writes_in_flight: VecDeque<Duration>,
@@ -45,7 +44,6 @@ impl StateMachine {
     fn new(
         log: LogId,
         checkpoint: Option<&Checkpoint>,
-        replace_after: Duration,
         cx: &mut Context,
         load: &mut Load,
         rng: &mut ChaCha12Rng,
@@ -57,13 +55,7 @@ impl StateMachine {
                 Self::Shard(Box::new(shard))
             }
             LogId::Control => {
-                let control = Control::new(
-                    checkpoint,
-                    replace_after,
-                    &mut cx.gossip,
-                    &mut load.counters,
-                    rng,
-                );
+                let control = Control::new(checkpoint, &mut cx.gossip, &mut load.counters, rng);
                 Self::Control(Box::new(control))
             }
         }
@@ -75,7 +67,6 @@ impl RaftGroup {
         log: LogId,
         placement: &Placement,
         saved: SavedReplica,
-        replace_after: Duration,
         cx: &mut Context,
         load: &mut Load,
         rng: &mut ChaCha12Rng,
@@ -95,8 +86,7 @@ impl RaftGroup {
                 checkpoint.map(|checkpoint| &checkpoint.at),
                 saved.log,
             ),
-            machine: StateMachine::new(log, checkpoint, replace_after, cx, load, rng),
-            replace_after,
+            machine: StateMachine::new(log, checkpoint, cx, load, rng),
             fetch: Fetch::Idle,
             writes_in_flight: VecDeque::new(),
             has_left: false,

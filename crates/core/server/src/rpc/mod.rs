@@ -12,14 +12,15 @@ use std::{collections::BTreeSet, time::Duration};
 use directory::{LogId, ServerId};
 use rand::{SeedableRng, seq::IteratorRandom};
 use rand_chacha::ChaCha12Rng;
+use replication::Replica;
 
 pub(crate) use self::{frame::Frame, leaders::REQUEST_TIMEOUT};
 use self::{frame::PeerOutbox, leaders::Leaders, relays::Relays};
 use crate::{
     context::Context,
     messages::{
-        Call, Message, PeerRequest, PeerResponse, Relayed, Reply, RequestBody, Requester,
-        ResponseBody,
+        Call, Forwarded, Message, PeerRequest, PeerResponse, Relayed, Reply, RequestBody,
+        Requester, ResponseBody,
     },
 };
 
@@ -125,8 +126,59 @@ impl Rpc {
         self.send(through, Message::Relayed(relayed));
     }
 
+    /// For a request that this server cannot answer. Each is passed on only once, so none can go round in a circle.
+    /// `replica` is our own of that log, if we have one.
+    pub fn pass_on(
+        &mut self,
+        cx: &Context,
+        log: LogId,
+        requester: Requester,
+        body: RequestBody,
+        replica: Option<&Replica>,
+    ) {
+        let Requester { origin, through } = requester;
+        let next = match replica {
+            _ if through != origin.server => None,
+            Some(replica) => replica.leader(),
+            // A neighbour that cannot reach the replicas itself.
+            None if through != self.me => self.route(cx, log),
+            None => None,
+        };
+        match (next.filter(|to| *to != self.me), body) {
+            (Some(to), body) => self.send(to, Message::Request(PeerRequest { log, origin, body })),
+            (None, RequestBody::Verdicts(batch)) => {
+                let ids = Forwarded::all_in(&batch).map(|item| item.id());
+                self.respond_without_leader(log, requester, ResponseBody::no_leader(ids));
+            }
+            // Whoever called will call again.
+            (None, RequestBody::Call { .. }) => {}
+        }
+    }
+
+    /// Returns the Raft message and its author if it is for this server, and otherwise passes it on.
+    pub fn on_relayed(
+        &mut self,
+        cx: &Context,
+        sender: ServerId,
+        relayed: Relayed,
+    ) -> Option<(ServerId, replication::Message)> {
+        let Relayed { log, from, to, .. } = relayed;
+        if !relayed.stays_within(cx.layout().placement(log)?, sender) {
+            return None;
+        }
+        if to != self.me {
+            if from == sender {
+                self.send(to, Message::Relayed(relayed));
+            }
+            return None;
+        }
+        let message = replication::Message::decode(relayed.message).ok()?;
+        self.relays.on_relayed(from, cx.now);
+        Some((from, message))
+    }
+
     /// Our best guess at the way to `log`'s leader.
-    pub fn route(&mut self, cx: &Context, log: LogId) -> Option<ServerId> {
+    fn route(&mut self, cx: &Context, log: LogId) -> Option<ServerId> {
         let layout = cx.layout();
         let neighbour = || {
             let site = layout.members.get(&self.me)?.site;
@@ -165,10 +217,6 @@ impl Rpc {
     pub fn on_frame(&mut self, from: ServerId, now: Duration) {
         self.relays.on_frame(from, now);
         self.closed_peers.remove(&from);
-    }
-
-    pub fn on_relayed(&mut self, from: ServerId, now: Duration) {
-        self.relays.on_relayed(from, now);
     }
 
     /// Returns the logs whose requests may have been lost with it.

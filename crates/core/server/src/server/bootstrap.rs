@@ -1,7 +1,7 @@
 //! This server's part in `wrenfield bootstrap`, the one act by which a group's logs begin.
 //!
 //! The command first asks every server who its replicas are, and then names those same incarnations as
-//! initial voters. A server that has restarted or been wiped in between is therefore never founded.
+//! initial voters. A server that has restarted or been wiped in between is therefore never bootstrapped.
 
 use replication::{Incarnation, quorum::RecoveryState};
 

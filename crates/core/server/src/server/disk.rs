@@ -6,33 +6,32 @@ use directory::{DiskUsage, LogId};
 use keys::WrappedSecret;
 
 use super::Server;
-use crate::{Done, SavedDirectory, context::Scrubbed, messages::Message, shard::Shard};
+use crate::{
+    Done, HistoryRead, SavedDirectory, context::Scrubbed, messages::Message, shard::Shard,
+};
 
 impl Server {
     pub fn on_done(&mut self, now: Duration, done: Done) {
         self.cx.now = now;
-        if let Done::Send { to, message } = done {
-            return self.rpc.send(to, Message::Read(message));
-        }
-        let log = match &done {
-            Done::Send { .. } => unreachable!("it has been sent"),
+        let log = match done {
+            Done::Send { to, message } => return self.rpc.send(to, Message::Read(message)),
             Done::Synced(batch) => {
                 self.slow
                     .checks
                     .disk
-                    .synced(*batch, now, &mut self.load.counters.latencies.sync);
+                    .synced(batch, now, &mut self.load.counters.latencies.sync);
                 return self
                     .raft_groups
                     .values_mut()
-                    .for_each(|raft_group| raft_group.replica.synced(*batch));
+                    .for_each(|raft_group| raft_group.replica.synced(batch));
             }
-            Done::Checkpointed { log, .. } | Done::Fetched { log, .. } => *log,
+            Done::Checkpointed { log, .. } | Done::Fetched { log, .. } => log,
             Done::Flushed { shard, .. }
             | Done::Pieces { shard, .. }
             | Done::Transferred { shard, .. }
             | Done::Swept { shard, .. }
-            | Done::Sampled { shard, .. } => LogId::Shard(*shard),
-            &Done::Listed {
+            | Done::Sampled { shard, .. } => LogId::Shard(shard),
+            Done::Listed {
                 seconds_left,
                 can_use_archive,
             } => {
@@ -45,7 +44,7 @@ impl Server {
             Done::DirectorySaved(SavedDirectory { secrets, .. }) => {
                 return self.saved_series = secrets.last().map_or(0, WrappedSecret::series);
             }
-            Done::Read { id, .. } => LogId::Shard(crate::HistoryRead::shard_of(*id)),
+            Done::Read { id, .. } => LogId::Shard(HistoryRead::shard_of(id)),
         };
         if let Some(raft_group) = self.raft_groups.get_mut(&log) {
             raft_group.on_done(done, &mut self.cx, &mut self.rpc, &mut self.load);

@@ -11,8 +11,8 @@ use crate::{
     Dropped, Found, HistoryRead, Job, Lookup, Outbox, QueryKind, ReadMessage, ReadReply,
     ReadRequest, Refusal,
     messages::{
-        Call, Forwarded, Message, PeerRequest, PeerResponse, Relayed, Reply, RequestBody,
-        Requester, ResponseBody,
+        Call, Message, PeerRequest, PeerResponse, Relayed, Reply, RequestBody, Requester,
+        ResponseBody,
     },
     rpc::Frame,
 };
@@ -168,31 +168,15 @@ impl Server {
     }
 
     fn on_relayed(&mut self, sender: ServerId, relayed: Relayed) {
-        let Relayed { log, from, to, .. } = relayed;
-        let is_sound = self
-            .cx
-            .layout()
-            .placement(log)
-            .is_some_and(|it| relayed.stays_within(it, sender));
-        let Some(raft_group) = self.raft_groups.get_mut(&log).filter(|_| is_sound) else {
-            return;
-        };
-        if to != self.cx.me {
-            if from == sender {
-                self.rpc.send(to, Message::Relayed(relayed));
-            }
-        } else if let Ok(message) = replication::Message::decode(relayed.message) {
-            self.rpc.on_relayed(from, self.cx.now);
+        if let Some(raft_group) = self.raft_groups.get_mut(&relayed.log)
+            && let Some((from, message)) = self.rpc.on_relayed(&self.cx, sender, relayed)
+        {
             raft_group.step(from, message, &self.cx);
         }
     }
 
-    fn on_peer_request(
-        &mut self,
-        from: ServerId,
-        PeerRequest { log, origin, body }: PeerRequest,
-        out: &mut Outbox,
-    ) {
+    fn on_peer_request(&mut self, from: ServerId, request: PeerRequest, out: &mut Outbox) {
+        let PeerRequest { log, origin, body } = request;
         let requester = Requester {
             origin,
             through: from,
@@ -213,114 +197,62 @@ impl Server {
                 .rpc
                 .reply(log, requester, id, Reply::Answer(Err(Refusal::OVERLOADED)));
         }
-        let (body, leader) = match self.raft_groups.get_mut(&log) {
-            Some(raft_group) => match raft_group.on_peer_request(
-                requester,
-                body,
-                &mut self.cx,
-                &mut self.rpc,
-                &mut self.load,
-                out,
-            ) {
-                Ok(()) => return,
-                Err(body) => (body, raft_group.other_leader(&self.cx)),
-            },
-            // A neighbour that cannot reach the replicas itself.
-            None if from == origin.server && from != self.cx.me => (
-                body,
-                self.rpc.route(&self.cx, log).filter(|to| *to != self.cx.me),
-            ),
-            None => (body, None),
+        let (cx, rpc, load) = (&mut self.cx, &mut self.rpc, &mut self.load);
+        let Some(raft_group) = self.raft_groups.get_mut(&log) else {
+            return rpc.pass_on(cx, log, requester, body, None);
         };
-        match (leader.filter(|_| from == origin.server), body) {
-            (Some(leader), body) => self
-                .rpc
-                .send(leader, Message::Request(PeerRequest { log, origin, body })),
-            (None, RequestBody::Verdicts(batch)) => {
-                self.rpc.respond_without_leader(
-                    log,
-                    requester,
-                    ResponseBody::no_leader(Forwarded::all_in(&batch).map(|item| item.id())),
-                );
-            }
-            // Whoever called will call again.
-            (None, RequestBody::Call { .. }) => {}
+        if let Err(body) = raft_group.on_peer_request(requester, body, cx, rpc, load, out) {
+            rpc.pass_on(cx, log, requester, body, Some(&raft_group.replica));
         }
     }
 
-    fn on_peer_response(
-        &mut self,
-        from: ServerId,
-        PeerResponse {
-            log, leader, body, ..
-        }: PeerResponse,
-        out: &mut Outbox,
-    ) {
-        match (body, log) {
+    fn on_peer_response(&mut self, from: ServerId, response: PeerResponse, out: &mut Outbox) {
+        let (log, leader) = (response.log, response.leader);
+        match response.body {
             // They will be sent again as soon as there is a leader, which is sooner than vehicles would.
-            (ResponseBody::Verdicts { .. }, _)
+            ResponseBody::Verdicts { .. }
                 if leader.is_none() && self.rpc.on_no_leader(log, self.cx.now) => {}
-            (ResponseBody::Verdicts { key_step, verdicts }, _) => {
+            ResponseBody::Verdicts { key_step, verdicts } => {
+                let counters = &mut self.load.counters;
                 self.ingress
-                    .on_verdicts(verdicts, key_step, &self.cx, &mut self.load.counters, out)
+                    .on_verdicts(verdicts, key_step, &self.cx, counters, out)
             }
-            (
-                ResponseBody::Reply {
-                    id,
-                    reply: Reply::Nonces { grant },
-                },
-                LogId::Shard(shard),
-            ) => {
-                self.ingress.on_nonces(id, NonceRange { shard, grant });
+            ResponseBody::Reply { id, reply } => self.on_reply(log, id, reply, out),
+        }
+        if let Some(leader) = leader {
+            self.on_leader_heard(log, leader, from);
+        }
+    }
+
+    fn on_reply(&mut self, log: LogId, id: u64, reply: Reply, out: &mut Outbox) {
+        match reply {
+            Reply::Nonces { grant } if let LogId::Shard(shard) = log => {
+                self.ingress.on_nonces(id, NonceRange { shard, grant })
             }
-            (
-                ResponseBody::Reply {
-                    reply:
-                        Reply::CheckedIn {
-                            directory_version,
-                            may_leave_routes,
-                            date,
-                        },
-                    ..
-                },
-                _,
-            ) => {
-                date.into_iter()
-                    .for_each(|agreed| self.cx.clock.set_date(agreed, self.cx.now));
+            Reply::CheckedIn {
+                directory_version,
+                may_leave_routes,
+                date,
+            } => {
+                if let Some(agreed) = date {
+                    self.cx.clock.set_date(agreed, self.cx.now);
+                }
                 self.slow.may_leave_routes = may_leave_routes;
                 self.health_monitor.current_version = Some(directory_version);
                 self.cx.gossip.confirm(directory_version);
             }
-            (
-                ResponseBody::Reply {
-                    reply: Reply::NotAMember,
-                    ..
-                },
-                _,
-            ) => {
-                self.raft_groups
-                    .get_mut(&log)
-                    .into_iter()
-                    .for_each(|raft_group| raft_group.has_left = true);
+            Reply::NotAMember => {
+                if let Some(raft_group) = self.raft_groups.get_mut(&log) {
+                    raft_group.has_left = true;
+                }
             }
-            (
-                ResponseBody::Reply {
-                    reply: Reply::Inventory(reply),
-                    ..
-                },
-                _,
-            ) => {
+            Reply::Inventory(reply) => {
                 if let Some(raft_group) = self.raft_groups.get_mut(&log) {
                     raft_group.on_inventory_reply(*reply, &self.cx, &mut self.rpc, out);
                 }
             }
-            (ResponseBody::Reply { id, reply }, _) => {
-                self.requests.on_reply(log, id, reply, &self.cx, out)
-            }
+            reply => self.requests.on_reply(log, id, reply, &self.cx, out),
         }
-        leader
-            .into_iter()
-            .for_each(|leader| self.on_leader_heard(log, leader, from));
     }
 
     fn on_leader_heard(&mut self, log: LogId, leader: ServerId, through: ServerId) {

@@ -65,7 +65,6 @@ pub struct Server {
     requests: Requests,
     health_monitor: HealthMonitor,
     slow: SlowServers,
-    replace_after: Duration,
     /// The wall clock as of the last turn, and when that was.
     wall: Option<(Duration, Duration)>,
     disk: Option<DiskUsage>,
@@ -105,7 +104,7 @@ impl Server {
             .map(|saved| Arc::unwrap_or_clone(saved.directory));
         let gossip = Gossip::new(founding, directory, secrets);
         let mut rng = ChaCha12Rng::from_seed(seed);
-        let cx = Context::new(me, rng.random(), gossip, now);
+        let cx = Context::new(me, rng.random(), replace_after, gossip, now);
         let mut server = Self {
             ingress: Ingress::new(&cx, &mut rng),
             cx,
@@ -117,7 +116,6 @@ impl Server {
             requests: Requests::default(),
             health_monitor: HealthMonitor::new(now, &mut rng),
             slow: SlowServers::new(now),
-            replace_after,
             wall: None,
             disk: None,
             can_use_archive: true,
@@ -166,7 +164,7 @@ impl Server {
         self.cx.now = now;
         match request {
             Request::InitialVoters => {
-                // A call can come before the first turn has made the replicas, and none would then be founded.
+                // A call can come before the first turn has made the replicas, and none would then be bootstrapped.
                 self.follow_directory(out);
                 out.answers.push((id, self.offer_initial_voters()));
             }
@@ -201,7 +199,7 @@ impl Server {
         self.load.shedder.observe(waited, now);
     }
 
-    /// Begins a graceful stop: declares itself unhealthy, and hands over what it leads.
+    /// Begins a graceful stop: declares itself unhealthy, and transfers its leaderships.
     pub fn stop(&mut self) {
         self.stopping_since.get_or_insert(self.cx.now);
     }
@@ -255,7 +253,6 @@ impl Server {
                     log,
                     placement,
                     saved,
-                    self.replace_after,
                     &mut self.cx,
                     &mut self.load,
                     &mut self.rng,
