@@ -76,11 +76,6 @@ impl Log {
 /// Trouble that may pass, such as a lack of file descriptors, is no evidence of damage.
 fn is_damaged(path: &Path, expected: Prefix, pace: impl FnMut(u64) -> io::Result<()>) -> bool {
     let differs = match expected.checksum {
-        // A header that was never synced may be torn or absent, but a start must be able to read it.
-        Some(_) if expected.bytes == 0 => match Prefix::read(path, 1, pace) {
-            Err(error) if error.kind() == ErrorKind::UnexpectedEof => Ok(false),
-            read => read.map(|_| false),
-        },
         Some(_) => Prefix::read(path, expected.bytes, pace).map(|found| found != expected),
         None => fs::metadata(path).map(|found| found.len < expected.bytes),
     };
