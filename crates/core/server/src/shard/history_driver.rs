@@ -1,11 +1,11 @@
-//! Gives a shard's [`History`] its inputs, and carries out its outputs.
+//! Gives a shard's [`History`](super::History) its inputs, and carries out its outputs.
 
 use directory::ServerId;
 use replication::Replica;
 
 use super::{
     Shard,
-    history::{self, History, Output, View},
+    history::{self, Output, View},
     state::{Memtable, State},
 };
 use crate::{
@@ -24,9 +24,13 @@ impl Shard {
         rpc: &mut Rpc,
         out: &mut Outbox,
     ) {
-        let (may_propose, mut output) = (self.may_change_manifest(replica, cx), Output::default());
-        let (history, view) = self.history_and_view(may_propose, replica, cx);
-        history.end_turn(&view, &mut output);
+        let may_propose = self.may_change_manifest(replica, cx);
+        let view = View {
+            may_propose,
+            ..history_view(&self.state, &self.memtable, replica, cx)
+        };
+        let mut output = Output::default();
+        self.history.end_turn(&view, &mut output);
         out.jobs.extend(self.carry_out(output, replica, cx, rpc));
     }
 
@@ -37,20 +41,14 @@ impl Shard {
         rpc: &mut Rpc,
         out: &mut Outbox,
     ) {
-        let (may_propose, mut output) = (self.may_change_manifest(replica, cx), Output::default());
-        let silent = self.reads.silent.clone();
+        let may_propose = self.may_change_manifest(replica, cx);
         let view = View {
             may_propose,
-            ..history_view(
-                &self.state,
-                &self.memtable,
-                self.is_behind_with_flushes(cx),
-                replica,
-                cx,
-            )
+            ..history_view(&self.state, &self.memtable, replica, cx)
         };
+        let mut output = Output::default();
         self.history
-            .tick(&silent, &view, &mut self.rng, &mut output);
+            .tick(&self.reads.silent, &view, &mut self.rng, &mut output);
         out.jobs.extend(self.carry_out(output, replica, cx, rpc));
     }
 
@@ -62,9 +60,9 @@ impl Shard {
         rpc: &mut Rpc,
         out: &mut Outbox,
     ) {
-        let ((history, view), mut output) =
-            (self.history_and_view(false, replica, cx), Output::default());
-        history.on_inventory_reply(reply, &view, &mut output);
+        let view = history_view(&self.state, &self.memtable, replica, cx);
+        let mut output = Output::default();
+        self.history.on_inventory_reply(reply, &view, &mut output);
         out.jobs.extend(self.carry_out(output, replica, cx, rpc));
     }
 
@@ -74,9 +72,13 @@ impl Shard {
         cx: &Context,
         rpc: &mut Rpc,
     ) -> bool {
-        let (may_propose, mut output) = (self.may_change_manifest(replica, cx), Output::default());
-        let (history, view) = self.history_and_view(may_propose, replica, cx);
-        let is_done = history.mark_lost(&view, &mut output);
+        let may_propose = self.may_change_manifest(replica, cx);
+        let view = View {
+            may_propose,
+            ..history_view(&self.state, &self.memtable, replica, cx)
+        };
+        let mut output = Output::default();
+        let is_done = self.history.mark_lost(&view, &mut output);
         let jobs = self.carry_out(output, replica, cx, rpc);
         assert!(
             jobs.is_empty(),
@@ -99,38 +101,6 @@ impl Shard {
     /// With fewer than three voters, a commit does not mean three copies.
     fn may_change_manifest(&mut self, replica: &Replica, cx: &Context) -> bool {
         self.as_leader(replica, cx).is_some() && !replica.is_short()
-    }
-
-    pub(super) fn history_view<'a>(&'a self, replica: &'a Replica, cx: &Context) -> View<'a> {
-        history_view(
-            &self.state,
-            &self.memtable,
-            self.is_behind_with_flushes(cx),
-            replica,
-            cx,
-        )
-    }
-
-    pub(super) fn history_and_view<'a>(
-        &'a mut self,
-        may_propose: bool,
-        replica: &'a Replica,
-        cx: &Context,
-    ) -> (&'a mut History, View<'a>) {
-        let view = history_view(
-            &self.state,
-            &self.memtable,
-            self.is_behind_with_flushes(cx),
-            replica,
-            cx,
-        );
-        (
-            &mut self.history,
-            View {
-                may_propose,
-                ..view
-            },
-        )
     }
 
     /// Sends the messages, drafts the commands, and returns the jobs.
@@ -167,25 +137,24 @@ impl Shard {
     }
 }
 
-fn history_view<'a>(
+/// With no leave to propose.
+pub(super) fn history_view<'a>(
     state: &'a State,
     memtable: &Memtable,
-    is_short_of_memory: bool,
     replica: &'a Replica,
-    cx: &Context,
+    cx: &'a Context,
 ) -> View<'a> {
     View {
         me: cx.me,
         now: cx.now,
         time: cx.stamp().map(|stamp| stamp.time()),
-        directory: cx.directory().clone(),
+        directory: cx.directory(),
         replica,
         state,
         flushes_released: memtable.flushes_written(),
         memtable_opened: memtable
             .opened()
             .filter(|_| memtable.has_reports_since_flush()),
-        is_short_of_memory,
         disk_space: cx.disk.space,
         is_disk_verified: cx.disk.scrubbed.at(cx.now) == Scrub::Verified,
         may_propose: false,

@@ -206,8 +206,8 @@ impl Shard {
             }
             self.reads.abandon();
             self.leader = term.map(|term| Leader::new(term, &self.state, cx));
-            let (history, view) = self.history_and_view(false, replica, cx);
-            history.follow_role(&view);
+            let view = history_driver::history_view(&self.state, &self.memtable, replica, cx);
+            self.history.follow_role(&view);
             if self.leader.is_some() {
                 self.index.get_or_insert_with(|| Index::of(&self.memtable));
             }

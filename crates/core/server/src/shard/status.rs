@@ -4,6 +4,7 @@ use replication::Replica;
 
 use super::{
     Shard, history,
+    history_driver::history_view,
     state::{self, Index},
     write::epochs::Epochs,
 };
@@ -24,7 +25,7 @@ impl Shard {
         status.out_of_space = self.low_disk.refuses_reports;
         status.reports = self.state.reports;
         status.last_rekey = ledger.rekeys.back().copied();
-        let view = self.history_view(replica, cx);
+        let view = history_view(&self.state, &self.memtable, replica, cx);
         status.archive = self.history.archive_progress(&view);
         status.history = self.history.status(&view);
         status.evidence = self.evidence(&view);

@@ -307,7 +307,7 @@ fn a_task_that_is_under_way_never_replaces_a_piece_that_a_durable_mark_has_since
 }
 
 #[test]
-fn a_spill_that_fails_part_way_leaves_only_whole_pieces_and_is_finished_after_a_restart() {
+fn a_whole_copy_that_fails_part_way_leaves_only_whole_pieces_and_is_finished_after_a_restart() {
     let mut disk = Disk::alone();
     let obstacle = disk.file(PieceId {
         piece: piece(1),

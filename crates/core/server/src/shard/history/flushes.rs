@@ -1,7 +1,8 @@
 //! A replica's flushes, from the entry that ends one until the log under it can be dropped.
 //!
-//! The log is a whole copy of a flush's reports, and perhaps one of only three. So it is kept until the
-//! flush is marked durable, or until this replica has *spilled* it: written all its parts, and not just its own pieces.
+//! The log has all of a flush's reports, and may be one of only three copies. So it is kept, and the memtable with
+//! it, until the flush is marked durable or this replica has written a *whole copy*: all three parts, and not just
+//! its own piece. That triples the writing, so a replica does it only when it can [wait](max_wait) no longer.
 //!
 //! Pieces that would take the disk's last reserve are not written, since that would stop the server. The log
 //! then stays until there is room, or until the flush has been marked durable by repair or has expired.
@@ -14,10 +15,10 @@ use wire::ShardId;
 use super::local_pieces::LocalPieces;
 use crate::{Checkpoint, Flush, Job};
 
-/// A durable mark normally follows within a second of the slowest holder's write.
+/// A flush is normally marked durable within a second of the slowest holder's write.
 const DURABLE_TIMEOUT: Duration = Duration::from_secs(10);
-/// Each holds a memtable. With more, the oldest is spilled.
-const MAX_NOT_YET_DURABLE: usize = 2;
+/// Each holds a memtable, so a flush with this many behind it does not wait at all.
+const MAX_LATER_FLUSHES: u32 = 2;
 
 pub(super) struct Flushes {
     shard: ShardId,
@@ -93,25 +94,22 @@ impl Flushes {
         &mut self,
         manifest: &Manifest,
         local_pieces: &LocalPieces,
-        is_short_of_memory: bool,
         space: Option<DiskSpace>,
         now: Duration,
         jobs: &mut Vec<Job>,
     ) {
-        // A spill triples a flush's writes. Behind other flushes it would free memory no sooner than the durable mark, and
-        // a disk that had once fallen behind would have too much work ever to catch up.
+        // Behind other flushes a whole copy would free memory no sooner than waiting would, and a disk that had
+        // once fallen behind would have too much work ever to catch up.
         let is_disk_idle = self.first_unwritten().is_none();
         for place in 0..self.pending.len() {
-            let is_in_the_way = is_disk_idle
-                && (is_short_of_memory || self.pending.len() - place > MAX_NOT_YET_DURABLE);
-            let is_overdue = self.pending[place]
-                .made
-                .as_ref()
-                .is_some_and(|(_, at)| is_in_the_way || now >= *at + DURABLE_TIMEOUT);
-            let must_spill = is_overdue || manifest.is_degraded || manifest.target.is_none();
+            let max_wait = max_wait(self.pending.len() - place - 1);
+            let written_at = self.pending[place].made.as_ref().map(|(_, at)| *at);
+            let is_overdue = is_disk_idle && written_at.is_some_and(|at| now >= at + max_wait);
+            // While a holder is away the wait is sure to run out, and one pass is less work than two.
+            let whole = is_overdue || manifest.is_degraded;
             let has_room =
                 space.is_none_or(|space| !space.after(self.bytes_with(place)).is_exhausted());
-            self.write(place, must_spill, has_room, manifest, local_pieces, jobs);
+            self.write(place, whole, has_room, manifest, local_pieces, jobs);
         }
         let is_safe = |flush: &mut Pending| {
             flush.made.is_some()
@@ -128,7 +126,7 @@ impl Flushes {
     }
 
     /// A peer's checkpoint, with the manifest `fetched`, is about to take the place of our log.
-    pub fn spill_before(
+    pub fn write_whole_before(
         &mut self,
         fetched: &Manifest,
         ours: &Manifest,
@@ -136,9 +134,9 @@ impl Flushes {
         jobs: &mut Vec<Job>,
     ) {
         for place in 0..self.pending.len() {
-            // A spill cannot be skipped. If it fills the disk, the outage that follows deletes what has expired.
-            let must_spill = is_not_yet_durable(self.pending[place].segment, fetched);
-            self.write(place, must_spill, true, ours, local_pieces, jobs);
+            // This copy cannot be skipped. If it fills the disk, the outage that follows deletes what has expired.
+            let whole = is_not_yet_durable(self.pending[place].segment, fetched);
+            self.write(place, whole, true, ours, local_pieces, jobs);
         }
     }
 
@@ -155,7 +153,7 @@ impl Flushes {
     fn write(
         &mut self,
         place: usize,
-        must_spill: bool,
+        whole: bool,
         has_room: bool,
         manifest: &Manifest,
         local_pieces: &LocalPieces,
@@ -175,7 +173,7 @@ impl Flushes {
         let mut pieces = listed
             .and_then(|listed| manifest.holders_wanted(listed))
             .map_or(Pieces::NONE, |all| all.of(self.me));
-        if must_spill && is_not_yet_durable(*segment, manifest) {
+        if whole && is_not_yet_durable(*segment, manifest) {
             pieces = Pieces::PARTS;
         }
         let pieces = if has_room {
@@ -195,9 +193,64 @@ impl Flushes {
     }
 }
 
-/// It does not if it has expired.
+/// How long a written flush waits to be marked durable: the less, the more memtables have piled up `behind` it.
+fn max_wait(behind: usize) -> Duration {
+    let room = MAX_LATER_FLUSHES.saturating_sub(behind as u32);
+    DURABLE_TIMEOUT * room / MAX_LATER_FLUSHES
+}
+
+/// False for one that has expired.
 fn is_not_yet_durable(flush: SegmentId, manifest: &Manifest) -> bool {
     manifest
         .segment_of(flush.last)
         .is_some_and(|segment| segment.durable.is_none())
+}
+
+#[cfg(test)]
+mod tests {
+    use directory::{Holders, ManifestChange, Milestone, Redundancy};
+
+    use super::*;
+
+    /// In which second the first of `count` flushes is written whole, if the disk has finished `written` of them.
+    fn written_whole_at(count: u64, written: u64) -> Option<u64> {
+        let mut manifest = Manifest::default();
+        let holders = Holders::among([1, 2, 3, 4, 5].map(ServerId), Redundancy::Coded, None);
+        manifest.apply(ManifestChange::Target(holders));
+        let checkpoint = |flushes| {
+            let (at, state, session_snapshot) = Default::default();
+            Checkpoint {
+                at,
+                flushes,
+                state,
+                session_snapshot,
+            }
+        };
+        let mut flushes = Flushes::new(ShardId(0), ServerId(5));
+        for index in 1..=count {
+            let segment = manifest.flush(Milestone { term: 1, index });
+            flushes.push(Flush::new(Vec::new(), checkpoint(index)), segment);
+        }
+        let writes_whole = |flushes: &mut Flushes, second| {
+            let (now, mut jobs) = (Duration::from_secs(second), Vec::new());
+            flushes.advance(&manifest, &LocalPieces::default(), None, now, &mut jobs);
+            jobs.iter().any(|job| matches!(job, Job::Flush { segment, pieces: Pieces::PARTS, .. } if segment.first == 0))
+        };
+        assert!(!writes_whole(&mut flushes, 0));
+        (1..=written).for_each(|it| flushes.written(checkpoint(it), Duration::ZERO));
+        (0..60).find(|&second| writes_whole(&mut flushes, second))
+    }
+
+    #[test]
+    fn a_flush_waits_less_as_others_pile_up_behind_it() {
+        assert_eq!(
+            [1, 2, 3].map(|count| written_whole_at(count, count)),
+            [10, 5, 0].map(Some)
+        );
+    }
+
+    #[test]
+    fn a_disk_that_is_behind_is_given_no_whole_copy_to_write() {
+        assert_eq!(written_whole_at(3, 2), None);
+    }
 }

@@ -1,6 +1,6 @@
 //! What history is shown with each input, and what it asks to have done.
 
-use std::{sync::Arc, time::Duration};
+use std::time::Duration;
 
 use directory::{Directory, DiskSpace, Layout, Manifest, ManifestChange, ServerId};
 use keys::GroupTime;
@@ -19,15 +19,13 @@ pub(crate) struct View<'a> {
     pub now: Duration,
     /// `None` while this server does not know the group's time.
     pub time: Option<GroupTime>,
-    pub directory: Arc<Directory>,
+    pub directory: &'a Directory,
     pub replica: &'a Replica,
     pub state: &'a State,
     /// How many flushes have left the log and the memtable. Later ones are still in both.
     pub flushes_released: u64,
     /// When the memtable was begun, if it holds any reports.
     pub memtable_opened: Option<GroupTime>,
-    /// The flushes that this server has yet to release hold all the memory that they may.
-    pub is_short_of_memory: bool,
     pub disk_space: Option<DiskSpace>,
     /// Whether this server's disk is [verified](crate::Scrub).
     pub is_disk_verified: bool,

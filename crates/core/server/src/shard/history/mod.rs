@@ -128,7 +128,6 @@ impl History {
         self.flushes.advance(
             view.manifest(),
             &self.local_pieces,
-            view.is_short_of_memory,
             view.disk_space,
             view.now,
             &mut out.jobs,
@@ -184,8 +183,12 @@ impl History {
         ours: &Manifest,
         jobs: &mut Vec<Job>,
     ) {
-        self.flushes
-            .spill_before(&State::at(fetched).manifest, ours, &self.local_pieces, jobs);
+        self.flushes.write_whole_before(
+            &State::at(fetched).manifest,
+            ours,
+            &self.local_pieces,
+            jobs,
+        );
     }
 
     /// Whether a flush is waiting for the disk to finish another.

@@ -41,7 +41,7 @@ impl History {
     }
 
     pub fn archive_progress(&self, view: &View<'_>) -> ArchiveProgress {
-        let (manifest, directory) = (view.manifest(), &view.directory);
+        let (manifest, directory) = (view.manifest(), view.directory);
         let behind = || {
             let due = due_at(
                 manifest.next_to_archive()?,

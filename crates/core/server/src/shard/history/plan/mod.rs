@@ -180,13 +180,14 @@ impl RepairPlan {
             return;
         };
         // It cannot be marked durable while a holder is away, so until then it needs whole copies.
-        let is_spilled = manifest.is_degraded && segment.durable.is_none() && !rests_on_target;
+        let needs_whole_copies =
+            manifest.is_degraded && segment.durable.is_none() && !rests_on_target;
         for (server, pieces) in wanted.iter() {
             if let Some(inventory) = inventories
                 .get(&server)
                 .filter(|it| segment.id.last < it.state.first_unwritten)
             {
-                let pieces = if is_spilled {
+                let pieces = if needs_whole_copies {
                     pieces | Pieces::PARTS
                 } else {
                     pieces
