@@ -6,7 +6,7 @@ use directory::{Manifest, Object};
 use serde::{Deserialize, Serialize};
 use wire::ShardId;
 
-/// One step in archiving a part. It may be ordered many times, and is done once.
+/// One step in archiving a part. It may be requested many times, and is done once.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Transfer {
     /// Random for each attempt.

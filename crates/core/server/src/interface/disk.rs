@@ -93,7 +93,7 @@ pub enum Job {
         shard: ShardId,
         manifest: Arc<Manifest>,
     },
-    /// Replaces the shard's waiting tasks. Whoever wants one that fails orders it again.
+    /// Replaces the shard's waiting tasks. Whoever wants one that fails asks for it again.
     Make {
         shard: ShardId,
         tasks: Vec<Task>,

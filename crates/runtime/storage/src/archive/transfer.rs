@@ -14,7 +14,7 @@ use crate::{lock, pieces::sources::Sources, shared::Shared};
 pub(super) const RECEIPT_SUFFIX: &str = ".receipt";
 const READ_BYTES: u64 = 1 << 20;
 
-/// The last transfer of each part of each shard. Its leader repeats the order until it hears the outcome.
+/// The last transfer of each part of each shard. Its leader repeats the request until it hears the outcome.
 pub type Recent = BTreeMap<(ShardId, Piece), (u64, Transferred)>;
 
 pub fn transfer(shared: &Arc<Shared>, transfer: Transfer) {

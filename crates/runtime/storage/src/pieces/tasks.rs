@@ -1,6 +1,6 @@
-//! Makes the pieces of history that shards' leaders order, most urgent first.
+//! Makes the pieces of history that shards' leaders ask for, most urgent first.
 //!
-//! A task that fails is simply dropped. Its leader sees that the piece is still lacking, and orders it again.
+//! A task that fails is simply dropped. Its leader sees that the piece is still lacking, and assigns it again.
 
 use std::{collections::BTreeMap, convert::Infallible, ops::ControlFlow, time::Duration};
 
@@ -135,7 +135,7 @@ fn carry_out(shared: &Shared, shard: ShardId, task: Task, silent: &[ServerId]) -
         (TaskKind::Rebuild(parts), held) if held != Some(id.piece.description(&parts)) => {
             job.rebuild(parts, &mut pace)
         }
-        // The order crossed with the news that it was done.
+        // The task crossed with the news that it was done.
         _ => Ok(()),
     };
     made.map_err(|error| shared.put_up_with(folder, error)).ok()

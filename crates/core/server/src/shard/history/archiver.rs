@@ -231,7 +231,7 @@ impl Archiver {
         undeleted: Option<String>,
     ) {
         self.bad_objects.on_swept(damaged, intact);
-        // One that was ordered earlier knew nothing of what has expired since.
+        // One that was begun earlier knew nothing of what has expired since.
         self.last_sweep
             .iter_mut()
             .filter(|last| last.as_of == as_of)
