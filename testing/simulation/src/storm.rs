@@ -183,6 +183,7 @@ fn random_shape(rng: &mut ChaCha8Rng, trace: Trace) -> Shape {
         &[2; 5],
     ];
     Shape {
+        periods_ms: Shape::MIXED_PERIODS_MS,
         servers_in_sites: pick(rng, &sites).to_vec(),
         vehicles: rng.random_range(4..=12),
         rekey_period: Duration::from_secs(pick(rng, &[5, 12, 30, 3600])),

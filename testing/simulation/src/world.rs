@@ -54,6 +54,8 @@ pub struct Shape {
     pub log_file_bytes: u64,
     pub retention: Option<Duration>,
     pub replace_after: Duration,
+    /// How often vehicles report. They take these in turn.
+    pub periods_ms: &'static [u64],
     pub turn: Duration,
     pub longest_sync_ms: u64,
     /// One way, between neighbouring sites.
@@ -82,6 +84,8 @@ pub struct Trace {
 }
 
 impl Shape {
+    pub(crate) const MIXED_PERIODS_MS: &[u64] = &[5000, 1000, 100, 1000, 5000, 300, 30_000, 2000];
+
     /// A group to which nothing happens by itself.
     pub fn calm(sites: usize, servers_a_site: u16, vehicles: usize) -> Self {
         Self {
@@ -93,6 +97,7 @@ impl Shape {
             log_file_bytes: 64 << 10,
             retention: None,
             replace_after: Duration::from_secs(60),
+            periods_ms: Self::MIXED_PERIODS_MS,
             turn: ms(2),
             longest_sync_ms: 3,
             delay_a_site: ms(3),
@@ -222,7 +227,7 @@ impl World {
             let credentials =
                 root.enroll(session, Secret::random(&mut rng), *seeds.handshake_key());
             let vehicle = Vehicle::new(credentials, MemoryOutbox::new(usize::MAX));
-            let period = ms([5000, 1000, 100, 1000, 5000, 300, 30_000, 2000][nth % 8]);
+            let period = ms(shape.periods_ms[nth % shape.periods_ms.len()]);
             Van {
                 vehicle,
                 period,

@@ -17,14 +17,19 @@ const fn seconds(seconds: u64) -> Duration {
 }
 
 /// Five servers that are half busy.
-fn half_busy() -> World {
-    let mut world = World::new(1, Shape::calm(5, 1, VEHICLES));
+fn half_busy(seed: u64) -> World {
+    limited(seed, Shape::calm(5, 1, VEHICLES), CAPACITY)
+}
+
+fn limited(seed: u64, shape: Shape, packets_per_s: u64) -> World {
+    let vehicles = shape.vehicles;
+    let mut world = World::new(seed, shape);
     world.is_reading = false;
     world.run_until_whole(seconds(20));
-    (0..VEHICLES).for_each(|index| world.push_reports(index, 1));
+    (0..vehicles).for_each(|index| world.push_reports(index, 1));
     world.run_until_acked(seconds(5));
     let capacity = Capacity {
-        packets_per_s: CAPACITY as u32 / 5,
+        packets_per_s: packets_per_s as u32 / 5,
         disk_bytes_per_s: 4 << 20,
     };
     world
@@ -44,7 +49,7 @@ fn saved_in(world: &mut World, span_s: u64) -> u64 {
 }
 
 fn offer(pace: u32) {
-    let mut world = half_busy();
+    let mut world = half_busy(1);
     let (began, usual) = (world.now(), saved_in(&mut world, 5));
     world.inflict(Fault::Pace(pace));
     let mut rates = Vec::new();
@@ -82,6 +87,8 @@ fn offer(pace: u32) {
             .all(|rate| *rate >= CAPACITY && *rate >= mean * 4 / 5),
         "{rates:?}"
     );
+    // Reports that have had to wait come several to a packet, and those must be the ones that get through.
+    assert!(mean >= CAPACITY * 3 / 2, "{rates:?}");
     assert!(
         world
             .p99_by_second(normal_from)
@@ -110,9 +117,9 @@ fn so_does_four_times_the_capacity() {
     offer(8);
 }
 
-#[test]
-fn other_vehicles_hardly_wait_for_a_surge_of_backlogs() {
-    let mut world = half_busy();
+/// The p99 in each second of the vehicles that have no backlog. Some of them report ten times a second.
+fn waits_during_a_surge(seed: u64) -> Vec<Duration> {
+    let mut world = half_busy(seed);
     let (began, has_backlog) = (world.now(), |index: usize| index.is_multiple_of(8));
     for index in (0..VEHICLES).filter(|index| has_backlog(*index)) {
         world.inflict(Fault::Backlog(index, 400));
@@ -120,10 +127,14 @@ fn other_vehicles_hardly_wait_for_a_surge_of_backlogs() {
     }
     let cleared = world.run_until_acked(seconds(30));
 
-    // One that reports ten times a second soon fills a packet, and cannot then be told from one with a backlog.
-    let is_fast = |index: usize| index % 8 == 2;
-    let waits = world.p99_by_second_of(|index| !has_backlog(index) && !is_fast(index), began);
+    let waits = world.p99_by_second_of(|index| !has_backlog(index), began);
     println!("cleared in {cleared:?}; others waited {waits:?}");
+    waits
+}
+
+#[test]
+fn other_vehicles_hardly_wait_for_a_surge_of_backlogs() {
+    let waits = waits_during_a_surge(1);
     // The first windows of backlog are admitted before any queue has formed.
     let (at_first, later) = waits.split_at(2);
     assert!(
@@ -133,6 +144,51 @@ fn other_vehicles_hardly_wait_for_a_surge_of_backlogs() {
         "{waits:?}"
     );
     assert!(later.iter().all(|p99| *p99 <= seconds(1)), "{waits:?}");
+}
+
+/// Its packets are full for a moment, and if that made it a backlog it would wait until the surge had cleared.
+#[test]
+fn a_busy_vehicle_that_the_start_of_a_surge_has_delayed_catches_up() {
+    for seed in 2..5 {
+        let waits = waits_during_a_surge(seed);
+        assert!(waits[4..].iter().all(|p99| *p99 <= seconds(1)), "{waits:?}");
+    }
+}
+
+/// The whole fleet is then retrying, more often than it would report, and refusals must not use up the spare half.
+#[test]
+fn a_fleet_that_seldom_reports_recovers_from_a_stall_of_every_server() {
+    const STALL: Duration = seconds(6);
+    let shape = Shape {
+        periods_ms: &[5000],
+        ..Shape::calm(5, 1, 1000)
+    };
+    let mut world = limited(1, shape, 400);
+    let (began, servers) = (world.now(), world.servers());
+    servers
+        .iter()
+        .for_each(|&id| world.inflict(Fault::Pause(id)));
+    world.run_for(STALL);
+    servers
+        .iter()
+        .for_each(|&id| world.inflict(Fault::Resume(id)));
+
+    // At half of capacity, the queue can be cleared in as long as it took to build.
+    world.run_for(STALL + seconds(15));
+    let normal_from = world.now();
+    world.run_for(seconds(5));
+    world.run_until_acked(seconds(1));
+
+    let waits = world.p99_by_second(began);
+    println!("{waits:?}");
+    assert!(waits[0] >= STALL, "{waits:?}");
+    assert!(
+        world
+            .p99_by_second(normal_from)
+            .iter()
+            .all(|p99| *p99 <= NORMAL_WAIT),
+        "{waits:?}"
+    );
 }
 
 /// These disks can flush a shard's usual traffic with room to spare, but not if each flush is written whole.

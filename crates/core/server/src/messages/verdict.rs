@@ -6,7 +6,7 @@ use replication::Committed;
 use serde::{Deserialize, Serialize};
 use wire::{Epoch, Fingerprint, Generation, Position, SessionId, ShortSeq};
 
-use crate::{Dropped, shard::state::Run};
+use crate::{Dropped, overload::Class, shard::state::Run};
 
 /// `id` is the receiver's, and comes back with the verdict.
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -34,6 +34,8 @@ pub(crate) struct Packet<'a> {
     pub first: ShortSeq,
     /// It counts only in the packet that commits the generation.
     pub supports: u16,
+    /// As its receiver ranked it.
+    pub class: Class,
     #[serde(borrow)]
     pub reports: Run<'a>,
 }

@@ -2,6 +2,7 @@
 //!
 //! They are shared by the server and its storage. Every `now` is a monotonic time.
 
+mod classifier;
 mod delay;
 mod query_gate;
 mod query_limit;
@@ -9,10 +10,11 @@ mod queue;
 mod shedder;
 mod waitlist;
 
+pub(crate) use classifier::Class;
 pub use delay::QueueDelay;
 pub(crate) use query_gate::QueryGate;
 pub(crate) use query_limit::{LoopReading, QueryLimits};
 pub use queue::Queue;
-pub(crate) use shedder::{Class, Shedder};
+pub(crate) use shedder::Shedder;
 pub use types::RetryBudget;
 pub(crate) use waitlist::Waitlist;

@@ -7,14 +7,16 @@
 
 use std::time::Duration;
 
-use wire::MAX_DATAGRAM_BYTES;
+use wire::SessionId;
 
-use super::{QueueDelay, Waitlist};
+use super::{Class, QueueDelay, Waitlist, classifier::Classifier};
 
 /// Backlogs are shed first. A report waits for about six turns on its way, so this is 150 ms of its 250.
 const BACKLOG_TARGET: Duration = Duration::from_millis(25);
-/// By now the socket's buffer is close to full.
+/// Fresh reports are next. They cost the most, and a vehicle that is refused brings several in its next packet.
 const FRESH_TARGET: Duration = Duration::from_millis(100);
+/// By now the socket's buffer is close to full.
+const CATCHING_UP_TARGET: Duration = Duration::from_millis(200);
 /// A shorter burst, as after a pause of the process, is served whole.
 const BACKLOG_BURST: Duration = Duration::from_millis(150);
 /// Time enough for the shedding of backlogs to work, if they are the cause.
@@ -24,28 +26,11 @@ const OVERLOAD_LINGERS: Duration = Duration::from_secs(2);
 /// Each packet that is read earns one credit. One that is admitted costs one, and one more for each report.
 const MAX_CREDIT: i32 = 256;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Class {
-    Fresh,
-    Backlog,
-}
-
-impl Class {
-    /// A vehicle with a backlog fills its packets. One that was merely refused or late has picked up a few more
-    /// reports, and must not lose its place for that.
-    pub fn of(reports: usize, bytes: usize) -> Self {
-        if reports > 2 && bytes > MAX_DATAGRAM_BYTES / 2 {
-            Self::Backlog
-        } else {
-            Self::Fresh
-        }
-    }
-}
-
 pub(crate) struct Shedder {
     waited: Duration,
-    /// By class. Neither can use the other's credit, so neither is starved.
-    lanes: [Lane; 2],
+    classifier: Classifier,
+    /// By class. None can use another's credit, so none is starved.
+    lanes: [Lane; 3],
 }
 
 struct Lane {
@@ -58,20 +43,24 @@ struct Lane {
 
 impl Default for Shedder {
     fn default() -> Self {
-        let lanes = [(FRESH_TARGET, FRESH_BURST), (BACKLOG_TARGET, BACKLOG_BURST)].map(
-            |(target, burst)| {
-                let (overloaded_until, credit, waitlist) = Default::default();
-                Lane {
-                    target,
-                    delay: QueueDelay::new(target, burst),
-                    overloaded_until,
-                    credit,
-                    waitlist,
-                }
-            },
-        );
+        let lanes = [
+            (CATCHING_UP_TARGET, FRESH_BURST),
+            (FRESH_TARGET, FRESH_BURST),
+            (BACKLOG_TARGET, BACKLOG_BURST),
+        ]
+        .map(|(target, burst)| {
+            let (overloaded_until, credit, waitlist) = Default::default();
+            Lane {
+                target,
+                delay: QueueDelay::new(target, burst),
+                overloaded_until,
+                credit,
+                waitlist,
+            }
+        });
         Self {
             waited: Duration::ZERO,
+            classifier: Classifier::default(),
             lanes,
         }
     }
@@ -80,6 +69,7 @@ impl Default for Shedder {
 impl Shedder {
     pub fn observe(&mut self, waited: Duration, now: Duration) {
         self.waited = waited;
+        self.classifier.fade(now);
         for lane in &mut self.lanes {
             lane.delay.observe(waited, now);
             if lane.delay.is_standing(now) {
@@ -88,7 +78,22 @@ impl Shedder {
         }
     }
 
-    /// Takes the packet, or says how long its vehicle should wait.
+    /// Takes a packet that has come straight from its vehicle, or says how long that should wait.
+    pub fn classify_and_admit(
+        &mut self,
+        session: SessionId,
+        reports: u8,
+        bytes: usize,
+        now: Duration,
+    ) -> Result<Class, Duration> {
+        let class = self.classifier.class_of(session, reports, bytes);
+        let admitted = self.admit(class, reports.into(), now);
+        self.classifier
+            .record(session, class, reports, admitted.is_ok());
+        admitted.map(|()| class)
+    }
+
+    /// The same for one whose class is known.
     pub fn admit(&mut self, class: Class, reports: usize, now: Duration) -> Result<(), Duration> {
         if self.is_behind(now) {
             self.lanes
@@ -130,12 +135,18 @@ impl Shedder {
 mod tests {
     use super::*;
 
-    /// Of a thousand fresh reports and a thousand full packets, once input has waited so long for so many turns.
-    fn admitted(waited_ms: u64, turns: u64) -> [usize; 2] {
-        let (mut shedder, mut admitted) = (Shedder::default(), [0; 2]);
+    /// Of a thousand packets of each class, once input has waited so long for so many turns.
+    fn admitted(waited_ms: u64, turns: u64) -> [usize; 3] {
+        let (mut shedder, mut admitted) = (Shedder::default(), [0; 3]);
         let at = |turn| Duration::from_millis(10 * turn);
         (1..=turns).for_each(|turn| shedder.observe(Duration::from_millis(waited_ms), at(turn)));
-        for (class, reports) in [(Class::Fresh, 3), (Class::Backlog, 9)].repeat(1000) {
+        for (class, reports) in [
+            (Class::CatchingUp, 5),
+            (Class::Fresh, 3),
+            (Class::Backlog, 9),
+        ]
+        .repeat(1000)
+        {
             admitted[class as usize] +=
                 usize::from(shedder.admit(class, reports, at(turns)).is_ok());
         }
@@ -144,10 +155,11 @@ mod tests {
 
     #[test]
     fn a_burst_is_served_whole_and_an_overload_sheds_backlogs_first_but_starves_nobody() {
-        assert_eq!(admitted(900, 5), [1000, 1000]);
-        assert_eq!(admitted(20, 50), [1000, 1000]);
-        assert_eq!(admitted(50, 50), [1000, 200]);
-        assert_eq!(admitted(900, 30), [1000, 200]);
-        assert_eq!(admitted(900, 60), [500, 200]);
+        assert_eq!(admitted(900, 5), [1000, 1000, 1000]);
+        assert_eq!(admitted(20, 50), [1000, 1000, 1000]);
+        assert_eq!(admitted(50, 50), [1000, 1000, 300]);
+        assert_eq!(admitted(900, 30), [1000, 1000, 300]);
+        assert_eq!(admitted(150, 60), [1000, 750, 300]);
+        assert_eq!(admitted(900, 60), [500, 750, 300]);
     }
 }

@@ -29,7 +29,7 @@ use wire::{Buffer, Datagram, Fingerprint, Hello, Malformed, Reply, SealedPacket,
 use crate::{
     Counters, Dropped, ReturnPath, encoding,
     messages::{Forwarded, Packet, Verdict},
-    overload::{Class, Shedder},
+    overload::Shedder,
     rpc::REQUEST_TIMEOUT,
     shard::state::{KeyStep, Run},
 };
@@ -159,15 +159,24 @@ impl Receiver {
             reports,
             bytes,
         };
-        let class = Class::of(reports.into(), bytes.into());
-        if let Err(wait) = shedder.admit(class, reports.into(), now.monotonic) {
-            let verdict = (Verdict::overloaded(wait), KeyStep::default());
-            let (directory, sealer) = (&self.config.directory, self.sealer.as_mut());
-            let reply =
-                answers::to_packet(&packet, verdict, now.group, directory, sealer, out.counters);
-            out.replies.push_any(path, reply);
-            return Ok(());
-        }
+        let class = match shedder.classify_and_admit(session, reports, bytes.into(), now.monotonic)
+        {
+            Ok(class) => class,
+            Err(wait) => {
+                let verdict = (Verdict::overloaded(wait), KeyStep::default());
+                let (directory, sealer) = (&self.config.directory, self.sealer.as_mut());
+                let reply = answers::to_packet(
+                    &packet,
+                    verdict,
+                    now.group,
+                    directory,
+                    sealer,
+                    out.counters,
+                );
+                out.replies.push_any(path, reply);
+                return Ok(());
+            }
+        };
         let id = self.pending.next_id();
         if let Sighting::CopyOf(original) = self.window.sight(tag, id, now.monotonic)
             && !self
@@ -186,6 +195,7 @@ impl Receiver {
             epoch,
             first: body.first,
             supports,
+            class,
             reports,
         };
         self.forwards.push(

@@ -44,8 +44,10 @@ impl Unwritten {
 pub(crate) struct Headroom {
     /// The flushes that must end to make more: the shard's own if it is behind, or else any on the server.
     flushes_in_the_way: usize,
-    /// How long the next entry may grow with each class of packet.
+    /// How long the next entry may grow, in each [`lane`].
     entry_bytes: [usize; 2],
+    /// Vehicles that are catching up may take one flush more than backlogs can.
+    has_memory_for_catching_up: bool,
     memory_for_backlogs: usize,
     /// Small flushes that hang take little memory, but `status` must tell of them before they stop the shard.
     is_disk_behind: bool,
@@ -70,11 +72,26 @@ impl Headroom {
                 unwritten.of_server
             },
             entry_bytes: [MAX_UNCOMMITTED_BYTES, MAX_UNCOMMITTED_BYTES_FOR_BACKLOGS].map(room),
+            has_memory_for_catching_up: unwritten.bytes
+                < budget.saturating_add(unwritten.bytes_a_flush),
             memory_for_backlogs: budget.saturating_sub(unwritten.bytes),
             is_disk_behind: unwritten.are_queued
                 || unwritten.of_server >= MAX_FLUSHES_UNWRITTEN / 2,
         }
     }
+
+    /// When the whole fleet is catching up, it too must be held to the disk's rate.
+    pub fn rank(&self, class: Class) -> Class {
+        match class {
+            Class::CatchingUp if !self.has_memory_for_catching_up => Class::Backlog,
+            class => class,
+        }
+    }
+}
+
+/// A leader tells only backlogs from the rest.
+fn lane(class: Class) -> usize {
+    usize::from(class == Class::Backlog)
 }
 
 /// Shares out a leader's [`Headroom`], and remembers when it last had any.
@@ -122,13 +139,13 @@ impl AdmissionControl {
     }
 
     pub fn fits(&self, class: Class, headroom: &Headroom, drafted_bytes: usize) -> bool {
-        drafted_bytes < headroom.entry_bytes[class as usize]
-            && (class == Class::Fresh || self.backlog_credit.0 > 0.0)
+        drafted_bytes < headroom.entry_bytes[lane(class)]
+            && (class != Class::Backlog || self.backlog_credit.0 > 0.0)
     }
 
     /// Only what is saved is charged, so that replays cannot use up the credit.
     pub fn charge(&mut self, class: Class, bytes: usize, now: Duration) {
-        self.waitlists[class as usize].on_admitted(now);
+        self.waitlists[lane(class)].on_admitted(now);
         if class == Class::Backlog {
             self.backlog_credit.0 -= bytes as f64;
         }
@@ -136,7 +153,7 @@ impl AdmissionControl {
 
     /// Returns how long the vehicle should wait.
     pub fn refuse(&mut self, class: Class, now: Duration) -> Duration {
-        self.waitlists[class as usize].join(now)
+        self.waitlists[lane(class)].join(now)
     }
 
     /// A probe is one byte, so it need not win a race with the reports that it stands for.
@@ -146,7 +163,7 @@ impl AdmissionControl {
     }
 
     pub fn backlogs_refused_for(&self, now: Duration) -> Duration {
-        let queued_for = self.waitlists[Class::Backlog as usize].has_stood_for(now);
+        let queued_for = self.waitlists[lane(Class::Backlog)].has_stood_for(now);
         queued_for.max(now.saturating_sub(self.had_room_for_backlogs))
     }
 

@@ -394,7 +394,7 @@ impl Leader {
             Forwarded::Hello { .. } => (Class::Fresh, 0, true),
             Forwarded::Packet { packet, .. } => {
                 let reports = packet.reports.count();
-                let class = Class::of(reports, packet.reports.0.len());
+                let class = headroom.rank(packet.class);
                 (
                     class,
                     reports,
@@ -456,6 +456,7 @@ impl Leader {
             epoch,
             first,
             supports,
+            class,
             mut reports,
         } = packet;
         let mut session = self.session(id, view);
@@ -505,11 +506,8 @@ impl Leader {
             session.position = reports.fold(session.position, wire::Position::after);
             self.saw_stop_and_wait |= view.time <= session.heard_by();
             self.meter.charge(id, reports, view.now);
-            self.admission.charge(
-                Class::of(new.into(), reports.0.len()),
-                reports.0.len(),
-                view.now,
-            );
+            self.admission
+                .charge(view.headroom.rank(class), reports.0.len(), view.now);
             let via = requester.origin.server;
             self.draft.push(&Record::Reports {
                 session: id,

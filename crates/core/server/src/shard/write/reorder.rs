@@ -10,6 +10,7 @@ use wire::{Epoch, Generation, SessionId, ShortSeq};
 
 use crate::{
     messages::{Packet, Requester},
+    overload::Class,
     shard::state::Run,
 };
 
@@ -27,6 +28,7 @@ pub(crate) struct Held {
     epoch: Epoch,
     first: ShortSeq,
     supports: u16,
+    class: Class,
     reports: Vec<u8>,
 }
 
@@ -38,6 +40,7 @@ impl Held {
             epoch: self.epoch,
             first: self.first,
             supports: self.supports,
+            class: self.class,
             reports: Run(&self.reports),
         }
     }
@@ -70,6 +73,7 @@ impl Reorder {
             epoch,
             first,
             supports,
+            class,
             reports,
         } = packet;
         let Some(first_seq) = first.nearest(next) else {
@@ -92,6 +96,7 @@ impl Reorder {
                 epoch,
                 first,
                 supports,
+                class,
                 reports: reports.0.to_vec(),
             },
         );
