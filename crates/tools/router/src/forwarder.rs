@@ -233,13 +233,10 @@ impl Switch {
     }
 
     fn on_reply(&mut self, datagram: Datagram<'_>, table: &Table, now: Duration) {
-        match (
-            table.site_of_server(datagram.from),
-            proxy::parse(datagram.bytes),
-        ) {
+        match (table.server_at(datagram.from), proxy::parse(datagram.bytes)) {
             _ if datagram.truncated => self.counters.oversized += 1,
             (
-                Some(site),
+                Some(entry),
                 Ok(Message::Relayed {
                     header:
                         Header {
@@ -249,6 +246,10 @@ impl Switch {
                     payload,
                 }),
             ) => {
+                // Reading first keeps the threads from fighting over its cache line.
+                if !entry.has_replied.load(Ordering::Relaxed) {
+                    entry.has_replied.store(true, Ordering::Relaxed);
+                }
                 let is_wildcard = self.listen.ip().is_unspecified();
                 let is_ours = source.port() == self.listen.port()
                     && (is_wildcard || source.ip() == self.listen.ip());
@@ -269,7 +270,12 @@ impl Switch {
                         datagram.bytes,
                     )
                 };
-                self.forward(hop, &[bytes], table.detour(destination.ip(), site), now);
+                self.forward(
+                    hop,
+                    &[bytes],
+                    table.detour(destination.ip(), entry.server.site),
+                    now,
+                );
             }
             _ => self.counters.stray += 1,
         }

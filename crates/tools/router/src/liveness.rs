@@ -64,6 +64,14 @@ impl Liveness {
         });
     }
 
+    /// An overloaded server's socket drops probes along with reports. While it still answers vehicles, its last word
+    /// stands, or its whole load would move on to overload the next.
+    pub fn on_reply_to_a_vehicle(&mut self, now: Duration, timing: Timing) {
+        if let Some(run) = self.answers {
+            self.on_answer(run.health == Health::Healthy, now, timing);
+        }
+    }
+
     pub fn believed(&mut self, now: Duration, timing: Timing) -> Health {
         if let Some(Answers {
             health,
@@ -85,7 +93,8 @@ impl Liveness {
 mod tests {
     use super::*;
 
-    /// Each character is a 100 ms probe's result, or what is believed after it.
+    /// Each character is a 100 ms probe's result, or what is believed after it. An `r` is a lost probe,
+    /// while vehicles get replies.
     fn beliefs(answers: &str) -> String {
         let timing = Timing {
             converge: Duration::from_secs(1),
@@ -93,8 +102,10 @@ mod tests {
         let mut liveness = Liveness::default();
         let believe = |(probe, answer)| {
             let now = timing.probe_every() * probe as u32;
-            if answer != '.' {
-                liveness.on_answer(answer == 'H', now, timing);
+            match answer {
+                '.' => {}
+                'r' => liveness.on_reply_to_a_vehicle(now, timing),
+                _ => liveness.on_answer(answer == 'H', now, timing),
             }
             match liveness.believed(now, timing) {
                 Health::Silent => '.',
@@ -111,6 +122,14 @@ mod tests {
         assert_eq!(
             beliefs(truth),
             format!("..........{}", &truth[..truth.len() - 10])
+        );
+    }
+
+    #[test]
+    fn replies_to_vehicles_stand_in_for_lost_probes_but_overrule_none() {
+        assert_eq!(
+            beliefs("HrrrrrrrrrrrrrrrrrrrHrrrurrrrrrrrrrr............"),
+            "..........HHHHHHHHHHHHHHHHHHHHHHHHuuuuuuuuuuuu.."
         );
     }
 

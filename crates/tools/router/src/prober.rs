@@ -2,7 +2,7 @@
 //!
 //! Probes go to the address that vehicles' datagrams go to, so an answer vouches for that very path.
 
-use std::{io, mem, net::SocketAddr, thread};
+use std::{io, mem, net::SocketAddr, sync::atomic::Ordering, thread};
 
 use foldhash::HashMap;
 use udp::{
@@ -47,10 +47,15 @@ pub fn run(socket: &Socket, timing: Timing, shared: &Shared) -> io::Result<()> {
             }
         }
         for (server, before) in known {
-            let health = servers
-                .entry(server.address)
-                .or_default()
-                .believed(now, timing);
+            let liveness = servers.entry(server.address).or_default();
+            let has_replied = shared
+                .table()
+                .server_at(server.address)
+                .is_some_and(|entry| entry.has_replied.swap(false, Ordering::Relaxed));
+            if has_replied {
+                liveness.on_reply_to_a_vehicle(now, timing);
+            }
+            let health = liveness.believed(now, timing);
             if health != before {
                 tracing::info!(server = server.name, ?health, "routes changed");
                 shared.table_mut().set_health(server.address, health);

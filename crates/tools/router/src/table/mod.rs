@@ -10,7 +10,10 @@ mod tests;
 use std::{
     collections::{BTreeMap, VecDeque},
     net::{IpAddr, SocketAddr},
-    sync::{Arc, atomic::AtomicU64},
+    sync::{
+        Arc,
+        atomic::{AtomicBool, AtomicU64},
+    },
     time::Duration,
 };
 
@@ -38,7 +41,7 @@ pub struct Table {
     sites: Vec<Site>,
     /// Indexes into `servers`. No list is empty.
     announced: BTreeMap<Site, Vec<usize>>,
-    site_of_server: HashMap<SocketAddr, Site>,
+    by_address: HashMap<SocketAddr, usize>,
     map: Map,
     pins: HashMap<IpAddr, Route>,
     shifts: VecDeque<ActiveShift>,
@@ -49,6 +52,8 @@ pub struct Entry {
     pub health: Health,
     pub announced: bool,
     pub forwarded: AtomicU64,
+    /// Whether it has answered a vehicle since the prober last looked.
+    pub has_replied: AtomicBool,
     name_hash: u64,
 }
 
@@ -113,8 +118,8 @@ impl Table {
         self.map.detour(vehicle, site)
     }
 
-    pub fn site_of_server(&self, address: SocketAddr) -> Option<Site> {
-        self.site_of_server.get(&address).copied()
+    pub fn server_at(&self, address: SocketAddr) -> Option<&Entry> {
+        Some(&self.servers[*self.by_address.get(&address)?])
     }
 
     fn hashed_home(&self, flow: u64) -> Option<Site> {
@@ -165,6 +170,7 @@ impl Table {
             health: Health::Silent,
             announced: false,
             forwarded: 0.into(),
+            has_replied: false.into(),
             name_hash,
         });
         self.announce();
@@ -215,10 +221,11 @@ impl Table {
                     .push(index);
             }
         }
-        self.site_of_server = self
+        self.by_address = self
             .servers
             .iter()
-            .map(|entry| (entry.server.address, entry.server.site))
+            .enumerate()
+            .map(|(index, entry)| (entry.server.address, index))
             .collect();
         self.sites = self.servers.iter().map(|entry| entry.server.site).collect();
         self.sites.sort_unstable();
