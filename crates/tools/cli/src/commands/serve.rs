@@ -40,18 +40,8 @@ impl Server {
             return Ok(());
         }
         self.logging.start()?;
-        keep_freed_memory();
         Ok(daemon::run(config)?)
     }
-}
-
-/// Each flush frees tens of megabytes that the next memtable will need. By default the allocator gives them back to the
-/// kernel within 4 s, which then spends a tenth of a busy server's CPU on zeroing them again. This makes it a minute.
-fn keep_freed_memory() {
-    mimalloc::option_set(mimalloc::sys::mi_option_purge_delay, 15_000);
-    mimalloc::option_set(mimalloc::sys::mi_option_arena_purge_mult, 4);
-    // Otherwise a large buffer that grows is moved to fresh pages.
-    mimalloc::option_set(mimalloc::sys::mi_option_remap_threshold, 0);
 }
 
 /// Run the router that stands in for anycast
