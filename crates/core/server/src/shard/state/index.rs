@@ -75,11 +75,15 @@ impl Index {
     ) {
         prefetch(entry);
         let time = Records::of(entry).expect("it was applied").time;
-        self.prefetch(Records::placed_in(entry).filter_map(|(_, record)| record.session()));
-        for (offset, record) in Records::placed_in(entry) {
-            let Some(id) = record.session() else { continue };
+        // All the lookups are begun before any is needed, so that they wait for memory together.
+        let records = Vec::from_iter(Records::placed_in(entry).filter_map(|(offset, record)| {
+            let id = record.session()?;
+            self.prefetch(id);
+            Some((offset, id, judged(id), record))
+        }));
+        for (offset, id, judged, record) in records {
             let (session, last) = self.sessions.get_or_add(id);
-            session.apply_judged(&record, time, judged(id));
+            session.apply_judged(&record, time, judged);
             if let Record::Reports { .. } = record {
                 self.places.push_back(Place {
                     entry: number,
@@ -108,9 +112,9 @@ impl Index {
         self.sessions.get(id).map(|(session, _)| *session)
     }
 
-    /// For sessions that are about to be looked up.
-    pub fn prefetch(&self, ids: impl Iterator<Item = SessionId>) {
-        ids.for_each(|id| self.sessions.prefetch(id));
+    /// For a session that is about to be looked up.
+    pub fn prefetch(&self, id: SessionId) {
+        self.sessions.prefetch(id);
     }
 
     /// Those of a session's reports in `seqs` that are in `memtable`, in order, and the sequence number before

@@ -8,7 +8,7 @@
 //! committed**, that is, until it is on three servers in two sites. The compiler checks it: a
 //! [`Verdict::Saved`] cannot be sent without the proof that the [`CommitQueue`] gives.
 
-use std::{collections::hash_map::Entry, mem, time::Duration};
+use std::{mem, time::Duration};
 
 use directory::LogId;
 use keys::{ClockOffset, GroupTime, WallTime};
@@ -16,8 +16,8 @@ use replication::{CommitQueue, Replica};
 use wire::{Fingerprint, MAX_REPORTS_PER_TICKET, SessionId, SignedHandshakeKey};
 
 use super::{
-    BySession,
     admission::{AdmissionControl, Headroom},
+    changes::Changes,
     epochs::{Epochs, Grace},
     meter::Meter,
     probes::Probes,
@@ -49,8 +49,8 @@ pub(crate) struct Leader {
     pub term: u64,
     /// As it will be once all that has been accepted commits.
     pub ledger: Ledger,
-    /// Likewise, for the sessions that are about to change, each with the last draft to change it.
-    sessions: BySession<(Session, u64)>,
+    /// Likewise, for the sessions that are about to change.
+    changes: Changes,
     grace: Grace,
     reorder: Reorder,
     pub refusals: Refusals,
@@ -70,10 +70,10 @@ pub(crate) struct Leader {
 
 #[derive(Default)]
 struct Withheld {
-    draft: u64,
     /// `None` if there was no entry to propose.
     proposed_at: Option<Duration>,
-    sessions: Vec<SessionId>,
+    /// How many of the leader's `changes` the entry makes.
+    changes: usize,
     responses: Vec<(Requester, ResponseBody<Uncommitted>)>,
 }
 
@@ -95,7 +95,7 @@ impl Leader {
         Self {
             term,
             ledger: state.ledger.clone(),
-            sessions: BySession::default(),
+            changes: Changes::new(),
             grace: Grace::default(),
             reorder: Reorder::default(),
             refusals: Refusals::default(),
@@ -326,7 +326,10 @@ impl Leader {
     ) -> Option<ResponseBody> {
         self.update_admission(view);
         let batch: Vec<_> = Forwarded::all_in(batch).collect();
-        view.index.prefetch(batch.iter().map(Forwarded::session));
+        for id in batch.iter().map(Forwarded::session) {
+            view.index.prefetch(id);
+            self.changes.prefetch(id);
+        }
         let (mut verdicts, mut refusals) = (Vec::with_capacity(batch.len()), Vec::new());
         for forwarded in batch {
             let decided = match forwarded {
@@ -576,7 +579,7 @@ impl Leader {
     }
 
     fn session(&self, id: SessionId, view: &LeaderView<'_>) -> Session {
-        let changing = self.sessions.get(&id).map(|(session, _)| *session);
+        let changing = self.changes.get(id).copied();
         changing
             .or_else(|| view.index.session(id))
             .unwrap_or_default()
@@ -584,13 +587,12 @@ impl Leader {
 
     /// Where the session will stand, if it has changes that have yet to be released.
     pub fn judged_position(&self, id: SessionId) -> Option<wire::Position> {
-        self.sessions.get(&id).map(|(session, _)| session.position)
+        self.changes.get(id).map(|session| session.position)
     }
 
     fn change(&mut self, id: SessionId, session: Session) {
-        self.sessions
-            .insert(id, (session, self.withheld.next.draft));
-        self.withheld.next.sessions.push(id);
+        self.changes.push(id, session);
+        self.withheld.next.changes += 1;
     }
 
     /// Tells `requester` once all that has been accepted so far has committed.
@@ -614,7 +616,6 @@ impl Leader {
 
     /// Proposes the draft. If the replica cannot take it just now, it stays for the next batch interval.
     pub fn propose(&mut self, replica: &mut Replica, cx: &Context, counters: &mut Counters) {
-        let next_draft = self.withheld.next.draft + 1;
         if !self.draft.is_empty() {
             let is_work = self.lone_probe_bytes != Some(self.draft.bytes());
             let entry = self.compression.apply(self.draft.finish());
@@ -627,10 +628,7 @@ impl Leader {
             self.draft.clear();
         } else if !self.withheld.next.responses.is_empty() {
             self.withheld.propose_nothing();
-        } else {
-            return;
         }
-        self.withheld.next.draft = next_draft;
     }
 
     /// Sends the responses whose entries have committed.
@@ -649,13 +647,7 @@ impl Leader {
                     .commit
                     .record(cx.now.saturating_sub(proposed_at));
             }
-            for id in withheld.sessions {
-                if let Entry::Occupied(changing) = self.sessions.entry(id)
-                    && changing.get().1 == withheld.draft
-                {
-                    changing.remove();
-                }
-            }
+            self.changes.release(withheld.changes);
             for (requester, body) in withheld.responses {
                 self.withheld_count -= body.count();
                 rpc.respond(log, requester, body.committed(proof));

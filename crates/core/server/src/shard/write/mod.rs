@@ -4,6 +4,7 @@
 //! place in its session (`reorder`), and answers with a verdict once the entry has committed.
 
 pub mod admission;
+mod changes;
 pub mod epochs;
 pub mod leader;
 mod meter;
