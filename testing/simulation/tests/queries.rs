@@ -73,11 +73,11 @@ fn a_burst_of_queries_and_a_restart_leave_no_lasting_collapse() {
 fn queries_give_way_to_reports_on_servers_with_no_time_to_spare() {
     let mut world = World::new(1, Shape::calm(5, 1, VEHICLES));
     world.run_until_whole(60 * SECOND);
-    let mut answered_a_second = |is_busy| {
+    let mut answered_a_second = |(is_busy, steps)| {
         let servers = world.servers().into_iter();
         servers.for_each(|id| world.inflict(Fault::Busy(id, is_busy)));
-        for step in 0..200 {
-            if step == 150 {
+        for step in 0..steps {
+            if step == steps - 50 {
                 world.take_queries();
             }
             (0..VEHICLES).for_each(|vehicle| world.push_reports(vehicle, 1));
@@ -87,11 +87,11 @@ fn queries_give_way_to_reports_on_servers_with_no_time_to_spare() {
         world.take_queries().answered
     };
 
-    let rates = [false, true, false].map(&mut answered_a_second);
+    let rates = [(false, 100), (true, 250), (false, 600)].map(&mut answered_a_second);
 
     let [before, busy, after] = rates;
     assert!(
-        before > 3900 && (2300..2800).contains(&busy) && after > 3900,
+        before > 3900 && (200..400).contains(&busy) && after > 3900,
         "{rates:?}"
     );
 }

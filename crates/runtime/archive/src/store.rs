@@ -86,6 +86,7 @@ impl Store {
             .worker_threads(2)
             .max_blocking_threads(32)
             .thread_name("archive-io")
+            .on_thread_start(host::thread::lower_priority)
             .enable_all()
             .build();
         Ok(Self::on(Backend::Real {

@@ -10,6 +10,9 @@ use std::time::Duration;
 const MAX_WAITING: f64 = 0.1;
 /// Of its time, spent running or waiting to. Beyond this, delay in a queue climbs steeply.
 const MAX_BUSY: f64 = 0.7;
+/// A loop that is this busy is making reports queue, so the floors too give way, to this share of themselves.
+const SATURATED: f64 = 0.9;
+const SATURATED_FLOOR: f64 = 0.1;
 /// A shorter stall, as for a flush, cuts nothing.
 const BURST: Duration = Duration::from_millis(300);
 const MIN_SPAN: Duration = Duration::from_millis(100);
@@ -79,12 +82,18 @@ impl QueryLimits {
         if has_spare {
             self.last_spare_at = reading.at;
         }
+        let share = if busy > span.mul_f64(SATURATED) {
+            SATURATED_FLOOR
+        } else {
+            1.0
+        };
         for rate in [&mut self.from_callers, &mut self.from_peers] {
             rate.measure(span);
             if has_spare {
                 rate.per_s = MAX_PER_S.min(rate.per_s * RAISE);
             } else if rate.is_binding() || reading.at >= self.last_spare_at + BURST {
-                rate.per_s = (rate.per_s.min(rate.admitted_per_s) * CUT).max(rate.floor_per_s);
+                rate.per_s =
+                    (rate.per_s.min(rate.admitted_per_s) * CUT).max(rate.floor_per_s * share);
             }
         }
     }
@@ -159,6 +168,12 @@ mod tests {
             (490..510).contains(&each_s[6]) && each_s[19] == 10_000,
             "{each_s:?}"
         );
+    }
+
+    #[test]
+    fn a_loop_that_never_rests_answers_far_fewer() {
+        let each_s = admitted_each_s(true, |_, _| 95);
+        assert!((45..55).contains(&each_s[19]), "{each_s:?}");
     }
 
     #[test]
