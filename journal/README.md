@@ -12,5 +12,5 @@ Older entries say *cut* for a flush, *merge* for a compaction and *beat* for the
 | Storage | [writing less](writing-less.md), [when to write a whole copy](when-to-write-a-whole-copy.md), [repair that does not finish](repair-that-ends.md), [history segments](history-segments.md), [segments or an LSM tree](segments-or-an-lsm-tree.md), [the log and damage](log-and-damage.md), [a smaller log](a-smaller-log.md), [keeping out of the log's way](sharing-the-disk.md), [followers keep no sessions](sessions-on-followers.md), [outliving a failed disk](outliving-a-failed-disk.md), [running out of disk](running-out-of-disk.md), [the archive](the-archive.md), [finding archived reports](finding-archived-reports.md), [the feed's cursor](feed-cursor.md), [delivering the feed](feed-delivery.md) |
 | Speed and scale | [the baseline](baseline.md), [the first version, measured](the-first-version-measured.md), [turn length](turn-length.md), [the beat](the-beat.md), [admission](admission.md), [the allocator](allocator.md), [peer connections](peer-connections.md), [reaching a far leader](reaching-a-far-leader.md), [a thousand servers](a-thousand-servers.md), [the full size](the-full-size.md), [reads that collapse](reads-that-collapse.md) |
 | Vehicles | [protocol 2](protocol-2.md), [protocol 3](protocol-3.md), [retries](vehicle-retries.md), [overload or a narrow path](overload-or-a-narrow-path.md), [the outbox](vehicle-outbox.md), [flash that ages](flash-that-ages.md), [the quota](quota.md), [firmware](firmware.md) |
-| Tools | [a group on one machine](one-machine-group.md), [the router](router.md), [the load driver](load-driver.md), [real faults](real-faults.md), [judging a run](judging-a-run.md), [operators' tools](operators-tools.md), [health from evidence](health-from-evidence.md), [commands that ask first](asking-first.md), [paging on silence](paging-on-silence.md), [names and session ids](names-and-ids.md) |
+| Tools | [a group on one machine](one-machine-group.md), [the router](router.md), [the load driver](load-driver.md), [real faults](real-faults.md), [judging a run](judging-a-run.md), [operators' tools](operators-tools.md), [health from evidence](health-from-evidence.md), [commands that ask first](asking-first.md), [paging on silence](paging-on-silence.md), [names and session ids](names-and-ids.md), [two binaries](two-binaries.md) |
 | Evidence | [bugs found](bugs-found.md), [wrong answers in the tools](wrong-answers-in-the-tools.md), [the simulation](simulation.md), [real storage in it](real-storage-in-the-simulation.md), [fault runs](fault-runs.md), [planted bugs](planted-bugs.md), [fuzzing](fuzzing.md), [attacking the design](attacking-the-design.md), [the audit](audit.md) |

@@ -48,7 +48,9 @@ def main():
             command.add_argument(name, type=Path)
         return command
 
-    step(found, "binary", "plan", "group").add_argument("--cut-bytes", type=int, help="default: the binary's")
+    step(found, "binary", "plan", "group").add_argument(
+        "--flush-bytes", type=int, help="default: the binary's"
+    )
     watching = step(watch, "binary", "group", "timeline", "out")
     watching.add_argument(
         "--router", metavar="HOST", help="run the group's router, here, and send through it"
@@ -135,8 +137,8 @@ class Operator:
     def revoke(self):
         self._fleet.revoke(self._to_revoke.pop())
 
-    def cut(self):
-        self._fleet.cut(random.choice(self._group.servers))
+    def flush(self):
+        self._fleet.flush(random.choice(self._group.servers))
 
     def flap(self, *arguments):
         if self._group.router:  # without one, every datagram already goes to a server drawn anew

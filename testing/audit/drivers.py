@@ -77,7 +77,7 @@ class Honest(Driver):
 
 
 class BulkSender(Honest):
-    """Sends enough that its shard makes and merges segments all the time."""
+    """Sends enough that its shard makes and compacts segments all the time."""
 
     REPORTS_PER_S = 14
     WEIGHTS_BY_SIZE = {1024: 1}

@@ -14,7 +14,7 @@ from group import API_PORT, PEERS_PORT, VEHICLES_PORT, Group, set_flush_bytes, w
 
 ROUTER_HOST = "127.0.0.2"
 
-# The default of 32 MiB would leave segments, merges and fetches out of so short a run.
+# The default of 32 MiB would leave segments, compactions and fetches out of so short a run.
 FLUSH_BYTES = 128 * 1024
 
 

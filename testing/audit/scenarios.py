@@ -9,8 +9,8 @@ from time import sleep
 
 import attacks
 from access import credentials, replaced
-from cuts import cuts
 from damage import deleted, flipped, moving, revived, revived_former, running, three_damaged, truncated
+from flushes import flushes
 from health import advice, safe_to
 from history import archive, coded, full
 from keys import PAST_THE_LIMIT_S, blackouts, roots, tickets
@@ -278,7 +278,7 @@ SCENARIOS = {
         # The longer ones first, for when not all are played at once.
         *(roots, blackouts, tickets, hung, all_hung, squeezed, safe_to),
         *(flipped, truncated, deleted, running, moving, revived, revived_former, three_damaged),
-        *(cuts, lost_twice, lost_cold, lost_fresh, lost_coded),
+        *(flushes, lost_twice, lost_cold, lost_fresh, lost_coded),
         *(coded, archive, full, former, restarts, failovers, credentials, replaced),
         *(disks, damage, chaos, schedule, rekeys, members, routes, hostile, spray, advice),
     )

@@ -84,7 +84,7 @@ class Watch:
         self.record.add(Revoked(time.monotonic(), driver.session))
         self.record.add(Fault(time.monotonic(), "revocation", []))
 
-    def cut(self, through):
+    def flush(self, through):
         """Asks once, and does not wait for every shard."""
         admin = tls_context(self.group.dir / "reader", self.group.dir / "admin")
         self.record.add(Fault(time.monotonic(), "call to cut", []))

@@ -9,7 +9,7 @@ from group import TIMEOUT_S, Stalled, shard_of
 LATEST_BLOW_S = 0.03
 
 
-def cuts(found, dice):
+def flushes(found, dice):
     """Each blow lands as the leader's files change, just after a revocation or a rekey."""
     stage = found(
         [2, 2, 2], period_s=30, can_lose_power=True, honest=4, stragglers=2, bulk_senders=12, hoarders=16
@@ -56,7 +56,7 @@ def cuts(found, dice):
         folder = leader.disk.data / "shards" / str(shard_of(session))
         files = files_in(folder)
         if by_call:
-            threading.Thread(target=stage.cut, args=[dice.choice(group.servers)]).start()
+            threading.Thread(target=stage.flush, args=[dice.choice(group.servers)]).start()
         wait_for_a_change(folder, files)
         time.sleep(dice.choice([0, dice.uniform(0, LATEST_BLOW_S)]))
         blow(leader)
@@ -67,8 +67,8 @@ def cuts(found, dice):
 
     made, left = group.count_flushes()
     if left >= made:
-        raise RuntimeError(f"{made} cuts left {left} segments, so no merge was tested")
-    print(f"  (the busiest shard made {made} cuts, and merged them into {left} segments)", flush=True)
+        raise RuntimeError(f"{made} flushes left {left} segments, so no compaction was tested")
+    print(f"  (the busiest shard made {made} flushes, compacted into {left} segments)", flush=True)
 
 
 def files_in(folder):
@@ -79,5 +79,5 @@ def wait_for_a_change(folder, files):
     began = time.monotonic()
     while files_in(folder) == files:
         if time.monotonic() - began > TIMEOUT_S:
-            raise Stalled(f"waited {TIMEOUT_S} s for a cut")
+            raise Stalled(f"waited {TIMEOUT_S} s for a flush")
         time.sleep(0.001)
