@@ -13,6 +13,9 @@ use std::{
 /// The longest header that we write, padding aside: IPv6 addresses, and the start of an extension.
 pub const MAX_HEADER_BYTES: usize = FIXED_BYTES + 2 * (16 + 2) + 3;
 
+/// All but a few packets of one report are within this, so it is the length to [pad](Encoded::pad) them to.
+pub const USUAL_PAYLOAD_BYTES: usize = 255;
+
 /// A router's question. It is padded, so that the answer is no longer.
 pub const PROBE: [u8; FIXED_BYTES + 1] = probe_answer(false);
 
@@ -54,6 +57,7 @@ pub enum Error {
     TooShort,
 }
 
+#[inline]
 pub fn parse(datagram: &[u8]) -> Result<Message<'_>, Error> {
     let rest = datagram.strip_prefix(&SIGNATURE).ok_or(Error::NotProxy)?;
     let (&[command, transport, high, low], rest) =
@@ -156,20 +160,15 @@ pub struct Encoded {
 }
 
 impl Encoded {
-    /// Makes the header as much longer as `payload` is shorter than usual, so that most datagrams have one size and
-    /// can share a send (`UDP_SEGMENT`). Returns the zeros, which the caller must put between the two.
-    pub fn pad_for(&mut self, payload: &[u8]) -> &'static [u8] {
-        const USUAL_BYTES: usize = u8::MAX as usize;
-        let zeros = &[0; USUAL_BYTES][payload.len().min(USUAL_BYTES)..];
-        self.pad(zeros.len() as u8);
-        zeros
-    }
-
-    /// Ends the header with a no-op extension, whose value is `zeros` bytes.
-    fn pad(&mut self, zeros: u8) {
-        self.append(&[&[NO_OP, 0, zeros]]);
-        let length = (self.length - FIXED_BYTES) as u16 + u16::from(zeros);
+    /// Ends the header with a no-op extension that is as long as `payload` is short of `bytes`, since only datagrams
+    /// of one size can share a send (GSO). Returns its zeros, which the caller must put between the two.
+    pub fn pad(&mut self, payload: &[u8], bytes: usize) -> &'static [u8] {
+        static ZEROS: [u8; 1500] = [0; _];
+        let zeros = &ZEROS[..bytes.min(ZEROS.len()).saturating_sub(payload.len())];
+        self.append(&[&[NO_OP], &(zeros.len() as u16).to_be_bytes()]);
+        let length = (self.length - FIXED_BYTES + zeros.len()) as u16;
         self.bytes[FIXED_BYTES - 2..FIXED_BYTES].copy_from_slice(&length.to_be_bytes());
+        zeros
     }
 
     fn append(&mut self, parts: &[&[u8]]) {
@@ -232,8 +231,9 @@ mod tests {
     fn extensions_are_skipped_and_other_versions_refused() {
         let header = header("192.0.2.1:1", "192.0.2.2:2");
         let mut padded = header.encode();
-        padded.pad(255);
-        let mut datagram = [&padded, &[0; 255][..], b"report"].concat();
+        let zeros = padded.pad(b"report", 1000);
+        let mut datagram = [&padded, zeros, b"report"].concat();
+        assert_eq!(datagram.len(), header.encode().len() + 3 + 1000);
         assert_eq!(
             parse(&datagram),
             Ok(Message::Relayed {

@@ -203,7 +203,7 @@ impl Switch {
         let mut header = header.encode();
         let should_pad = is_busy && entry.server.address.ip().is_loopback();
         let zeros = if should_pad {
-            header.pad_for(payload)
+            header.pad(payload, proxy::USUAL_PAYLOAD_BYTES)
         } else {
             &[]
         };

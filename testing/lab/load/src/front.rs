@@ -5,17 +5,19 @@
 //! as one GSO buffer, and the kernel is most of the driver's cost (`journal/load-driver.md`).
 
 use std::{
-    io,
+    io, mem,
     net::{Ipv4Addr, SocketAddr},
 };
 
 use udp::{
     Incoming, Options, Outgoing, Socket,
-    proxy::{self, Header, Message},
+    proxy::{self, Header, Message, USUAL_PAYLOAD_BYTES},
 };
 
 /// The kernel gives each socket's datagrams to one of the router's threads. Taking turns evens that out.
 const SOCKETS: usize = 24;
+/// With more long datagrams than one in this many, copying zeros costs less than sending each by itself.
+const LONG_ONE_IN: usize = 8;
 
 pub struct Front {
     router: SocketAddr,
@@ -23,6 +25,11 @@ pub struct Front {
     sockets: Vec<Socket>,
     flushes: usize,
     outgoing: Outgoing,
+    /// The router takes the padding off.
+    pad_to: usize,
+    /// Since the last flush: how many datagrams were longer than usual, and the longest.
+    long: usize,
+    longest: usize,
 }
 
 impl Front {
@@ -38,6 +45,9 @@ impl Front {
             sockets: sockets.collect::<io::Result<_>>()?,
             flushes: 0,
             outgoing: Outgoing::default(),
+            pad_to: USUAL_PAYLOAD_BYTES,
+            long: 0,
+            longest: 0,
         })
     }
 
@@ -47,12 +57,25 @@ impl Front {
             destination: self.sockets[0].local_addr(),
         }
         .encode();
-        let zeros = header.pad_for(datagram);
+        let zeros = header.pad(datagram, self.pad_to);
+        self.longest = self.longest.max(datagram.len());
+        self.long += usize::from(datagram.len() > USUAL_PAYLOAD_BYTES);
         self.outgoing
             .push(self.router, None, &[&header, zeros, datagram]);
     }
 
     pub fn flush(&mut self) {
+        if self.outgoing.is_empty() {
+            return;
+        }
+        // Vehicles with a queue fill their packets. Were each sent alone, a driver that is late would get later.
+        let are_many_long = mem::take(&mut self.long) * LONG_ONE_IN > self.outgoing.len();
+        let longest = mem::take(&mut self.longest);
+        self.pad_to = if are_many_long {
+            longest
+        } else {
+            USUAL_PAYLOAD_BYTES
+        };
         self.flushes += 1;
         self.sockets[self.flushes % SOCKETS].send(&mut self.outgoing);
     }
