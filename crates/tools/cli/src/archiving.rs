@@ -7,10 +7,17 @@ use api::{ArchiveProbe, GroupStatus, ProbeStep, Progress};
 use archive::Location;
 use directory::{Archive, LogId, ServerId};
 
-use crate::{consent::Consent, group::Group, text};
+use crate::{
+    consent::Consent,
+    group::Group,
+    text,
+    waiting::{Look, Waiting},
+};
 
 /// A server that cannot reach the store takes up to 8 s to say so.
 const PROBES_AT_ONCE: usize = 64;
+/// Several times what an election takes, even on a slow disk.
+const ELECTION_TIMEOUT: Duration = Duration::from_secs(10);
 
 pub fn parse_age(text: &str) -> anyhow::Result<Duration> {
     let age = text
@@ -78,7 +85,7 @@ pub fn without_an_archive(status: &GroupStatus) -> String {
 
 pub fn turn_off(group: &mut Group) -> anyhow::Result<()> {
     let is_empty = |group: &mut Group| {
-        let bytes: u64 = leaders(&group.ask(api::Client::status)?)?
+        let bytes: u64 = await_leaders(group)?
             .values()
             .map(|(_, archived_bytes)| archived_bytes)
             .sum();
@@ -159,9 +166,21 @@ fn leaders(status: &GroupStatus) -> anyhow::Result<BTreeMap<LogId, (ServerId, u6
         .collect()
 }
 
+/// An election is routine, and in a large group one is often under way, so it is no reason to give up.
+fn await_leaders(group: &mut Group) -> anyhow::Result<BTreeMap<LogId, (ServerId, u64)>> {
+    Waiting::up_to(ELECTION_TIMEOUT).until_clear(|| {
+        let seen = leaders(&group.ask(api::Client::status)?);
+        Ok(Look {
+            obstacle: seen.as_ref().err().map(ToString::to_string),
+            seen,
+            age_of_evidence: Duration::ZERO,
+        })
+    })?
+}
+
 /// Goes by each shard's leader, since other replicas may be behind.
 fn objects_lacking(group: &mut Group, url: &str) -> anyhow::Result<u64> {
-    let leaders = leaders(&group.ask(api::Client::status)?)?;
+    let leaders = await_leaders(group)?;
     let (lacking, mut objects) = (probe(group, url)?, 0);
     for (log, (leader, _)) in leaders {
         let checked = lacking
