@@ -60,8 +60,9 @@ We patched the simulation to hash every frame between servers, with its time and
 | The proof of a commit (`36493a8`) | 24 | 2.8 million | The same |
 | Moving files, and replacing `Local` (`da255f7`, `ac8301a`) | 24 | 2.8 million | The same, with the parts' random numbers patched to come from one stream as before |
 | Splitting files (`049018c`) | 16 | 1.9 million | The same |
+| The last renames, and moving two choices of route into `Rpc` (`a48845f`, `fde1185`) | 16 | 1.9 million | The same |
 
 Two things went wrong on the way. The patch once stopped compiling, and the script ran the last binary again, which of course agreed with itself.
 And the hash is not quite repeatable: one commit gave the same hash in three runs of 24 seeds and another in a fourth, with equal counts of frames,
-reports and faults. The first comparisons of the last two rows differed in that way, and the table gives the later ones, made frame by frame. So a few
+reports and faults. The first comparisons of the second and third rows differed in that way, and the table gives the later ones, made frame by frame. So a few
 bytes of some frame seem to depend on more than the seed. We did not find which.
