@@ -186,7 +186,10 @@ impl Client {
     ) -> Result<Vec<Report>, Error> {
         let (mut reports, mut paging) = (Vec::new(), Paging::from(start));
         while let Some(start) = paging.next.take() {
-            let page = self.page_async(session, start.into()).await?;
+            let page = paging
+                .client(self)
+                .page_async(session, start.into())
+                .await?;
             paging.advance(&page);
             reports.extend(page.reports);
         }
@@ -201,7 +204,9 @@ impl Client {
     ) -> impl Iterator<Item = Result<Page, Error>> {
         let mut paging = Paging::from(start);
         iter::from_fn(move || {
-            let page = self.page(session, paging.next.take()?.into());
+            let page = paging
+                .client(self)
+                .page(session, paging.next.take()?.into());
             Some(page.inspect(|page| paging.advance(page)))
         })
     }
@@ -538,6 +543,15 @@ impl Paging {
         Self {
             next: Some(start),
             first_end: None,
+        }
+    }
+
+    /// To give up after the first page would waste the work done for it. If four reads in five are refused, hardly
+    /// any query of three pages would ever finish.
+    fn client(&self, client: &Client) -> Client {
+        match self.first_end {
+            Some(_) => client.patient(),
+            None => client.clone(),
         }
     }
 
