@@ -33,7 +33,7 @@ fn result_json_has_the_keys_that_scripts_rely_on() {
         "peak_server_rss_mib": 64.0, "worst_second_p99_ms": 20.0, "backlog_cleared_s": null,
         "wait_ms.calm.count": 40, "wait_ms.calm.p50": 20.0, "wait_ms.calm.p99": 20.0, "wait_ms.calm.p999": 20.0,
         "wait_ms.calm.max": 20.0, "wait_ms.disturbed.count": 20, "wait_ms.backlog.count": 0,
-        "query_ms": { "count": 1, "errors": 0, "p50": 2.0, "p99": 2.0 },
+        "query_ms": { "count": 1, "errors": 0, "p50": 2.0, "p99": 2.0, "answers_by_second": { "15": 1 } },
         "per_report.datagrams": 2.017, "per_report.peer_messages": 2.0, "per_report.peer_bytes": 500.0,
         "per_report.written_bytes": 100.0, "per_report.stored_bytes": null,
         "per_report.disk_bytes": 110.0, "packet_overhead_bytes": 48, "ack_bytes": 48, "bytes_to_attackers": 48,
@@ -129,7 +129,7 @@ fn a_query_that_timed_out_counts_in_the_percentiles_and_a_quick_refusal_does_not
             .seen
             .push((1_000, VAN, Seen::Query(Box::new(query))));
     }
-    let expected = json!({ "query_ms": { "count": 3, "errors": 3, "p50": 5000.0, "p99": 5000.0 } });
+    let expected = json!({ "query_ms": { "count": 3, "errors": 3, "p50": 5000.0, "p99": 5000.0, "answers_by_second": { "1": 0 } } });
     assert_has(&result(&history), expected);
 }
 
