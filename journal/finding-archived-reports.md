@@ -48,3 +48,23 @@ fetches in 22,000 requests. So disks depend on the group's age again, though sli
 
 - Until those requests are done, a new replica that leads is as slow as the column "Without". A lookup that runs out of time is not resumed.
 - A gap is still walked, though on the local disk. We have not timed a year's gap on a cold one. If each part listed every session that its shard has ever had, a search would only bisect.
+
+## From cold
+
+A restarted server still has its copies. A new one has none, nor has one whose disk is low, and a power cut may tear them. Ten reports in ten segments
+leave no request for the search, so the indexes must be on some server's disk. Only the last option was built.
+
+| Option | Why not |
+|---|---|
+| A replica may not lead until it has its copies | It would slow a failover for the sake of a cache, and does nothing for a torn copy |
+| Read a peer's copies range by range | A year's gap would be thousands of round trips |
+| **Pass the whole lookup to a peer, at the first copy that is missing** | |
+
+The peer answers "nothing" if it lacks one too. Only when all have is the store searched as before. The background copying also asks peers first, so a new
+replica no longer costs the store 22,000 requests, though 1.5 GB for each year now crosses between sites, within the limit on copies.
+
+`a_new_server_needs_no_more_requests_...` archives 320 segments, holds up a new server's copying, and counts both servers' requests. A late vehicle's ten reports
+took 320 requests without this and 10 with it. The new server then got every copy with no request to the store.
+
+If every replica lacks the copies, as after a restore from the archive alone, the first queries are still slow. A segment that was archived in the last half
+second has no copy anywhere, so a lookup that needs it visits four peers in vain.

@@ -301,6 +301,45 @@ fn a_client_follows_pages_but_does_not_chase_a_growing_session() {
 }
 
 #[test]
+fn a_query_that_has_had_its_first_page_outlasts_refusals_of_the_next() {
+    let group = TestGroup::found();
+    let served = Served::by(&group.server(1));
+    let client =
+        Client::new(&group.reader(), served.address).with_timeout(Duration::from_secs(600));
+    let mut refusals = 0..400;
+    let one_a_page = |call| {
+        let Call::Ask(
+            Request::Query(Query::Reports {
+                start: Start::From(seq),
+                ..
+            }),
+            responder,
+        ) = call
+        else {
+            panic!()
+        };
+        if seq > 0 && refusals.next().is_some() {
+            return responder.answer(Err(Refusal::Overloaded { retry_after_ms: 0 }));
+        }
+        let report = Report {
+            seq,
+            position: GroupTime(0),
+            received: WallTime(0),
+            payload: "x".into(),
+        };
+        responder.answer(Ok(Answer::Reports(Page {
+            reports: vec![report],
+            end: 2,
+            kept_from: None,
+        })));
+    };
+
+    let reports = served.during(|| client.reports(SESSION, Start::From(0)), one_a_page);
+
+    assert_eq!(reports.unwrap().len(), 2);
+}
+
+#[test]
 fn a_read_carries_its_callers_timeout_and_is_made_again_after_the_wait_that_a_refusal_gives() {
     let group = TestGroup::found();
     let served = Served::by(&group.server(1));
