@@ -75,13 +75,115 @@ the main job is other vehicles' waits, and because a vehicle cannot tell silence
 
 Others' p99 was over 1 s for 15 s before, and for 3 s in the draft. The two seconds in which servers were killed were 1.41 and 1.43 s in both.
 
+## The collapse of `fleet.toml`, and the dip in `triple.toml`
+
+One run of `fleet.toml` in six collapsed in its ninth second, and `triple.toml` dipped in its fourth and never recovered. We suspected the shedder, since the collapse came
+with it. To reproduce it we stopped every server with `SIGSTOP`, and recorded each second's counters, the CPU of each thread, and the drops of each socket in `/proc/net/udp`.
+All the runs in this section and the next were on a tmpfs, on a machine that other work kept at a load of 60 to 260. Trust the counts more than the times.
+
+**What kept the queue standing was the router.** After a stall of 3 s at `33cea0c`, the servers' loops used half a core or less and their sockets dropped datagrams in one second only. The
+router's busiest thread used up to 96% of a core, and its sockets dropped up to 270,000 datagrams or trains a second. Ten seconds later the queue was longer than when the stall ended.
+
+1. The drill gave a workload without faults five router threads, of which the busiest was at 59% in calm. `triple.toml` got eight, for three times the load.
+2. A vehicle that hears nothing retries every 2 s at least, so a stalled fleet sends two or three times as many datagrams as a healthy one.
+3. A thread's socket held about a second of requests, and vehicles give up after 250 ms. So the router spent its time on copies.
+4. Each turn moved one batch of requests and one of replies, though a batch of requests can cause many of replies.
+
+The router now moves replies first, and empties its socket once requests have stood in it for 150 ms. The drill gives it a thread for each 50,000 reports a second, and spreads
+the load over them with three times as many sockets. We did not measure these changes apart.
+
+| A third of the fleet on five servers, stopped for 6 s | `33cea0c` | With the router of `afe06fd` |
+|---|---|---|
+| The router's busiest thread, while the queue cleared | 68 to 100% | 38 to 53% |
+| Its sockets' drops, in the worst second | 56,000 | 0 |
+| Acks for each report saved, in the worst second but the first | 1.9 | 1.0 |
+| From the end of the stall until the p99 was under 300 ms | 7 s | 9 s |
+
+The second run had no idle CPU at all, and its busiest server got about half a core, so its time says little.
+
+**What set it off was probably the first flush.** The busiest site's three shards fill their first memtables together, at about the tenth second of `fleet.toml` and the fourth
+of `triple.toml`. In a third of `triple.toml` at `5279ed3`, the servers' CPU went from 2.1 cores to 4.9 in that second, while their loops went from 1.8 to 2.0. Later flushes took
+it to 4.0 and 3.6. That second had the run's worst p99, 106 ms, and nothing was refused or dropped. On a machine with no cores to spare, the same step is a stall.
+An earlier run of it, in which the busiest loop got a quarter of a core, was behind from the start and had a p99 of 24 s.
+
+The simulation has no router, and a stall of every server there cleared before these changes too. It is now a test. A fleet that reports every 5 s is stopped for 6 s, and waits are
+normal 9 s later at half of capacity. At two thirds of capacity it takes 27 s, where 12 s would be the least without fuller packets: refusals use up most of what is spare.
+
+## Ranking by recent use
+
+A packet used to be a backlog if it was over half full. That had two costs. A vehicle that reports ten times a second became a backlog after one delay. And when the whole fleet
+was behind, the loop spent itself on packets of one report, and refused the full ones. We considered four ways to tell them apart.
+
+- **How far behind the vehicle is.** A fast vehicle that has waited 3 s holds 30 reports, and a van in `surge.toml` holds 20. So depth ranks them the wrong way round.
+- **A flag in the packet,** set by the vehicle. It needs no memory and survives a change of route, but it changes the firmware and the wire.
+- **Reversing the priorities while fresh reports are being shed.** Once short packets are refused, they stop coming, so nothing says when to reverse them again.
+- **An allowance that short packets and refusals earn,** in a table of 256 KiB at the receiver. We built this. Longer packets within it are a third class, which is shed last.
+
+| In the simulation, with and without the allowance | Without | With |
+|---|---|---|
+| Saved a second at twice capacity, in three spans of 5 s | 1,513, 1,514, 1,448 | 1,688, 2,237, 2,246 |
+| At four times capacity | 1,499, 1,513, 1,485 | 1,829, 2,372, 2,309 |
+| The last second of that run with a p99 over 300 ms | 63 | 49 |
+| A surge, on four seeds: others' worst second, with the fast vehicles counted | 0.8, 3.2, 8.6, 0.9 s | 0.8, 1.7, 1.3, 1.0 s |
+| The surge cleared in | 20, 17, 16, 18 s | 18, 18, 17, 17 s |
+
+So shedding now saves about as much as silent drops did: 2,170 a second at four times capacity, against 2,230.
+
+```mermaid
+xychart-beta
+    title "Reports saved a second over 15 s. The upper line is with the allowance"
+    x-axis "Offered, in multiples of capacity" [0.5, 1, 1.5, 2, 3, 4]
+    y-axis 0 --> 2500
+    line [647, 1263, 1489, 1523, 1569, 1586]
+    line [648, 1263, 1817, 2057, 2158, 2207]
+```
+
+On real processes we used a short `hotspot.toml`: 300,000 vehicles that send 780,000 reports a second for 10 s. The loop never had a whole core, so rates are for each second of its CPU.
+
+| One run each | Without | With | With, and waits of up to 8 s |
+|---|---|---|---|
+| Acks for a second of the loop's CPU, during the burst | 284,000 | 387,000 | 411,000 |
+| The same, until the queue was gone | 437,000 | 519,000 | 510,000 |
+| The share of a core that the loop got | 49% | 53% | 71% |
+| The queue was gone at | 41 s | 32 s | 25 s |
+
+These gained too little to keep:
+
+- **Waits of up to 8 s** cut the refusals by two thirds or more while the queue drained, but did not raise the rate for each second of CPU. They would lengthen every recovery.
+- **Asking vehicles back at a half or two thirds of the rate of admissions,** with a lower least rate, moved the simulated stall's recovery from 22 s to 25 and 13 s. It took one run of four times capacity from 53 s to 73 and 60.
+- **Shedding the third class at 100 ms, or 400,** in place of 200: 2,064 and 2,239 a second at four times capacity, against 2,170. But a socket does not hold 400 ms.
+- **Charging that class for the packet, and not for each report:** 2,101.
+
+The simulated servers are so slow that the waitlist's least rate is above theirs. So the simulation says little about times to retry.
+
+A third of `surge.toml`, with only its backlog, ran once at `33cea0c` with cores to spare. Others' worst second was 268 ms, the backlog cleared in 5 s, and memory peaked at 881 MiB.
+So the 2.18 s above may have been the whole machine's limit.
+
+## The seconds in which a server is killed
+
+In `surge.toml` routes follow a death after 1 s, and those seconds had a p99 of 1.41 and 1.43 s. This is a model of nothing but the vehicle's timer, with 13% and 25% of vehicles affected.
+
+| Waits between retries | p99 | Packets in 6 s of silence |
+|---|---|---|
+| From 250 ms, growing by half, as now | 1.40, 1.42 s | 7 |
+| Growing by a quarter | 1.13, 1.15 s | 9 |
+| 250 ms four times, and then growing by half | 1.15, 1.17 s | 9 |
+| Always 50 ms | 0.98, 1.02 s | 107 |
+
+So no usable timer meets the aim of 1 s while routes take 1 s. We kept the timer. A quarter of a second in a failover is not worth 29% more retries in every stall, which are what feed a collapse.
+
+## Probes
+
+A router's probes share the vehicles' socket, so a server that was dropping datagrams could look dead, and its load moved on to the next. A port of their own would have
+stopped vouching for the path that vehicles use. Instead, any reply that the router relays now counts as a repeat of the server's last answer to a probe.
+
 ## What is left
 
-- A vehicle that reports ten times a second fills a packet soon after one refusal, and then queues with the backlogs. In the simulated surge, counting those, others' worst second was
-  2.7 to 4.3 s while this was being built. As it stands, it is over 11 s on one seed of four, and at most 1.1 s at the start of the other three. The test leaves them out.
-  Ranking sessions by their recent use would tell them apart.
-- A leader sees its own server's memory, and not its followers'.
-- A router's probes share the vehicles' socket. On a machine that was very short of CPU, the router found a shedding server silent for 1.2 s, and moved its vehicles, though
-  the server never called itself unhealthy.
-- Handshakes and background work keep their own bounds. A hello that finds no place still gets silence, since only a finished handshake can carry a time to retry.
+- **While its socket overflows, a server wastes work on gaps.** In the short hotspot's burst the kernel dropped 200,000 datagrams a second or more, and a quarter of those that were read
+  followed a dropped one. A Gap also makes its vehicle send again at once. Reading faster cures that, and answering Busy in place of Gap might.
+- **A hello that finds no place gets silence.** Only a finished handshake can carry a time that the vehicle may believe. One in clear would let anyone who sees a hello put it off, and
+  the vehicle's own backoff already reaches 2 s, which is about what the waitlist would say.
+- **A leader does not see its followers' memory.** A follower bounds its own, by taking no entries at 14 unwritten flushes, and a flush counts as unwritten at the leader until it is durable
+  on others. We have not measured a follower with a far slower disk during a surge.
+- A vehicle whose route has just moved has no allowance at its new server until it has sent some short packets, or been refused one.
 - Reading peers first, and not counting silence while behind, have no test or measurement of their own.
