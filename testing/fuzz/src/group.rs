@@ -144,7 +144,7 @@ impl Group {
             Request::Query(Query::Summary { session }),
             Request::Query(Query::find("van")),
             Request::Query(Query::Feed {
-                cursor: server::Cursor::new(session.shard(), Default::default()),
+                cursor: server::Cursor::new(SHARD, Default::default()),
                 most_bytes: 100,
             }),
             Request::Status,

@@ -383,7 +383,7 @@ impl World {
 
     /// How many flushes of a vehicle's shard are on its first initial voter's disk.
     pub fn flushes_of(&self, vehicle: usize) -> u64 {
-        let shard = LogId::Shard(self.session_of(vehicle).shard());
+        let shard = LogId::Shard(self.session_of(vehicle).prefix().root());
         self.image_of(self.initial_voters_of(vehicle)[0], |it| {
             it.checkpoint(shard)
         })
@@ -433,7 +433,7 @@ impl World {
             .fleet
             .iter()
             .map(|van| van.vehicle.session())
-            .filter(|it| it.shard() == shard)
+            .filter(|it| it.prefix().root() == shard)
         {
             // A report can have fewer copies than the one before it only where some run ends.
             let runs = disks

@@ -101,7 +101,7 @@ impl World {
             .fleet
             .iter()
             .map(|van| van.vehicle.session())
-            .filter(|id| id.shard() == shard);
+            .filter(|id| id.prefix().root() == shard);
         sessions
             .map(|session| (session, self.promises.acked(session)))
             .collect()

@@ -219,9 +219,12 @@ impl World {
             let within_shard = (nth as u64 % 8 * 3 % 8) << 45 | nth as u64;
             let session = SessionId::new(
                 layout
-                    .shard_ids()
+                    .roots()
+                    .collect::<Vec<_>>()
+                    .into_iter()
                     .choose(&mut rng)
-                    .expect("there are shards"),
+                    .expect("there are shards")
+                    .prefix(),
                 within_shard,
             );
             let credentials =
@@ -241,7 +244,7 @@ impl World {
         let fleet: Vec<Van> = (0..shape.vehicles).map(enroll).collect();
         let readers = fleet
             .iter()
-            .map(|van| Reader::new(van.vehicle.session().shard()))
+            .map(|van| Reader::new(van.vehicle.session().prefix().root()))
             .collect();
 
         let (format, flush_bytes) = (Directory::FORMAT, shape.flush_bytes);
@@ -649,12 +652,15 @@ impl World {
 
     /// Those of a vehicle's shard. The first leads until something happens to it.
     pub fn initial_voters_of(&self, vehicle: usize) -> [ServerId; 5] {
-        self.founding.layout.shards[usize::from(self.fleet[vehicle].vehicle.session().shard().0)]
+        self.founding.layout.shards[&self.session_of(vehicle).prefix().root()]
+            .placement
             .initial_voters
     }
 
     pub fn shard_servers(&self, vehicle: usize) -> Vec<ServerId> {
-        self.holders(LogId::Shard(self.fleet[vehicle].vehicle.session().shard()))
+        self.holders(LogId::Shard(
+            self.fleet[vehicle].vehicle.session().prefix().root(),
+        ))
     }
 
     fn trace_servers(&self) {

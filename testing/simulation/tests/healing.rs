@@ -88,7 +88,7 @@ fn no_flush_of_a_sound_shard_is_said_to_need_repair() {
 
 fn assert_flushes_need_no_repair(world: &mut World) {
     world.is_reporting = true;
-    let log = LogId::Shard(world.session_of(BUSY).shard());
+    let log = LogId::Shard(world.session_of(BUSY).prefix().root());
     for _ in 0..2000 {
         world.run_for(Duration::from_millis(5));
         assert_eq!(world.status_of(log).history.segments_to_repair, 0);
@@ -125,7 +125,7 @@ fn queries_that_meet_a_new_leader_do_not_keep_out_later_ones() {
         world.run_for(seconds(10));
 
         let evidence = world
-            .status_of(LogId::Shard(world.session_of(BUSY).shard()))
+            .status_of(LogId::Shard(world.session_of(BUSY).prefix().root()))
             .evidence;
         assert_eq!(
             evidence.expect("it has a leader").local_read,

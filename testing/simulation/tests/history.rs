@@ -37,7 +37,7 @@ fn files_a_segment(world: &mut World, servers: [ServerId; 5]) -> [usize; 5] {
     });
     world.run_until_whole(seconds(60));
     world.audit();
-    let shard = world.session_of(BUSY).shard();
+    let shard = world.session_of(BUSY).prefix().root();
     let files = servers.map(|server| {
         Vec::from_iter(
             world
@@ -124,7 +124,7 @@ fn a_backlog_is_not_refused_because_flushes_wait_to_be_marked_durable() {
     );
     assert!(
         world
-            .status_of(LogId::Shard(world.session_of(0).shard()))
+            .status_of(LogId::Shard(world.session_of(0).prefix().root()))
             .history
             .segments
             >= 4
@@ -161,7 +161,7 @@ fn a_replica_keeps_the_third_copy_of_a_flush_when_it_jumps_to_a_later_checkpoint
         world.inflict(Fault::SlowDisk(third, Duration::from_millis(100)));
         world.push_reports(0, 60);
         while world
-            .status_of(LogId::Shard(world.session_of(0).shard()))
+            .status_of(LogId::Shard(world.session_of(0).prefix().root()))
             .history
             .segments
             == 0
@@ -201,7 +201,7 @@ fn an_unsafe_recovery_lists_exactly_the_history_that_is_gone() {
     world.inflict(Fault::UnsafeRecovery(lost.into()));
     world.run_until_whole(seconds(90));
 
-    let shard = world.session_of(BUSY).shard();
+    let shard = world.session_of(BUSY).prefix().root();
     let history = world.status_of(LogId::Shard(shard)).history;
     let [gap] = history.lost[..] else {
         panic!("{history:?}")
@@ -224,7 +224,7 @@ fn an_unsafe_recovery_gives_up_no_report_that_was_acknowledged_after_it() {
     world.run_for(seconds(2));
 
     world.inflict(Fault::UnsafeRecovery(lost.into()));
-    let log = LogId::Shard(world.session_of(BUSY).shard());
+    let log = LogId::Shard(world.session_of(BUSY).prefix().root());
     world.run_for(seconds(30));
     (2..=3).for_each(|site| world.inflict(Fault::Add(SiteId(site))));
     world.run_until_whole(seconds(90));
@@ -266,7 +266,7 @@ fn a_shard_whose_snapshot_is_large_flushes_half_as_often() {
 #[test]
 fn the_pieces_of_a_former_holder_that_returns_count_for_nothing() {
     let (mut world, [.., former]) = with_history(6);
-    let log = LogId::Shard(world.session_of(BUSY).shard());
+    let log = LogId::Shard(world.session_of(BUSY).prefix().root());
     world.inflict(Fault::Pause(former));
     world.inflict(Fault::Drain(former));
     world.run_until_whole(seconds(60));

@@ -41,7 +41,7 @@ fn load(world: &mut World, span_s: u64) {
 
 fn leader(world: &mut World) -> (Option<ServerId>, u64) {
     let replica = world
-        .status_of(LogId::Shard(world.session_of(0).shard()))
+        .status_of(LogId::Shard(world.session_of(0).prefix().root()))
         .replica;
     (replica.leader, replica.term)
 }

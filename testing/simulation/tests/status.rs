@@ -20,7 +20,7 @@ fn running() -> World {
 
 /// The status of vehicle 0's shard.
 fn shard_status(world: &mut World) -> LogStatus {
-    let log = LogId::Shard(world.session_of(0).shard());
+    let log = LogId::Shard(world.session_of(0).prefix().root());
     world
         .status()
         .logs

@@ -26,7 +26,7 @@ const FORGERIES: [Lie; 9] = [
     |it| it.layout.unsafe_recoveries.count = u8::MAX,
     |it| each_log(it, |log| log.revision = u32::MAX),
     |it| each_log(it, |log| log.target = [ServerId(99); 5]),
-    |it| drop(it.layout.shards.pop()),
+    |it| drop(it.layout.shards.pop_last()),
 ];
 
 /// Each could have come from an honest control group, and so spreads.
@@ -100,7 +100,8 @@ fn each_log(directory: &mut Directory, change: impl Fn(&mut Placement)) {
     directory
         .layout
         .shards
-        .iter_mut()
+        .values_mut()
+        .map(|it| &mut it.placement)
         .chain([&mut directory.layout.control])
         .for_each(change);
 }
@@ -224,7 +225,7 @@ fn no_leader_can_take_its_shard_to_a_position_that_group_time_will_not_reach() {
         println!("{years} years");
         let mut world = running(1);
         let thief = world
-            .status_of(LogId::Shard(world.session_of(0).shard()))
+            .status_of(LogId::Shard(world.session_of(0).prefix().root()))
             .seen_by;
         world.inflict(Fault::ClockLeap(thief, YEAR * years));
         world.push_reports(0, 2);

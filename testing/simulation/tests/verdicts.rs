@@ -30,7 +30,10 @@ fn healthy() -> World {
 
 /// Every piece of the vehicle's shard, on two of its servers.
 fn damage_two_disks(world: &mut World, damage: Damage) -> [directory::ServerId; 2] {
-    let ([.., fourth, fifth], shard) = (world.initial_voters_of(0), world.session_of(0).shard());
+    let ([.., fourth, fifth], shard) = (
+        world.initial_voters_of(0),
+        world.session_of(0).prefix().root(),
+    );
     for server in [fourth, fifth] {
         let is_piece = |(path, _): &(String, _)| {
             path.starts_with(&format!("shards/{shard}/")) && path.contains(".par")

@@ -3,9 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet, btree_map::Entry};
 
 use serde::{Deserialize, Serialize};
-use wire::ShardId;
+use wire::{Prefix, ShardId};
 
-use crate::{LogId, MAX_PER_SITE, Member, Placement, REPLICAS, ServerId, Site, SiteId};
+use crate::{LogId, MAX_PER_SITE, Member, Placement, REPLICAS, ServerId, Shard, Site, SiteId};
 
 /// What has committed is on three of a log's five replicas, so any three that are left have it.
 pub const SPARE_REPLICAS: usize = 2;
@@ -20,8 +20,7 @@ pub struct Layout {
     pub removed: BTreeSet<ServerId>,
     pub unsafe_recoveries: UnsafeRecoveries,
     pub control: Placement,
-    /// Indexed by shard.
-    pub shards: Vec<Placement>,
+    pub shards: BTreeMap<ShardId, Shard>,
 }
 
 /// The losses that an operator has accepted. Like removals they only grow, and merge without a quorum.
@@ -95,7 +94,12 @@ impl Layout {
         let columns = by_site
             .iter()
             .flat_map(|(&site, servers)| (0..servers.len()).map(move |k| (site, k)));
-        let shards = columns.map(|(site, column)| place(site, column)).collect();
+        let shards = columns
+            .zip((0..Prefix::LIMIT).map(Prefix))
+            .map(|((site, column), prefix)| {
+                (prefix.root(), Shard::root(prefix, place(site, column)))
+            })
+            .collect();
         let middle = *by_site
             .keys()
             .nth(by_site.len() / 2)
@@ -114,23 +118,22 @@ impl Layout {
     pub fn placement(&self, log: LogId) -> Option<&Placement> {
         match log {
             LogId::Control => Some(&self.control),
-            LogId::Shard(shard) => self.shards.get(usize::from(shard.0)),
+            LogId::Shard(shard) => self.shards.get(&shard).map(|it| &it.placement),
         }
     }
 
     pub fn placement_mut(&mut self, log: LogId) -> Option<&mut Placement> {
         match log {
             LogId::Control => Some(&mut self.control),
-            LogId::Shard(shard) => self.shards.get_mut(usize::from(shard.0)),
+            LogId::Shard(shard) => self.shards.get_mut(&shard).map(|it| &mut it.placement),
         }
     }
 
-    pub fn shard_ids(&self) -> impl Iterator<Item = ShardId> + use<> {
-        (0..self.shards.len() as u16).map(ShardId)
-    }
-
     pub fn placements(&self) -> impl Iterator<Item = (LogId, &Placement)> {
-        let shards = self.shard_ids().map(LogId::Shard).zip(&self.shards);
+        let shards = self
+            .shards
+            .iter()
+            .map(|(&id, it)| (LogId::Shard(id), &it.placement));
         [(LogId::Control, &self.control)].into_iter().chain(shards)
     }
 
@@ -158,17 +161,6 @@ impl Layout {
             .filter(|id| !self.removed.contains(id))
             .copied()
             .collect()
-    }
-
-    /// The shards whose home is nearest to `site`: where a vehicle based there is best enrolled.
-    pub fn shards_near(&self, site: SiteId) -> Vec<ShardId> {
-        let remoteness = |placement: &Placement| self.remoteness(site, placement.home);
-        let least = self.shards.iter().map(remoteness).min();
-        let near = self
-            .shard_ids()
-            .zip(&self.shards)
-            .filter(|(_, placement)| Some(remoteness(placement)) == least);
-        near.map(|(shard, _)| shard).collect()
     }
 
     /// Whether any three of `servers` are in at least two sites.

@@ -4,6 +4,7 @@
 //! peer that has an older one, so no report ever waits on the control group.
 
 mod archive;
+mod bucket;
 mod credentials;
 mod directory;
 mod history;
@@ -16,11 +17,13 @@ mod quota;
 mod recovery;
 mod retention;
 mod roots;
+mod shards;
 mod signed;
 mod space;
 mod validity;
 
 pub use archive::Archive;
+pub use bucket::Bucket;
 pub use credentials::{Credential, CredentialList, VerifyingKey};
 pub use directory::Directory;
 pub use history::{
@@ -36,6 +39,7 @@ pub use quota::Quota;
 pub use recovery::ReplicaState;
 pub use retention::Retention;
 pub use roots::Roots;
+pub use shards::{Phase, Shard};
 pub use signed::{Recovery, Signed, Statement, Statements};
 pub use space::{DiskLevel, DiskSpace, DiskUsage};
 pub use validity::Invalid;

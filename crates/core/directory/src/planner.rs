@@ -87,7 +87,7 @@ impl<'a> Planner<'a> {
         };
         let nearest = layout.sites.keys().map(nearest_to).collect();
         let mut load: BTreeMap<_, _> = layout.members.keys().map(|&id| (id, 0)).collect();
-        for id in layout.shards.iter().flat_map(|placement| placement.target) {
+        for id in layout.shards.values().flat_map(|it| it.placement.target) {
             *load.entry(id).or_default() += 1;
         }
         let moving = layout

@@ -95,7 +95,11 @@ fn settle(layout: &mut Layout, away: &BTreeSet<ServerId>) -> usize {
     loop {
         layout.plan(&present, away, &Default::default());
         assert_any_majority_is_three_servers_in_two_sites(layout);
-        let logs = layout.shards.iter_mut().chain([&mut layout.control]);
+        let logs = layout
+            .shards
+            .values_mut()
+            .map(|it| &mut it.placement)
+            .chain([&mut layout.control]);
         let moving = Vec::from_iter(logs.filter(|placement| placement.is_moving()));
         if moving.is_empty() {
             return moves;
@@ -117,7 +121,11 @@ fn a_group_of_any_shape_is_founded_by_the_site_rule_or_refused() {
         }
         let layout = found(&shape).unwrap();
         assert_any_majority_is_three_servers_in_two_sites(&layout);
-        let leaders = layout.shards.iter().map(|placement| placement.target[0]);
+        let leaders = layout
+            .shards
+            .values()
+            .map(|it| &it.placement)
+            .map(|placement| placement.target[0]);
         assert!(
             leaders.eq(everyone(&layout)),
             "in {shape:?}, each server should lead one shard"
@@ -130,7 +138,7 @@ fn the_full_group_is_founded_at_rest_with_each_shard_in_the_five_nearest_sites()
     let mut layout = found(&[8; 60]).unwrap();
 
     assert_eq!(
-        sites_of(&layout, &layout.shards[29 * 8]),
+        sites_of(&layout, &layout.shards[&wire::ShardId(29 * 8)].placement),
         [30, 29, 31, 28, 32]
     );
     assert_eq!(settle(&mut layout, &BTreeSet::new()), 0);
@@ -186,7 +194,8 @@ fn a_new_server_takes_an_even_share_of_its_sites_shards() {
         let load = |id| {
             layout
                 .shards
-                .iter()
+                .values()
+                .map(|it| &it.placement)
                 .filter(|placement| placement.target.contains(&id))
                 .count()
         };
@@ -227,7 +236,10 @@ fn a_leader_is_replaced_from_home_even_if_other_sites_share_its_location() {
 
     settle(&mut layout, &BTreeSet::new());
 
-    assert_eq!(layout.shards[10].target[0], ServerId(12));
+    assert_eq!(
+        layout.shards[&wire::ShardId(10)].placement.target[0],
+        ServerId(12)
+    );
 }
 
 #[test]
@@ -238,7 +250,9 @@ fn holders_are_let_go_only_when_the_latest_target_has_been_reached() {
         layout.plan(&everyone(&layout), &BTreeSet::new(), &Default::default());
     }
     let (placement, at) = (
-        &mut layout.shards[0],
+        layout
+            .placement_mut(LogId::Shard(wire::ShardId(0)))
+            .unwrap(),
         LogPosition {
             generation: 4,
             term: 1,
@@ -364,7 +378,8 @@ fn disks(layout: &Layout, total_gib: impl Fn(ServerId) -> u64) -> BTreeMap<Serve
 fn shards_aimed_at(layout: &Layout, id: ServerId) -> usize {
     layout
         .shards
-        .iter()
+        .values()
+        .map(|it| &it.placement)
         .filter(|placement| placement.target.contains(&id))
         .count()
 }
@@ -393,7 +408,8 @@ fn replicas_leave_a_crowded_disk_one_at_a_time_and_do_not_come_back() {
         assert_eq!(shards_aimed_at(&layout, crowded), 4);
         layout
             .shards
-            .iter_mut()
+            .values_mut()
+            .map(|it| &mut it.placement)
             .for_each(|placement| placement.settle(placement.revision, LogPosition::default()));
     }
 }

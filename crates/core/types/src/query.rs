@@ -1,7 +1,7 @@
 //! What a reader can ask. The API makes one of these, and it reaches the shard's leader unchanged.
 
 use serde::{Deserialize, Serialize};
-use wire::{SessionId, ShardId};
+use wire::{Prefix, SessionId};
 
 use crate::Cursor;
 
@@ -62,7 +62,7 @@ impl Query {
     /// A name gives all of a session's id but its shard. Enrolment keeps those bits unique.
     pub fn find(name: &str) -> Self {
         Self::Find {
-            within_shard: SessionId::of_name(ShardId(0), name).0,
+            within_shard: SessionId::of_name(Prefix(0), name).0,
         }
     }
 

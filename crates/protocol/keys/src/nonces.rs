@@ -3,13 +3,13 @@
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
-use wire::{Ack, AckNonce, Reply, Secret, ShardId};
+use wire::{Ack, AckNonce, Prefix, Reply, Secret};
 
-/// 2²⁴ nonces. Each shard numbers its own grants in its log, so no two ranges are equal.
+/// 2²⁴ nonces. Each root shard numbers its own grants in its log, so no two ranges are equal.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct NonceRange {
-    /// The shard whose log granted it.
-    pub shard: ShardId,
+    /// That of the root shard whose log granted it.
+    pub prefix: Prefix,
     /// Its number among that shard's grants.
     pub grant: u32,
 }
@@ -48,7 +48,7 @@ impl AckSealer {
             reports,
             key,
             AckNonce {
-                shard: self.range.shard,
+                prefix: self.range.prefix,
                 grant: self.range.grant,
                 counter,
             },
@@ -65,7 +65,7 @@ mod tests {
     #[test]
     fn a_spent_range_seals_nothing_rather_than_wrap() {
         let range = NonceRange {
-            shard: ShardId(1),
+            prefix: Prefix(1),
             grant: 1,
         };
         let mut sealer = AckSealer {

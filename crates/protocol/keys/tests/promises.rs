@@ -415,7 +415,7 @@ fn servers_that_send_the_same_ack_never_use_the_same_nonce() {
     let mut nonces = HashSet::new();
     for (shard, grant) in [(0, 0), (0, 1), (1, 0), (1, 1)] {
         let mut sealer = AckSealer::new(NonceRange {
-            shard: ShardId(shard),
+            prefix: Prefix(shard),
             grant,
         });
         for _ in 0..100 {

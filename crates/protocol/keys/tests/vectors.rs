@@ -55,7 +55,7 @@ fn the_documents_vectors_are_what_the_code_makes() {
         now,
         &mut Repeat(4),
     );
-    let session = SessionId::of_name(ShardId(7), "van-17");
+    let session = SessionId::of_name(Prefix(7), "van-17");
     let credentials = root.enroll(session, Secret::new([5; 32]), *seeds.handshake_key());
     let generation = Generation::default().successor(0x0808_0808);
     let mut keyring = Keyring::new(&secret, &seeds, schedule);
@@ -166,7 +166,7 @@ fn the_documents_vectors_are_what_the_code_makes() {
             }
         };
         let nonce = AckNonce {
-            shard: ShardId(3),
+            prefix: Prefix(3),
             grant: 9,
             counter: packet_number.into(),
         };

@@ -13,7 +13,7 @@ use core::ops::Range;
 use arrayvec::ArrayVec;
 
 use crate::{
-    Clock, Extras, ExtrasBuf, Kind, MIN_PATH_BYTES, Malformed, Position, Reply, Secret, ShardId,
+    Clock, Extras, ExtrasBuf, Kind, MIN_PATH_BYTES, Malformed, Position, Prefix, Reply, Secret,
     Tag, Unreadable, datagram::SHORT_ACK, reader::Reader,
 };
 
@@ -123,8 +123,8 @@ impl Expected {
 /// Unique across the whole group for ever: a shard grants each range once, to one process.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct AckNonce {
-    /// The shard that granted the range.
-    pub shard: ShardId,
+    /// That of the root shard that granted the range.
+    pub prefix: Prefix,
     /// The range's number among that shard's grants.
     pub grant: u32,
     /// Below [`AckNonce::COUNTERS`].
@@ -137,7 +137,7 @@ impl AckNonce {
     /// How many nonces one grant holds.
     pub const COUNTERS: u32 = 1 << 24;
 
-    /// Shard, grant and counter, big-endian.
+    /// Prefix, grant and counter, big-endian.
     pub fn to_bytes(self) -> [u8; Self::BYTES] {
         let [_, _, _, bytes @ ..] = self.padded();
         bytes
@@ -147,7 +147,7 @@ impl AckNonce {
     fn padded(self) -> [u8; 12] {
         assert!(self.counter < Self::COUNTERS, "a nonce would repeat");
         let mut nonce = [1, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0];
-        nonce[3..5].copy_from_slice(&self.shard.0.to_be_bytes());
+        nonce[3..5].copy_from_slice(&self.prefix.0.to_be_bytes());
         nonce[5..9].copy_from_slice(&self.grant.to_be_bytes());
         nonce[9..].copy_from_slice(&self.counter.to_be_bytes()[1..]);
         nonce
@@ -155,7 +155,7 @@ impl AckNonce {
 
     fn read(fields: &mut Reader<'_>) -> Result<Self, Malformed> {
         Ok(Self {
-            shard: ShardId(fields.u16()?),
+            prefix: Prefix(fields.u16()?),
             grant: fields.u32()?,
             counter: fields.u24()?,
         })

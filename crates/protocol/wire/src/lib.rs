@@ -26,6 +26,7 @@ mod reader;
 mod root_key;
 mod secret;
 mod session;
+mod shard;
 mod ticket;
 
 pub use ack::{
@@ -47,7 +48,8 @@ pub use private_key::PrivateKey;
 #[cfg(feature = "std")]
 pub use root_key::{RootKey, Signature};
 pub use secret::{Secret, Unreadable};
-pub use session::{BadSessionId, Generation, Position, SessionId, ShardId};
+pub use session::{BadSessionId, Generation, Position, SessionId};
+pub use shard::{Prefix, ShardId};
 pub use ticket::{Grant, Ticket};
 
 /// The longest report. The shortest is one byte.

@@ -4,45 +4,34 @@ use core::{fmt, str::FromStr};
 
 use sha2::{Digest, Sha256};
 
-use crate::{Malformed, reader::Reader};
+use crate::{Malformed, Prefix, reader::Reader};
 
-/// One Raft group's share of the sessions.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-#[cfg_attr(feature = "std", derive(serde::Serialize, serde::Deserialize))]
-pub struct ShardId(pub u16);
-
-impl fmt::Display for ShardId {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        self.0.fmt(f)
-    }
-}
-
-/// A vehicle's one session for life. The top 16 bits name its shard, so finding it needs no lookup.
+/// A vehicle's one session for life. The top 16 bits are its [`Prefix`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 #[cfg_attr(feature = "std", derive(serde::Serialize, serde::Deserialize))]
 pub struct SessionId(pub u64);
 
 impl SessionId {
-    /// Only the low 48 bits of `within_shard` are used.
-    pub fn new(shard: ShardId, within_shard: u64) -> Self {
-        Self(u64::from(shard.0) << 48 | within_shard & ((1 << 48) - 1))
+    /// Only the low 48 bits of `within_prefix` are used.
+    pub fn new(prefix: Prefix, within_prefix: u64) -> Self {
+        Self(u64::from(prefix.0) << 48 | within_prefix & ((1 << 48) - 1))
     }
 
     /// The session of the vehicle enrolled under `name`: the first 48 bits of the name's SHA-256.
-    pub fn of_name(shard: ShardId, name: &str) -> Self {
+    pub fn of_name(prefix: Prefix, name: &str) -> Self {
         let hash = Sha256::digest(name);
         let first = hash.first_chunk().expect("SHA-256 gives 32 bytes");
-        Self::new(shard, u64::from_be_bytes(*first) >> 16)
+        Self::new(prefix, u64::from_be_bytes(*first) >> 16)
     }
 
-    /// Whether this is the id that `name` gives in this shard.
+    /// Whether this is the id that `name` gives under this prefix.
     pub fn is_named(self, name: &str) -> bool {
-        self == Self::of_name(self.shard(), name)
+        self == Self::of_name(self.prefix(), name)
     }
 
-    /// The shard that stores it.
-    pub fn shard(self) -> ShardId {
-        ShardId((self.0 >> 48) as u16)
+    /// Where it was enrolled. The directory says which shard has it now.
+    pub fn prefix(self) -> Prefix {
+        Prefix((self.0 >> 48) as u16)
     }
 }
 

@@ -25,7 +25,7 @@ const EXPECTED: Expected = Expected {
     },
 };
 const NONCE: AckNonce = AckNonce {
-    shard: ShardId(1),
+    prefix: Prefix(1),
     grant: 2,
     counter: 3,
 };

@@ -71,7 +71,7 @@ impl Shard {
         let (mut rng, path) = (SmallRng::seed_from_u64(1), TempDir::new().unwrap());
         let folder = Folder::open(path.path(), SHARD, Box::new(drop)).unwrap();
         let next_seqs = (0..sessions)
-            .map(|_| (SessionId::new(SHARD, rng.random()), 0))
+            .map(|_| (SessionId::new(SHARD.prefix(), rng.random()), 0))
             .collect();
         Self {
             path,

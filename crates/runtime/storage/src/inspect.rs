@@ -125,7 +125,7 @@ pub fn inspect_after(
             positions.0.extend(
                 archived
                     .iter()
-                    .filter(|(session, _)| session.shard() == shard),
+                    .filter(|(session, _)| session.prefix().root() == shard),
             );
             let folder = data_dir::replica_folder(path, log);
             let on_disk = inspection
@@ -227,8 +227,11 @@ impl Inspection {
             .segments()
             .iter()
             .any(|segment| segment.archived.is_some());
-        let lacks_archive =
-            is_archived && !positions.0.keys().any(|session| session.shard() == shard);
+        let lacks_archive = is_archived
+            && !positions
+                .0
+                .keys()
+                .any(|session| session.prefix().root() == shard);
         let has_expired = on_disk
             .manifest
             .covering(0..on_disk.manifest.flushes())

@@ -226,14 +226,14 @@ impl Client {
         } else {
             QueryKind::Older
         };
-        self.read_async((kind, Some(session.shard())), request, from_json)
+        self.read_async((kind, Some(session.prefix().root())), request, from_json)
             .await
     }
 
     /// `None` if the session has never connected, nor been registered or revoked.
     pub fn summary(&self, session: SessionId) -> Result<Option<Summary>, Error> {
         self.read(
-            (QueryKind::Session, Some(session.shard())),
+            (QueryKind::Session, Some(session.prefix().root())),
             || self.request(Method::GET, &format!("sessions/{session}")),
             from_json,
         )

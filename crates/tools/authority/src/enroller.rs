@@ -6,7 +6,7 @@ use aws_lc_rs::agreement::{PrivateKey, UnparsedPublicKey, X25519, agree};
 use directory::{Layout, SiteId};
 use serde::{Deserialize, Serialize};
 use wire::{
-    Credentials, CredentialsVersion, PublicKey, RootKey, Secret, SessionId, ShardId,
+    Credentials, CredentialsVersion, Prefix, PublicKey, RootKey, Secret, SessionId,
     SignedHandshakeKey, VehicleCertificate,
 };
 
@@ -16,7 +16,7 @@ pub struct Enroller {
     /// The root's key, or a delegate's.
     signer: RootKey,
     handshake_key: SignedHandshakeKey,
-    shards_near: BTreeMap<SiteId, Vec<ShardId>>,
+    prefixes_near: BTreeMap<SiteId, Vec<Prefix>>,
     /// What simulated vehicles' private keys are derived from.
     simulation_secret: Secret,
 }
@@ -46,10 +46,19 @@ impl Enroller {
         Self {
             signer,
             handshake_key,
-            shards_near: layout
+            prefixes_near: layout
                 .sites
                 .keys()
-                .map(|&site| (site, layout.shards_near(site)))
+                .map(|&site| {
+                    (
+                        site,
+                        layout
+                            .roots_near(site)
+                            .iter()
+                            .map(|root| root.prefix())
+                            .collect(),
+                    )
+                })
                 .collect(),
             simulation_secret: Secret::random(&mut rand::rng()),
         }
@@ -61,10 +70,10 @@ impl Enroller {
     /// If `home` is not one of the group's sites.
     pub fn session(&self, name: &str, home: SiteId) -> SessionId {
         let near = self
-            .shards_near
+            .prefixes_near
             .get(&home)
             .unwrap_or_else(|| panic!("the group has no site {home}"));
-        let within_shard = SessionId::of_name(ShardId(0), name).0;
+        let within_shard = SessionId::of_name(Prefix(0), name).0;
         SessionId::new(
             near[(within_shard % near.len() as u64) as usize],
             within_shard,

@@ -14,7 +14,7 @@ use std::{
 
 use api::Registration;
 use hex::FromHex;
-use wire::{PublicKey, SessionId, ShardId};
+use wire::{Prefix, PublicKey, SessionId};
 
 use crate::{Error, Name, files};
 
@@ -154,7 +154,7 @@ impl Ledger {
 }
 
 fn in_any_shard(session: SessionId) -> SessionId {
-    SessionId::new(ShardId(0), session.0)
+    SessionId::new(Prefix(0), session.0)
 }
 
 #[cfg(test)]
@@ -189,7 +189,7 @@ mod tests {
             ledger.record(&name("bike"), SessionId(1), KEY),
             Err(Error::SessionTaken(..))
         ));
-        let elsewhere = SessionId::new(ShardId(3), 1);
+        let elsewhere = SessionId::new(Prefix(3), 1);
         assert!(matches!(
             ledger.record(&name("bike"), elsewhere, KEY),
             Err(Error::SessionTaken(..))

@@ -205,13 +205,18 @@ fn vehicles_are_spread_over_the_shards_at_their_home() {
     let (enroller, layout) = (authority.enroller(), &authority.directory().layout);
 
     let shards: BTreeSet<_> = (0..100)
-        .map(|n| enroller.session(&format!("van-{n}"), SiteId(2)).shard())
+        .map(|n| {
+            enroller
+                .session(&format!("van-{n}"), SiteId(2))
+                .prefix()
+                .root()
+        })
         .collect();
     assert_eq!(shards.len(), 2);
     assert!(
         shards
             .iter()
-            .all(|shard| layout.shards[usize::from(shard.0)].home == SiteId(2))
+            .all(|shard| layout.shards[shard].placement.home == SiteId(2))
     );
 }
 

@@ -26,7 +26,7 @@ pub struct Selection {
     pub since: Option<WallTime>,
     /// Read only these shards, to share the work between processes [default: all]
     #[arg(long, value_name = "N,...", value_delimiter = ',')]
-    shards: Vec<u16>,
+    shards: Vec<u64>,
     /// Pass over history that was abandoned, and say so, instead of stopping at it
     #[arg(long)]
     pub skip_lost: bool,
@@ -97,8 +97,7 @@ pub fn read(
     let (sender, pages) = mpsc::sync_channel(MAX_PAGES_WAITING);
     for &cursor in cursors {
         let placement = layout
-            .shards
-            .get(usize::from(cursor.shard.0))
+            .placement(directory::LogId::Shard(cursor.shard))
             .context("a shard has gone")?;
         // Pages then need not cross the links between servers, which reports need.
         let group = group.preferring(&layout.members[&placement.target[0]]);

@@ -59,7 +59,10 @@ impl VehicleStatus {
         let Self { name, session, .. } = self;
         let mut lines = vec![(
             "vehicle",
-            format!("{name}: session {session}, in shard {}", session.shard()),
+            format!(
+                "{name}: session {session}, in shard {}",
+                session.prefix().root()
+            ),
         )];
         let Some(summary) = self
             .summary

@@ -29,7 +29,7 @@ impl Inspect {
         }
         // A record says that a disk holds a session from its first report.
         disk.sessions
-            .retain(|(session, _)| disk.shards[&session.shard()].first_held(*session) == 0);
+            .retain(|(session, _)| disk.shards[&session.prefix().root()].first_held(*session) == 0);
         let workload = Workload::read(&self.workload)?;
         drill::record_disk(&self.record, &workload, self.server, disk.sessions)
     }

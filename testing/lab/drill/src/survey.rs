@@ -260,7 +260,7 @@ fn read(
     }));
     let record = |(server, mut disk): (ServerName, storage::Inspection)| {
         disk.sessions
-            .retain(|(session, _)| !weak.contains(&session.shard()));
+            .retain(|(session, _)| !weak.contains(&session.prefix().root()));
         logbook.disk(survey, server, disk.sessions);
         (
             server,

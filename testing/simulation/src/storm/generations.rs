@@ -35,7 +35,7 @@ pub(super) fn run(world: &mut World, rng: &mut ChaCha8Rng) -> u64 {
     for generations_left in (0..rng.random_range(1..=4)).rev() {
         // Only a log that somebody reads can be seen to go wrong.
         let log = match world.fleet.choose(rng).filter(|_| rng.random_bool(0.8)) {
-            Some(van) => LogId::Shard(van.vehicle.session().shard()),
+            Some(van) => LogId::Shard(van.vehicle.session().prefix().root()),
             None => LogId::Control,
         };
         let mut spell = Spell::new(world, rng);

@@ -64,10 +64,11 @@ impl Piece {
         Self((((session.0 & ((1 << HASH_BITS) - 1)) * PARTS as u64) >> HASH_BITS) as u8)
     }
 
-    /// The sessions of `shard` that are in this part.
+    /// The ids that are in this part, of which `shard` has those in its bucket.
     pub fn sessions(self, shard: ShardId) -> RangeInclusive<SessionId> {
         let start = |part: u8| (u64::from(part) << HASH_BITS).div_ceil(PARTS as u64);
-        SessionId::new(shard, start(self.0))..=SessionId::new(shard, start(self.0 + 1) - 1)
+        SessionId::new(shard.prefix(), start(self.0))
+            ..=SessionId::new(shard.prefix(), start(self.0 + 1) - 1)
     }
 
     /// What this piece of a segment must be, given what its parts are.
@@ -289,7 +290,7 @@ mod tests {
     #[test]
     fn the_parts_divide_a_shards_sessions_in_order_with_none_left_over() {
         let shard = ShardId(9);
-        let mut next = SessionId::new(shard, 0);
+        let mut next = SessionId::new(shard.prefix(), 0);
         for part in Piece::PARTS {
             let (first, last) = part.sessions(shard).into_inner();
             assert_eq!(
@@ -298,7 +299,7 @@ mod tests {
             );
             next = SessionId(last.0 + 1);
         }
-        assert_eq!(next, SessionId::new(ShardId(10), 0));
+        assert_eq!(next, SessionId::new(wire::Prefix(10), 0));
     }
 
     #[test]

@@ -70,7 +70,7 @@ impl HealthMonitor {
         self.nearby = layout
             .members
             .get(&me)
-            .map_or_else(Vec::new, |member| layout.shards_near(member.site));
+            .map_or_else(Vec::new, |member| layout.roots_near(member.site));
         self.nearby.truncate(MAX_SHARDS_WATCHED);
     }
 

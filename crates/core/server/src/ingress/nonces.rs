@@ -40,7 +40,7 @@ impl Nonces {
         if is_low(left) && cx.now >= self.next_ask && cx.stamp().is_some() {
             self.next_ask = cx.now + ASK_INTERVAL;
             self.asked += 1;
-            let all: Vec<_> = cx.layout().shard_ids().collect();
+            let all: Vec<_> = cx.layout().roots().collect();
             let among = if self.asked.is_multiple_of(2) || nearby.is_empty() {
                 &all
             } else {

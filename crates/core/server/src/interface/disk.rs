@@ -259,7 +259,11 @@ pub enum Done {
         changes: Vec<(PieceId, Option<Description>)>,
     },
     /// `None` if no server that could be reached had what was needed.
-    Read { id: u64, found: Option<Found> },
+    Read {
+        shard: ShardId,
+        id: u64,
+        found: Option<Found>,
+    },
     /// For a peer's disk.
     Send { to: ServerId, message: ReadMessage },
     Transferred {

@@ -25,15 +25,6 @@ pub struct HistoryRead {
 impl HistoryRead {
     /// Outlasts a failover.
     pub const MAX_TIME_LEFT: Duration = Duration::from_secs(4);
-
-    pub fn new_id(shard: ShardId, rng: &mut impl rand::Rng) -> u64 {
-        u64::from(shard.0) << 48 | rng.random::<u64>() >> 16
-    }
-
-    /// The shard that asked for the disk read `id`.
-    pub fn shard_of(id: u64) -> ShardId {
-        ShardId((id >> 48) as u16)
-    }
 }
 
 #[derive(Serialize, Deserialize)]

@@ -29,7 +29,7 @@ struct Batch {
 
 impl Forwards {
     pub fn push(&mut self, forwarded: &Forwarded<'_>, config: &Config) {
-        let shard = forwarded.session().shard();
+        let shard = forwarded.session().prefix().root();
         let batch = self.0.entry(shard).or_insert_with(|| Batch {
             is_near: config.is_near(shard),
             bytes: Vec::new(),

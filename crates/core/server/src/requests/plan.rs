@@ -19,9 +19,11 @@ pub(super) fn plan(
 ) -> Result<(Call, BTreeSet<LogId>), Refusal> {
     check_is_current(&request, gossip)?;
     let layout = &gossip.directory().layout;
-    let log_of = |session: SessionId| match LogId::Shard(session.shard()) {
-        log if layout.placement(log).is_some() => Ok(log),
-        _ => Err(Refusal::NoSuchShard(session)),
+    let log_of = |session: SessionId| {
+        layout
+            .shard_of(session)
+            .map(LogId::Shard)
+            .ok_or(Refusal::NoSuchShard(session))
     };
     let to_shard = |session, call| log_of(session).map(|log| (call, [log].into()));
     let to_all_shards = |call| Ok((call, layout.shard_ids().map(LogId::Shard).collect()));
@@ -32,10 +34,10 @@ pub(super) fn plan(
                 to_shard(session, Call::Query(query))
             }
             Query::Find { .. } => to_all_shards(Call::Query(query)),
-            Query::Feed { cursor, .. } => {
-                to_shard(SessionId::new(cursor.shard, 0), Call::Query(query))
-                    .map_err(|_| Refusal::ForeignCursor)
-            }
+            Query::Feed { cursor, .. } => match layout.shards.contains_key(&cursor.shard) {
+                true => Ok((Call::Query(query), [LogId::Shard(cursor.shard)].into())),
+                false => Err(Refusal::ForeignCursor),
+            },
         },
         Request::Register { vehicles, by_admin } => {
             let logs = vehicles

@@ -6,9 +6,7 @@ use directory::{DiskUsage, LogId};
 use keys::WrappedSecret;
 
 use super::Server;
-use crate::{
-    Done, HistoryRead, SavedDirectory, context::Scrubbed, messages::Message, shard::Shard,
-};
+use crate::{Done, SavedDirectory, context::Scrubbed, messages::Message, shard::Shard};
 
 impl Server {
     pub fn on_done(&mut self, now: Duration, done: Done) {
@@ -44,7 +42,7 @@ impl Server {
             Done::DirectorySaved(SavedDirectory { secrets, .. }) => {
                 return self.saved_series = secrets.last().map_or(0, WrappedSecret::series);
             }
-            Done::Read { id, .. } => LogId::Shard(HistoryRead::shard_of(id)),
+            Done::Read { shard, .. } => LogId::Shard(shard),
         };
         if let Some(raft_group) = self.raft_groups.get_mut(&log) {
             raft_group.on_done(done, &mut self.cx, &mut self.rpc, &mut self.load);

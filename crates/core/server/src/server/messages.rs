@@ -226,9 +226,13 @@ impl Server {
 
     fn on_reply(&mut self, log: LogId, id: u64, reply: Reply, out: &mut Outbox) {
         match reply {
-            Reply::Nonces { grant } if let LogId::Shard(shard) = log => {
-                self.ingress.on_nonces(id, NonceRange { shard, grant })
-            }
+            Reply::Nonces { grant } if let LogId::Shard(shard) = log => self.ingress.on_nonces(
+                id,
+                NonceRange {
+                    prefix: shard.prefix(),
+                    grant,
+                },
+            ),
             Reply::CheckedIn {
                 directory_version,
                 may_leave_routes,

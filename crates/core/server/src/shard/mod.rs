@@ -71,7 +71,7 @@ impl Shard {
         load: &Load,
         rng: &mut ChaCha12Rng,
     ) -> Self {
-        let state = checkpoint.map(State::at).unwrap_or_default();
+        let state = checkpoint.map_or_else(|| State::new(id), State::at);
 
         let memtable = Memtable::new(id, cx.directory().flush_bytes, checkpoint);
         Self {
@@ -179,7 +179,7 @@ impl Shard {
 
     pub fn on_done(&mut self, done: Done, cx: &Context, rpc: &mut Rpc) {
         match done {
-            Done::Read { id, found } => {
+            Done::Read { id, found, .. } => {
                 self.history.on_read(id, found.as_ref());
                 self.reads.read_from_disk(id, found, &self.state, cx, rpc);
             }

@@ -50,7 +50,7 @@ impl Shard {
                 mut vehicles,
                 by_admin,
             } => {
-                vehicles.retain(|(session, _)| session.shard() == shard);
+                vehicles.retain(|(session, _)| session.prefix().root() == shard);
                 let reply = leader.register(&vehicles, by_admin, &view);
                 leader.withhold(requester, ResponseBody::Reply { id, reply });
                 return Ok(());

@@ -11,8 +11,8 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use wire::{
     Ack, Body, BusyReason, Credentials, Datagram, Epoch, ExtrasBuf, Generation, Hello, KeyId,
-    MAX_DATAGRAM_BYTES, MAX_REPORTS_PER_TICKET, Outcome, Position, Reply, RootKey, RootPublic,
-    Secret, SessionId, ShardId, SignedHandshakeKey, Welcome,
+    MAX_DATAGRAM_BYTES, MAX_REPORTS_PER_TICKET, Outcome, Position, Prefix, Reply, RootKey,
+    RootPublic, Secret, SessionId, SignedHandshakeKey, Welcome,
 };
 
 const EARLY: Duration = Duration::from_secs(1);
@@ -107,7 +107,7 @@ impl Group {
             wants_cookies: false,
             keyring: Keyring::new(&secret, &seeds, schedule),
             sealer: AckSealer::new(NonceRange {
-                shard: ShardId(0),
+                prefix: Prefix(0),
                 grant: 0,
             }),
             step: 0,

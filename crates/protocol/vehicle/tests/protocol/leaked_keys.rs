@@ -1,7 +1,7 @@
 //! What someone on the path can do with the keys of one epoch, and for how long.
 
 use wire::{
-    Ack, AckNonce, Clock, Datagram, Expected, Extras, Header, Outcome, Reply, Secret, ShardId,
+    Ack, AckNonce, Clock, Datagram, Expected, Extras, Header, Outcome, Prefix, Reply, Secret,
 };
 use wrenfield_vehicle::{Event, Ignored, Outbox, Sent};
 
@@ -25,7 +25,7 @@ pub fn ack(expected: Expected, clock: Option<Clock>, extras: &Extras<'_>, key: &
         saved_now: expected.reports,
     };
     let nonce = AckNonce {
-        shard: ShardId(0),
+        prefix: Prefix(0),
         grant: 0,
         counter: 0,
     };

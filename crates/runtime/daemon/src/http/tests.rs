@@ -112,7 +112,7 @@ impl Served {
                 client.reports(SESSION, Start::Last(1)).err(),
                 client.summary(SESSION).err(),
                 client.find("van").err(),
-                client.feed_end(SESSION.shard()).err(),
+                client.feed_end(SESSION.prefix().root()).err(),
                 client.status().err(),
                 client.directory().err(),
                 client.counters().err(),

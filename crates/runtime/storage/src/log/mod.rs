@@ -148,15 +148,13 @@ fn add_contents(
 fn group_of(log: LogId) -> u64 {
     match log {
         LogId::Control => 1,
-        LogId::Shard(shard) => 2 + u64::from(shard.0),
+        LogId::Shard(shard) => shard.0.saturating_add(2),
     }
 }
 
 fn log_of(group: u64) -> Option<LogId> {
     match group {
         1 => Some(LogId::Control),
-        _ => Some(LogId::Shard(ShardId(
-            group.checked_sub(2)?.try_into().ok()?,
-        ))),
+        _ => Some(LogId::Shard(ShardId(group.checked_sub(2)?))),
     }
 }

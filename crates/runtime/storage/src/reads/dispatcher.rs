@@ -458,6 +458,7 @@ impl Dispatcher {
                 self.new.push(pending, self.started.elapsed());
             }
             (None, found) => self.shared.done(Done::Read {
+                shard: pending.shard,
                 id: pending.id,
                 found,
             }),

@@ -639,7 +639,11 @@ pub fn directory(version: u64) -> Directory {
             members: Default::default(),
             removed: Default::default(),
             control: placement.clone(),
-            shards: vec![placement],
+            shards: [(
+                ShardId(0),
+                directory::Shard::root(wire::Prefix(0), placement),
+            )]
+            .into(),
         },
         schedule,
         seeds: Seeds::new(handshake, &schedule, GroupTime(0), &mut rng),

@@ -85,7 +85,7 @@ fn any_mix_of_changes_reads_back_as_replication_expects_and_the_log_stays_small(
     let logs = [
         LogId::Control,
         LogId::Shard(ShardId(1)),
-        LogId::Shard(ShardId(u16::MAX)),
+        LogId::Shard(ShardId(1 << 46)),
     ];
     for term in 1..=1500 {
         let log = logs[rng.random_range(..logs.len())];

@@ -184,7 +184,7 @@ impl Enroll {
 
         println!(
             "enrolled {name} as session {session}, in shard {}",
-            session.shard()
+            session.prefix().root()
         );
         self.say_where_credentials_are(paths, name);
         Ok(vec![enrolled])

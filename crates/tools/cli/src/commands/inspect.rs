@@ -34,12 +34,17 @@ impl Inspect {
                 "warning: some of this disk's share of shard {shard}'s history is missing, so only its log counts"
             );
         }
-        let first_held = |session: SessionId| disk.shards[&session.shard()].first_held(session);
+        let first_held =
+            |session: SessionId| disk.shards[&session.prefix().root()].first_held(session);
         let mut out = BufWriter::new(io::stdout().lock());
         let mut reports = 0;
         for (session, position) in &disk.sessions {
             let first = first_held(*session);
-            let (shard, next, hash) = (session.shard(), position.next, hex::encode(position.hash));
+            let (shard, next, hash) = (
+                session.prefix().root(),
+                position.next,
+                hex::encode(position.hash),
+            );
             reports += next - first;
             if self.json {
                 writeln!(

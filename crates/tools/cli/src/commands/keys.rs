@@ -133,10 +133,10 @@ impl Revoke {
             "{}. To block the name even so, repeat this with --unregistered",
             unknown_vehicle(name)
         );
-        // A name gives all of a session's id but its shard.
-        for shard in group.ask(api::Client::directory)?.layout.shard_ids() {
+        // A name gives all of a session's id but its prefix.
+        for shard in group.ask(api::Client::directory)?.layout.roots() {
             group.finish(|server| {
-                server.revoke_unregistered(SessionId::of_name(shard, name.as_str()))
+                server.revoke_unregistered(SessionId::of_name(shard.prefix(), name.as_str()))
             })?;
         }
         println!(
@@ -154,8 +154,8 @@ fn revoke_namesakes(group: &mut Group, session: SessionId) -> anyhow::Result<()>
     }
     for other in directory
         .layout
-        .shard_ids()
-        .map(|shard| SessionId::new(shard, session.0))
+        .roots()
+        .map(|shard| SessionId::new(shard.prefix(), session.0))
     {
         if group
             .ask(|server| server.summary(other))?

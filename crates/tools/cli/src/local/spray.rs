@@ -8,7 +8,7 @@ use std::{
 
 use anyhow::{Context, ensure};
 use vehicle::{Credentials, MemoryOutbox, Sent, Vehicle};
-use wire::{Datagram, Expected, MAX_DATAGRAM_BYTES, Outcome, Secret, ShardId};
+use wire::{Datagram, Expected, MAX_DATAGRAM_BYTES, Outcome, Prefix, Secret};
 
 pub const VICTIM: &str = "demo-victim";
 /// Each comes from an address of its own, so the router spreads them as it would that many vehicles.
@@ -23,7 +23,7 @@ pub struct Answers {
     pub saved_now: usize,
     pub already_saved: usize,
     /// Each server is known by its range of nonces.
-    pub servers: BTreeSet<(ShardId, u32)>,
+    pub servers: BTreeSet<(Prefix, u32)>,
 }
 
 pub fn run(router: SocketAddr, victim: Credentials) -> anyhow::Result<Answers> {
@@ -57,7 +57,7 @@ pub fn run(router: SocketAddr, victim: Credentials) -> anyhow::Result<Answers> {
                 }) += 1;
                 answers
                     .servers
-                    .insert((sealed.nonce.shard, sealed.nonce.grant));
+                    .insert((sealed.nonce.prefix, sealed.nonce.grant));
                 break;
             }
         }

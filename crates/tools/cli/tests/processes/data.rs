@@ -29,7 +29,7 @@ fn by_session(feed: &str) -> BTreeMap<String, Vec<String>> {
 
 fn has_segment(group: &Group, server: u16, van: &Van, name: &str) -> bool {
     group
-        .segments(server, van.vehicle.session().shard())
+        .segments(server, van.vehicle.session().prefix().root())
         .iter()
         .any(|file| {
             file.file_name()
@@ -42,8 +42,9 @@ fn has_segment(group: &Group, server: u16, van: &Van, name: &str) -> bool {
 
 /// The preferred leader comes first.
 fn holders(group: &Group, van: &Van) -> [u16; 5] {
-    let shard = usize::from(van.vehicle.session().shard().0);
-    group.api(1).directory().unwrap().layout.shards[shard]
+    let shard = van.vehicle.session().prefix().root();
+    group.api(1).directory().unwrap().layout.shards[&shard]
+        .placement
         .target
         .map(|server| server.0)
 }
@@ -115,7 +116,7 @@ fn the_feed_gives_every_report_once_across_its_own_restart_flushes_and_a_failove
 fn a_cursor_from_the_log_still_holds_once_its_reports_are_compacted() {
     let group = Group::new();
     let (mut van, router) = (group.enroll("van"), group.router());
-    let ([leader, ..], shard) = (holders(&group, &van), van.vehicle.session().shard());
+    let ([leader, ..], shard) = (holders(&group, &van), van.vehicle.session().prefix().root());
     let read = |cursor: &mut Cursor| {
         let (end, mut seqs) = (group.api(leader).feed_end(shard).unwrap(), Vec::new());
         while cursor.from < end {
@@ -184,7 +185,7 @@ fn old_reports_expire_only_when_asked_and_readers_are_told() {
     group.wait_until_healthy();
     let folder = group.path(format!(
         "{data}/shards/{}/checkpoint",
-        van.vehicle.session().shard()
+        van.vehicle.session().prefix().root()
     ));
     wait_until("the fetch", || folder.exists());
     signal(server.pid(), Signal::TERM);
@@ -210,7 +211,7 @@ fn inspect_lists_what_is_in_the_log_of_a_shard_that_has_no_history_here() {
 
     let holding_only_the_last = holders.iter().filter(|server| {
         group
-            .segments(**server, session.shard())
+            .segments(**server, session.prefix().root())
             .iter()
             .for_each(|piece| fs::remove_file(piece).unwrap());
         let listing = group.run(&format!(

@@ -101,14 +101,17 @@ fn a_torn_log_a_flipped_bit_and_a_missing_segment_are_repaired_from_peers() {
 #[test]
 fn a_rebuild_is_throttled_shown_in_status_and_resumed_after_a_crash() {
     let mut group = Group::new();
-    let shard = group.enroll("lorry").vehicle.session().shard();
+    let shard = group.enroll("lorry").vehicle.session().prefix().root();
     let noise = |_| Alphanumeric.sample_string(&mut rand::rng(), 1000) + "\n";
     group
         .start("send lorry", &(0..8000).map(noise).collect::<String>())
         .succeeds();
     group.flush(1);
     // The last voter holds parity, which is as long as the part that has the lorry's reports.
-    let server = group.api(1).directory().unwrap().layout.shards[usize::from(shard.0)].target[4].0;
+    let server = group.api(1).directory().unwrap().layout.shards[&shard]
+        .placement
+        .target[4]
+        .0;
     let on_every_disk = || {
         (1..=6)
             .filter(|&server| !group.segments(server, shard).is_empty())

@@ -9,7 +9,7 @@ fn a_report_sent_once_as_its_leader_fails_is_acknowledged_by_the_next() {
     for how in [Signal::KILL, Signal::STOP] {
         let group = Group::new();
         let mut van = group.enroll("van");
-        let shard = format!("/shards/{}", van.vehicle.session().shard());
+        let shard = format!("/shards/{}", van.vehicle.session().prefix().root());
         let leader = group.wait_until_healthy().pointer(&shard).unwrap()["leader"]
             .as_u64()
             .unwrap() as u16;

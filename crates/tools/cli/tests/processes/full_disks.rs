@@ -120,14 +120,17 @@ fn a_group_at_its_capacity_refuses_reports_answers_queries_and_resumes_after_ret
 fn a_server_that_has_used_its_last_reserve_deletes_what_expires_and_comes_back() {
     let mut group = group();
     group.restart_with(|tuning| tuning.capacity_mib = Some(2 * DISK_MIB));
-    let shard = group.van("lorry").vehicle.session().shard();
+    let shard = group.van("lorry").vehicle.session().prefix().root();
     let noise = |_| Alphanumeric.sample_string(&mut rand::rng(), 1000) + "\n";
     group
         .start("send lorry", &(0..22_000).map(noise).collect::<String>())
         .succeeds();
     group.flush(1);
     // The last voter holds parity, which is as long as the part that has the lorry's reports.
-    let server = group.api(1).directory().unwrap().layout.shards[usize::from(shard.0)].target[4].0;
+    let server = group.api(1).directory().unwrap().layout.shards[&shard]
+        .placement
+        .target[4]
+        .0;
     let history_bytes = || {
         group
             .segments(server, shard)

@@ -32,7 +32,7 @@ fn ask(shell: &Shell, line: &str) -> (i32, String) {
 
 /// Has "lorry" save enough that the pieces which hold its reports are the largest by far.
 fn fill(group: &Group) -> (ShardId, Vec<String>) {
-    let shard = group.enroll("lorry").vehicle.session().shard();
+    let shard = group.enroll("lorry").vehicle.session().prefix().root();
     let reports =
         Vec::from_iter((0..1000).map(|_| Alphanumeric.sample_string(&mut rand::rng(), 1000)));
     group
@@ -282,7 +282,7 @@ fn a_damaged_object_is_not_forgotten_when_its_shard_changes_leader() {
     flip_a_bit(&object);
     assert_mentions(&group.refuse("query lorry"), &["missing or damaged"]);
 
-    let leader = || group.status()["shards"][usize::from(shard.0)]["leader"].as_u64();
+    let leader = || group.status()["shards"][shard.0 as usize]["leader"].as_u64();
     // This takes seconds of probes, and so the finding has been committed.
     group.run("safe-to stop 1 --wait");
     let first = wait_for("a leader", leader);

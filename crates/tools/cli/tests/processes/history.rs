@@ -10,7 +10,8 @@ use crate::rig::{Group, assert_mentions, wait_for, wait_until};
 
 /// The preferred leader comes first.
 fn voters(group: &Group, shard: ShardId) -> [u16; 5] {
-    group.api(1).directory().unwrap().layout.shards[usize::from(shard.0)]
+    group.api(1).directory().unwrap().layout.shards[&shard]
+        .placement
         .target
         .map(|server| server.0)
 }
@@ -36,7 +37,7 @@ fn flush(group: &Group, shard: ShardId) {
 
 /// Enrolls "lorry", and has it send this many kilobytes.
 fn fill(group: &Group, kilobytes: usize) -> ShardId {
-    let shard = group.enroll("lorry").vehicle.session().shard();
+    let shard = group.enroll("lorry").vehicle.session().prefix().root();
     let noise = |_| Alphanumeric.sample_string(&mut rand::rng(), 1000) + "\n";
     group
         .start("send lorry", &(0..kilobytes).map(noise).collect::<String>())
@@ -130,7 +131,7 @@ fn a_leader_whose_history_is_damaged_answers_long_before_it_is_repaired() {
     let leader = voters(&group, shard)[0];
     group.restart_with(|tuning| tuning.repair_mib_per_s = 1);
     wait_until("the preferred leader", || {
-        group.status()["shards"][usize::from(shard.0)]["leader"] == leader
+        group.status()["shards"][shard.0 as usize]["leader"] == leader
     });
     let files = group.segments(leader, shard);
     files

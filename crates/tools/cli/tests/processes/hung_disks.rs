@@ -24,7 +24,14 @@ fn a_leader_whose_flushes_hang_hands_over_and_is_named() {
     group.shell.run("bootstrap");
     group.send("first", 1, 100).succeeds();
     group.wait_for_advice("[]");
-    let shards = group.api(1).directory().unwrap().layout.shards.clone();
+    let shards = group
+        .api(1)
+        .directory()
+        .unwrap()
+        .layout
+        .shards
+        .into_values();
+    let shards = Vec::from_iter(shards.map(|it| it.placement));
     let hung =
         shards[wait_for("the van's shard", || van_shard(&group, "/id/shard")) as usize].target[0].0;
     let [away, sound] = [1, 2].map(|after| (hung + after - 1) % 5 + 1);
@@ -66,7 +73,14 @@ fn a_follower_whose_flushes_hang_is_not_counted_on_while_another_server_is_stopp
     group.shell.run("bootstrap");
     group.send("first", 1, 100).succeeds();
     group.wait_for_advice("[]");
-    let shards = group.api(1).directory().unwrap().layout.shards.clone();
+    let shards = group
+        .api(1)
+        .directory()
+        .unwrap()
+        .layout
+        .shards
+        .into_values();
+    let shards = Vec::from_iter(shards.map(|it| it.placement));
     let voters =
         shards[wait_for("the van's shard", || van_shard(&group, "/id/shard")) as usize].target;
     let [hung, sound] = [voters[3].0, voters[4].0];

@@ -14,7 +14,10 @@ fn a_shard_that_has_lost_three_replicas_goes_on_only_once_the_loss_is_accepted()
     let mut van = group.enroll("van");
     van.report(group.router());
     group.wait_until_healthy();
-    let voters = group.voters(&format!("/shards/{}", van.vehicle.session().shard()));
+    let voters = group.voters(&format!(
+        "/shards/{}",
+        van.vehicle.session().prefix().root()
+    ));
     let ([a, b, c], kept) = voters.split_first_chunk().unwrap();
 
     // The second report is saved on those three alone.

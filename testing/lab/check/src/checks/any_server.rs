@@ -6,7 +6,7 @@
 
 use std::collections::BTreeMap;
 
-use wire::{Epoch, ShardId};
+use wire::{Epoch, Prefix};
 
 use super::{Check, Findings, finding::Victim, old_keys::GRACE};
 use crate::{
@@ -21,13 +21,13 @@ const RANGE_BYTES: usize = 6;
 #[derive(Default)]
 pub(super) struct Epochs {
     /// From the first ack under an epoch to the sending of the last packet that got one.
-    taken: BTreeMap<(ShardId, Epoch), [Time; 2]>,
+    taken: BTreeMap<(Prefix, Epoch), [Time; 2]>,
     refusals: Vec<Refusal>,
 }
 
 struct Refusal {
     at: Time,
-    epoch: (ShardId, Epoch),
+    epoch: (Prefix, Epoch),
     victim: Victim,
 }
 
@@ -38,7 +38,7 @@ impl Epochs {
         history: &History,
         findings: &mut Findings,
     ) {
-        let shard = history.session.shard();
+        let shard = history.session.prefix();
         let mut takers = Vec::new();
         for answer in history.answers.iter().filter(|answer| answer.took_key()) {
             if let Some((sent, _)) = answer.packet {
@@ -98,7 +98,7 @@ impl Epochs {
         }
     }
 
-    fn note_taken(&mut self, epoch: (ShardId, Epoch), [first, last]: [Time; 2]) {
+    fn note_taken(&mut self, epoch: (Prefix, Epoch), [first, last]: [Time; 2]) {
         let taken = self.taken.entry(epoch).or_insert([first, last]);
         *taken = [taken[0].min(first), taken[1].max(last)];
     }

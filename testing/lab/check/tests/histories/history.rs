@@ -2,7 +2,7 @@
 
 use std::path::Path;
 
-use wire::{Epoch, Position, SessionId, ShardId};
+use wire::{Epoch, Position, Prefix, SessionId};
 use workload::{ServerName, Vehicle, Workload};
 use wrenfield_check::{
     Check, Status, Verdict, judge,
@@ -44,7 +44,7 @@ pub fn time(ms: u64) -> Time {
 }
 
 pub fn session(vehicle: Vehicle) -> SessionId {
-    SessionId::new(ShardId(7), vehicle.into())
+    SessionId::new(Prefix(7), vehicle.into())
 }
 
 pub fn key(period: u32, step: u8) -> Key {

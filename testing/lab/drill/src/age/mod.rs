@@ -340,7 +340,7 @@ impl Aged<'_> {
     }
 
     fn log(&self) -> LogId {
-        LogId::Shard(self.sessions[PARKED].shard())
+        LogId::Shard(self.sessions[PARKED].prefix().root())
     }
 
     fn on_disk(&self, server: &Server) -> Option<storage::ReplicaStatus> {

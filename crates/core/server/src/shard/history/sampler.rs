@@ -97,7 +97,7 @@ impl Sampler {
             after: Some((SessionId(rng.random_range(first.0..=last.0)), 0)),
             most_bytes: 1,
         };
-        let (id, silent) = (HistoryRead::new_id(self.shard, rng), silent.to_vec());
+        let (id, silent) = (rng.random(), silent.to_vec());
         let read = HistoryRead {
             shard: self.shard,
             lookup: Lookup::Scan(scan),

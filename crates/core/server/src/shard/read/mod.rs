@@ -249,7 +249,7 @@ impl Reads {
                 self.answer(read, Ok(Answer::Summary(summary)), rpc);
             }
             Query::Find { within_shard } => {
-                let id = SessionId::new(self.shard, within_shard);
+                let id = SessionId::new(self.shard.prefix(), within_shard);
                 match index
                     .session(id)
                     .is_some_and(|session| session.is_a_vehicles())
@@ -353,10 +353,7 @@ impl Reads {
             .calls_on_disk
             .insert((read.requester.origin, read.call))
         {
-            let (id, time_left) = (
-                HistoryRead::new_id(self.shard, &mut self.rng),
-                read.deadline - cx.now,
-            );
+            let (id, time_left) = (rand::Rng::random(&mut self.rng), read.deadline - cx.now);
             self.on_disk.insert(id, (read, on_disk));
             let read = HistoryRead {
                 shard: self.shard,

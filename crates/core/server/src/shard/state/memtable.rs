@@ -60,7 +60,8 @@ impl Memtable {
             .map(|checkpoint| (checkpoint.flushes, checkpoint.session_snapshot.clone()))
             .unwrap_or_default();
         // Shards with the same traffic would otherwise all write their segments at the same moment.
-        let stagger = flush_bytes / 64 * (usize::from(shard.0) * 7 % 16);
+        let stagger = flush_bytes / 64
+            * ((usize::from(shard.prefix().0) + shard.serial() as usize % 16) * 7 % 16);
         Self {
             flush_at_bytes: flush_bytes - stagger,
             entries: VecDeque::new(),

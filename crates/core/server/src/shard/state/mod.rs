@@ -17,6 +17,7 @@ mod run;
 pub mod session;
 pub mod session_snapshot;
 mod snapshot_encoding;
+pub mod stage;
 mod table;
 pub mod timeline;
 
@@ -42,14 +43,16 @@ pub(crate) use self::{
     ledger::{Command, KeyStep, Ledger},
     memtable::Memtable,
     run::Run,
+    stage::Stage,
 };
 use crate::{Gap, encoding};
 
 /// It covers the session snapshot too.
-const CHECKPOINT_VERSION: u8 = 12;
+const CHECKPOINT_VERSION: u8 = 13;
 
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Serialize, Deserialize)]
 pub(crate) struct State {
+    pub stage: Stage,
     pub ledger: Ledger,
     /// The time of the latest entry.
     pub time: GroupTime,
@@ -68,6 +71,19 @@ pub(crate) struct Effects {
 }
 
 impl State {
+    /// Before the first entry.
+    pub fn new(shard: ShardId) -> Self {
+        Self {
+            stage: Stage::first_of(shard),
+            ledger: Ledger::default(),
+            time: GroupTime::default(),
+            reports: 0,
+            timeline: Timeline::default(),
+            manifest: Arc::default(),
+            calendar: Calendar::default(),
+        }
+    }
+
     /// Returns the entry as it is to be kept, and what else it calls for.
     pub fn apply(&mut self, entry: &Bytes) -> (Bytes, Effects) {
         let entry = decompress(entry).expect("a log entry is unreadable; upgrade this server");

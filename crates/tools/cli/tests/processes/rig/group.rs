@@ -69,7 +69,7 @@ impl Group {
     /// those reports back.
     pub fn under_load(&self, change: impl FnOnce(ShardId)) {
         let (mut van, router) = (self.enroll("van"), self.router());
-        let shard = van.vehicle.session().shard();
+        let shard = van.vehicle.session().prefix().root();
         van.report(router);
         thread::scope(|scope| {
             // Dropped when `change` returns or panics.

@@ -1,0 +1,108 @@
+//! The tree of shards under each prefix, and how to find a session in it.
+//!
+//! The directory only routes. What a shard holds, and whether it takes reports, is decided by its own log. So a
+//! tree that is stale or forged can cost time, but never lets two shards accept one session.
+
+use serde::{Deserialize, Serialize};
+use wire::{Prefix, SessionId, ShardId};
+
+use crate::{Bucket, Layout, Placement, SiteId};
+
+/// What the directory says of one shard.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Shard {
+    pub placement: Placement,
+    pub bucket: Bucket,
+    /// `None` for a root.
+    pub parent: Option<ShardId>,
+    /// In the order of [`Bucket::halves`], from the moment that they are listed.
+    pub children: Option<[ShardId; 2]>,
+    pub phase: Phase,
+}
+
+/// How far a shard has got, as far as the control group has heard. A root begins at `Open`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Phase {
+    /// Its log is being started. It never moves, and may yet be dropped.
+    Pending,
+    /// Its log runs, and its parent is to close. There is no way back.
+    Ready,
+    /// It has its sessions, and takes their reports.
+    Open,
+    /// Its children have its sessions. It keeps the history that it made.
+    Closed,
+}
+
+impl Shard {
+    pub fn root(prefix: Prefix, placement: Placement) -> Self {
+        Self {
+            placement,
+            bucket: Bucket::whole(prefix),
+            parent: None,
+            children: None,
+            phase: Phase::Open,
+        }
+    }
+}
+
+impl Layout {
+    /// Every shard that is listed, in any phase. Parents come before their children.
+    pub fn shard_ids(&self) -> impl Iterator<Item = ShardId> {
+        self.shards.keys().copied()
+    }
+
+    /// One for each prefix, open or closed.
+    pub fn roots(&self) -> impl Iterator<Item = ShardId> {
+        self.shard_ids().take_while(|shard| shard.is_root())
+    }
+
+    /// The shards to which [`Self::shard_of`] leads. Between them they have each session once.
+    /// Some may be `Ready`, and about to open.
+    pub fn open_shards(&self) -> impl Iterator<Item = ShardId> {
+        let is_closed = |id| self.phase(id) == Some(Phase::Closed);
+        self.shards
+            .iter()
+            .filter(move |(_, it)| it.phase != Phase::Closed && it.parent.is_none_or(is_closed))
+            .map(|(&id, _)| id)
+    }
+
+    pub fn phase(&self, shard: ShardId) -> Option<Phase> {
+        self.shards.get(&shard).map(|it| it.phase)
+    }
+
+    /// Where to send a session's reports. `None` if its prefix has no shard.
+    pub fn shard_of(&self, session: SessionId) -> Option<ShardId> {
+        self.shard_of_given(session, |_| false)
+    }
+
+    /// Likewise, for a caller who may have heard that a shard `has_closed` before the control group did.
+    pub fn shard_of_given(
+        &self,
+        session: SessionId,
+        has_closed: impl Fn(ShardId) -> bool,
+    ) -> Option<ShardId> {
+        let mut id = session.prefix().root();
+        let mut shard = self.shards.get(&id).filter(|_| id.is_root())?;
+        while let Some(children) = shard.children
+            && (shard.phase == Phase::Closed || has_closed(id))
+        {
+            id = children[shard.bucket.half_of(session)];
+            shard = self.shards.get(&id)?;
+        }
+        Some(id)
+    }
+
+    /// `shard`, its parent, and so on up to its root.
+    pub fn ancestry(&self, shard: ShardId) -> impl Iterator<Item = ShardId> {
+        std::iter::successors(Some(shard), |id| self.shards.get(id)?.parent)
+    }
+
+    /// The roots whose home is nearest to `site`. A vehicle based there is best enrolled under one of their prefixes.
+    pub fn roots_near(&self, site: SiteId) -> Vec<ShardId> {
+        let remoteness = |root| self.remoteness(site, self.shards[&root].placement.home);
+        let least = self.roots().map(remoteness).min();
+        let near = self.roots().filter(|&root| Some(remoteness(root)) == least);
+        near.collect()
+    }
+}
