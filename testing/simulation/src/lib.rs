@@ -29,6 +29,7 @@ mod theft;
 mod threads;
 mod uplink;
 mod verdicts;
+mod workers;
 mod world;
 mod written;
 

@@ -18,6 +18,7 @@ mod inbox;
 mod mesh;
 mod pacer;
 mod process;
+mod receivers;
 mod service;
 mod signals;
 #[cfg(test)]
