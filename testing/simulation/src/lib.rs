@@ -29,7 +29,6 @@ mod theft;
 mod threads;
 mod uplink;
 mod verdicts;
-mod workers;
 mod world;
 mod written;
 

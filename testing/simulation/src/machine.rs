@@ -20,7 +20,6 @@ use crate::{
     fleet,
     threads::Pid,
     uplink::Uplink,
-    workers::Workers,
     world::FOUNDED,
 };
 
@@ -71,7 +70,6 @@ pub(crate) struct Process {
     pub opened: Opened,
     out: Outbox,
     socket: Socket,
-    workers: Workers,
     /// Added to true time, so that no two monotonic clocks agree.
     pub uptime_offset: Duration,
     /// What has arrived during a pause.
@@ -145,10 +143,8 @@ impl World {
         let (now, uptime_offset) = (self.event_queue.now, ms(self.rng.random_range(0..1 << 32)));
         let machine = self.machines.get_mut(&me).expect("it is a machine");
         saved.add_proofs(&machine.proofs);
-        let mut server = Server::start(setup, saved, now + uptime_offset);
         machine.process = Some(Process {
-            workers: Workers::start(&mut server, self.shape.receiver_threads),
-            server,
+            server: Server::start(setup, saved, now + uptime_offset),
             pid,
             opened,
             out: Outbox::default(),
@@ -199,9 +195,6 @@ impl World {
             Input::Closed(peer) => server.on_connection_closed(now, peer),
             Input::Datagram(path, datagram) if let Some(capacity) = *capacity => {
                 process.socket.push(path, datagram, capacity, true_now);
-            }
-            Input::Datagram(path, datagram) if !server.reads_socket() => {
-                process.workers.push(path, datagram)
             }
             Input::Datagram(path, datagram) => {
                 server.on_datagram(now, path, &datagram, out);
@@ -265,31 +258,21 @@ impl World {
             now + process.uptime_offset,
             process.socket.longest_wait(now),
         );
-        let Process {
-            server,
-            workers,
-            socket,
-            out,
-            ..
-        } = process;
-        let local_now = now + process.uptime_offset;
-        socket
-            .read(machine.capacity)
-            .for_each(|(path, datagram)| workers.push(path, datagram));
-        for path in workers.before_turn(local_now, server, out) {
+        for (path, datagram) in process.socket.read(machine.capacity) {
+            process.server.on_datagram(
+                now + process.uptime_offset,
+                path,
+                &datagram,
+                &mut process.out,
+            );
             fleet::delivery_of(path)
                 .into_iter()
-                .for_each(|it| self.promises.tried(it, server));
+                .for_each(|it| self.promises.tried(it, &process.server));
         }
-        let due = server.end_turn(local_now, wall, out);
-        for path in workers.after_turn(local_now, out, &mut self.rng) {
-            fleet::delivery_of(path)
-                .into_iter()
-                .for_each(|it| self.promises.tried(it, server));
-        }
-        let due = due
-            .min(workers.next_turn(local_now))
-            .saturating_sub(process.uptime_offset);
+        let due = process
+            .server
+            .end_turn(now + process.uptime_offset, wall, &mut process.out)
+            - process.uptime_offset;
         let work = process
             .socket
             .pay(process.server.counters(), machine.capacity);

@@ -94,7 +94,6 @@ pub fn storm(seed: u64, trace: Trace) -> Tally {
         (seed % 4 == 3).then(|| Duration::from_secs([3, 10, 30][(seed / 4 % 3) as usize]));
     let shape = Shape {
         retention,
-        receiver_threads: [0, 1, 3][(seed % 3) as usize],
         ..random_shape(&mut rng, trace)
     };
     let mut world = World::new(seed, shape.clone());
@@ -194,7 +193,6 @@ fn random_shape(rng: &mut ChaCha8Rng, trace: Trace) -> Shape {
         retention: None,
         replace_after: Duration::from_secs(pick(rng, &[6, 60])),
         turn: ms(pick(rng, &[1, 2, 10])),
-        receiver_threads: 0,
         longest_sync_ms: pick(rng, &[1, 5, 60]),
         delay_a_site: ms(pick(rng, &[0, 3, 12])),
         far_site_delay: Duration::ZERO,

@@ -57,8 +57,6 @@ pub struct Shape {
     /// How often vehicles report. They take these in turn.
     pub periods_ms: &'static [u64],
     pub turn: Duration,
-    /// Of each server.
-    pub receiver_threads: usize,
     pub longest_sync_ms: u64,
     /// One way, between neighbouring sites.
     pub delay_a_site: Duration,
@@ -101,7 +99,6 @@ impl Shape {
             replace_after: Duration::from_secs(60),
             periods_ms: Self::MIXED_PERIODS_MS,
             turn: ms(2),
-            receiver_threads: 0,
             longest_sync_ms: 3,
             delay_a_site: ms(3),
             far_site_delay: Duration::ZERO,
@@ -498,11 +495,6 @@ impl World {
             .flat_map(|machine| &machine.process)
             .map(|process| counter(process.server.counters()))
             .sum()
-    }
-
-    pub fn servers_with_threads_reading(&self) -> usize {
-        let processes = self.machines.values().flat_map(|machine| &machine.process);
-        processes.filter(|it| !it.server.reads_socket()).count()
     }
 
     /// How often a server has left because its disk failed.

@@ -230,14 +230,6 @@ impl BatchTimer {
     }
 }
 
-/// How long after this group time, counted from 1970, the busiest servers next forward.
-pub(crate) fn until_busiest_forward(time: Duration) -> Duration {
-    let every = INTERVALS_BY_LOAD[INTERVALS_BY_LOAD.len() - 1]
-        .1
-        .forward_near;
-    every - Duration::from_nanos((time.as_nanos() % every.as_nanos()) as u64)
-}
-
 /// The next moment that is `offset` past a whole number of `every`, in group time.
 fn next(every: Duration, offset: Duration, cx: &Context) -> Duration {
     let time = cx.stamp().map_or(cx.now, |stamp| stamp.since_1970());

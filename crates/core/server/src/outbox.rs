@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use directory::{Directory, ServerId};
 
-use crate::{Answer, Handshake, Job, LogBatch, Proofs, Refusal, Replies, RequestId, ToWorker};
+use crate::{Answer, Handshake, Job, LogBatch, Proofs, Refusal, Replies, RequestId};
 
 /// The caller empties it after each turn, and keeps it for its buffers.
 #[derive(Default)]
@@ -21,8 +21,6 @@ pub struct Outbox {
     /// Curve arithmetic, to be done off the loop. The server bounds how many are out, so each must
     /// be [worked](Handshake::work) and [returned](crate::Server::on_handshake).
     pub handshakes: Vec<Handshake>,
-    /// Each must reach the [`Worker`](crate::Worker) of that index, and in this order.
-    pub to_workers: Vec<(usize, ToWorker)>,
     /// Every request gets exactly one, within a few seconds.
     pub answers: Vec<(RequestId, Result<Answer, Refusal>)>,
     /// Set on the first turn, and whenever the directory changes.

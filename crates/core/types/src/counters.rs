@@ -78,24 +78,6 @@ pub enum Dropped {
     InvalidDirectory,
 }
 
-impl std::ops::AddAssign for Counters {
-    fn add_assign(&mut self, other: Self) {
-        self.datagrams += other.datagrams;
-        self.acks += other.acks;
-        self.reports_saved += other.reports_saved;
-        self.handshakes += other.handshakes;
-        self.frames_sent += other.frames_sent;
-        self.frame_bytes_sent += other.frame_bytes_sent;
-        self.entries_proposed += other.entries_proposed;
-        for (reason, count) in other.dropped {
-            *self.dropped.entry(reason).or_default() += count;
-        }
-        self.latencies.ack += other.latencies.ack;
-        self.latencies.commit += other.latencies.commit;
-        self.latencies.sync += other.latencies.sync;
-    }
-}
-
 impl Counters {
     /// Counts one more input as dropped.
     pub fn count(&mut self, reason: Dropped) {

@@ -57,15 +57,6 @@ impl Histogram {
     }
 }
 
-impl std::ops::AddAssign for Histogram {
-    fn add_assign(&mut self, other: Self) {
-        for (ours, theirs) in self.counts.iter_mut().zip(other.counts) {
-            *ours += theirs;
-        }
-        self.sum_us += other.sum_us;
-    }
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;

@@ -41,16 +41,6 @@ impl AckSealer {
         self.unused.end - self.unused.start
     }
 
-    /// Moves `count` nonces, or all that are left, to a sealer for another thread.
-    pub fn split_off(&mut self, count: u32) -> Self {
-        let end = self.unused.end;
-        self.unused.end -= count.min(self.remaining());
-        Self {
-            range: self.range,
-            unused: self.unused.end..end,
-        }
-    }
-
     /// Answers a packet that carried this many `reports`, under its epoch's ack key.
     pub fn seal(&mut self, key: &Secret, ack: &Ack, reports: u8) -> Result<Reply, NoncesSpent> {
         let counter = self.unused.next().ok_or(NoncesSpent)?;
@@ -71,24 +61,6 @@ mod tests {
     use wire::Outcome;
 
     use super::*;
-
-    #[test]
-    fn sealers_that_are_split_off_share_no_nonce() {
-        let range = NonceRange {
-            shard: ShardId(1),
-            grant: 1,
-        };
-        let mut first = AckSealer {
-            range,
-            unused: 10..20,
-        };
-        let [second, third, fourth] = [6; 3].map(|count| first.split_off(count));
-
-        assert_eq!(
-            [first, second, third, fourth].map(|sealer| sealer.unused),
-            [10..10, 14..20, 10..14, 10..10]
-        );
-    }
 
     #[test]
     fn a_spent_range_seals_nothing_rather_than_wrap() {

@@ -60,10 +60,6 @@ pub struct Tuning {
     /// this only limits wake-ups, and a report may wait this long at every hop.
     pub turn_ms: u64,
     pub handshake_threads: usize,
-    /// Threads that open and answer datagrams in a surge, and otherwise sleep. With 0, the loop does it all.
-    pub receiver_threads: usize,
-    /// The rate of datagrams that wakes them. The default is about a third of what the loop can take alone.
-    pub receiver_threads_above_per_s: u32,
     /// The most that this server copies to rebuild replicas.
     pub repair_mib_per_s: u64,
     /// How long a server may stay away before its replicas are rebuilt elsewhere.
@@ -78,8 +74,6 @@ impl Default for Tuning {
         Self {
             turn_ms: 2,
             handshake_threads: 2,
-            receiver_threads: 3,
-            receiver_threads_above_per_s: 100_000,
             repair_mib_per_s: 64,
             replace_after_s: 300,
             capacity_mib: None,
@@ -141,8 +135,6 @@ impl Config {
         let Tuning {
             turn_ms,
             handshake_threads,
-            receiver_threads,
-            receiver_threads_above_per_s: _,
             repair_mib_per_s,
             replace_after_s,
             capacity_mib,
@@ -155,10 +147,6 @@ impl Config {
             (
                 (1..=64).contains(&handshake_threads),
                 "set tuning.handshake_threads between 1 and 64",
-            ),
-            (
-                receiver_threads <= 7,
-                "set tuning.receiver_threads to 7 or less; more would only wait for the loop",
             ),
             (
                 repair_mib_per_s > 0,

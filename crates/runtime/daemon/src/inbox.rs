@@ -1,7 +1,7 @@
 //! How other threads reach the loop.
 //!
 //! The queue needs no bound of its own: each input answers something that the server asked for, and
-//! it bounds those, or is an API call, which holds a permit, or is from a receiver thread, which bounds its own.
+//! it bounds those, or is an API call, which holds a permit.
 
 use std::sync::{
     Arc,
@@ -9,16 +9,14 @@ use std::sync::{
     mpsc,
 };
 
-use api::SocketCounters;
 use mio::Waker;
-use server::{FromWorker, WorkedHandshake};
+use server::WorkedHandshake;
 
 use crate::http::Call;
 
 pub enum Input {
     Storage(storage::Event),
     Handshakes(Vec<WorkedHandshake>),
-    Worker(usize, Box<FromWorker>, SocketCounters),
     Call(Box<Call>),
     Stop,
 }

@@ -18,7 +18,6 @@ mod inbox;
 mod mesh;
 mod pacer;
 mod process;
-mod receivers;
 mod service;
 mod signals;
 #[cfg(test)]

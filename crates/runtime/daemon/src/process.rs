@@ -172,7 +172,7 @@ impl Process {
                     Input::Stop => return Ok(AfterOutage::Exit),
                     Input::Call(call) => call.turn_away(failure),
                     // These were for the service that has ended.
-                    Input::Storage(_) | Input::Handshakes(_) | Input::Worker(..) => {}
+                    Input::Storage(_) | Input::Handshakes(_) => {}
                 }
             }
             if is_over {

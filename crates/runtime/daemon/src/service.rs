@@ -18,7 +18,6 @@ use crate::{
     mesh::{self, Members, Mesh, copies},
     pacer::NextTurn,
     process::{INBOX, Process, VEHICLES},
-    receivers::Receivers,
 };
 
 /// How long a stopping server gets to hand its leaderships over.
@@ -40,7 +39,6 @@ pub struct Service<'p> {
     // Dropped before the storage, so that peers hear at once, and no copy keeps it waiting.
     mesh: Mesh,
     workers: Workers,
-    receivers: Receivers,
     storage: Storage,
 
     /// And the directory that the list was read from.
@@ -99,15 +97,7 @@ impl<'p> Service<'p> {
             seed: rand::rngs::OsRng.unwrap_err().random(),
             replace_after: Duration::from_secs(tuning.replace_after_s),
         };
-        let mut server = Server::start(setup, saved, clock::now());
-        let receivers = Receivers::start(
-            server.add_workers(
-                tuning.receiver_threads,
-                tuning.receiver_threads_above_per_s.into(),
-            ),
-            &process.vehicles,
-            &process.inbox.sender(),
-        )?;
+        let server = Server::start(setup, saved, clock::now());
         Ok(Self {
             process,
             revoked: (
@@ -117,7 +107,6 @@ impl<'p> Service<'p> {
             server,
             mesh,
             workers,
-            receivers,
             storage,
             out: Outbox::default(),
             inputs: Vec::new(),
@@ -151,11 +140,7 @@ impl<'p> Service<'p> {
             let Process {
                 pacer, vehicles, ..
             } = self.process;
-            if has_ended || self.server.reads_socket() {
-                vehicles.doze(doze_until, clock::now(), pacer.registry(), VEHICLES)?;
-            } else {
-                vehicles.stop_reading(pacer.registry())?;
-            }
+            vehicles.doze(doze_until, clock::now(), pacer.registry(), VEHICLES)?;
             if has_ended {
                 return Ok(match self.failure.filter(|_| self.stop_by.is_none()) {
                     Some(failure) => Ended::DiskFailed(failure, Box::new(self.storage)),
@@ -224,10 +209,6 @@ impl<'p> Service<'p> {
                     for worked in batch {
                         self.server.on_handshake(now, worked);
                     }
-                }
-                Input::Worker(worker, message, counters) => {
-                    self.process.vehicles.add_counters(counters);
-                    self.server.on_worker(now, worker, *message, &mut self.out);
                 }
                 Input::Call(call) => self.on_call(*call, now),
                 Input::Stop if self.stop_by.is_none() => {
@@ -322,7 +303,6 @@ impl<'p> Service<'p> {
             log,
             jobs,
             handshakes,
-            to_workers,
             answers,
             directory,
         } = &mut self.out;
@@ -335,14 +315,15 @@ impl<'p> Service<'p> {
             self.storage.write(batch);
         }
 
-        for (worker, message) in to_workers.drain(..) {
-            self.receivers.send(worker, message);
-        }
         for (to, frame) in frames.drain(..) {
             self.mesh.send(to, frame.into(), now);
         }
         self.mesh.flush(now);
-        self.process.vehicles.send(replies);
+        for (path, datagram) in replies.iter() {
+            self.process.vehicles.reply(path, datagram);
+        }
+        replies.clear();
+        self.process.vehicles.flush();
 
         for job in jobs.drain(..) {
             self.storage.submit(job);

@@ -8,7 +8,7 @@ use std::{
 
 use api::SocketCounters;
 use mio::{Interest, Registry, Token};
-use server::{Replies, ReturnPath};
+use server::ReturnPath;
 use udp::{
     Incoming, Outgoing,
     proxy::{self, Header, Message},
@@ -50,17 +50,7 @@ impl VehicleSocket {
             gso: routers.is_some(),
             ..udp::Options::default()
         };
-        let routers =
-            routers.map(|routers| routers.addresses.iter().map(IpAddr::to_canonical).collect());
-        Self::new(udp::Socket::bind(address, options)?, routers)
-    }
-
-    /// Another handle to the same socket, for another thread.
-    pub fn try_clone(&self) -> io::Result<Self> {
-        Self::new(self.socket.try_clone()?, self.routers.clone())
-    }
-
-    fn new(socket: udp::Socket, routers: Option<Vec<IpAddr>>) -> io::Result<Self> {
+        let socket = udp::Socket::bind(address, options)?;
         Ok(Self {
             dozes_until: None,
             doze_limit: socket.receive_buffer_bytes()? / BUFFER_BYTES_A_DATAGRAM,
@@ -68,7 +58,8 @@ impl VehicleSocket {
             arrivals: 0,
             is_flooded: false,
             socket,
-            routers,
+            routers: routers
+                .map(|routers| routers.addresses.iter().map(IpAddr::to_canonical).collect()),
             incoming: Incoming::new(SLOT_BYTES),
             outgoing: Outgoing::default(),
             readable: false,
@@ -103,15 +94,6 @@ impl VehicleSocket {
         }
     }
 
-    /// Leaves the socket to other threads, until the next [`Self::doze`].
-    pub fn stop_reading(&mut self, registry: &Registry) -> io::Result<()> {
-        self.readable = false;
-        match self.dozes_until.replace(Duration::MAX) {
-            None => registry.deregister(&mut self.socket),
-            Some(_) => Ok(()),
-        }
-    }
-
     pub fn note_readable(&mut self) {
         self.readable = true;
     }
@@ -123,14 +105,6 @@ impl VehicleSocket {
 
     pub fn counters(&self) -> SocketCounters {
         self.counters
-    }
-
-    pub fn take_counters(&mut self) -> SocketCounters {
-        mem::take(&mut self.counters)
-    }
-
-    pub fn add_counters(&mut self, counters: SocketCounters) {
-        self.counters += counters;
     }
 
     /// Delivers vehicles' datagrams, each with a time no earlier than its arrival, and answers probes.
@@ -223,15 +197,6 @@ impl VehicleSocket {
                 self.outgoing.push(vehicle, from, &[datagram]);
             }
         }
-    }
-
-    /// Sends and empties `replies`, with any answers to probes.
-    pub fn send(&mut self, replies: &mut Replies) {
-        for (path, datagram) in replies.iter() {
-            self.reply(path, datagram);
-        }
-        replies.clear();
-        self.flush();
     }
 
     pub fn flush(&mut self) {

@@ -112,14 +112,6 @@ impl Socket {
         })
     }
 
-    /// Another handle to the same socket, for another thread. Each datagram goes to only one of them.
-    pub fn try_clone(&self) -> io::Result<Self> {
-        Ok(Self {
-            inner: self.inner.try_clone()?,
-            ..*self
-        })
-    }
-
     pub fn local_addr(&self) -> SocketAddr {
         self.address
     }

@@ -45,16 +45,6 @@ pub struct SocketCounters {
     pub bad_proxy_header: u64,
 }
 
-impl std::ops::AddAssign for SocketCounters {
-    fn add_assign(&mut self, other: Self) {
-        self.replies_sent += other.replies_sent;
-        self.replies_dropped += other.replies_dropped;
-        self.probes += other.probes;
-        self.not_from_router += other.not_from_router;
-        self.bad_proxy_header += other.bad_proxy_header;
-    }
-}
-
 /// Frames between servers. Bytes include length prefixes, but not TLS or file copies.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PeerCounters {

@@ -28,7 +28,6 @@ const MAX_CREDIT: i32 = 256;
 
 pub(crate) struct Shedder {
     waited: Duration,
-    is_full: bool,
     classifier: Classifier,
     /// By class. None can use another's credit, so none is starved.
     lanes: [Lane; 3],
@@ -61,7 +60,6 @@ impl Default for Shedder {
         });
         Self {
             waited: Duration::ZERO,
-            is_full: false,
             classifier: Classifier::default(),
             lanes,
         }
@@ -78,15 +76,6 @@ impl Shedder {
                 lane.overloaded_until = now + OVERLOAD_LINGERS;
             }
         }
-    }
-
-    pub fn input_delay(&self) -> Duration {
-        self.waited
-    }
-
-    /// While the queue that admitted packets join is full, all are refused.
-    pub fn set_full(&mut self, is_full: bool) {
-        self.is_full = is_full;
     }
 
     /// Takes a packet that has come straight from its vehicle, or says how long that should wait.
@@ -106,9 +95,6 @@ impl Shedder {
 
     /// The same for one whose class is known.
     pub fn admit(&mut self, class: Class, reports: usize, now: Duration) -> Result<(), Duration> {
-        if self.is_full {
-            return Err(self.lanes[class as usize].waitlist.join(now));
-        }
         if self.is_behind(now) {
             self.lanes
                 .iter_mut()

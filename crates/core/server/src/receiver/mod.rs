@@ -10,7 +10,6 @@ mod greeter;
 mod interface;
 mod pending;
 mod unanswered;
-mod worker;
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -26,8 +25,6 @@ use rand::SeedableRng;
 use rand_chacha::ChaCha12Rng;
 use unanswered::Unanswered;
 use wire::{Buffer, Datagram, Fingerprint, Hello, Malformed, Reply, SealedPacket, ShardId};
-pub(crate) use worker::{Command, Lease};
-pub use worker::{FromWorker, ToWorker, Worker};
 
 use crate::{
     Counters, Dropped, ReturnPath, encoding,
@@ -86,16 +83,6 @@ impl Receiver {
     /// Abandons what is left of the last sealer's.
     pub fn use_nonces(&mut self, sealer: AckSealer) {
         self.sealer = Some(sealer);
-    }
-
-    /// Gives up some of its nonces. `None` until it has been given any.
-    pub fn split_off_nonces(&mut self, count: u32) -> Option<AckSealer> {
-        Some(self.sealer.as_mut()?.split_off(count))
-    }
-
-    /// Whether it has forgotten every packet that it took.
-    pub fn is_idle(&self) -> bool {
-        self.pending.next_id() == self.pending.first_id
     }
 
     /// `None` until it has been given any.

@@ -19,7 +19,7 @@ use self::{frame::PeerOutbox, leaders::Leaders, relays::Relays};
 use crate::{
     context::Context,
     messages::{
-        Call, Forwarded, Message, Origin, PeerRequest, PeerResponse, Relayed, Reply, RequestBody,
+        Call, Forwarded, Message, PeerRequest, PeerResponse, Relayed, Reply, RequestBody,
         Requester, ResponseBody,
     },
 };
@@ -52,12 +52,8 @@ impl Rpc {
 
     /// Sends `body` towards `log`'s leader. It may be lost, and nothing here sends it again.
     pub fn request(&mut self, cx: &Context, log: LogId, body: RequestBody) {
-        self.request_for(cx, cx.origin(), log, body);
-    }
-
-    /// The same, on behalf of one of this process's workers.
-    pub fn request_for(&mut self, cx: &Context, origin: Origin, log: LogId, body: RequestBody) {
         if let Some(to) = self.route(cx, log) {
+            let origin = cx.origin();
             self.send(to, Message::Request(PeerRequest { log, origin, body }));
         }
     }

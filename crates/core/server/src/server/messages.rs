@@ -86,10 +86,7 @@ impl Server {
         let wall = self.wall_clock();
         match message {
             Message::Request(request) => self.on_peer_request(from, request, out),
-            Message::Response(response)
-                if response.origin == self.cx.origin()
-                    || self.ingress.worker_at(response.origin, &self.cx).is_some() =>
-            {
+            Message::Response(response) if response.origin == self.cx.origin() => {
                 self.on_peer_response(from, response, out)
             }
             Message::Response(response) if response.origin.server != self.cx.me => {
@@ -210,7 +207,7 @@ impl Server {
     }
 
     fn on_peer_response(&mut self, from: ServerId, response: PeerResponse, out: &mut Outbox) {
-        let (log, origin, leader) = (response.log, response.origin, response.leader);
+        let (log, leader) = (response.log, response.leader);
         match response.body {
             // They will be sent again as soon as there is a leader, which is sooner than vehicles would.
             ResponseBody::Verdicts { .. }
@@ -218,7 +215,7 @@ impl Server {
             ResponseBody::Verdicts { key_step, verdicts } => {
                 let counters = &mut self.load.counters;
                 self.ingress
-                    .on_verdicts(origin, verdicts, key_step, &self.cx, counters, out)
+                    .on_verdicts(verdicts, key_step, &self.cx, counters, out)
             }
             ResponseBody::Reply { id, reply } => self.on_reply(log, id, reply, out),
         }

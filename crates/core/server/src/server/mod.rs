@@ -21,8 +21,8 @@ use rand_chacha::ChaCha12Rng;
 use wire::Secret;
 
 use crate::{
-    FromWorker, Job, LogChange, Outbox, Proofs, Request, RequestId, ReturnPath, Saved,
-    SavedDirectory, SavedReplica, WorkedHandshake, Worker,
+    Job, LogChange, Outbox, Proofs, Request, RequestId, ReturnPath, Saved, SavedDirectory,
+    SavedReplica, WorkedHandshake,
     batching::BatchTimer,
     context::{Context, Gossip},
     health::HealthMonitor,
@@ -132,36 +132,6 @@ impl Server {
         }
         server.rpc.refresh_header(&server.cx);
         server
-    }
-
-    /// Makes receivers for other threads to run, which take the socket over while datagrams come faster than
-    /// `wake_above_per_s`. Call it once at most.
-    pub fn add_workers(&mut self, count: usize, wake_above_per_s: u64) -> Vec<Worker> {
-        self.ingress
-            .add_workers(count, wake_above_per_s, &self.cx, &mut self.rng)
-    }
-
-    /// False while its workers do.
-    pub fn reads_socket(&self) -> bool {
-        self.ingress.reads_socket()
-    }
-
-    pub fn on_worker(
-        &mut self,
-        now: Duration,
-        worker: usize,
-        message: FromWorker,
-        out: &mut Outbox,
-    ) {
-        self.cx.now = now;
-        self.ingress.on_worker(
-            worker,
-            message,
-            &self.cx,
-            &mut self.rpc,
-            &mut self.load.counters,
-            out,
-        );
     }
 
     pub fn on_datagram(

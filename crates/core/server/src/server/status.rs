@@ -98,12 +98,7 @@ impl Server {
             can_use_archive: self.can_use_archive,
             slow: self.slowness(),
             shedding_queries_ms: self.requests.has_shed_queries_for(self.cx.now).as_millis() as u64,
-            shedding_ms: self
-                .load
-                .shedder
-                .has_shed_for(self.cx.now)
-                .max(self.ingress.workers_have_shed_for(self.cx.now))
-                .as_millis() as u64,
+            shedding_ms: self.load.shedder.has_shed_for(self.cx.now).as_millis() as u64,
             saved_series: self.saved_series,
             fetching: fetching.collect(),
             wall_clock,

@@ -6,7 +6,7 @@ use directory::LogId;
 use replication::Replica;
 
 use super::Server;
-use crate::{Health, Job, LogBatch, LogChange, Outbox, raft_group::RaftGroup, shard::Shard};
+use crate::{Job, LogBatch, LogChange, Outbox, raft_group::RaftGroup, shard::Shard};
 
 impl Server {
     /// Finishes the turn, and returns when the next is due if nothing arrives first. `wall` is the
@@ -40,10 +40,6 @@ impl Server {
         // Verdicts for our own receiver go out in this turn.
         self.handle_messages_to_self(out);
 
-        let is_healthy = self.health() == Health::Healthy;
-        let is_isolated = self.health_monitor.isolation.is_isolated();
-        self.ingress
-            .end_turn(is_healthy, is_isolated, &self.cx, &self.load, out);
         self.update_proofs(out);
         self.requests.add_to(&mut self.load.counters);
 

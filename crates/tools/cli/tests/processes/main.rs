@@ -31,7 +31,6 @@ mod narrow_path;
 mod operators;
 mod outages;
 mod quota;
-mod receiver_threads;
 mod restarts;
 mod rig;
 mod roots;
