@@ -6,10 +6,12 @@
 //!
 //! Sessions share slots, and anyone can replay a packet. Either can only change who waits during an overload.
 
-use std::time::Duration;
+use std::{mem, time::Duration};
 
 use serde::{Deserialize, Serialize};
 use wire::{MAX_DATAGRAM_BYTES, SessionId};
+
+use crate::prefetch::prefetch;
 
 /// A byte each. A server that has more vehicles than this ranks them less sharply.
 const SLOTS: usize = 1 << 18;
@@ -31,6 +33,8 @@ pub(crate) enum Class {
 
 pub(super) struct Classifier {
     allowances: Box<[u8]>,
+    /// A slot, and what the last packet earned for it. It is added at the next, by when the slot is in the cache.
+    earned: (usize, u8),
     halved_at: Duration,
 }
 
@@ -38,6 +42,7 @@ impl Default for Classifier {
     fn default() -> Self {
         Self {
             allowances: vec![0; SLOTS].into(),
+            earned: (0, 0),
             halved_at: Duration::ZERO,
         }
     }
@@ -47,7 +52,7 @@ impl Classifier {
     pub fn class_of(&self, session: SessionId, reports: u8, bytes: usize) -> Class {
         if reports <= MAX_REPORTS_IN_STEP {
             Class::Fresh
-        } else if reports <= self.allowances[slot(session)] {
+        } else if reports <= self.allowance(slot(session)) {
             Class::CatchingUp
         } else if bytes <= MAX_DATAGRAM_BYTES / 2 {
             Class::Fresh
@@ -58,14 +63,18 @@ impl Classifier {
 
     /// Takes note of a packet, and of what became of it.
     pub fn record(&mut self, session: SessionId, class: Class, reports: u8, was_admitted: bool) {
+        self.add_earned();
+        if class == Class::Fresh && reports <= MAX_REPORTS_IN_STEP && was_admitted {
+            self.earned = (slot(session), reports);
+            return prefetch(&self.allowances[slot(session)..][..1]);
+        }
         let allowance = &mut self.allowances[slot(session)];
         *allowance = match class {
             Class::Backlog => return,
             // It may be the end of a backlog, which must not promote the rest.
             Class::Fresh if reports > MAX_REPORTS_IN_STEP => return,
             _ if !was_admitted => allowance.saturating_add(ALLOWANCE_FOR_A_REFUSAL),
-            Class::Fresh => allowance.saturating_add(reports),
-            Class::CatchingUp => allowance.saturating_sub(reports),
+            _ => allowance.saturating_sub(reports),
         };
     }
 
@@ -73,8 +82,23 @@ impl Classifier {
     pub fn fade(&mut self, now: Duration) {
         if now >= self.halved_at + HALF_LIFE {
             self.halved_at = now;
+            self.add_earned();
             self.allowances.iter_mut().for_each(|it| *it /= 2);
         }
+    }
+
+    fn allowance(&self, slot: usize) -> u8 {
+        let earned = if self.earned.0 == slot {
+            self.earned.1
+        } else {
+            0
+        };
+        self.allowances[slot].saturating_add(earned)
+    }
+
+    fn add_earned(&mut self) {
+        let (slot, earned) = mem::take(&mut self.earned);
+        self.allowances[slot] = self.allowances[slot].saturating_add(earned);
     }
 }
 

@@ -108,7 +108,8 @@ impl Shard {
                 .leader
                 .as_ref()
                 .filter(|it| replica.leading() == Some(it.term));
-            index.add(number, &entry, |id| leader?.judged_position(id));
+            let judged = leader.map(Leader::judged_positions);
+            index.add(number, &entry, |id| judged.as_ref()?(id));
         }
         load.bytes_applied += entry.len() as u64;
         load.reports_applied += self.state.reports - reports_before;

@@ -11,6 +11,8 @@ use crate::{prefetch::prefetch, shard::state::session::Session};
 
 /// Enough for a quiet shard. They double as needed, and the bound on what is uncommitted bounds them.
 const MIN_BUCKETS: usize = 64;
+/// With their changes, at most 350 kB. More would not stay in the cache.
+const MAX_PREFETCHED_BUCKETS: usize = 8192;
 
 /// Changes are numbered from 1.
 type Number = u64;
@@ -75,6 +77,16 @@ impl Changes {
     /// For a session that is about to be looked up.
     pub fn prefetch(&self, id: SessionId) {
         prefetch(&self.buckets[self.bucket(id)..][..1]);
+    }
+
+    /// For when an entry's sessions are all about to be looked up. They have left the cache since.
+    pub fn prefetch_all(&self) {
+        let (front, back) = self.queue.as_slices();
+        if self.buckets.len() <= MAX_PREFETCHED_BUCKETS {
+            prefetch(&self.buckets);
+            prefetch(front);
+            prefetch(back);
+        }
     }
 
     /// `None` if it has been released.

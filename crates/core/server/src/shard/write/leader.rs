@@ -585,9 +585,10 @@ impl Leader {
             .unwrap_or_default()
     }
 
-    /// Where the session will stand, if it has changes that have yet to be released.
-    pub fn judged_position(&self, id: SessionId) -> Option<wire::Position> {
-        self.changes.get(id).map(|session| session.position)
+    /// Says where each session will stand, if it has changes that have yet to be released.
+    pub fn judged_positions(&self) -> impl Fn(SessionId) -> Option<wire::Position> {
+        self.changes.prefetch_all();
+        |id| self.changes.get(id).map(|session| session.position)
     }
 
     fn change(&mut self, id: SessionId, session: Session) {
