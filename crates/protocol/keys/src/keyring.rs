@@ -8,6 +8,8 @@
 //! A ticket has no tag of its own. An altered one yields another secret, so the packet's tag fails, and
 //! the ticket is not so much as decrypted until that tag has verified.
 
+use std::{collections::BTreeMap, sync::OnceLock};
+
 use aws_lc_rs::cipher::{
     AES_256, DecryptingKey, DecryptionContext, EncryptingKey, UnboundCipherKey,
 };
@@ -30,8 +32,8 @@ pub struct Keyring {
     secret: GroupSecret,
     seeds: Seeds,
     schedule: Schedule,
-    /// By the seed's number as a ticket gives it.
-    cached: [Option<Box<SeedKeys>>; Ticket::SEED_NUMBERS as usize],
+    /// By the seed's number. Each is derived when first needed, by whichever thread needs it.
+    derived: BTreeMap<u32, OnceLock<Box<SeedKeys>>>,
 }
 
 /// An authentic packet. It may still be a replay.
@@ -79,7 +81,7 @@ impl Keyring {
             secret: secret.clone(),
             seeds: seeds.clone(),
             schedule,
-            cached: Default::default(),
+            derived: seeds.numbers().map(|it| (it, OnceLock::new())).collect(),
         }
     }
 
@@ -96,7 +98,7 @@ impl Keyring {
     /// Decrypts `packet` into `scratch`. The whole period goes into its key, so a replay from 16 periods
     /// ago does not open.
     pub fn open<'b>(
-        &mut self,
+        &self,
         packet: &SealedPacket<'_>,
         now: GroupTime,
         scratch: &'b mut Buffer,
@@ -145,7 +147,7 @@ impl Keyring {
 
     /// A ticket for a session whose shard is on `step`. `None` if this server has no seed for `now`.
     pub fn grant(
-        &mut self,
+        &self,
         session: SessionId,
         generation: Generation,
         position: Position,
@@ -168,19 +170,14 @@ impl Keyring {
         })
     }
 
-    fn keys_of(&mut self, number: u32) -> Result<&SeedKeys, Unopened> {
-        let slot = &mut self.cached[(number % u32::from(Ticket::SEED_NUMBERS)) as usize];
-        if slot.as_ref().is_none_or(|keys| keys.number != number) {
-            let seed = self.seeds.seed(number).ok_or_else(|| {
-                if Some(number) > self.seeds.last() {
-                    Unopened::NotYetKnown
-                } else {
-                    Unopened::Expired
-                }
-            })?;
-            *slot = Some(Box::new(SeedKeys::derive(&self.secret, seed, number)));
+    fn keys_of(&self, number: u32) -> Result<&SeedKeys, Unopened> {
+        match (self.derived.get(&number), self.seeds.seed(number)) {
+            (Some(keys), Some(seed)) => {
+                Ok(keys.get_or_init(|| Box::new(SeedKeys::derive(&self.secret, seed, number))))
+            }
+            _ if Some(number) > self.seeds.last() => Err(Unopened::NotYetKnown),
+            _ => Err(Unopened::Expired),
         }
-        Ok(slot.as_deref().expect("it was just filled"))
     }
 }
 

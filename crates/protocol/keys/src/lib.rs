@@ -20,7 +20,7 @@ mod wall_time;
 mod window;
 
 pub use keyring::{Keyring, Opened, Unopened, steps_behind};
-pub use nonces::{AckSealer, NonceRange, NoncesSpent};
+pub use nonces::{AckSealer, NonceRange, NoncesSpent, UnsealedAck};
 pub use responder::{Refusal, Responder};
 pub use schedule::{GroupTime, Schedule};
 pub use seeds::{GroupSecret, HandshakeSeed, Seeds};

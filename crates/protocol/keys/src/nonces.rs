@@ -41,18 +41,46 @@ impl AckSealer {
         self.unused.end - self.unused.start
     }
 
-    /// Answers a packet that carried this many `reports`, under its epoch's ack key.
-    pub fn seal(&mut self, key: &Secret, ack: &Ack, reports: u8) -> Result<Reply, NoncesSpent> {
+    /// Gives a nonce to the answer to a packet that carried this many `reports`, under its epoch's ack key.
+    pub fn prepare(
+        &mut self,
+        key: &Secret,
+        ack: &Ack,
+        reports: u8,
+    ) -> Result<UnsealedAck, NoncesSpent> {
+        let NonceRange { prefix, grant } = self.range;
         let counter = self.unused.next().ok_or(NoncesSpent)?;
-        Ok(ack.seal(
+        Ok(UnsealedAck {
+            key: key.clone(),
+            ack: *ack,
             reports,
-            key,
-            AckNonce {
-                prefix: self.range.prefix,
-                grant: self.range.grant,
+            nonce: AckNonce {
+                prefix,
+                grant,
                 counter,
             },
-        ))
+        })
+    }
+
+    /// Prepares an ack and seals it at once.
+    pub fn seal(&mut self, key: &Secret, ack: &Ack, reports: u8) -> Result<Reply, NoncesSpent> {
+        self.prepare(key, ack, reports).map(UnsealedAck::seal)
+    }
+}
+
+/// An ack that has been given its nonce, so that any thread can seal it. Neither can be changed or copied.
+#[derive(Debug)]
+pub struct UnsealedAck {
+    key: Secret,
+    ack: Ack,
+    reports: u8,
+    nonce: AckNonce,
+}
+
+impl UnsealedAck {
+    /// The datagram for the vehicle.
+    pub fn seal(self) -> Reply {
+        self.ack.seal(self.reports, &self.key, self.nonce)
     }
 }
 

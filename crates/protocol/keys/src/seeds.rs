@@ -169,6 +169,10 @@ impl Seeds {
         self.hours.len() < before
     }
 
+    pub(crate) fn numbers(&self) -> impl Iterator<Item = u32> {
+        self.hours.keys().copied()
+    }
+
     pub(crate) fn seed(&self, number: u32) -> Option<&Secret> {
         self.hours.get(&number)
     }

@@ -114,7 +114,7 @@ fn first_packet(grant: &Grant) -> Vec<u8> {
     packet_under(grant, grant.clock.period, grant.clock.step)
 }
 
-fn open(keyring: &mut Keyring, bytes: &[u8], now: GroupTime) -> Result<(Epoch, Secret), Unopened> {
+fn open(keyring: &Keyring, bytes: &[u8], now: GroupTime) -> Result<(Epoch, Secret), Unopened> {
     let Ok(Datagram::Packet(packet)) = Datagram::parse(bytes) else {
         return Err(Unopened::Forged);
     };
@@ -127,12 +127,12 @@ fn open(keyring: &mut Keyring, bytes: &[u8], now: GroupTime) -> Result<(Epoch, S
 #[test]
 fn a_cold_server_opens_a_packet_of_any_period_or_forced_step_and_no_two_share_a_key() {
     let group = Group::new(HOUR);
-    let (mut cold, mut keys, grant) = (group.cold_keyring(), HashSet::new(), group.grant(FOUNDED));
+    let (cold, mut keys, grant) = (group.cold_keyring(), HashSet::new(), group.grant(FOUNDED));
     for (period, step) in
         (0..28).flat_map(|period| (STEP..STEP + 16).map(move |step| (period, step)))
     {
         let (epoch, key) = open(
-            &mut cold,
+            &cold,
             &packet_under(&grant, period, step),
             FOUNDED + period * HOUR,
         )
@@ -157,7 +157,7 @@ fn a_ticket_dies_within_28_hours_whatever_its_holder_does_and_though_its_seed_is
         group.seeds.mint_ahead(&group.schedule, now, &mut group.rng);
         let packet = packet_under(&grant, group.schedule.period_at(now), STEP);
         assert_eq!(
-            open(&mut group.cold_keyring(), &packet, now).is_ok(),
+            open(&group.cold_keyring(), &packet, now).is_ok(),
             now < expires,
             "at {now:?}"
         );
@@ -167,18 +167,12 @@ fn a_ticket_dies_within_28_hours_whatever_its_holder_does_and_though_its_seed_is
 #[test]
 fn a_replay_from_a_whole_wrap_of_the_period_does_not_open() {
     let group = Group::new(Duration::from_secs(1));
-    let (mut keyring, packet) = (
+    let (keyring, packet) = (
         group.cold_keyring(),
         packet_under(&group.grant(FOUNDED), 20, STEP),
     );
-    let opens = |period: &u64| {
-        open(
-            &mut keyring,
-            &packet,
-            FOUNDED + Duration::from_secs(*period),
-        )
-        .is_ok()
-    };
+    let opens =
+        |period: &u64| open(&keyring, &packet, FOUNDED + Duration::from_secs(*period)).is_ok();
 
     assert_eq!(
         Vec::from_iter((0..100).filter(opens)),
@@ -189,18 +183,18 @@ fn a_replay_from_a_whole_wrap_of_the_period_does_not_open() {
 #[test]
 fn a_packet_with_any_bit_flipped_is_not_opened() {
     let group = Group::new(HOUR);
-    let (mut keyring, packet) = (group.cold_keyring(), first_packet(&group.grant(FOUNDED)));
+    let (keyring, packet) = (group.cold_keyring(), first_packet(&group.grant(FOUNDED)));
     for bit in 0..8 * packet.len() {
         let mut altered = packet.clone();
         altered[bit / 8] ^= 1 << (bit % 8);
-        assert!(open(&mut keyring, &altered, FOUNDED).is_err(), "bit {bit}");
+        assert!(open(&keyring, &altered, FOUNDED).is_err(), "bit {bit}");
     }
 }
 
 #[test]
 fn one_vehicles_key_does_not_work_with_anothers_ticket() {
     let group = Group::new(HOUR);
-    let mut keyring = group.cold_keyring();
+    let keyring = group.cold_keyring();
     let thief = keyring
         .grant(SessionId(1), GENERATION, Position::default(), STEP, FOUNDED)
         .unwrap();
@@ -209,20 +203,20 @@ fn one_vehicles_key_does_not_work_with_anothers_ticket() {
         ticket: group.grant(FOUNDED).ticket,
         ..thief
     });
-    assert_eq!(open(&mut keyring, &forged, FOUNDED), Err(Unopened::Forged));
+    assert_eq!(open(&keyring, &forged, FOUNDED), Err(Unopened::Forged));
 }
 
 #[test]
 fn the_seeds_on_a_stolen_disk_open_nothing_without_the_group_secret() {
     let group = Group::new(HOUR);
-    let mut thief = Keyring::new(
+    let thief = Keyring::new(
         &GroupSecret(Secret::new([0; 32])),
         &group.seeds,
         group.schedule,
     );
 
     assert_eq!(
-        open(&mut thief, &first_packet(&group.grant(FOUNDED)), FOUNDED),
+        open(&thief, &first_packet(&group.grant(FOUNDED)), FOUNDED),
         Err(Unopened::Forged)
     );
 }
@@ -230,7 +224,7 @@ fn the_seeds_on_a_stolen_disk_open_nothing_without_the_group_secret() {
 #[test]
 fn a_fresh_series_locks_out_a_server_that_kept_all_it_knew() {
     let mut group = Group::new(HOUR);
-    let (mut thief, old_responder, old) = (
+    let (thief, old_responder, old) = (
         group.cold_keyring(),
         group.responder(),
         group.grant(FOUNDED),
@@ -240,11 +234,11 @@ fn a_fresh_series_locks_out_a_server_that_kept_all_it_knew() {
     let hello = group.hello(&credentials);
 
     assert_eq!(
-        open(&mut thief, &first_packet(&group.grant(FOUNDED)), FOUNDED),
+        open(&thief, &first_packet(&group.grant(FOUNDED)), FOUNDED),
         Err(Unopened::Forged)
     );
     assert_eq!(
-        open(&mut group.cold_keyring(), &first_packet(&old), FOUNDED),
+        open(&group.cold_keyring(), &first_packet(&old), FOUNDED),
         Err(Unopened::Forged)
     );
     assert_eq!(
@@ -256,7 +250,7 @@ fn a_fresh_series_locks_out_a_server_that_kept_all_it_knew() {
 #[test]
 fn a_seed_is_erased_with_its_last_ticket_and_an_unminted_one_is_not_yet_known() {
     let mut group = Group::new(HOUR);
-    let (mut behind, first) = (group.cold_keyring(), first_packet(&group.grant(FOUNDED)));
+    let (behind, first) = (group.cold_keyring(), first_packet(&group.grant(FOUNDED)));
 
     assert!(!group.seeds.erase_ended(
         &group.schedule,
@@ -273,11 +267,11 @@ fn a_seed_is_erased_with_its_last_ticket_and_an_unminted_one_is_not_yet_known() 
 
     let later = FOUNDED + 48 * HOUR;
     assert_eq!(
-        open(&mut group.cold_keyring(), &first, FOUNDED),
+        open(&group.cold_keyring(), &first, FOUNDED),
         Err(Unopened::Expired)
     );
     assert_eq!(
-        open(&mut behind, &first_packet(&group.grant(later)), later),
+        open(&behind, &first_packet(&group.grant(later)), later),
         Err(Unopened::NotYetKnown)
     );
     assert_eq!(

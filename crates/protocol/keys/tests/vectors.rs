@@ -58,7 +58,7 @@ fn the_documents_vectors_are_what_the_code_makes() {
     let session = SessionId::of_name(Prefix(7), "van-17");
     let credentials = root.enroll(session, Secret::new([5; 32]), *seeds.handshake_key());
     let generation = Generation::default().successor(0x0808_0808);
-    let mut keyring = Keyring::new(&secret, &seeds, schedule);
+    let keyring = Keyring::new(&secret, &seeds, schedule);
     let grant = keyring
         .grant(session, generation, Position::default(), 17, now)
         .unwrap();

@@ -132,7 +132,7 @@ fn stolen_files_open(group: &Group, server: ServerId, packet: &[u8]) -> bool {
     let Ok(Datagram::Packet(packet)) = Datagram::parse(packet) else {
         panic!("not a packet")
     };
-    let mut keyring = Keyring::new(&secret, &founding.seeds, founding.schedule);
+    let keyring = Keyring::new(&secret, &founding.seeds, founding.schedule);
     keyring
         .open(&packet, founding.schedule.founded, &mut [0; _])
         .is_ok()
