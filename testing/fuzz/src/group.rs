@@ -249,16 +249,16 @@ impl Group {
     pub fn exchange(&mut self, datagram: &[u8]) -> Vec<Vec<u8>> {
         let address = ([127, 0, 0, 1], 1).into();
         let (server, out) = self.servers.get_mut(&ServerId(2)).unwrap();
-        server.on_datagram(
-            self.now,
-            ReturnPath {
-                vehicle: address,
-                to: address,
-                router: None,
-            },
-            datagram,
-            out,
-        );
+        let path = ReturnPath {
+            vehicle: address,
+            to: address,
+            router: None,
+        };
+        let mut batch = server::OpenedBatch::default();
+        server
+            .opener(self.now)
+            .open(self.now, path, datagram, &mut batch);
+        server.on_opened(self.now, &mut batch, out);
         let steps = if matches!(
             Datagram::parse(datagram),
             Ok(Datagram::Packet(_) | Datagram::Hello(_))
@@ -301,10 +301,10 @@ impl Group {
             for id in (1..=5).map(ServerId) {
                 let (server, out) = self.servers.get_mut(&id).unwrap();
                 is_busy |= server.end_turn(now, FOUNDED + now, out) <= now;
-                let out = mem::take(out);
+                let mut out = mem::take(out);
                 is_busy |=
                     out.log.is_some() || !out.frames.is_empty() || !out.handshakes.is_empty();
-                replies.extend(out.replies.iter().map(|(_, reply)| reply.to_vec()));
+                out.replies.seal(|_, reply| replies.push(reply.to_vec()));
                 self.carry_out(id, out);
             }
         }

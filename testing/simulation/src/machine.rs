@@ -6,8 +6,8 @@ use bytes::Bytes;
 use directory::{Directory, PieceId, ServerId, SiteId};
 use rand::Rng;
 use server::{
-    Done, Health, Outbox, Proofs, Request, RequestId, ReturnPath, Saved, Server, Setup,
-    WorkedHandshake,
+    Done, Health, OpenedBatch, Outbox, Proofs, Request, RequestId, ReturnPath, Saved, Server,
+    Setup, WorkedHandshake,
 };
 use wire::ShardId;
 
@@ -27,6 +27,8 @@ pub(crate) enum Input {
     Frame(ServerId, Bytes),
     Closed(ServerId),
     Datagram(ReturnPath, Vec<u8>),
+    /// What a reader thread has made of datagrams.
+    Opened(OpenedBatch),
     Request(RequestId, Request),
     Done(Done),
     Handshake(WorkedHandshake),
@@ -197,11 +199,27 @@ impl World {
                 process.socket.push(path, datagram, capacity, true_now);
             }
             Input::Datagram(path, datagram) => {
-                server.on_datagram(now, path, &datagram, out);
+                let mut batch = OpenedBatch::default();
+                server.opener(now).open(now, path, &datagram, &mut batch);
                 fleet::delivery_of(path)
                     .into_iter()
                     .for_each(|it| self.promises.tried(it, server));
+                // With a reader thread, anything may happen to the server between opening and taking.
+                if let Some(delay) = reader_delay(&datagram, self.shape.datagram_mishaps) {
+                    let (server, life) = (id, self.machines[&id].life);
+                    let input = Input::Opened(batch);
+                    return self.event_queue.after(
+                        delay,
+                        Event::Input {
+                            server,
+                            life,
+                            input,
+                        },
+                    );
+                }
+                server.on_opened(now, &mut batch, out);
             }
+            Input::Opened(mut batch) => server.on_opened(now, &mut batch, out),
             Input::Request(id, request) => server.on_request(now, id, request, Duration::MAX, out),
             Input::Done(done) => server.on_done(now, done),
             Input::Handshake(worked) => server.on_handshake(now, worked),
@@ -258,17 +276,19 @@ impl World {
             now + process.uptime_offset,
             process.socket.longest_wait(now),
         );
+        let (opener, mut batch) = (
+            process.server.opener(now + process.uptime_offset),
+            OpenedBatch::default(),
+        );
         for (path, datagram) in process.socket.read(machine.capacity) {
-            process.server.on_datagram(
-                now + process.uptime_offset,
-                path,
-                &datagram,
-                &mut process.out,
-            );
+            opener.open(now + process.uptime_offset, path, &datagram, &mut batch);
             fleet::delivery_of(path)
                 .into_iter()
                 .for_each(|it| self.promises.tried(it, &process.server));
         }
+        process
+            .server
+            .on_opened(now + process.uptime_offset, &mut batch, &mut process.out);
         let due = process
             .server
             .end_turn(now + process.uptime_offset, wall, &mut process.out)
@@ -283,7 +303,7 @@ impl World {
         process.turn_at = due.max(process.last_turn + self.shape.turn);
         self.event_queue.at(process.turn_at, Event::Turn(id));
 
-        let (out, life, has_stopped) = (
+        let (mut out, life, has_stopped) = (
             mem::take(&mut process.out),
             machine.life,
             process.server.has_stopped(),
@@ -310,8 +330,7 @@ impl World {
             .into_iter()
             .for_each(|(to, frame)| self.send_frame(id, to, frame.into()));
         out.replies
-            .iter()
-            .for_each(|(path, reply)| self.send_reply(id, path, reply));
+            .seal(|path, reply| self.send_reply(id, path, reply));
         out.answers
             .into_iter()
             .for_each(|(request, answer)| self.on_answer(request, answer));
@@ -343,4 +362,10 @@ impl World {
     pub(crate) fn machine(&mut self, id: ServerId) -> &mut Machine {
         self.machines.get_mut(&id).expect("it is a machine")
     }
+}
+
+/// How long a reader thread keeps this datagram, if one opens it. Its last byte is as good as a random number.
+fn reader_delay(datagram: &[u8], mishaps: f64) -> Option<Duration> {
+    let byte = *datagram.last().filter(|_| mishaps > 0.0)?;
+    (byte < 32).then(|| ms(byte.into()))
 }

@@ -74,7 +74,7 @@ mod time;
 
 pub use interface::*;
 pub use outbox::Outbox;
-pub use receiver::{Handshake, WorkedHandshake};
+pub use receiver::{Handshake, OpenedBatch, Opener, WorkedHandshake};
 pub use server::{Server, Setup};
 pub use shard::state::{
     Checkpoint, Flush, decompress, manifest_at, positions_at, released_by, reports_in,

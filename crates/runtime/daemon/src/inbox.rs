@@ -68,7 +68,14 @@ impl Inbox {
 
 impl Sender {
     pub fn send(&self, input: Input) {
-        if self.inputs.send(input).is_ok() && !self.bell.rung.swap(true, Ordering::AcqRel) {
+        if self.inputs.send(input).is_ok() {
+            self.wake();
+        }
+    }
+
+    /// Starts a turn, for input that the loop finds elsewhere than in its inbox.
+    pub fn wake(&self) {
+        if !self.bell.rung.swap(true, Ordering::AcqRel) {
             self.bell.waker.wake().expect("an eventfd can be written");
         }
     }

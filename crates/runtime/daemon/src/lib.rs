@@ -5,6 +5,7 @@
 //!
 //! ```text
 //! vehicles ◀─ UDP ─▶ ┌──────┐ ◀─▶ storage's threads   log, segments, file copies
+//!                    │      │ ◀─▶ UDP threads         under load: reading and opening, sealing and sending
 //!                    │ loop │ ◀─▶ handshake threads   curve arithmetic
 //!    peers ◀─ TLS ─▶ └──────┘ ◀─▶ API threads         HTTPS and signals
 //! ```

@@ -13,7 +13,7 @@ use directory::Directory;
 use keys::GroupSecret;
 use mio::{Token, Waker};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
-use server::Proofs;
+use server::{Opener, Proofs, Replies};
 use socket2::SockRef;
 use storage::{DataDir, Failure, OpenError, Outage, ProofFile, Storage};
 use tracing::{error, info, warn};
@@ -86,13 +86,14 @@ impl Process {
                 cause,
             }
         };
-        let mut vehicles = VehicleSocket::bind(listen.vehicles, config.behind_router.as_ref())
+        let pacer = Pacer::new(Duration::from_millis(config.tuning.turn_ms))?;
+        let inbox = Inbox::new(Waker::new(pacer.registry(), INBOX)?);
+        let routers = config.behind_router.as_ref();
+        let vehicles = VehicleSocket::bind(listen.vehicles, routers, &inbox.sender())
             .map_err(failed("vehicles", listen.vehicles))?;
         let peer_listener = bind(listen.peers).map_err(failed("peers", listen.peers))?;
         let api_listener = bind(listen.api).map_err(failed("api", listen.api))?;
 
-        let pacer = Pacer::new(Duration::from_millis(config.tuning.turn_ms))?;
-        let inbox = Inbox::new(Waker::new(pacer.registry(), INBOX)?);
         vehicles.register(pacer.registry(), VEHICLES)?;
         let _api = http::Api::start(api_listener, &credentials, inbox.sender())?;
         let endpoint = Arc::new(Endpoint::new(id, &credentials, config.dial_from));
@@ -164,9 +165,10 @@ impl Process {
         loop {
             // Read before the inbox is emptied, so that the next service gets none of the last one's events.
             let is_over = outage.is_over();
-            self.vehicles.receive(false, |_, _, _| {})?;
-            self.vehicles.flush();
             self.inbox.collect(&mut inputs);
+            self.vehicles
+                .receive(false, Opener::default(), |it| drop(it.discard()))?;
+            self.vehicles.send(&mut Replies::default());
             for input in inputs.drain(..) {
                 match input {
                     Input::Stop => return Ok(AfterOutage::Exit),

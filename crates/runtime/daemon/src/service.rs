@@ -122,14 +122,16 @@ impl<'p> Service<'p> {
     }
 
     pub fn run(mut self) -> io::Result<Ended> {
-        // When the first of the turns began that have each left input unread.
+        // When the first of the turns began that have each left peers' frames unread.
         let mut behind_since = None;
         loop {
             let began = behind_since.unwrap_or_else(clock::now);
             let due = self.turn()?;
             let now = clock::now();
-            self.server.on_input_delay(now, now - began);
-            behind_since = self.is_backed_up().then_some(began);
+            let datagrams_since = self.process.vehicles.waiting_since().unwrap_or(now);
+            self.server
+                .on_input_delay(now, now - began.min(datagrams_since));
+            behind_since = self.mesh.is_backed_up().then_some(began);
             let has_ended = self.has_ended();
             // Whoever has the socket next must be woken by it.
             let doze_until = if has_ended {
@@ -168,11 +170,10 @@ impl<'p> Service<'p> {
         self.hear_threads();
         self.hear_peers();
         let healthy = self.health == Some(Health::Healthy);
-        self.process
-            .vehicles
-            .receive(healthy, |now, path, datagram| {
-                self.server.on_datagram(now, path, datagram, &mut self.out);
-            })?;
+        let opener = self.server.opener(clock::now());
+        self.process.vehicles.receive(healthy, opener, |opened| {
+            self.server.on_opened(clock::now(), opened, &mut self.out);
+        })?;
 
         let now = clock::now();
         if now >= self.cpu_read_at + READ_CPU_EVERY {
@@ -319,11 +320,7 @@ impl<'p> Service<'p> {
             self.mesh.send(to, frame.into(), now);
         }
         self.mesh.flush(now);
-        for (path, datagram) in replies.iter() {
-            self.process.vehicles.reply(path, datagram);
-        }
-        replies.clear();
-        self.process.vehicles.flush();
+        self.process.vehicles.send(replies);
 
         for job in jobs.drain(..) {
             self.storage.submit(job);

@@ -15,7 +15,7 @@ use rand_chacha::ChaCha12Rng;
 use wire::ShardId;
 
 use crate::{
-    Counters, Outbox, ReturnPath, WorkedHandshake,
+    Counters, OpenedBatch, Opener, Outbox, WorkedHandshake,
     context::Context,
     load::Load,
     messages::{Call, RequestBody, Verdict},
@@ -41,21 +41,25 @@ impl Ingress {
         self.receiver.configure(config(cx));
     }
 
-    pub fn on_datagram(
+    pub fn opener(&self, cx: &Context) -> Opener {
+        self.receiver.opener(now(cx))
+    }
+
+    pub fn on_opened(
         &mut self,
-        path: ReturnPath,
-        bytes: &[u8],
+        batch: &mut OpenedBatch,
         cx: &Context,
         load: &mut Load,
         out: &mut Outbox,
     ) {
-        let now = now(cx);
         let output = &mut Output::new(&mut out.replies, &mut load.counters);
-        let shedder = &mut load.shedder;
-        if let Some(hello) = self.receiver.on_datagram(now, path, bytes, shedder, output) {
-            out.handshakes
-                .extend(self.receiver.on_hello(now, path, hello, output));
-        }
+        self.receiver.on_opened(
+            now(cx),
+            batch,
+            &mut load.shedder,
+            &mut out.handshakes,
+            output,
+        );
     }
 
     pub fn on_handshake(&mut self, worked: WorkedHandshake, cx: &Context, counters: &mut Counters) {

@@ -5,22 +5,23 @@ use keys::{AckSealer, GroupTime, Keyring, steps_behind};
 use rand::Rng;
 use wire::{Ack, BusyReason, Greeted, KeyId, Outcome, Reply, Welcome};
 
-use super::pending::ToAnswer;
-use crate::{Counters, messages::Verdict, shard::state::KeyStep};
+use super::{Output, pending::ToAnswer};
+use crate::{Counters, ReturnPath, messages::Verdict, shard::state::KeyStep};
 
 /// Room takes an operator, or retention, so retries need come no faster than reports usually do.
 const DISK_FULL_RETRY_MS: u16 = 5000;
 
-/// `None` if this server cannot seal, or the answer would be longer than the packet.
+/// There is no answer if this server cannot seal, or if it would be longer than the packet.
 pub(super) fn to_packet(
     packet: &ToAnswer,
+    path: ReturnPath,
     (verdict, key_step): (Verdict, KeyStep),
     time: Option<GroupTime>,
     directory: &Directory,
     sealer: Option<&mut AckSealer>,
-    counters: &mut Counters,
-) -> Option<Reply> {
-    count(verdict, counters);
+    out: &mut Output<'_>,
+) {
+    count(verdict, out.counters);
     let outcome = match verdict {
         Verdict::Saved { position, now, .. } => Outcome::Saved {
             position,
@@ -45,19 +46,18 @@ pub(super) fn to_packet(
         Verdict::Expired => {
             // The shard may be in a series that we have yet to hear of. Its date is then later than this one.
             let KeyId { series, date } = directory.latest_key().id();
-            return Some(Reply::expired(
-                packet.tag,
-                KeyId {
-                    series: series.max(key_step.series),
-                    date,
-                },
-            ));
+            let series = series.max(key_step.series);
+            let hint = Reply::expired(packet.tag, KeyId { series, date });
+            return out.replies.push(path, &hint);
         }
-        Verdict::Known { .. } => return None,
+        Verdict::Known { .. } => return,
+    };
+    let (Some(sealer), Some(time)) = (sealer, time) else {
+        return;
     };
 
     // Only these verdicts come with a step that has committed.
-    let clock = directory.schedule.clock(key_step.step, time?);
+    let clock = directory.schedule.clock(key_step.step, time);
     let is_in_force =
         steps_behind(packet.epoch, clock.step) == 0 && packet.epoch.period == clock.period;
     let tells_time = match verdict {
@@ -71,16 +71,16 @@ pub(super) fn to_packet(
         outcome,
         clock: tells_time.then_some(clock),
     };
-    let reply = sealer?.seal(&packet.ack_key, &ack, packet.reports).ok()?;
-    // The vehicle's retry will be padded to fit.
-    (reply.len() <= packet.bytes.into()).then_some(reply)
+    if let Ok(ack) = sealer.prepare(&packet.ack_key, &ack, packet.reports) {
+        out.replies.push_ack(path, ack, packet.bytes);
+    }
 }
 
 pub(super) fn to_hello(
     greeted: Greeted,
     (verdict, key_step): (Verdict, KeyStep),
     time: Option<GroupTime>,
-    keyring: &mut Keyring,
+    keyring: &Keyring,
     rng: &mut impl Rng,
     counters: &mut Counters,
 ) -> Option<Reply> {

@@ -8,7 +8,7 @@ use wire::ShardId;
 
 use crate::{Counters, Replies};
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Default)]
 pub(crate) struct Now {
     pub monotonic: Duration,
     /// `None` until the server has learnt it.
@@ -43,7 +43,7 @@ impl Config {
         home == layout.members.get(&self.me).map(|me| me.site)
     }
 
-    pub(super) fn keys(&self) -> Option<(Keyring, Responder)> {
+    pub(super) fn keys(&self) -> Option<(Arc<Keyring>, Responder)> {
         let Directory {
             seeds,
             schedule,
@@ -60,7 +60,7 @@ impl Config {
             .chain(signed.credentials.enrollers())
             .collect();
         Some((
-            Keyring::new(secret, seeds, *schedule),
+            Arc::new(Keyring::new(secret, seeds, *schedule)),
             Responder::trusting(secret, seeds, issuers, signed.rollovers.clone()),
         ))
     }

@@ -8,10 +8,11 @@ mod answers;
 mod forwards;
 mod greeter;
 mod interface;
+mod opener;
 mod pending;
 mod unanswered;
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use forwards::Forwards;
@@ -19,12 +20,14 @@ pub(crate) use forwards::Reach;
 use greeter::Greeter;
 pub use greeter::{Handshake, WorkedHandshake};
 pub(crate) use interface::{Config, Now, Output};
-use keys::{AckSealer, Keyring, Opened, Responder, Sighting, Unopened, Window};
-use pending::{About, Pending, SHARE_FOR, Slot, ToAnswer};
+use keys::{AckSealer, Keyring, Responder, Sighting, Window};
+use opener::{Arrival, OpenedPacket};
+pub use opener::{OpenedBatch, Opener};
+use pending::{About, Pending, SHARE_FOR, Slot};
 use rand::SeedableRng;
 use rand_chacha::ChaCha12Rng;
 use unanswered::Unanswered;
-use wire::{Buffer, Datagram, Fingerprint, Hello, Malformed, Reply, SealedPacket, ShardId};
+use wire::{Fingerprint, Hello, Reply, ShardId};
 
 use crate::{
     Counters, Dropped, ReturnPath, encoding,
@@ -42,7 +45,7 @@ const MAX_COPIES: usize = 16_384;
 
 pub(crate) struct Receiver {
     config: Config,
-    keys: Option<(Keyring, Responder)>,
+    keys: Option<(Arc<Keyring>, Responder)>,
     sealer: Option<AckSealer>,
     window: Window,
     greeter: Greeter,
@@ -52,8 +55,6 @@ pub(crate) struct Receiver {
     copies_seen: u64,
     forwards: Forwards,
     unanswered: Unanswered,
-    plaintext: Box<Buffer>,
-    run: Vec<u8>,
     rng: ChaCha12Rng,
 }
 
@@ -70,8 +71,6 @@ impl Receiver {
             copies_seen: 0,
             forwards: Forwards::default(),
             unanswered: Unanswered::default(),
-            plaintext: Box::new([0; _]),
-            run: Vec::new(),
             rng: ChaCha12Rng::from_seed(seed),
         }
     }
@@ -90,95 +89,67 @@ impl Receiver {
         self.sealer.as_ref().map(AckSealer::remaining)
     }
 
-    /// Returns the datagram if it is a hello, for [`Self::on_hello`].
-    pub fn on_datagram(
+    pub fn opener(&self, now: Now) -> Opener {
+        Opener::new(self.keys.as_ref().map(|(keyring, _)| keyring.clone()), now)
+    }
+
+    /// Empties `batch`, and adds to `handshakes` the curve work that its hellos are to get.
+    pub fn on_opened(
         &mut self,
         now: Now,
-        path: ReturnPath,
-        bytes: &[u8],
+        batch: &mut OpenedBatch,
         shedder: &mut Shedder,
+        handshakes: &mut Vec<Handshake>,
         out: &mut Output<'_>,
-    ) -> Option<Hello> {
-        out.counters.datagrams += 1;
-        let handled = match Datagram::parse(bytes) {
-            Ok(Datagram::Packet(packet)) => self.on_packet(now, path, &packet, shedder, out),
-            Ok(Datagram::Hello(hello)) => return Some(hello),
-            Err(Malformed::Oversized) => Err(Dropped::Oversized),
-            Ok(_) | Err(_) => Err(Dropped::Malformed),
-        };
-        if let Err(reason) = handled {
-            out.counters.count(reason);
+    ) {
+        out.counters.datagrams += batch.datagrams.len() as u64;
+        for (path, arrival) in batch.datagrams.drain(..) {
+            let handled = match arrival {
+                Arrival::Packet(packet) => {
+                    self.on_packet(now, path, packet, &batch.runs, shedder, out)
+                }
+                Arrival::Hello(hello) => self
+                    .on_hello(now, path, *hello, out)
+                    .map(|work| handshakes.push(work)),
+                Arrival::Expired(reason, tag, key) => {
+                    out.replies.push(path, &Reply::expired(tag, key));
+                    Err(reason)
+                }
+                Arrival::Dropped(reason) => Err(reason),
+            };
+            if let Err(reason) = handled {
+                out.counters.count(reason);
+            }
         }
-        None
+        batch.runs.clear();
     }
 
     fn on_packet(
         &mut self,
         now: Now,
         path: ReturnPath,
-        sealed: &SealedPacket<'_>,
+        opened: OpenedPacket,
+        runs: &[u8],
         shedder: &mut Shedder,
         out: &mut Output<'_>,
     ) -> Result<(), Dropped> {
-        let time = now.group.ok_or(Dropped::NotReady)?;
-        let (keyring, _) = self.keys.as_mut().ok_or(Dropped::NotReady)?;
-        let opened = keyring
-            .open(sealed, time, &mut self.plaintext)
-            .map_err(|unopened| {
-                if matches!(unopened, Unopened::Expired | Unopened::Forged) {
-                    out.replies
-                        .push(path, &Reply::expired(sealed.tag, keyring.key_id()));
-                }
-                match unopened {
-                    Unopened::Expired => Dropped::Expired,
-                    Unopened::NotYetKnown => Dropped::UnknownKey,
-                    Unopened::Forged => Dropped::Forged,
-                    Unopened::Malformed(_) => Dropped::Malformed,
-                }
-            })?;
         if self.sealer.is_none() {
             return Err(Dropped::NotReady);
         }
-        let Opened {
-            session,
-            generation,
-            epoch,
-            body,
-            ack_key,
-        } = opened;
-        let &SealedPacket {
-            packet_number, tag, ..
-        } = sealed;
-        let (reports, bytes) = (body.reports.len() as u8, sealed.bytes.len() as u16);
-        let packet = ToAnswer {
-            session,
-            epoch,
-            ack_key,
-            packet_number,
-            tag,
-            reports,
-            bytes,
-        };
-        let class = match shedder.classify_and_admit(session, reports, bytes.into(), now.monotonic)
+        let packet = opened.to_answer;
+        let (session, bytes) = (packet.session, packet.bytes.into());
+        let class = match shedder.classify_and_admit(session, packet.reports, bytes, now.monotonic)
         {
             Ok(class) => class,
             Err(wait) => {
                 let verdict = (Verdict::overloaded(wait), KeyStep::default());
                 let (directory, sealer) = (&self.config.directory, self.sealer.as_mut());
-                let reply = answers::to_packet(
-                    &packet,
-                    verdict,
-                    now.group,
-                    directory,
-                    sealer,
-                    out.counters,
-                );
-                out.replies.push_any(path, reply);
+                answers::to_packet(&packet, path, verdict, now.group, directory, sealer, out);
                 return Ok(());
             }
         };
         let id = self.pending.next_id();
-        if let Sighting::CopyOf(original) = self.window.sight(tag, id, now.monotonic)
+        if let Sighting::CopyOf(original) = self.window.sight(packet.tag, id, now.monotonic)
             && !self
                 .pending
                 .get_mut(original)
@@ -187,16 +158,14 @@ impl Receiver {
             return self.on_copy(now, original, path, out);
         }
 
-        let supports = body.extras.supports();
-        let reports = Run::pack(body.reports, &mut self.run);
         let forwarded = Packet {
             session,
-            generation,
-            epoch,
-            first: body.first,
-            supports,
+            generation: opened.generation,
+            epoch: packet.epoch,
+            first: opened.first,
+            supports: opened.supports,
             class,
-            reports,
+            reports: Run(&runs[opened.run]),
         };
         self.forwards.push(
             &Forwarded::Packet {
@@ -233,15 +202,7 @@ impl Receiver {
                 verdict: Some(verdict),
             }) => {
                 let (directory, sealer) = (&self.config.directory, self.sealer.as_mut());
-                let reply = answers::to_packet(
-                    packet,
-                    *verdict,
-                    now.group,
-                    directory,
-                    sealer,
-                    out.counters,
-                );
-                out.replies.push_any(path, reply);
+                answers::to_packet(packet, path, *verdict, now.group, directory, sealer, out);
             }
             Some(About::Packet { .. }) if self.copies.len() < MAX_COPIES => {
                 self.copies_seen += 1;
@@ -252,21 +213,16 @@ impl Receiver {
         Ok(())
     }
 
-    /// Returns the curve work that the hello needs, if it is to get any.
-    pub fn on_hello(
+    fn on_hello(
         &mut self,
         now: Now,
         path: ReturnPath,
         hello: Hello,
         out: &mut Output<'_>,
-    ) -> Option<Handshake> {
-        let keys = self.keys.as_ref().ok_or(Dropped::NotReady);
-        keys.and_then(|(_, responder)| {
-            self.greeter
-                .on_hello(now, hello, path, responder, &mut self.rng, out.replies)
-        })
-        .map_err(|reason| out.counters.count(reason))
-        .ok()
+    ) -> Result<Handshake, Dropped> {
+        let (_, responder) = self.keys.as_ref().ok_or(Dropped::NotReady)?;
+        self.greeter
+            .on_hello(now, hello, path, responder, &mut self.rng, out.replies)
     }
 
     pub fn on_handshake(&mut self, now: Duration, worked: WorkedHandshake) -> Result<(), Dropped> {
@@ -331,15 +287,7 @@ impl Receiver {
                 }
                 let mut answer = |path, verdict| {
                     let (directory, sealer) = (&self.config.directory, self.sealer.as_mut());
-                    let reply = answers::to_packet(
-                        packet,
-                        verdict,
-                        now.group,
-                        directory,
-                        sealer,
-                        out.counters,
-                    );
-                    out.replies.push_any(path, reply);
+                    answers::to_packet(packet, path, verdict, now.group, directory, sealer, out);
                 };
                 answer(slot.path, (verdict, key_step));
                 // Only one datagram ever says "saved now".
@@ -365,7 +313,7 @@ impl Receiver {
             }
             About::Packet { .. } => {}
             About::Hello(greeted) => {
-                let Some((keyring, _)) = &mut self.keys else {
+                let Some((keyring, _)) = &self.keys else {
                     return;
                 };
                 let reply = greeted.take().and_then(|greeted| {

@@ -21,7 +21,7 @@ use rand_chacha::ChaCha12Rng;
 use wire::Secret;
 
 use crate::{
-    Job, LogChange, Outbox, Proofs, Request, RequestId, ReturnPath, Saved, SavedDirectory,
+    Job, LogChange, OpenedBatch, Opener, Outbox, Proofs, Request, RequestId, Saved, SavedDirectory,
     SavedReplica, WorkedHandshake,
     batching::BatchTimer,
     context::{Context, Gossip},
@@ -134,16 +134,16 @@ impl Server {
         server
     }
 
-    pub fn on_datagram(
-        &mut self,
-        now: Duration,
-        path: ReturnPath,
-        datagram: &[u8],
-        out: &mut Outbox,
-    ) {
+    /// What it takes to open vehicles' datagrams, on any thread.
+    pub fn opener(&mut self, now: Duration) -> Opener {
         self.cx.now = now;
-        self.ingress
-            .on_datagram(path, datagram, &self.cx, &mut self.load, out);
+        self.ingress.opener(&self.cx)
+    }
+
+    /// Takes the datagrams out of `batch`.
+    pub fn on_opened(&mut self, now: Duration, batch: &mut OpenedBatch, out: &mut Outbox) {
+        self.cx.now = now;
+        self.ingress.on_opened(batch, &self.cx, &mut self.load, out);
     }
 
     pub fn on_handshake(&mut self, now: Duration, worked: WorkedHandshake) {

@@ -148,7 +148,7 @@ mod tests {
             session: SessionId(1),
             first_seq: 0,
             via: ServerId(1),
-            reports: Run::pack([&b"parked at the depot"[..]; 200].into_iter(), &mut run),
+            reports: Run::append([&b"parked at the depot"[..]; 200].into_iter(), &mut run),
         });
         let plain = draft.finish();
         let ours = Compression::default().apply(plain.clone());

@@ -198,7 +198,7 @@ mod tests {
                         let (count, next) = (rng.random_range(1..4), &mut next[session.0 as usize]);
                         *next += count;
                         let payload = rng.random::<[u8; 9]>();
-                        let reports = Run::pack((0..count).map(|_| &payload[..]), &mut run);
+                        let reports = Run::append((0..count).map(|_| &payload[..]), &mut run);
                         let position = judged.entry(session).or_default();
                         *position = reports.fold(*position, Position::after);
                         Record::Reports {

@@ -13,13 +13,14 @@ fn as_bytes<S: serde::Serializer>(bytes: &[u8], serializer: S) -> Result<S::Ok, 
 }
 
 impl<'a> Run<'a> {
-    pub fn pack<'r>(reports: impl Iterator<Item = &'r [u8]>, buffer: &'a mut Vec<u8>) -> Self {
-        buffer.clear();
+    /// Packs `reports` at the end of `buffer`.
+    pub fn append<'r>(reports: impl Iterator<Item = &'r [u8]>, buffer: &'a mut Vec<u8>) -> Self {
+        let start = buffer.len();
         for report in reports {
             put_varint(report.len() as u64, buffer);
             buffer.extend_from_slice(report);
         }
-        Self(buffer)
+        Self(&buffer[start..])
     }
 
     /// Takes a run of `count` reports from the front of `bytes`.

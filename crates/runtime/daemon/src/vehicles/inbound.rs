@@ -1,0 +1,247 @@
+//! The stage before the loop: reading datagrams and opening them.
+//!
+//! A reader thread reads only when the loop hands it an empty batch. So what the loop cannot keep up with waits
+//! in the kernel, and a loop that hangs soon answers none of the routers' probes.
+
+use std::{
+    io, mem,
+    net::{IpAddr, SocketAddr},
+    sync::Arc,
+    time::Duration,
+};
+
+use server::{OpenedBatch, Opener, ReturnPath};
+use udp::{
+    Incoming,
+    proxy::{self, Message},
+};
+
+use super::{WORTH_A_THREAD, helper::Helper};
+use crate::{clock, inbox};
+
+/// Opening a packet costs about twice what the loop then spends on it, so more readers would only wait.
+const READERS: usize = 2;
+/// A few milliseconds' work, so that a flood cannot keep peers waiting.
+const MAX_DATAGRAMS: usize = 4096;
+/// Longer than any valid datagram with its PROXY header, so that a longer one is seen to be too long.
+const SLOT_BYTES: usize = 1500;
+
+/// The result of one read, which ends when the socket is empty or the batch is full.
+#[derive(Default)]
+pub struct Batch {
+    opener: Opener,
+    pub opened: OpenedBatch,
+    /// The routers that asked whether this server is healthy.
+    pub probes: Vec<SocketAddr>,
+    pub datagrams: usize,
+    pub not_from_router: u64,
+    pub bad_proxy_header: u64,
+    error: Option<io::Error>,
+}
+
+pub struct Inbound {
+    own: Source,
+    readers: Vec<Reader>,
+    spare: Vec<Batch>,
+    /// Readiness is edge-triggered, so it is remembered until a read begins.
+    pub readable: bool,
+    /// How many datagrams the last turn that took any took.
+    pub(super) last_taken: usize,
+    /// When the first of the reads began that have each left datagrams unread.
+    behind_since: Option<Duration>,
+}
+
+struct Reader {
+    thread: Helper<Batch>,
+    busy_since: Option<Duration>,
+}
+
+/// One thread's access to the socket.
+struct Source {
+    socket: Arc<udp::Socket>,
+    routers: Option<Vec<IpAddr>>,
+    incoming: Incoming,
+}
+
+impl Inbound {
+    pub fn start(
+        socket: &Arc<udp::Socket>,
+        routers: Option<Vec<IpAddr>>,
+        inbox: &inbox::Sender,
+    ) -> io::Result<Self> {
+        let source = || Source {
+            socket: socket.clone(),
+            routers: routers.clone(),
+            incoming: Incoming::new(SLOT_BYTES),
+        };
+        let readers = (0..READERS).map(|_| {
+            let (mut source, inbox) = (source(), inbox.clone());
+            let read = move |batch: &mut Batch| source.read(batch);
+            Ok(Reader {
+                thread: Helper::start("udp-in", read, move || inbox.wake())?,
+                busy_since: None,
+            })
+        });
+        Ok(Self {
+            readers: readers.collect::<io::Result<_>>()?,
+            own: source(),
+            spare: Vec::new(),
+            readable: false,
+            last_taken: 0,
+            behind_since: None,
+        })
+    }
+
+    /// Delivers the batches that readers have finished, and reads more: on this thread if few datagrams are
+    /// coming, and otherwise on theirs, for a later turn.
+    pub fn receive(
+        &mut self,
+        opener: Opener,
+        mut deliver: impl FnMut(&mut Batch),
+    ) -> io::Result<()> {
+        let mut ready = Vec::new();
+        for reader in &mut self.readers {
+            ready.extend(reader.take());
+        }
+        ready.sort_by_key(|(began, _)| *began);
+        self.note(&ready);
+
+        if self.readable && self.last_taken < WORTH_A_THREAD && self.is_idle() {
+            let (began, mut batch) = self.begin_read(opener);
+            self.own.read(&mut batch);
+            ready.push((began, batch));
+            self.note(&ready);
+        } else if self.can_read() {
+            for nth in 0..self.readers_wanted() {
+                if self.readers[nth].busy_since.is_none() {
+                    let (began, batch) = self.begin_read(opener.clone());
+                    self.readers[nth].busy_since = Some(began);
+                    self.readers[nth].thread.give(batch);
+                }
+            }
+        }
+
+        for (_, mut batch) in ready {
+            batch.error.take().map_or(Ok(()), Err)?;
+            deliver(&mut batch);
+            self.spare.push(batch);
+        }
+        Ok(())
+    }
+
+    /// Whether another turn would start a read at once.
+    pub fn can_read(&self) -> bool {
+        self.readable
+            && self.readers[..self.readers_wanted()]
+                .iter()
+                .any(Reader::is_idle)
+    }
+
+    /// Since when some datagram may have been waiting for the loop, in the kernel or with a reader.
+    pub fn waiting_since(&self) -> Option<Duration> {
+        let reads = self.readers.iter().filter_map(|it| it.busy_since);
+        reads.chain(self.behind_since).min()
+    }
+
+    /// One reader keeps datagrams in order, so others join in only while it cannot keep up.
+    fn readers_wanted(&self) -> usize {
+        self.behind_since.map_or(1, |_| READERS)
+    }
+
+    fn is_idle(&self) -> bool {
+        self.readers.iter().all(Reader::is_idle)
+    }
+
+    fn begin_read(&mut self, opener: Opener) -> (Duration, Batch) {
+        self.readable = false;
+        let mut batch = self.spare.pop().unwrap_or_default();
+        batch.opener = opener;
+        (clock::now(), batch)
+    }
+
+    /// A full batch left datagrams behind it, unless another reader went on to empty the socket.
+    fn note(&mut self, ready: &[(Duration, Batch)]) {
+        let Some((began, _)) = ready.first() else {
+            return;
+        };
+        let sizes = || ready.iter().map(|(_, batch)| batch.datagrams);
+        let is_behind = sizes().all(|it| it >= MAX_DATAGRAMS);
+        self.last_taken = sizes().sum();
+        self.readable |= sizes().any(|it| it >= MAX_DATAGRAMS);
+        self.behind_since = is_behind.then(|| self.behind_since.unwrap_or(*began));
+    }
+}
+
+impl Reader {
+    fn is_idle(&self) -> bool {
+        self.busy_since.is_none()
+    }
+
+    /// A finished batch, and when its read began.
+    fn take(&mut self) -> Option<(Duration, Batch)> {
+        let batch = self.busy_since.and_then(|_| self.thread.take())?;
+        Some((self.busy_since.take()?, batch))
+    }
+}
+
+impl Source {
+    fn read(&mut self, batch: &mut Batch) {
+        // Taken, so that no idle batch keeps old keys.
+        let opener = mem::take(&mut batch.opener);
+        (
+            batch.datagrams,
+            batch.not_from_router,
+            batch.bad_proxy_header,
+        ) = (0, 0, 0);
+        batch.probes.clear();
+        let mut count = udp::BATCH;
+        while count == udp::BATCH && batch.datagrams < MAX_DATAGRAMS {
+            count = self
+                .socket
+                .receive(&mut self.incoming)
+                .unwrap_or_else(|error| {
+                    batch.error = Some(error);
+                    0
+                });
+            batch.datagrams += count;
+            let now = clock::now();
+            for datagram in self.incoming.iter() {
+                if let Some((path, bytes)) = self.unwrap(datagram, batch) {
+                    opener.open(now, path, bytes, &mut batch.opened);
+                }
+            }
+        }
+    }
+
+    /// A vehicle's datagram and how to answer it. Anything else is noted in `batch`.
+    fn unwrap<'a>(
+        &self,
+        udp::Datagram {
+            from, to, bytes, ..
+        }: udp::Datagram<'a>,
+        batch: &mut Batch,
+    ) -> Option<(ReturnPath, &'a [u8])> {
+        let path = |vehicle, to, router| ReturnPath {
+            vehicle,
+            to,
+            router,
+        };
+        let Some(routers) = &self.routers else {
+            let local = self.socket.local_addr();
+            let to = to.map_or(local, |ip| SocketAddr::new(ip, local.port()));
+            return Some((path(from, to, None), bytes));
+        };
+        if !routers.contains(&from.ip().to_canonical()) {
+            batch.not_from_router += 1;
+            return None;
+        }
+        match proxy::parse(bytes) {
+            Ok(Message::Relayed { header, payload }) => {
+                return Some((path(header.source, header.destination, Some(from)), payload));
+            }
+            Ok(Message::Probe { .. }) => batch.probes.push(from),
+            Err(_) => batch.bad_proxy_header += 1,
+        }
+        None
+    }
+}

@@ -1,0 +1,303 @@
+//! The UDP socket that vehicles reach, directly or through a router.
+//!
+//! System calls and cryptography are nearly half of a datagram's cost, and need none of the server's state. So
+//! they are stages of a pipeline, which other threads work when the batches are large:
+//!
+//! ```text
+//! socket ──▶ inbound: read, open ──▶ loop ──▶ outbound: seal, send ──▶ socket
+//! ```
+
+mod helper;
+mod inbound;
+mod outbound;
+
+use std::{
+    io, mem,
+    net::{IpAddr, SocketAddr},
+    os::fd::{AsFd, AsRawFd},
+    sync::Arc,
+    time::Duration,
+};
+
+use api::SocketCounters;
+use inbound::Inbound;
+use mio::{Interest, Registry, Token, unix::SourceFd};
+use outbound::Outbound;
+use server::{OpenedBatch, Opener, Replies};
+use udp::proxy;
+
+use crate::{Routers, clock, inbox};
+
+/// The loop works a smaller batch itself: waking a thread costs about 20 µs, and this many datagrams cost 50 times
+/// that. Turns grow longer as the loop fills up, so batches reach this size just when it needs help.
+const WORTH_A_THREAD: usize = 1024;
+/// What the kernel charges its buffer for a datagram, with room for the traffic to double.
+const BUFFER_BYTES_A_DATAGRAM: usize = 4096;
+
+pub struct VehicleSocket {
+    socket: Arc<udp::Socket>,
+    inbound: Inbound,
+    outbound: Outbound,
+    /// While set, arrivals wake nobody, and the socket is read when this time comes.
+    pub dozes_until: Option<Duration>,
+    /// How many datagrams can safely gather in the kernel.
+    doze_limit: usize,
+    /// When the present batch interval ends, how many have come during it, and whether the last had too many.
+    interval_end: Duration,
+    arrivals: usize,
+    is_flooded: bool,
+    counters: SocketCounters,
+}
+
+impl VehicleSocket {
+    pub fn bind(
+        address: SocketAddr,
+        routers: Option<&Routers>,
+        inbox: &inbox::Sender,
+    ) -> io::Result<Self> {
+        // Bound to one address, we can reply from no other.
+        let packet_info = address.ip().is_unspecified() && routers.is_none();
+        let options = udp::Options {
+            packet_info,
+            gso: routers.is_some(),
+            ..udp::Options::default()
+        };
+        let socket = Arc::new(udp::Socket::bind(address, options)?);
+        let routers = routers.map(|it| it.addresses.iter().map(IpAddr::to_canonical).collect());
+        Ok(Self {
+            inbound: Inbound::start(&socket, routers, inbox)?,
+            outbound: Outbound::start(&socket)?,
+            dozes_until: None,
+            doze_limit: socket.receive_buffer_bytes()? / BUFFER_BYTES_A_DATAGRAM,
+            interval_end: Duration::ZERO,
+            arrivals: 0,
+            is_flooded: false,
+            socket,
+            counters: SocketCounters::default(),
+        })
+    }
+
+    pub fn register(&self, registry: &Registry, token: Token) -> io::Result<()> {
+        let socket = self.socket.as_fd().as_raw_fd();
+        registry.register(&mut SourceFd(&socket), token, Interest::READABLE)
+    }
+
+    /// Lets datagrams gather in the kernel `until` the server would take them, unless that time has
+    /// come or they arrive so fast that its buffer might overflow.
+    pub fn doze(
+        &mut self,
+        until: Duration,
+        now: Duration,
+        registry: &Registry,
+        token: Token,
+    ) -> io::Result<()> {
+        if mem::replace(&mut self.interval_end, until) != until {
+            self.is_flooded = mem::take(&mut self.arrivals) > self.doze_limit;
+        }
+        let dozes_until = (until > now && !self.is_flooded).then_some(until);
+        match (
+            mem::replace(&mut self.dozes_until, dozes_until),
+            dozes_until,
+        ) {
+            (None, Some(_)) => registry.deregister(&mut SourceFd(&self.socket.as_fd().as_raw_fd())),
+            (Some(_), None) => self.register(registry, token),
+            _ => Ok(()),
+        }
+    }
+
+    pub fn note_readable(&mut self) {
+        self.inbound.readable = true;
+    }
+
+    /// Whether datagrams are unread that another turn could begin on.
+    pub fn is_backed_up(&self) -> bool {
+        self.inbound.can_read()
+    }
+
+    /// Since when some datagram may have been waiting for the loop.
+    pub fn waiting_since(&self) -> Option<Duration> {
+        self.inbound.waiting_since()
+    }
+
+    pub fn counters(&self) -> SocketCounters {
+        SocketCounters {
+            replies_sent: self.outbound.sent.datagrams as u64,
+            replies_dropped: self.outbound.sent.dropped as u64,
+            ..self.counters
+        }
+    }
+
+    /// Delivers vehicles' datagrams. Probes are answered at the next send.
+    pub fn receive(
+        &mut self,
+        healthy: bool,
+        opener: Opener,
+        mut deliver: impl FnMut(&mut OpenedBatch),
+    ) -> io::Result<()> {
+        self.inbound.readable |= self.dozes_until.is_some_and(|until| clock::now() >= until);
+        self.inbound.receive(opener, |batch| {
+            self.arrivals += batch.datagrams;
+            self.counters.probes += batch.probes.len() as u64;
+            self.counters.not_from_router += batch.not_from_router;
+            self.counters.bad_proxy_header += batch.bad_proxy_header;
+            for &router in &batch.probes {
+                self.outbound.push(router, &proxy::probe_answer(healthy));
+            }
+            deliver(&mut batch.opened);
+        })
+    }
+
+    /// Empties `replies`.
+    pub fn send(&mut self, replies: &mut Replies) {
+        self.outbound.send(replies);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::net::UdpSocket;
+
+    use mio::{Events, Poll, Waker};
+    use server::ReturnPath;
+    use udp::proxy::Header;
+
+    use super::*;
+    use crate::inbox::Inbox;
+
+    const TIMEOUT: Duration = Duration::from_secs(10);
+
+    fn sender(ip: &str) -> UdpSocket {
+        let socket = UdpSocket::bind((ip, 0)).unwrap();
+        socket.set_read_timeout(Some(TIMEOUT)).unwrap();
+        socket
+    }
+
+    /// The socket, and the poll that its threads wake.
+    fn bind(address: &str, routers: Option<&Routers>) -> (VehicleSocket, Poll) {
+        let poll = Poll::new().unwrap();
+        let inbox = Inbox::new(Waker::new(poll.registry(), Token(0)).unwrap());
+        let socket = VehicleSocket::bind(address.parse().unwrap(), routers, &inbox.sender());
+        (socket.unwrap(), poll)
+    }
+
+    /// Says "ack" to every datagram that is delivered, and returns how many were.
+    fn turn(vehicles: &mut VehicleSocket, healthy: bool) -> usize {
+        let mut replies = Replies::default();
+        let answer = |opened: &mut OpenedBatch| {
+            for path in opened.discard() {
+                replies.push(path, b"ack");
+            }
+        };
+        vehicles
+            .receive(healthy, Opener::default(), answer)
+            .unwrap();
+        let delivered = replies.len();
+        vehicles.send(&mut replies);
+        delivered
+    }
+
+    fn wait_and_turn(vehicles: &mut VehicleSocket, healthy: bool) -> usize {
+        vehicles.socket.wait(TIMEOUT).unwrap();
+        vehicles.note_readable();
+        turn(vehicles, healthy)
+    }
+
+    fn answer(socket: &UdpSocket) -> (Vec<u8>, SocketAddr) {
+        let mut buffer = [0; 1500];
+        let (length, from) = socket.recv_from(&mut buffer).unwrap();
+        (buffer[..length].to_vec(), from)
+    }
+
+    #[test]
+    fn a_reply_leaves_from_the_address_that_the_vehicle_wrote_to() {
+        let (mut vehicles, _poll) = bind("0.0.0.0:0", None);
+        let anycast = SocketAddr::from(([127, 0, 0, 9], vehicles.socket.local_addr().port()));
+        let vehicle = sender("127.0.0.1");
+
+        vehicle.send_to(b"report", anycast).unwrap();
+        wait_and_turn(&mut vehicles, true);
+
+        assert_eq!(answer(&vehicle), (b"ack".to_vec(), anycast));
+    }
+
+    #[test]
+    fn only_a_listed_router_may_vouch_for_an_address_or_probe() {
+        let routers = Routers {
+            addresses: vec![[127, 0, 0, 2].into()],
+        };
+        let (mut vehicles, _poll) = bind("127.0.0.1:0", Some(&routers));
+        let server = vehicles.socket.local_addr();
+        let (router, impostor) = (sender("127.0.0.2"), sender("127.0.0.3"));
+        let header = Header {
+            source: "192.0.2.1:5".parse().unwrap(),
+            destination: "198.51.100.1:7".parse().unwrap(),
+        };
+        let relayed = |header: Header| [&header.encode()[..], b"report"].concat();
+
+        impostor.send_to(&relayed(header), server).unwrap();
+        wait_and_turn(&mut vehicles, true);
+        assert_eq!(
+            (
+                vehicles.counters.not_from_router,
+                vehicles.counters().replies_sent
+            ),
+            (1, 0)
+        );
+
+        router.send_to(&relayed(header), server).unwrap();
+        wait_and_turn(&mut vehicles, true);
+        assert_eq!(
+            answer(&router).0,
+            [&header.reversed().encode()[..], b"ack"].concat()
+        );
+
+        for healthy in [true, false] {
+            router.send_to(&proxy::PROBE, server).unwrap();
+            wait_and_turn(&mut vehicles, healthy);
+            assert_eq!(answer(&router).0, proxy::probe_answer(healthy));
+        }
+    }
+
+    #[test]
+    fn a_reader_works_only_after_a_large_batch_and_what_it_holds_counts_as_waiting() {
+        let (mut vehicles, mut poll) = bind("127.0.0.1:0", None);
+        let (vehicle, server) = (sender("127.0.0.1"), vehicles.socket.local_addr());
+
+        vehicles.inbound.last_taken = WORTH_A_THREAD;
+        vehicle.send_to(b"report", server).unwrap();
+        assert_eq!(wait_and_turn(&mut vehicles, true), 0);
+        let mut events = Events::with_capacity(1);
+        poll.poll(&mut events, Some(TIMEOUT)).unwrap();
+        assert!(!events.is_empty(), "the reader wakes the loop");
+        assert!(vehicles.waiting_since().is_some());
+
+        assert_eq!(turn(&mut vehicles, true), 1);
+        assert_eq!(vehicles.waiting_since(), None);
+        vehicle.send_to(b"report", server).unwrap();
+        assert_eq!(
+            wait_and_turn(&mut vehicles, true),
+            1,
+            "the loop reads again"
+        );
+    }
+
+    #[test]
+    fn many_replies_are_left_to_the_sender_and_outlive_the_loop() {
+        let (mut vehicles, _poll) = bind("127.0.0.1:0", None);
+        let (others, last) = (sender("127.0.0.1"), sender("127.0.0.1"));
+        let path = |vehicle: &UdpSocket| ReturnPath {
+            vehicle: vehicle.local_addr().unwrap(),
+            to: vehicles.socket.local_addr(),
+            router: None,
+        };
+        let mut replies = Replies::default();
+        (1..WORTH_A_THREAD).for_each(|_| replies.push(path(&others), b"ack"));
+        replies.push(path(&last), b"last");
+
+        vehicles.send(&mut replies);
+        assert_eq!((replies.len(), vehicles.counters().replies_sent), (0, 0));
+        drop(vehicles);
+
+        assert_eq!(answer(&last).0, b"last");
+    }
+}
