@@ -1,0 +1,67 @@
+# Queries give way to reports
+
+## The problem
+
+After [reads stopped collapsing](reads-that-collapse.md), ten times the queries of `reading.toml` still made reports wait a minute. The aims were to keep 90% of the best rate of
+answers, and to raise the reports' p99 by at most a fifth.
+
+## What the profiles showed
+
+We measured each thread's time running and waiting for a core, from `/proc`, and sampled with `perf`.
+
+| Suspect | What we found |
+|---|---|
+| The driver's 10,000 threads | True. They and the blocking client's threads used 5.1 cores, against 2.9 for all 15 loops. With tasks on four threads, 2.3 cores gave 37,000 answers a second |
+| A TLS handshake for each refusal | False. None was among the top samples, since the client keeps within its connections |
+| HTTP for each refusal | True, by reading: a refusal passes through the same layers at both ends as an answer |
+| The admins' API thread has the loop's priority | True. Those threads used up to 2.3 cores in all |
+| Nobody suspected this | A socket stayed registered with the thread that had accepted it, so each call also woke that one. It used 0.4 to 0.6 cores, all in its poller |
+| Three loops are woken for each read | Small. Loops take input in turns. With 37,000 answers a second, all 15 used 2.2 cores, reports included |
+| Pages delay Raft's frames | Not seen, since these links have no limit on their rate. There is now a window, which has only a unit test |
+| Lookups | The largest cost: up to 5.4 cores, over half of it in copying and checksumming the page, with reports of 1 kB |
+
+The real cause was none of these alone. **Every controller looked at its own queue, and the machine ran out of cores before any of those stood.** Workers have a third of the
+loop's weight, but there are eight. A report then waits for a core at each of a dozen hops, in the servers and outside them.
+
+## Options
+
+Only the last was built.
+
+| Option | Why not |
+|---|---|
+| `SCHED_IDLE` for workers and the API | A starved worker may hold a lock that the loop wants, would be taken for a hung disk, and has no floor |
+| A fixed share of the cores | A server cannot know how many it really has |
+| Refuse once calls wait 20 ms for the loop, as before | Six turns of that are far more than a fifth of 77 ms |
+| **Cut the rate of queries while the loop waits for a core or is busy** | |
+
+The kernel counts a thread's wait in `schedstat`. The rate falls by a tenth for each 100 ms in which the loop waited over 10% of the time or was 70% busy, and otherwise rises by 3%.
+Those thresholds come from arithmetic, and have not been tuned on a quiet machine. The client now throttles itself too, as the first server already did, so most of an excess is never sent.
+
+## What went wrong on the way
+
+- **The floor was too high for a small machine.** With 3.5 cores for everything, 500 queries a second for each server were more than it could spare, and the reports' p99 was 22 s. The floor
+  is now a tenth of that while the loop never rests. The next run's p99 was 0.6 s, but it also got 5 cores, so the two do not compare well.
+- **Through the archive, answers fell from 13,300 a second to 1,300.** Such a query takes several pages, and we took it that most were given up after the first. Later pages now wait out refusals.
+
+## Measurements
+
+One run each, of development builds on a tmpfs. Other work kept the machine's load between 80 and 220, and a run got 9 to 12 of its 32 cores. The workloads are
+scaled down to 40 s and 200,000 vehicles that report every 2 s, with no restart. Without an archive, a query asks for the last 15 reports. Every answer was right.
+
+| Queries offered | Archive | Failed | Answers a second, worst and best 5 s | Queries' p50 / p99 | Reports' p99 |
+|---|---|---|---|---|---|
+| 4,000 | no | 0 of 160,310 | all | 53 / 117 ms | 78 ms |
+| 40,000 | no | 80% | 7,600 and 9,100 | 65 / 1,590 ms | 85 ms |
+| 4,000 | yes | 425 of 160,310 | 3,900 and 4,000 | 92 / 528 ms | 84 ms |
+| 40,000, before later pages waited | yes | 89% | 1,300 and 13,300 | 130 / 2,257 ms | 104 ms |
+
+At 40,000 without an archive the servers sat at their floor, which for 15 of them is 7,500 a second. So this shows that the floor holds and that reports are spared,
+but not what a quiet machine can answer. Before the limit, a run with 100,000 vehicles and 13 cores fell from 37,000 answers a second to 15,000 as reads moved to the disks.
+
+## What is left
+
+- The full-size workloads have not been run with this code, and nothing has on a quiet machine.
+- The floor counts queries and not their cost, though one through the archive costs several times what a recent one does.
+- A lookup that needs the archive first searches the disks, and then queues again.
+- The window for pages is 2 MiB for each shard and kind of query, by the mean size of recent pages. On a link of a few Mbit/s that is still seconds.
+- The limits are by server and by shard, and not by caller, so one greedy reader costs the others their share.
