@@ -99,7 +99,8 @@ the load over them with three times as many sockets. We did not measure these ch
 | Acks for each report saved, in the worst second but the first | 1.9 | 1.0 |
 | From the end of the stall until the p99 was under 300 ms | 7 s | 9 s |
 
-The second run had no idle CPU at all, and its busiest server got about half a core, so its time says little.
+The second run had no idle CPU at all, and its busiest server got about half a core, so its time says little. The whole fleet at `5279ed3`, stopped for 3 s and with cores
+to spare, had a p99 of 57 ms from 5 s after the stall. Its worst second was 6.1 s, and the router dropped nothing. The first run had no cores to spare, so the two are not a fair pair.
 
 **What set it off was probably the first flush.** The busiest site's three shards fill their first memtables together, at about the tenth second of `fleet.toml` and the fourth
 of `triple.toml`. In a third of `triple.toml` at `5279ed3`, the servers' CPU went from 2.1 cores to 4.9 in that second, while their loops went from 1.8 to 2.0. Later flushes took
@@ -176,6 +177,22 @@ So no usable timer meets the aim of 1 s while routes take 1 s. We kept the timer
 
 A router's probes share the vehicles' socket, so a server that was dropping datagrams could look dead, and its load moved on to the next. A port of their own would have
 stopped vouching for the path that vehicles use. Instead, any reply that the router relays now counts as a repeat of the server's last answer to a probe.
+
+## On a quiet machine
+
+One run each at `38950fb`, which has all of the above, on a tmpfs. The driver, the router and 15 servers shared 32 cores.
+
+| | Aim | Measured | |
+|---|---|---|---|
+| `triple.toml`: p99 | 250 ms | 17 s | **Missed** |
+| `surge.toml`: others' worst second, during the backlog | 1 s | 3.0 s | **Missed**, and worse than the draft's 2.2 s |
+| When servers are killed | 1 s | 1.40 and 1.43 s | **Missed** |
+| The backlog cleared in | 15 s | 10.2 s | Met |
+| Peak memory of a server | 1 GiB | 864 MiB | Met |
+
+`triple.toml` was behind from its first second, before any flush, and its driver ran 308 ms late at the median. Its lowest second had 612,000 acks, where it had been 200,000.
+The surge's driver ran 363 ms late at the p99, while acks reached 2.6 million a second. A third of each, with the same load on each server, met the aims on the same number of cores, though the surge ran on older code.
+So we think that the machine is the limit. That is not shown until the driver runs on other machines, and we have not ruled out that the allowance made the surge worse.
 
 ## What is left
 
