@@ -35,7 +35,7 @@ Only the last was built.
 | **Cut the rate of queries while the loop waits for a core or is busy** | |
 
 The kernel counts a thread's wait in `schedstat`. The rate falls by a tenth for each 100 ms in which the loop waited over 10% of the time or was 70% busy, and otherwise rises by 3%.
-Those thresholds come from arithmetic, and have not been tuned on a quiet machine. The client now throttles itself too, as the first server already did, so most of an excess is never sent.
+Those thresholds come from arithmetic, and have not been tuned. The client now throttles itself too, as the first server already did, so most of an excess is never sent.
 
 ## What went wrong on the way
 
@@ -45,22 +45,41 @@ Those thresholds come from arithmetic, and have not been tuned on a quiet machin
 
 ## Measurements
 
-One run each, of development builds on a tmpfs. Other work kept the machine's load between 80 and 220, and a run got 9 to 12 of its 32 cores. The workloads are
+One run each, of development builds on a tmpfs. Other work kept the machine's load between about 50 and 220, and a run got about 9 to 15 of its 32 cores. The workloads are
 scaled down to 40 s and 200,000 vehicles that report every 2 s, with no restart. Without an archive, a query asks for the last 15 reports. Every answer was right.
 
 | Queries offered | Archive | Failed | Answers a second, worst and best 5 s | Queries' p50 / p99 | Reports' p99 |
 |---|---|---|---|---|---|
 | 4,000 | no | 0 of 160,310 | all | 53 / 117 ms | 78 ms |
+| 8,000 | no | 4% | 6,500 and 8,100 | 60 / 1,360 ms | 82 ms |
+| 20,000 | no | 61% | 7,000 and 8,700 | 65 / 1,479 ms | 86 ms |
 | 40,000 | no | 80% | 7,600 and 9,100 | 65 / 1,590 ms | 85 ms |
 | 4,000 | yes | 425 of 160,310 | 3,900 and 4,000 | 92 / 528 ms | 84 ms |
+| 8,000 | yes | 36% | 3,600 and 7,900 | 165 / 3,549 ms | 191 ms |
+| 20,000 | yes | 75% | 3,300 and 7,600 | 454 / 4,317 ms | 165 ms |
+| 40,000 | yes | 73% | 3,200 and 31,900 | 88 / 3,621 ms | 102 ms |
 | 40,000, before later pages waited | yes | 89% | 1,300 and 13,300 | 130 / 2,257 ms | 104 ms |
 
 At 40,000 without an archive the servers sat at their floor, which for 15 of them is 7,500 a second. So this shows that the floor holds and that reports are spared,
 but not what a quiet machine can answer. Before the limit, a run with 100,000 vehicles and 13 cores fell from 37,000 answers a second to 15,000 as reads moved to the disks.
 
+Through the archive, every run ends at about 3,600 a second, which would be the floor at two pages a query. The runs at 8,000 and 20,000 had the worst p99s for reports.
+
+Then at full size for 45 s on a quiet machine, one run each. This was `38950fb`, which has the limit, but in which later pages did not yet wait.
+
+| | Failed | Answers a second | Queries' p50 / p99 | Reports' p99 in calm |
+|---|---|---|---|---|
+| `reading` | 0 of 180,538 | 4,000 | 63 / 117 ms | 54 ms |
+| `reading-tenfold` | 17% | 40,000 at first, and 24,000 to 29,000 in the last 17 s | 76 / 708 ms | 55 ms |
+| `reading-archive` | 49% | 35,000 or so until 20 s, and then 800 to 16,000 | 86 / 929 ms | 76 ms |
+
+So `reading` meets its aims, and `reading-tenfold` leaves reports alone. Its rate falls gradually to 68% of its best, we think because ever more of the reports asked for have left memory.
+**`reading-archive` meets neither aim.** Every 10 s, as often as history is archived, its answers fall to a tenth and the reports' p99 is 132 to 160 ms for a second.
+Answers then climb back at about the pace at which the limit rises. We have not profiled that second. Each newly archived part is in no cache, and lookups that want one row group each fetch it.
+
 ## What is left
 
-- The full-size workloads have not been run with this code, and nothing has on a quiet machine.
+- Lookups that want the same row group should share one request, and a limit that was cut for a spike should return to its last good rate faster.
 - The floor counts queries and not their cost, though one through the archive costs several times what a recent one does.
 - A lookup that needs the archive first searches the disks, and then queues again.
 - The window for pages is 2 MiB for each shard and kind of query, by the mean size of recent pages. On a link of a few Mbit/s that is still seconds.
