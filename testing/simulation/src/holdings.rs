@@ -13,7 +13,7 @@ use bytes::Bytes;
 use directory::{Description, DiskUsage, LogId, Piece, PieceId, Pieces, SegmentId, ServerId};
 use segments::{CheckedPiece, FIRST_KEY, Part};
 use server::{Checkpoint, LogStatus};
-use wire::{SessionId, ShardId};
+use wire::{Prefix, SessionId, ShardId};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::{World, disk::Image, promises::report, written::reports_in};
@@ -107,6 +107,18 @@ pub(crate) fn shard_of(path: &str) -> Option<ShardId> {
 }
 
 impl Image {
+    /// Those that it has a log or a folder of.
+    pub(crate) fn shards(&self) -> BTreeSet<ShardId> {
+        let logged = self.written.logs.keys().filter_map(|log| match log {
+            LogId::Shard(shard) => Some(*shard),
+            LogId::Control => None,
+        });
+        let folders = self.tree.list("shards").into_iter().flatten();
+        logged
+            .chain(folders.filter_map(|(name, _)| name.parse().ok().map(ShardId)))
+            .collect()
+    }
+
     fn checkpoint(&self, log: LogId) -> Option<Checkpoint> {
         let inode = self
             .tree
@@ -156,41 +168,53 @@ impl Image {
     }
 }
 
-/// What one disk holds of one shard.
+/// What one disk holds of one prefix. A session's reports may be in any of the shards that it has been in.
+#[derive(Default)]
 struct Holdings {
-    pieces: Vec<(PieceId, Rc<Decoded>)>,
+    pieces: Vec<(ShardId, PieceId, Rc<Decoded>)>,
     /// Of each session, in parts or in the log. A restart would not read the log under its checkpoint.
     runs: BTreeMap<SessionId, Vec<Range<u64>>>,
 }
 
 impl Holdings {
-    fn of(image: &Image, decoder: &Decoder, shard: ShardId) -> Option<Self> {
+    fn of(image: &Image, decoder: &Decoder, prefix: Prefix) -> Option<Self> {
+        let mut holdings = None;
+        for shard in image
+            .shards()
+            .into_iter()
+            .filter(|it| it.prefix() == prefix)
+        {
+            holdings
+                .get_or_insert_with(Self::default)
+                .add(image, decoder, shard);
+        }
+        holdings
+    }
+
+    fn add(&mut self, image: &Image, decoder: &Decoder, shard: ShardId) {
         let pieces = image
             .piece_ids(shard)
             .filter_map(|id| Some((id, image.piece(decoder, shard, id)?)));
         let pieces = Vec::from_iter(pieces);
-        if pieces.is_empty() && !image.written.logs.contains_key(&LogId::Shard(shard)) {
-            return None;
-        }
         let base = image
             .checkpoint(LogId::Shard(shard))
             .map_or(0, |checkpoint| checkpoint.at.index);
         let in_parts = pieces
             .iter()
             .flat_map(|(_, piece)| piece.seqs.iter().map(|(id, seqs)| (*id, seqs.clone())));
-        let mut runs = BTreeMap::<_, Vec<Range<u64>>>::new();
         for (session, seqs) in in_parts.chain(
             image
                 .logged(shard, base)
                 .map(|(id, seq, _)| (id, seq..seq + 1)),
         ) {
-            let runs = runs.entry(session).or_default();
+            let runs = self.runs.entry(session).or_default();
             match runs.last_mut().filter(|last| last.end == seqs.start) {
                 Some(last) => last.end = seqs.end,
                 None => runs.push(seqs),
             }
         }
-        Some(Self { pieces, runs })
+        self.pieces
+            .extend(pieces.into_iter().map(|(id, piece)| (shard, id, piece)));
     }
 
     fn has(&self, session: SessionId, seq: u64) -> bool {
@@ -279,9 +303,9 @@ impl World {
     /// Checks that from now on any two more disks could be lost.
     pub fn assume_repaired(&mut self) {
         self.disks_lost = 0;
-        self.founding
+        self.directory()
             .layout
-            .shard_ids()
+            .roots()
             .for_each(|shard| self.check_copies(shard));
     }
 
@@ -316,7 +340,7 @@ impl World {
     /// Every file of history on a server's disk.
     pub fn pieces_on(&self, server: ServerId) -> Vec<(ShardId, PieceId)> {
         let mut pieces = self.image_of(server, |image| {
-            let shards = self.founding.layout.shard_ids();
+            let shards = image.shards().into_iter();
             Vec::from_iter(
                 shards.flat_map(|shard| image.piece_ids(shard).map(move |id| (shard, id))),
             )
@@ -339,7 +363,7 @@ impl World {
                 .map(|(_, it)| it.cached.len() as u64)
                 .sum()
         };
-        let logs = self.founding.layout.shard_ids().map(LogId::Shard);
+        let logs = disk.image.shards().into_iter().map(LogId::Shard);
         let replica_bytes = logs
             .map(|log| (log, bytes_of(log)))
             .filter(|(_, bytes)| *bytes > 0)
@@ -360,9 +384,9 @@ impl World {
             parts.map(|part| part.reports).sum::<usize>() + image.logged(shard, 0).count()
         };
         let on_disk = |image: &Image| {
-            self.founding
-                .layout
-                .shard_ids()
+            image
+                .shards()
+                .into_iter()
                 .map(|shard| of_shard(image, shard))
                 .sum::<usize>()
         };
@@ -390,17 +414,18 @@ impl World {
         .map_or(0, |it| it.flushes)
     }
 
-    /// Checks that each of a shard's acknowledged reports would survive the loss of as many more disks
+    /// Checks that each acknowledged report of a shard, its ancestors and their descendants would survive the loss of as many more disks
     /// as the promise still covers, whichever they were, or else of any one site. One that is intact in the
     /// archive needs no disk.
     pub(crate) fn check_copies(&self, shard: ShardId) {
         let Some(spare) = 2usize.checked_sub(self.disks_lost) else {
             return;
         };
+        let prefix = shard.prefix();
         let holdings = |id| {
             Some((
                 id,
-                self.image_of(id, |image| Holdings::of(image, &self.decoder, shard))?,
+                self.image_of(id, |image| Holdings::of(image, &self.decoder, prefix))?,
             ))
         };
         let disks = Vec::from_iter(
@@ -424,16 +449,20 @@ impl World {
                 .filter(|id| self.machines[id].site == self.machines[one].site);
             losses.extend((spare > 1).then(|| site.collect()));
         }
-        let stripes = self.stripes(shard, &disks);
-        let objects = self.archived().into_iter().filter(|(of, ..)| *of == shard);
-        let objects = Vec::from_iter(
-            objects.filter_map(|(_, object, bytes)| self.decoder.decode(shard, object.id, &bytes)),
-        );
+        let stripes = self.stripes(&disks);
+        let objects = self
+            .archived()
+            .into_iter()
+            .filter(|(of, ..)| of.prefix() == prefix);
+        let objects =
+            Vec::from_iter(objects.filter_map(|(shard, object, bytes)| {
+                self.decoder.decode(shard, object.id, &bytes)
+            }));
         for session in self
             .fleet
             .iter()
             .map(|van| van.vehicle.session())
-            .filter(|it| it.prefix().root() == shard)
+            .filter(|it| it.prefix() == prefix)
         {
             // A report can have fewer copies than the one before it only where some run ends.
             let runs = disks
@@ -500,18 +529,19 @@ impl World {
         });
     }
 
-    fn stripes(&self, shard: ShardId, disks: &[(ServerId, Holdings)]) -> Vec<Stripe> {
-        let mut files = BTreeMap::<SegmentId, Vec<_>>::new();
+    fn stripes(&self, disks: &[(ServerId, Holdings)]) -> Vec<Stripe> {
+        let mut files = BTreeMap::<(ShardId, SegmentId), Vec<_>>::new();
         for (server, holdings) in disks {
-            for (id, piece) in &holdings.pieces {
-                files
-                    .entry(id.segment)
-                    .or_default()
-                    .push((*server, id.piece, piece.description));
+            for (shard, id, piece) in &holdings.pieces {
+                files.entry((*shard, id.segment)).or_default().push((
+                    *server,
+                    id.piece,
+                    piece.description,
+                ));
             }
         }
         let mut stripes = Vec::new();
-        for (&segment, files) in &files {
+        for (&(shard, segment), files) in &files {
             let [firsts, seconds, thirds] = Piece::PARTS
                 .map(|piece| self.decoder.versions_of(shard, PieceId { segment, piece }));
             let pairs = firsts

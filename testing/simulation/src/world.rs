@@ -464,9 +464,9 @@ impl World {
 
     /// Reads every session and the whole feed, and looks for every acknowledged report on the disks.
     pub fn audit(&mut self) {
-        self.founding
+        self.directory()
             .layout
-            .shard_ids()
+            .roots()
             .for_each(|shard| self.check_copies(shard));
         self.audit_queries();
         self.audit_feed();
@@ -658,9 +658,7 @@ impl World {
     }
 
     pub fn shard_servers(&self, vehicle: usize) -> Vec<ServerId> {
-        self.holders(LogId::Shard(
-            self.fleet[vehicle].vehicle.session().prefix().root(),
-        ))
+        self.holders(LogId::Shard(self.shard_of(vehicle)))
     }
 
     fn trace_servers(&self) {

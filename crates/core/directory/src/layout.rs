@@ -5,7 +5,9 @@ use std::collections::{BTreeMap, BTreeSet, btree_map::Entry};
 use serde::{Deserialize, Serialize};
 use wire::{Prefix, ShardId};
 
-use crate::{LogId, MAX_PER_SITE, Member, Placement, REPLICAS, ServerId, Shard, Site, SiteId};
+use crate::{
+    LogId, MAX_PER_SITE, Member, Phase, Placement, REPLICAS, ServerId, Shard, Site, SiteId,
+};
 
 /// What has committed is on three of a log's five replicas, so any three that are left have it.
 pub const SPARE_REPLICAS: usize = 2;
@@ -21,6 +23,8 @@ pub struct Layout {
     pub unsafe_recoveries: UnsafeRecoveries,
     pub control: Placement,
     pub shards: BTreeMap<ShardId, Shard>,
+    /// The last that a child has had under each prefix. Dropped children leave `shards`, and their ids must not return.
+    pub last_serials: BTreeMap<Prefix, u64>,
 }
 
 /// The losses that an operator has accepted. Like removals they only grow, and merge without a quorum.
@@ -57,6 +61,14 @@ pub enum LayoutError {
     NothingLeft(LogId),
     #[error("this group has had the most unsafe recoveries that it can count; found a new one")]
     TooManyUnsafeRecoveries,
+    #[error("there is no shard {0}; `wrenfield status` lists them")]
+    UnknownShard(ShardId),
+    #[error("shard {0} has yet to open, and can split only after that")]
+    NotOpenYet(ShardId),
+    #[error(
+        "shard {0} cannot split again: its bucket is as small as any can be, or its prefix needs the new shard ids that `wrenfield rekey --fresh` brings"
+    )]
+    SplitTooOften(ShardId),
 }
 
 impl Layout {
@@ -112,6 +124,7 @@ impl Layout {
             unsafe_recoveries: UnsafeRecoveries::default(),
             control,
             shards,
+            last_serials: BTreeMap::new(),
         })
     }
 
@@ -135,6 +148,13 @@ impl Layout {
             .iter()
             .map(|(&id, it)| (LogId::Shard(id), &it.placement));
         [(LogId::Control, &self.control)].into_iter().chain(shards)
+    }
+
+    /// Leaves out pending children, which hold nothing, never move, and are dropped if they lose a server.
+    pub fn lasting_placements(&self) -> impl Iterator<Item = (LogId, &Placement)> {
+        self.placements().filter(
+            |(log, _)| !matches!(*log, LogId::Shard(id) if self.phase(id) == Some(Phase::Pending)),
+        )
     }
 
     pub fn logs_held_by(&self, server: ServerId) -> impl Iterator<Item = LogId> {
@@ -231,7 +251,7 @@ impl Layout {
         self.members
             .get(&id)
             .ok_or(LayoutError::UnknownServer(id))?;
-        let at_risk = self.placements().find(|(_, placement)| {
+        let at_risk = self.lasting_placements().find(|(_, placement)| {
             placement.holders.contains(&id)
                 && placement.holders.intersection(&self.removed).count() >= SPARE_REPLICAS
         });
@@ -253,7 +273,7 @@ impl Layout {
         }
         let removed = &self.removed | servers;
         if let Some((log, _)) = self
-            .placements()
+            .lasting_placements()
             .find(|(_, placement)| placement.holders.is_subset(&removed))
         {
             return Err(LayoutError::NothingLeft(log));
@@ -272,8 +292,9 @@ impl Layout {
 
     /// The removed holders of `log`, if there are more than it can spare.
     pub fn lost_holders(&self, log: LogId) -> Option<BTreeSet<ServerId>> {
+        let is_pending = matches!(log, LogId::Shard(id) if self.phase(id) == Some(Phase::Pending));
         Some(&self.placement(log)?.holders & &self.removed)
-            .filter(|lost| lost.len() > SPARE_REPLICAS)
+            .filter(|lost| lost.len() > SPARE_REPLICAS && !is_pending)
     }
 
     pub fn knows_removals_of(&self, other: &Layout) -> bool {

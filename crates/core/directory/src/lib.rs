@@ -20,6 +20,7 @@ mod roots;
 mod shards;
 mod signed;
 mod space;
+mod split;
 mod validity;
 
 pub use archive::Archive;
@@ -42,4 +43,5 @@ pub use roots::Roots;
 pub use shards::{Phase, Shard};
 pub use signed::{Recovery, Signed, Statement, Statements};
 pub use space::{DiskLevel, DiskSpace, DiskUsage};
+pub use split::Child;
 pub use validity::Invalid;

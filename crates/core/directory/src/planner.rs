@@ -29,7 +29,7 @@ impl Layout {
         let mut planner = Planner::new(self, present, away, disks);
         let mut moves = Vec::new();
         // The largest go first, while there is most room for them, and relieve a crowded disk soonest.
-        let mut placements = Vec::from_iter(self.placements());
+        let mut placements = Vec::from_iter(self.lasting_placements());
         placements.sort_by_key(|(log, _)| Reverse(planner.bytes_of(*log)));
         for (log, placement) in placements {
             if let Some(target) = planner

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Directory, Layout, LogId, LogPosition, Placement, ServerId};
+use crate::{Child, Directory, Layout, LogId, LogPosition, Placement, ServerId};
 
 /// What one replica has applied of its log.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -15,6 +15,8 @@ pub struct ReplicaState {
     pub voters: BTreeSet<ServerId>,
     /// Learners, and voters that are on their way out.
     pub others: BTreeSet<ServerId>,
+    /// If it has closed.
+    pub children: Option<[Child; 2]>,
 }
 
 impl Layout {
@@ -25,6 +27,7 @@ impl Layout {
         replicas: &BTreeMap<ServerId, Vec<ReplicaState>>,
         series: u16,
     ) {
+        self.split_as_found(replicas, series);
         let logs: Vec<_> = self.placements().map(|(log, _)| log).collect();
         for log in logs {
             let held = || {
@@ -43,6 +46,21 @@ impl Layout {
             placement.holders.retain(|id| self.members.contains_key(id));
             placement.revision = Directory::first_revision_of(series);
             *self.placement_mut(log).expect("it was listed above") = placement;
+        }
+    }
+
+    /// Grows each root's tree by the `Close` entries that have committed. A split that had not got so far is forgotten.
+    fn split_as_found(&mut self, replicas: &BTreeMap<ServerId, Vec<ReplicaState>>, series: u16) {
+        let honest = replicas.iter().filter(|(id, _)| !self.removed.contains(id));
+        let mut closed = BTreeMap::new();
+        for state in honest.flat_map(|(_, states)| states) {
+            if let (LogId::Shard(shard), Some(children)) = (state.log, state.children) {
+                closed.insert(shard, children);
+            }
+        }
+        // A child's id is greater than its parent's, so it is listed by the time that its turn comes.
+        for (shard, children) in closed {
+            self.note_closed(shard, children, series);
         }
     }
 

@@ -6,7 +6,7 @@
 use serde::{Deserialize, Serialize};
 use wire::{Prefix, SessionId, ShardId};
 
-use crate::{Bucket, Layout, Placement, SiteId};
+use crate::{Bucket, Layout, Placement, REPLICAS, SiteId};
 
 /// What the directory says of one shard.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -18,6 +18,11 @@ pub struct Shard {
     /// In the order of [`Bucket::halves`], from the moment that they are listed.
     pub children: Option<[ShardId; 2]>,
     pub phase: Phase,
+    /// While it is `Pending`: the incarnations of the five replicas that begin its log, once all have been offered.
+    pub bootstrap: Option<[u64; REPLICAS]>,
+    /// From `Ready` on: the random number with which a child's log begins. A forged directory could start a second
+    /// log under the same id, but its parent would give that one no sessions.
+    pub log_number: u64,
 }
 
 /// How far a shard has got, as far as the control group has heard. A root begins at `Open`.
@@ -42,6 +47,8 @@ impl Shard {
             parent: None,
             children: None,
             phase: Phase::Open,
+            bootstrap: None,
+            log_number: 0,
         }
     }
 }

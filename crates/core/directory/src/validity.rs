@@ -8,7 +8,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Directory, Layout, Placement};
+use crate::{Directory, Layout, Placement, split::SERIALS_A_SERIES};
 
 /// A hundred directories a second for 21 years. With the series, it is still exact as a JSON number.
 pub(crate) const VERSION_BITS: u32 = 36;
@@ -24,7 +24,7 @@ pub enum Invalid {
     #[error("one of its counters is beyond what its series allows")]
     OverCeiling,
     #[error(
-        "it names a server or a site that it does not list, or places a log where it would not be safe"
+        "it names a server or a site that it does not list, or places a log where it would not be safe, or its shards do not share out the sessions"
     )]
     Malformed,
 }
@@ -53,8 +53,12 @@ impl Directory {
                 it.flush_bytes,
             )
         };
-        let initial_voters =
-            |layout: &Layout| Vec::from_iter(layout.placements().map(|(_, it)| it.initial_voters));
+        let initial_voters = |layout: &Layout| {
+            let roots = layout
+                .roots()
+                .map(|root| (root, layout.shards[&root].placement.initial_voters));
+            (layout.control.initial_voters, Vec::from_iter(roots))
+        };
         require(
             fixed(other) == fixed(self)
                 && initial_voters(&other.layout) == initial_voters(&self.layout),
@@ -75,6 +79,11 @@ impl Directory {
                 .layout
                 .placements()
                 .all(|(_, it)| it.revision >> REVISION_BITS <= series.into())
+            && other
+                .layout
+                .last_serials
+                .values()
+                .all(|last| last / SERIALS_A_SERIES <= series.into())
             && other.redundancy.version >> VERSION_BITS <= series.into()
             && other
                 .archive
@@ -109,5 +118,6 @@ impl Layout {
                 .values()
                 .all(|member| self.sites.contains_key(&member.site))
             && self.placements().all(|(_, placement)| is_sound(placement))
+            && self.is_a_tree()
     }
 }

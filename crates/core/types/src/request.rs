@@ -100,6 +100,11 @@ pub enum Request {
     SetArchive(Option<directory::Archive>),
     /// Done once it is decided. Each shard then converts its history, as it would repair it.
     SetRedundancy(directory::Redundancy),
+    /// Has two new shards take over this one's sessions. A split that is dropped is begun again by a repeat.
+    Split {
+        /// An open shard, or one that has split already.
+        shard: ShardId,
+    },
     /// `site` describes the member's site if it is a new one.
     Add {
         /// The id in the new server's certificate.

@@ -50,6 +50,12 @@ impl Replica {
         self.applied.index
     }
 
+    /// What the log holds beyond that, committed or not.
+    pub fn unapplied_proposals(&self) -> impl Iterator<Item = &Bytes> {
+        let unapplied = self.applied.index + 1..=self.log().last();
+        unapplied.filter_map(|index| crate::proposal_in(self.log().get(index)?))
+    }
+
     /// Takes a peer's word that this entry is committed. That counts only if our log has the same entry.
     pub fn commit_if_held(&mut self, entry: Milestone) {
         if self.leadership.is_none() {

@@ -2,6 +2,7 @@
 
 mod disk_levels;
 mod gossip;
+mod redirects;
 mod scrubbed;
 
 use std::{sync::Arc, time::Duration};
@@ -12,6 +13,7 @@ use replication::Replica;
 pub(crate) use self::{
     disk_levels::{DiskLevels, LowDiskPolicy},
     gossip::Gossip,
+    redirects::Redirects,
     scrubbed::Scrubbed,
 };
 use crate::{
@@ -36,6 +38,7 @@ pub(crate) struct Context {
     pub now: Duration,
     pub clock: Clock,
     pub gossip: Gossip,
+    pub redirects: Redirects,
     pub disk_levels: DiskLevels,
     pub disk: DiskState,
 }
@@ -67,6 +70,7 @@ impl Context {
             now,
             clock: Clock::new(run),
             gossip,
+            redirects: Redirects::default(),
             disk_levels: DiskLevels::default(),
             disk: DiskState::default(),
         }

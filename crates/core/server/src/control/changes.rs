@@ -1,6 +1,6 @@
 //! What each of an operator's changes does to the directory, and how to tell that it has taken effect.
 
-use directory::{Archive, Directory, LogId, RedundancySetting, Retention};
+use directory::{Archive, Directory, LayoutError, LogId, Phase, RedundancySetting, Retention};
 
 use crate::{Refusal, messages::Change};
 
@@ -11,6 +11,12 @@ pub(super) fn apply(change: &Change, draft: &mut Directory) -> Result<(), Refusa
         Change::Drain(id) => draft.layout.drain(*id)?,
         Change::CancelDrain(id) => draft.layout.cancel_drain(*id)?,
         Change::Remove(id) => draft.layout.remove(*id)?,
+        Change::Split(shard) => {
+            let (series, layout) = (draft.latest_series(), &mut draft.layout);
+            let parent = layout.placement(LogId::Shard(*shard));
+            let voters = layout.place_children(parent.ok_or(LayoutError::UnknownShard(*shard))?);
+            layout.begin_split(*shard, voters, series)?
+        }
         // Gossip brings these.
         Change::UnsafeRecovery(_) | Change::FreshRekey | Change::Credentials(_) => {}
         Change::Retain { age_s } if retained_s(draft) == *age_s => {}
@@ -65,6 +71,14 @@ pub(crate) fn outstanding(change: &Change, committed: &Directory) -> Vec<LogId> 
                 .placements()
                 .filter(|(_, placement)| !placement.holders.is_disjoint(servers));
             unrepaired.map(|(log, _)| log).collect()
+        }
+        Change::Split(shard)
+            if let Some(children) = layout.shards.get(shard).and_then(|it| it.children) =>
+        {
+            let unopened = children
+                .into_iter()
+                .filter(|&it| layout.phase(it) < Some(Phase::Open));
+            unopened.map(LogId::Shard).collect()
         }
         Change::Retain { age_s } if retained_s(committed) == *age_s => Vec::new(),
         Change::Archive(archive) if has_archive(committed, archive.as_ref()) => Vec::new(),

@@ -9,7 +9,7 @@ use directory::{Directory, DiskSpace, REPLICAS, ServerId};
 use keys::GroupTime;
 use replication::Index;
 
-use super::slow_cap::Cap;
+use super::{slow_cap::Cap, splits::Splits};
 use crate::{
     Health, ServerStatus,
     context::Context,
@@ -33,6 +33,7 @@ pub(super) struct Leader {
     /// What most of their wall clocks said at the last plan.
     date: Option<Reading>,
     slow_cap: Cap,
+    pub splits: Splits,
     next_plan: Duration,
     /// What the last plan was made from: the draft's version, and who was present and away, and roughly
     /// how much space each had.
@@ -56,6 +57,7 @@ impl Leader {
             check_ins: BTreeMap::new(),
             date: None,
             slow_cap: Cap::default(),
+            splits: Splits::default(),
             // Time for everyone to check in, so that a replacement is chosen from all of them.
             next_plan: now + 2 * CHECK_IN_INTERVAL,
             planned_for: None,
@@ -79,6 +81,7 @@ impl Leader {
     }
 
     pub fn tick(&mut self, cx: &Context, rpc: &mut Rpc) {
+        self.splits.tick(&mut self.draft.layout, cx.now);
         if cx.now < self.next_plan {
             return;
         }

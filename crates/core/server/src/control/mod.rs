@@ -6,6 +6,7 @@
 mod changes;
 mod leader;
 mod slow_cap;
+mod splits;
 
 use std::time::Duration;
 
@@ -129,6 +130,15 @@ impl Control {
                 if let Some(placement) = leader.draft.layout.placement_mut(LogId::Shard(shard)) {
                     placement.settle(revision, at);
                 }
+                Reply::Done
+            }
+            Call::SplitProgress { shard, progress } => {
+                leader.splits.on_progress(
+                    requester.origin.server,
+                    shard,
+                    progress,
+                    &mut leader.draft,
+                );
                 Reply::Done
             }
             Call::Change(change) => {

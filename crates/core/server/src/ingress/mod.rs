@@ -37,8 +37,12 @@ impl Ingress {
         }
     }
 
-    pub fn follow_directory(&mut self, cx: &Context) {
+    /// Call when the directory or the redirects have changed. What a closed shard owes goes to its children.
+    pub fn follow_routes(&mut self, cx: &Context, rpc: &mut Rpc) {
         self.receiver.configure(config(cx));
+        for (shard, batch) in self.receiver.redirect(cx.now) {
+            request_verdicts(shard, batch, cx, rpc);
+        }
     }
 
     pub fn opener(&self, cx: &Context) -> Opener {
@@ -154,5 +158,6 @@ fn config(cx: &Context) -> Config {
         me: cx.me,
         secret: series.map(|series| series.secret.clone()),
         directory,
+        redirects: cx.redirects.clone(),
     }
 }

@@ -6,6 +6,7 @@
 
 mod inventory;
 mod slowness;
+mod split;
 mod verdict;
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
@@ -21,6 +22,7 @@ use wire::{Fingerprint, SessionId, ShardId};
 
 pub(crate) use self::inventory::{Inventory, InventoryReply, ReplicaProgress, Unprotected};
 pub(crate) use self::slowness::{DiskLag, LatencyProbe, Suspicion, Symptom};
+pub(crate) use self::split::{PageRequest, SessionPage, SplitProgress};
 pub(crate) use self::verdict::{Forwarded, Packet, Uncommitted, Verdict};
 use crate::{
     Answer, LogStatus, Query, Refusal, ServerStatus,
@@ -192,6 +194,8 @@ pub(crate) enum Call {
         outcome: crate::Transferred,
     },
     Inventory(Box<Inventory>),
+    /// Answered with [`Reply::Sessions`], once the shard has closed.
+    Export(PageRequest),
 
     // To the control group.
     CheckIn(Box<ServerStatus>),
@@ -201,6 +205,10 @@ pub(crate) enum Call {
         at: LogPosition,
     },
     Change(Box<Change>),
+    SplitProgress {
+        shard: ShardId,
+        progress: SplitProgress,
+    },
 }
 
 /// An operator's change to the directory.
@@ -223,6 +231,7 @@ pub(crate) enum Change {
     Archive(Option<directory::Archive>),
     Redundancy(directory::Redundancy),
     CancelDrain(ServerId),
+    Split(ShardId),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -240,6 +249,11 @@ pub(crate) enum Reply {
     },
     Inventory(Box<InventoryReply>),
     NotAMember,
+    /// The shard has closed, and these have its sessions. It also answers a batch of packets, none of which was judged.
+    Closed {
+        children: [ShardId; 2],
+    },
+    Sessions(Box<SessionPage>),
     CheckedIn {
         directory_version: u64,
         /// Whether the caller may leave the routes, or stay out of them, for being slow.

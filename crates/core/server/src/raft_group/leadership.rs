@@ -44,12 +44,15 @@ impl Leadership {
 
 impl RaftGroup {
     pub(super) fn follow_leader(&mut self, cx: &Context, rpc: &mut Rpc) {
+        // Receivers hold their batches for a child until it opens, as they would through an election.
+        let is_open = !self.shard().is_some_and(|it| it.is_importing());
         let (leader, known) = (self.replica.leader(), &mut self.leadership);
         if leader != known.leader {
             (known.leader, known.steady_since) = (leader, cx.now);
         }
         let is_working = |leader: &ServerId| {
-            *leader != cx.me || cx.holds_lease(&self.replica) && self.replica.can_propose()
+            *leader != cx.me
+                || cx.holds_lease(&self.replica) && self.replica.can_propose() && is_open
         };
         let working = leader
             .filter(is_working)

@@ -4,6 +4,7 @@
 //! and moved in the same way, and that part is here.
 
 mod checkpoints;
+mod children;
 mod leadership;
 mod requests;
 
@@ -30,6 +31,9 @@ pub(crate) struct RaftGroup {
     /// Its leader has said that it is not a member, and holds no history that is needed.
     pub has_left: bool,
     next_discard_ask: Duration,
+    next_offer: Duration,
+    /// Its disk had pieces of history at the start, whatever its log says.
+    had_history: bool,
     leadership: Leadership,
     next_expiry_poll: Duration,
     rng: ChaCha12Rng,
@@ -91,6 +95,8 @@ impl RaftGroup {
             writes_in_flight: VecDeque::new(),
             has_left: false,
             next_discard_ask: cx.now,
+            next_offer: cx.now,
+            had_history: !saved.pieces.is_empty(),
             leadership: Leadership::new(cx.now),
             next_expiry_poll: cx.now,
             rng: ChaCha12Rng::from_rng(rng),
@@ -175,6 +181,7 @@ impl RaftGroup {
         load: &mut Load,
         out: &mut Outbox,
     ) {
+        self.bootstrap_if_pending(cx, rpc);
         self.replica.tick(cx.now);
         self.apply_committed(cx, rpc, load, out);
         match &mut self.machine {

@@ -113,6 +113,7 @@ impl RaftGroup {
             applied: self.replica.position(),
             voters,
             others,
+            children: self.shard().and_then(|it| it.stage().closed_to()),
         }
     }
 
@@ -141,6 +142,6 @@ impl RaftGroup {
         }
         // The disk must owe it no answer that a successor in this process could take for its own. A fetch's
         // could do no harm, since any checkpoint is good for any replica of the log.
-        self.has_left && self.writes_in_flight.is_empty()
+        (self.has_left || self.is_dropped(cx)) && self.writes_in_flight.is_empty()
     }
 }

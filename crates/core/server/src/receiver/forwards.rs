@@ -29,7 +29,7 @@ struct Batch {
 
 impl Forwards {
     pub fn push(&mut self, forwarded: &Forwarded<'_>, config: &Config) {
-        let shard = forwarded.session().prefix().root();
+        let shard = config.shard_of(forwarded.session());
         let batch = self.0.entry(shard).or_insert_with(|| Batch {
             is_near: config.is_near(shard),
             bytes: Vec::new(),
@@ -37,6 +37,12 @@ impl Forwards {
         });
         batch.last_id = forwarded.id();
         encoding::put(forwarded, &mut batch.bytes);
+    }
+
+    /// Removes the batches for shards that have closed.
+    pub fn take_closed(&mut self, config: &Config) -> impl Iterator<Item = Bytes> {
+        let closed = self.0.extract_if(.., |&shard, _| config.has_closed(shard));
+        closed.map(|(_, batch)| batch.bytes.into())
     }
 
     pub fn waiting(&self) -> Reach {

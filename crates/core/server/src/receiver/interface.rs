@@ -4,9 +4,9 @@ use std::{sync::Arc, time::Duration};
 
 use directory::{Directory, LogId, ServerId};
 use keys::{GroupSecret, GroupTime, Keyring, Responder};
-use wire::ShardId;
+use wire::{SessionId, ShardId};
 
-use crate::{Counters, Replies};
+use crate::{Counters, Replies, context::Redirects};
 
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Now {
@@ -31,11 +31,23 @@ impl<'a> Output<'a> {
 pub(crate) struct Config {
     pub me: ServerId,
     pub directory: Arc<Directory>,
+    pub redirects: Redirects,
     /// `None` while this server lacks the secret of its seeds' series.
     pub secret: Option<GroupSecret>,
 }
 
 impl Config {
+    /// A prefix that has no shard yet may be about to, so its root is asked.
+    #[inline]
+    pub(super) fn shard_of(&self, session: SessionId) -> ShardId {
+        let shard = self.redirects.shard_of(session, &self.directory.layout);
+        shard.unwrap_or(session.prefix().root())
+    }
+
+    pub(super) fn has_closed(&self, shard: ShardId) -> bool {
+        self.redirects.has_closed(shard, &self.directory.layout)
+    }
+
     /// Whether the shard's home is this server's site.
     pub(super) fn is_near(&self, shard: ShardId) -> bool {
         let layout = &self.directory.layout;

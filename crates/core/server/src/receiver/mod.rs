@@ -350,6 +350,29 @@ impl Receiver {
             })
     }
 
+    /// Divides all that is waiting for closed shards among their children. Returns the batches, to be sent at once.
+    pub fn redirect(&mut self, now: Duration) -> Vec<(ShardId, Bytes)> {
+        let config = &self.config;
+        let mut batches = self
+            .unanswered
+            .take_closed(|shard| config.has_closed(shard));
+        batches.extend(self.forwards.take_closed(config));
+        let mut divided = Vec::new();
+        for batch in batches {
+            let mut halves = Forwards::default();
+            let waiting = Forwarded::all_in(&batch).filter(|it| self.pending.is_waiting(it.id()));
+            waiting.for_each(|forwarded| halves.push(&forwarded, config));
+            for (shard, batch, last_id) in halves.take(Reach {
+                near: true,
+                far: true,
+            }) {
+                self.unanswered.push(shard, &batch, last_id, now);
+                divided.push((shard, batch));
+            }
+        }
+        divided
+    }
+
     /// What `shard` has yet to answer, as batches that can be put to it again.
     pub fn unanswered(&self, shard: ShardId) -> impl Iterator<Item = Bytes> {
         self.unanswered

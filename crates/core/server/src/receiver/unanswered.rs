@@ -55,6 +55,14 @@ impl Unanswered {
         });
     }
 
+    /// Removes the batches of the shards that have closed, oldest first.
+    pub fn take_closed(&mut self, has_closed: impl Fn(ShardId) -> bool) -> Vec<Bytes> {
+        let closed = self.by_shard.extract_if(.., |&shard, _| has_closed(shard));
+        let batches = Vec::from_iter(closed.flat_map(|(_, sent)| sent).map(|sent| sent.batch));
+        self.bytes -= batches.iter().map(Bytes::len).sum::<usize>();
+        batches
+    }
+
     /// The shards that have had a batch since before `time`.
     pub fn owed_since(&self, time: Duration) -> impl Iterator<Item = ShardId> {
         let is_old =

@@ -104,6 +104,7 @@ pub(super) fn plan(
         Request::SetArchive(archive) => to_control(Change::Archive(archive)),
         Request::SetRedundancy(scheme) => to_control(Change::Redundancy(scheme)),
         Request::SetQuota(quota) => to_control(Change::Quota(quota)),
+        Request::Split { shard } => to_control(Change::Split(shard)),
         Request::Drain { id } => to_control(Change::Drain(id)),
         Request::CancelDrain { id } => to_control(Change::CancelDrain(id)),
         Request::Remove { id } => {

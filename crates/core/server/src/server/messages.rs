@@ -225,14 +225,27 @@ impl Server {
     }
 
     fn on_reply(&mut self, log: LogId, id: u64, reply: Reply, out: &mut Outbox) {
+        if let (LogId::Shard(shard), Reply::Closed { children }) = (log, &reply)
+            && self
+                .cx
+                .redirects
+                .note(shard, *children, self.cx.gossip.directory())
+        {
+            self.ingress.follow_routes(&self.cx, &mut self.rpc);
+        }
         match reply {
-            Reply::Nonces { grant } if let LogId::Shard(shard) = log => self.ingress.on_nonces(
-                id,
-                NonceRange {
-                    prefix: shard.prefix(),
-                    grant,
-                },
-            ),
+            Reply::Nonces { grant }
+                if let LogId::Shard(shard) = log
+                    && shard.is_root() =>
+            {
+                self.ingress.on_nonces(
+                    id,
+                    NonceRange {
+                        prefix: shard.prefix(),
+                        grant,
+                    },
+                )
+            }
             Reply::CheckedIn {
                 directory_version,
                 may_leave_routes,
@@ -253,6 +266,11 @@ impl Server {
             Reply::Inventory(reply) => {
                 if let Some(raft_group) = self.raft_groups.get_mut(&log) {
                     raft_group.on_inventory_reply(*reply, &self.cx, &mut self.rpc, out);
+                }
+            }
+            Reply::Sessions(page) => {
+                if let Some(raft_group) = self.raft_groups.get_mut(&LogId::Shard(page.child)) {
+                    raft_group.on_page(*page, &self.cx, &mut self.rpc, &mut self.load);
                 }
             }
             reply => self.requests.on_reply(log, id, reply, &self.cx, out),

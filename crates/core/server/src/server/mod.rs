@@ -9,6 +9,7 @@
 mod bootstrap;
 mod disk;
 mod messages;
+mod replicas;
 mod status;
 mod turn;
 
@@ -62,6 +63,8 @@ pub struct Server {
     disk_key: Secret,
     saved_series: u16,
     raft_groups: BTreeMap<LogId, RaftGroup>,
+    /// What the disk had of children that the directory does not list. It may be older than they are, or false.
+    unlisted: BTreeMap<LogId, SavedReplica>,
     requests: Requests,
     health_monitor: HealthMonitor,
     slow: SlowServers,
@@ -113,6 +116,7 @@ impl Server {
             disk_key,
             saved_series: 0,
             raft_groups: BTreeMap::new(),
+            unlisted: saved.replicas,
             requests: Requests::default(),
             health_monitor: HealthMonitor::new(now, &mut rng),
             slow: SlowServers::new(now),
@@ -127,9 +131,7 @@ impl Server {
             output: replication::Output::default(),
             rng,
         };
-        for (log, replica) in saved.replicas {
-            server.host(log, replica);
-        }
+        server.host_saved_replicas();
         server.rpc.refresh_header(&server.cx);
         server
     }
@@ -232,33 +234,18 @@ impl Server {
             .time_reached()
             .into_iter()
             .for_each(|time| self.cx.clock.recall(time));
-        self.ingress.follow_directory(&self.cx);
+        self.cx.redirects.follow(&directory);
+        self.ingress.follow_routes(&self.cx, &mut self.rpc);
         self.slow
             .follow_layout(self.cx.me, &directory.layout, self.cx.now);
         self.health_monitor.watch(self.cx.me, &directory.layout);
         for raft_group in self.raft_groups.values_mut() {
             raft_group.follow_layout(&directory.layout);
         }
+        self.host_saved_replicas();
         for log in directory.layout.logs_held_by(self.cx.me) {
-            self.host(log, SavedReplica::default());
+            self.host(log);
         }
         out.directory = Some(directory);
-    }
-
-    fn host(&mut self, log: LogId, saved: SavedReplica) {
-        let directory = self.cx.directory().clone();
-        if let Some(placement) = directory.layout.placement(log) {
-            let start = || {
-                RaftGroup::new(
-                    log,
-                    placement,
-                    saved,
-                    &mut self.cx,
-                    &mut self.load,
-                    &mut self.rng,
-                )
-            };
-            self.raft_groups.entry(log).or_insert_with(start);
-        }
     }
 }

@@ -2,7 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use directory::{Directory, LogId, ReplicaState};
+use directory::{Directory, LogId};
 use keys::{GroupTime, WallTime};
 
 use super::Server;
@@ -53,13 +53,6 @@ impl Server {
         self.raft_groups
             .iter()
             .map(|(&log, raft_group)| (log, raft_group.status(&self.cx)))
-            .collect()
-    }
-
-    pub fn replicas(&self) -> Vec<ReplicaState> {
-        self.raft_groups
-            .values()
-            .map(|raft_group| raft_group.state(self.cx.now))
             .collect()
     }
 

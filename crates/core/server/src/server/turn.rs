@@ -6,7 +6,7 @@ use directory::LogId;
 use replication::Replica;
 
 use super::Server;
-use crate::{Job, LogBatch, LogChange, Outbox, raft_group::RaftGroup, shard::Shard};
+use crate::{LogBatch, Outbox, raft_group::RaftGroup, shard::Shard};
 
 impl Server {
     /// Finishes the turn, and returns when the next is due if nothing arrives first. `wall` is the
@@ -117,7 +117,9 @@ impl Server {
             let led = self
                 .raft_groups
                 .iter()
-                .filter(|(_, raft_group)| self.cx.holds_lease(&raft_group.replica));
+                .filter(|(_, raft_group)| self.cx.holds_lease(&raft_group.replica))
+                // A child has no time to go on from until it opens.
+                .filter(|(_, raft_group)| !raft_group.shard().is_some_and(Shard::is_importing));
             let led = Vec::from_iter(led.map(|(&log, _)| log));
             self.cx
                 .clock
@@ -170,12 +172,7 @@ impl Server {
         }
 
         if self.health_monitor.directory_is_current(&self.cx) {
-            for (log, _) in self.raft_groups.extract_if(.., |_, raft_group| {
-                raft_group.may_be_discarded(&self.cx, &mut self.rpc)
-            }) {
-                self.changes.push((log, LogChange::Discard));
-                out.jobs.push(Job::Discard { log });
-            }
+            self.discard_replicas(out);
         }
     }
 }

@@ -1,4 +1,4 @@
-//! One replica of a shard. This file joins its four parts, of which the other three use only `state`.
+//! One replica of a shard. This file joins its parts. Three of them use only `state`, and `split` works through them.
 //!
 //! | Module | What it does |
 //! |---|---|
@@ -6,6 +6,7 @@
 //! | `state` | Every replica applies committed entries to its memtable, its sessions and its manifest |
 //! | `history` | Each flush of the memtable becomes a durable segment, which is compacted, repaired and archived |
 //! | `read` | The leader answers queries and the feed |
+//! | `split` | A parent closes, and its two children take over its sessions |
 //!
 //! Requests from other servers come in through `requests`, and the passing of time through `tick`.
 
@@ -14,6 +15,7 @@ mod history_driver;
 mod membership;
 mod read;
 mod requests;
+mod split;
 pub(crate) mod state;
 mod status;
 mod tick;
@@ -30,6 +32,7 @@ use rand::SeedableRng;
 use rand_chacha::ChaCha12Rng;
 use read::{Reads, feed::Feed};
 use replication::Replica;
+use split::Split;
 use state::{Index, Memtable, State, compression::position_of};
 use wire::ShardId;
 
@@ -53,6 +56,7 @@ pub(crate) struct Shard {
     /// deposed because the building took too long is ready the next time.
     index: Option<Index>,
     leader: Option<Leader>,
+    split: Split,
     pub history: History,
     pub reads: Reads,
     /// As of the last tick. Only a leader has any.
@@ -80,6 +84,7 @@ impl Shard {
             memtable,
             index: None,
             leader: None,
+            split: Split::default(),
             history: History::new(id, cx.me),
             reads: Reads::new(id, rng),
             low_disk: LowDiskPolicy::default(),
@@ -115,9 +120,10 @@ impl Shard {
         load.reports_applied += self.state.reports - reports_before;
 
         let expire_before = self.state.ledger.expire_before;
-        let is_flushing = effects.flush
-            && (self.memtable.has_reports_since_flush()
-                || self.state.timeline.would_expire(expire_before))
+        let is_flushing = effects.opened
+            || effects.flush
+                && (self.memtable.has_reports_since_flush()
+                    || self.state.timeline.would_expire(expire_before))
             || self
                 .memtable
                 .is_due_for_a_flush(self.state.time, self.state.ledger.flush_extra_eighths);
@@ -206,6 +212,7 @@ impl Shard {
                 leader.resign(self.log(), rpc);
             }
             self.reads.abandon();
+            self.split = Split::default();
             self.leader = term.map(|term| Leader::new(term, &self.state, cx));
             let view = history_driver::history_view(&self.state, &self.memtable, replica, cx);
             self.history.follow_role(&view);
@@ -222,27 +229,32 @@ impl Shard {
         cx: &Context,
     ) -> Option<(&mut Leader, LeaderView<'_>)> {
         let headroom = Headroom::with(replica.uncommitted_bytes(), self.unwritten(cx));
+        let (close, is_importing) = (self.close_due(replica, cx), self.is_importing());
         let leader = self
             .leader
             .as_mut()
             .filter(|_| cx.holds_lease(replica) && replica.can_propose())?;
         let (stamp, date) = (cx.stamp()?, cx.clock.date(cx.now)?);
-        leader.follow_clock(stamp, date, cx);
+        // A child's log will go on from its parent's last entry, so until then it has no time or keys of its own.
+        if !is_importing {
+            leader.follow_clock(stamp, date, cx);
+        }
 
         let (time, epochs) = (stamp.time(), leader.epochs(stamp.time(), cx));
-        Some((
-            leader,
-            LeaderView {
-                state: &self.state,
-                index: self.index.as_ref()?,
-                now: cx.now,
-                time,
-                date,
-                epochs,
-                headroom,
-                out_of_space: self.low_disk.refuses_reports,
-            },
-        ))
+        let view = LeaderView {
+            state: &self.state,
+            index: self.index.as_ref()?,
+            now: cx.now,
+            time,
+            date,
+            epochs,
+            headroom,
+            out_of_space: self.low_disk.refuses_reports,
+        };
+        if let Some((children, close_id)) = close {
+            leader.close(children, close_id, &view);
+        }
+        Some((leader, view))
     }
 
     /// Whether [`Self::propose`] would send anything.
@@ -270,6 +282,9 @@ impl Shard {
         out: &mut Outbox,
     ) {
         let log = self.log();
+        if !replica.is_short() {
+            self.begin_export(cx, rpc);
+        }
         if let Some(leader) = self.leader.as_mut().filter(|_| !replica.is_short())
             && let Some(index) = &self.index
         {

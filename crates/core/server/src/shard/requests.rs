@@ -2,7 +2,11 @@
 
 use replication::Replica;
 
-use super::{Shard, read::Read, state::Command};
+use super::{
+    Shard,
+    read::Read,
+    state::{Command, Stage},
+};
 use crate::{
     HistoryRead, Query,
     context::Context,
@@ -28,6 +32,18 @@ impl Shard {
         else {
             return Err(body);
         };
+        match (view.state.stage, leader.stage.children()) {
+            (Stage::Importing, _) if !is_about_history(&body) => return Err(body),
+            (_, Some(children)) if let Some(id) = id_to_redirect(&body) => {
+                let reply = Reply::Closed { children };
+                match view.state.stage.children() {
+                    Some(_) => rpc.reply(log, requester, id, reply),
+                    None => leader.withhold(requester, ResponseBody::Reply { id, reply }),
+                }
+                return Ok(());
+            }
+            _ => {}
+        }
         let (id, call, time_left) = match body {
             RequestBody::Call {
                 id,
@@ -50,11 +66,17 @@ impl Shard {
                 mut vehicles,
                 by_admin,
             } => {
-                vehicles.retain(|(session, _)| session.prefix().root() == shard);
+                vehicles.retain(|(session, _)| leader.stage.accepts(*session));
                 let reply = leader.register(&vehicles, by_admin, &view);
                 leader.withhold(requester, ResponseBody::Reply { id, reply });
                 return Ok(());
             }
+            Call::Export(request) => {
+                self.on_page_request(requester, request, replica, cx, rpc, &mut load.counters);
+                return Ok(());
+            }
+            // The nonce has room only for a prefix.
+            Call::GrantNonces if !shard.is_root() => return Ok(()),
             Call::Inventory(inventory) => {
                 self.history
                     .on_inventory(requester, *inventory, replica, cx.now);
@@ -116,5 +138,37 @@ impl Shard {
             self.reads.request_read_index(replica);
         }
         Ok(())
+    }
+}
+
+/// A child answers these even before it opens, so that it can be repaired and moved.
+fn is_about_history(body: &RequestBody) -> bool {
+    let RequestBody::Call { call, .. } = body else {
+        return false;
+    };
+    matches!(
+        call,
+        Call::Inventory(_)
+            | Call::Transferred { .. }
+            | Call::Flush
+            | Call::Compact { .. }
+            | Call::MarkHistoryLost
+    )
+}
+
+/// If it concerns the sessions or their keys, a closed shard sends it to its children, in a reply with this id.
+fn id_to_redirect(body: &RequestBody) -> Option<u64> {
+    match body {
+        RequestBody::Verdicts(_) => Some(0),
+        RequestBody::Call { id, call, .. } => matches!(
+            call,
+            Call::Ping
+                | Call::Rekey { .. }
+                | Call::ReachSeries(_)
+                | Call::Register { .. }
+                | Call::ReplaceKey { .. }
+                | Call::Revoke { .. }
+        )
+        .then_some(*id),
     }
 }

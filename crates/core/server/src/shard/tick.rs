@@ -28,8 +28,10 @@ impl Shard {
         out: &mut Outbox,
     ) {
         self.tick_leader(replica, cx, load);
+        self.tick_split(replica, cx, rpc);
         self.tick_history(replica, cx, rpc, out);
-        if let Some((leader, view)) = self.as_leader(replica, cx)
+        if !self.is_importing()
+            && let Some((leader, view)) = self.as_leader(replica, cx)
             && !replica.is_short()
         {
             leader.update_admission(&view);
@@ -68,7 +70,8 @@ impl Shard {
             leader.command(Command::ResizeFlushes { extra_eighths }, &view);
         }
         leader.meter.tick(cx.directory().quota, cx.now);
-        if replica.is_short() {
+        // A directory from since the unsafe recovery shows any children, so a `Close` that was lost has been drafted again.
+        if replica.is_short() && cx.directory().seeds.series() == cx.directory().latest_series() {
             leader.allow_for_loss(&view, cx);
         }
         // The calendar knows of a blackout only once the new era has committed.

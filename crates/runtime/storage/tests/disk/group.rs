@@ -644,6 +644,7 @@ pub fn directory(version: u64) -> Directory {
                 directory::Shard::root(wire::Prefix(0), placement),
             )]
             .into(),
+            last_serials: Default::default(),
         },
         schedule,
         seeds: Seeds::new(handshake, &schedule, GroupTime(0), &mut rng),

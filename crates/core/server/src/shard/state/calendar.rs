@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 /// that makes a reader start earlier and a report expire later.
 const MAX_RECORDS: usize = 256;
 
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Calendar {
     /// Each offset after the first, which is 0, with the position of the first entry to have it.
     steps: Vec<(GroupTime, ClockOffset)>,

@@ -18,7 +18,7 @@ use directory::ServerId;
 use keys::{ClockOffset, GroupTime};
 use wire::{Fingerprint, Generation, SessionId};
 
-use super::{Command, Run};
+use super::{Command, Run, session_snapshot::Fields};
 use crate::{
     LoggedReport,
     encoding::{self, put_varint, take_varint},
@@ -37,6 +37,7 @@ const REVOKE: u8 = 2;
 const COMMAND: u8 = 3;
 const REGISTER: u8 = 4;
 const REPLACE_KEY: u8 = 5;
+const IMPORT: u8 = 6;
 const KIND_SHIFT: u8 = 5;
 const SEVERAL_REPORTS: u8 = 1 << 4;
 const SESSION_BYTES_MASK: u8 = 0x0f;
@@ -67,6 +68,11 @@ pub(crate) enum Record<'a> {
     ReplaceKey {
         session: SessionId,
         public_key: Fingerprint,
+    },
+    /// A child takes over the session from its parent, as it stood there.
+    Import {
+        session: SessionId,
+        fields: &'a Fields,
     },
     Command(Command),
 }
@@ -117,6 +123,11 @@ impl<'a> Record<'a> {
                 session,
                 public_key: Fingerprint(rest.try_get_u64_le().ok()?.try_into().ok()?),
             },
+            IMPORT => {
+                let fields;
+                (fields, rest) = rest.split_first_chunk()?;
+                Record::Import { session, fields }
+            }
             COMMAND => {
                 let command;
                 (command, rest) = postcard::take_from_bytes(rest).ok()?;
@@ -161,7 +172,8 @@ impl<'a> Record<'a> {
             | Self::Open { session, .. }
             | Self::Revoke { session }
             | Self::Register { session, .. }
-            | Self::ReplaceKey { session, .. } => Some(*session),
+            | Self::ReplaceKey { session, .. }
+            | Self::Import { session, .. } => Some(*session),
             Self::Command(_) => None,
         }
     }
@@ -220,6 +232,11 @@ impl Draft {
         }
     }
 
+    /// Goes on from where another log left off, whatever our own clock says.
+    pub fn continue_from(&mut self, last: GroupTime, offset: ClockOffset) {
+        (self.time, self.offset) = (self.time.max(GroupTime(last.0 + 1)), offset);
+    }
+
     /// The most that the entry can come to.
     pub fn bytes(&self) -> usize {
         self.bytes.len() + self.records.len() * (1 + size_of::<SessionId>())
@@ -274,6 +291,10 @@ impl Draft {
             Record::ReplaceKey { public_key, .. } => {
                 out.put_u64_le(public_key.0.get());
                 REPLACE_KEY << KIND_SHIFT
+            }
+            Record::Import { fields, .. } => {
+                out.extend_from_slice(*fields);
+                IMPORT << KIND_SHIFT
             }
             Record::Command(command) => {
                 encoding::put(command, out);

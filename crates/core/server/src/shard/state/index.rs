@@ -6,6 +6,7 @@
 
 use std::{collections::VecDeque, ops::Range};
 
+use bytes::Bytes;
 use wire::{Position, SessionId};
 
 use super::{
@@ -106,6 +107,22 @@ impl Index {
 
     pub fn sessions(&self) -> usize {
         self.sessions.len()
+    }
+
+    /// In no order.
+    pub fn ids(&self) -> impl Iterator<Item = SessionId> {
+        self.sessions.ids()
+    }
+
+    /// These sessions, as a session snapshot would have them.
+    pub fn rows(&self, ids: &[SessionId]) -> Bytes {
+        let mut rows = Vec::with_capacity(ids.len());
+        ids.iter().for_each(|&id| self.prefetch(id));
+        for &id in ids {
+            let session = self.session(id).unwrap_or_default();
+            session_snapshot::encode(id, &session, rows.push_mut([0; _]));
+        }
+        rows.into_flattened().into()
     }
 
     pub fn session(&self, id: SessionId) -> Option<Session> {

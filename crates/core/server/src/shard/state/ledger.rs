@@ -2,12 +2,12 @@
 
 use std::collections::VecDeque;
 
-use directory::{ManifestChange, REPLICAS, ServerId};
+use directory::{Child, ManifestChange, REPLICAS, ServerId};
 use keys::GroupTime;
 use serde::{Deserialize, Serialize};
 use wire::{MAX_STEPS_PER_TICKET, SignedHandshakeKey};
 
-use super::retirement::Retirement;
+use super::{retirement::Retirement, stage::Handover};
 use crate::time::Era;
 
 /// More than a period may have. A rekey is repeated to every shard for as long as any is down,
@@ -46,6 +46,8 @@ pub(crate) struct Ledger {
     pub configuration: Option<TargetConfiguration>,
     /// Each flush lets go of the flushes whose reports all lie before this.
     pub expire_before: GroupTime,
+    /// A child's. See [`directory::Shard::log_number`].
+    pub log_number: Option<u64>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -54,7 +56,7 @@ pub(crate) struct TargetConfiguration {
     pub target: [ServerId; REPLICAS],
 }
 
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub(crate) enum Command {
     /// `id` names the operator's command that asked for it.
     Rekey {
@@ -96,6 +98,15 @@ pub(crate) enum Command {
         era: Era,
         retirement: Option<Retirement>,
     },
+    /// A child's first command.
+    NameLog(u64),
+    /// The child has imported every session, and takes their reports from here on. It ends the present flush.
+    Open(Box<Handover>),
+    /// The sessions pass to these children. It ends the present flush.
+    Close {
+        children: [Child; 2],
+        close_id: u64,
+    },
 }
 
 impl Ledger {
@@ -129,8 +140,32 @@ impl Ledger {
         (self.grants.trailing_ones() < GRANT_BITS).then_some(self.grants)
     }
 
-    pub fn apply(&mut self, command: Command) {
-        match command {
+    /// Takes on the parent's keys and expiry. The rest is about this log, and stays.
+    fn inherit(&mut self, parent: &Ledger) {
+        // An unsafe recovery has lost our first `Open`, and whatever keys were retired after it.
+        let later = self.series.filter(|ours| !parent.has_reached(ours));
+        *self = Self {
+            series: parent.series,
+            step: parent.step,
+            era: parent.era,
+            retirement: parent.retirement,
+            forced: parent.forced,
+            rekeys: parent.rekeys.clone(),
+            expire_before: parent.expire_before,
+            ..std::mem::take(self)
+        };
+        if later.is_some() {
+            self.apply(&Command::EndTickets {
+                series: later,
+                era: self.era,
+            });
+        }
+    }
+
+    pub fn apply(&mut self, command: &Command) {
+        match *command {
+            Command::NameLog(number) => _ = self.log_number.get_or_insert(number),
+            Command::Open(ref handover) => self.inherit(&handover.ledger),
             Command::EndTickets { series, era } => {
                 (self.series, self.era) = (series.or(self.series), era);
                 self.step = self.step.wrapping_add(MAX_STEPS_PER_TICKET + 1);
@@ -159,7 +194,7 @@ impl Ledger {
             Command::GrantNonces => self.grants += 1,
             Command::SetTarget(configuration) => self.configuration = Some(configuration),
             Command::UnsafeRecovery { count } => self.grants = u32::from(count) << GRANT_BITS,
-            Command::Flush | Command::Manifest(_) | Command::Probe => {}
+            Command::Flush | Command::Manifest(_) | Command::Probe | Command::Close { .. } => {}
             Command::ResizeFlushes { extra_eighths } => {
                 self.flush_extra_eighths = extra_eighths.min(8)
             }
@@ -200,7 +235,7 @@ mod tests {
         };
         let has_reached_the_first = |series| {
             let mut ledger = Ledger::default();
-            ledger.apply(Command::EndTickets {
+            ledger.apply(&Command::EndTickets {
                 series: Some(series),
                 era: Era(0),
             });
@@ -231,10 +266,10 @@ mod tests {
             ..Ledger::default()
         };
         let last = ledger.next_grant().unwrap();
-        ledger.apply(Command::GrantNonces);
+        ledger.apply(&Command::GrantNonces);
         assert_eq!((ledger.next_grant(), ledger.unsafe_recoveries()), (None, 0));
 
-        ledger.apply(Command::UnsafeRecovery { count: 1 });
+        ledger.apply(&Command::UnsafeRecovery { count: 1 });
         assert!(ledger.next_grant() > Some(last));
     }
 }

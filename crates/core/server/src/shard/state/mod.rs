@@ -48,7 +48,7 @@ pub(crate) use self::{
 use crate::{Gap, encoding};
 
 /// It covers the session snapshot too.
-const CHECKPOINT_VERSION: u8 = 13;
+const CHECKPOINT_VERSION: u8 = 14;
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct State {
@@ -57,6 +57,8 @@ pub(crate) struct State {
     /// The time of the latest entry.
     pub time: GroupTime,
     pub reports: u64,
+    /// Its ancestors' reports all lie before this, and its own do not.
+    pub inherited_until: GroupTime,
     pub timeline: Timeline,
     pub manifest: Arc<Manifest>,
     pub calendar: Calendar,
@@ -65,6 +67,7 @@ pub(crate) struct State {
 #[derive(Default)]
 pub(crate) struct Effects {
     pub flush: bool,
+    pub opened: bool,
     pub compact: bool,
     pub probe: bool,
     pub manifest_changes: usize,
@@ -78,6 +81,7 @@ impl State {
             ledger: Ledger::default(),
             time: GroupTime::default(),
             reports: 0,
+            inherited_until: GroupTime::default(),
             timeline: Timeline::default(),
             manifest: Arc::default(),
             calendar: Calendar::default(),
@@ -90,7 +94,7 @@ impl State {
         let entry = dated_from(self.time.max(self.timeline.last_flush_end()), &entry);
         let mut header =
             Records::of(&entry).expect("a log entry is of an unknown version; upgrade this server");
-        let (previous_time, previous_era) = (self.time, self.ledger.era);
+        let (mut previous_time, mut previous_era) = (self.time, self.ledger.era);
         self.time = header.time;
         self.calendar.add_entry(self.time, header.offset);
         if header.reports > 0 {
@@ -100,7 +104,15 @@ impl State {
         let mut effects = Effects::default();
         for command in header.commands() {
             match command {
-                Command::Flush | Command::Expire { .. } => effects.flush = true,
+                Command::Open(ref handover) => {
+                    (previous_time, previous_era) = (handover.time, handover.ledger.era);
+                    self.calendar = handover.calendar.clone();
+                    self.inherited_until = handover.reports_until;
+                    effects.opened = true;
+                }
+                Command::Flush | Command::Expire { .. } | Command::Close { .. } => {
+                    effects.flush = true
+                }
                 Command::Compact { .. } => (effects.flush, effects.compact) = (true, true),
                 Command::Probe => effects.probe = true,
                 Command::Manifest(change) => {
@@ -109,7 +121,8 @@ impl State {
                 }
                 _ => {}
             }
-            self.ledger.apply(command);
+            self.ledger.apply(&command);
+            self.stage.apply(&command);
         }
         if self.ledger.era != previous_era {
             self.calendar.add_blackout(previous_time..self.time);
@@ -170,6 +183,13 @@ pub fn released_by(entry: &[u8]) -> Vec<SegmentId> {
     Records::of(entry)
         .map(|mut records| records.commands().filter_map(released).collect())
         .unwrap_or_default()
+}
+
+/// Whether an entry that comes straight from a log has a child's `Open`.
+pub(crate) fn opens(entry: &Bytes) -> bool {
+    let is_open = |command| matches!(command, Command::Open(_));
+    decompress(entry)
+        .is_some_and(|it| Records::of(&it).is_some_and(|mut it| it.commands().any(is_open)))
 }
 
 /// The manifest in a checkpoint, if it is a shard's.

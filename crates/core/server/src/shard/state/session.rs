@@ -4,7 +4,7 @@ use directory::ServerId;
 use keys::GroupTime;
 use wire::{Fingerprint, Generation, MAX_REPORTS_PER_TICKET, Position};
 
-use super::{calendar::Calendar, entry::Record};
+use super::{calendar::Calendar, entry::Record, session_snapshot};
 use crate::{Refused, Summary};
 
 /// This is the replay state: only the report at `position.next` can be saved.
@@ -83,6 +83,7 @@ impl Session {
                 (self.public_key, self.revoked) = (Some(public_key), false);
                 self.open(self.generation.get().for_a_new_key(), 0);
             }
+            Record::Import { fields, .. } => *self = session_snapshot::decode_fields(fields),
             Record::Command(_) => unreachable!("a command is about no session"),
         }
     }

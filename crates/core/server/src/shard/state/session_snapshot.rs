@@ -6,13 +6,19 @@ use wire::{Fingerprint, Generation, Position, SessionId};
 use super::session::{PackedGeneration, Session};
 use crate::Checkpoint;
 
-pub(super) type Row = [u8; 59];
+pub(super) type Row = [u8; size_of::<SessionId>() + size_of::<Fields>()];
+/// A row after its id.
+pub type Fields = [u8; 51];
 
 pub fn rows(session_snapshot: &[u8]) -> &[Row] {
     session_snapshot.as_chunks().0
 }
 
-pub(super) fn id_in(row: &Row) -> SessionId {
+pub fn fields_in(row: &Row) -> &Fields {
+    row.last_chunk().expect("a row ends with them")
+}
+
+pub fn id_in(row: &Row) -> SessionId {
     SessionId((&row[..]).get_u64_le())
 }
 
@@ -33,7 +39,12 @@ pub(super) fn encode(id: SessionId, session: &Session, row: &mut Row) {
 
 #[inline]
 pub(super) fn decode(row: &Row) -> Session {
-    let mut rest = &row[size_of::<SessionId>()..];
+    decode_fields(fields_in(row))
+}
+
+#[inline]
+pub(super) fn decode_fields(fields: &Fields) -> Session {
+    let mut rest = &fields[..];
     let position = Position {
         next: rest.get_u64_le(),
         hash: rest.get_u128_le().to_le_bytes(),

@@ -1,8 +1,14 @@
 //! Which sessions a shard's own log says that it holds, and whether it takes their reports.
+//!
+//! This is what keeps a session in one shard at a time. A bucket passes from a parent to its children only by the
+//! parent's one `Close`, which names them, and a child takes nothing until it has all that the parent had.
 
-use directory::{Bucket, Milestone, REPLICAS, ServerId};
+use directory::{Bucket, Child};
+use keys::GroupTime;
 use serde::{Deserialize, Serialize};
 use wire::{SessionId, ShardId};
+
+use super::{Command, Ledger, calendar::Calendar};
 
 /// A root begins `Open`, and a child `Importing`. Only the shard's own log moves it on.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -14,25 +20,31 @@ pub(crate) enum Stage {
         /// `None` for a root.
         parent: Option<ShardId>,
     },
-    /// Its sessions and its key state never change again.
+    /// Its sessions never change again. Its ledger goes on, for the sake of its history and a root's nonces.
     Closed {
         bucket: Bucket,
         parent: Option<ShardId>,
         /// In the order of [`Bucket::halves`].
         children: [Child; 2],
-        /// The entry that closed it.
-        at: Milestone,
+        /// Random. After an unsafe recovery, another `Close` could have even the same term and index.
+        close_id: u64,
     },
 }
 
-/// Enough to list a child again, should the control group lose it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Child {
-    pub id: ShardId,
-    pub initial_voters: [ServerId; REPLICAS],
+/// All that a child takes from its parent, apart from sessions. With it the child's log goes on as the parent's would
+/// have, so a blackout or a new series since then is noticed in the usual way.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Handover {
+    pub parent: ShardId,
+    pub bucket: Bucket,
+    pub ledger: Ledger,
+    pub calendar: Calendar,
+    /// Of the parent's last entry. The child's reports all come after it.
+    pub time: GroupTime,
+    /// Just after the last report of the parent or of any shard before it.
+    pub reports_until: GroupTime,
 }
 
-#[allow(dead_code)]
 impl Stage {
     pub fn first_of(shard: ShardId) -> Self {
         match shard.is_root() {
@@ -44,12 +56,32 @@ impl Stage {
         }
     }
 
+    pub fn apply(&mut self, command: &Command) {
+        *self = match (*self, command) {
+            (Self::Importing, Command::Open(handover)) => Self::Open {
+                bucket: handover.bucket,
+                parent: Some(handover.parent),
+            },
+            (Self::Open { bucket, parent }, &Command::Close { children, close_id }) => {
+                Self::Closed {
+                    bucket,
+                    parent,
+                    children,
+                    close_id,
+                }
+            }
+            _ => return,
+        }
+    }
+
     /// Whether the shard is open, and `session` is its own.
+    #[inline]
     pub fn accepts(&self, session: SessionId) -> bool {
         matches!(self, Self::Open { bucket, .. } if bucket.contains(session))
     }
 
     /// The shard that has its sessions' earlier reports.
+    #[allow(dead_code)]
     pub fn parent(&self) -> Option<ShardId> {
         match *self {
             Self::Importing => None,
@@ -59,8 +91,12 @@ impl Stage {
 
     /// `None` unless it has closed.
     pub fn children(&self) -> Option<[ShardId; 2]> {
-        match self {
-            Self::Closed { children, .. } => Some(children.map(|child| child.id)),
+        Some(self.closed_to()?.map(|child| child.id))
+    }
+
+    pub fn closed_to(&self) -> Option<[Child; 2]> {
+        match *self {
+            Self::Closed { children, .. } => Some(children),
             _ => None,
         }
     }

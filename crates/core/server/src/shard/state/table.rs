@@ -43,6 +43,13 @@ impl<T: Copy + Default> Table<T> {
         self.len
     }
 
+    /// In no order.
+    pub fn ids(&self) -> impl Iterator<Item = SessionId> {
+        self.slots
+            .iter()
+            .filter_map(|slot| Some(slot.0.as_ref()?.0))
+    }
+
     pub fn get(&self, id: SessionId) -> Option<&T> {
         self.slots[self.place(id)]
             .0

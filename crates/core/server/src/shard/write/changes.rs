@@ -7,6 +7,7 @@ use std::collections::VecDeque;
 
 use wire::SessionId;
 
+use super::slot_of;
 use crate::{prefetch::prefetch, shard::state::session::Session};
 
 /// Enough for a quiet shard. They double as needed, and the bound on what is uncommitted bounds them.
@@ -94,9 +95,8 @@ impl Changes {
         Some(&self.queue[number.checked_sub(self.released + 1)? as usize])
     }
 
-    /// The low bits of a session's id are already a hash.
     fn bucket(&self, id: SessionId) -> usize {
-        id.0 as usize & (self.buckets.len() - 1)
+        slot_of(id) & (self.buckets.len() - 1)
     }
 
     fn link(&mut self, place: usize) {

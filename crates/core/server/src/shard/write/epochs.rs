@@ -116,12 +116,12 @@ mod tests {
     #[test]
     fn no_key_that_a_ticket_can_derive_is_accepted_once_tickets_have_been_ended() {
         let mut ledger = Ledger::default();
-        ledger.apply(Command::EndTickets {
+        ledger.apply(&Command::EndTickets {
             series: None,
             era: Era(1),
         });
         // Not even in the grace of a later rekey.
-        ledger.apply(Command::Rekey { id: 1, period: 0 });
+        ledger.apply(&Command::Rekey { id: 1, period: 0 });
 
         for step in 0..=MAX_STEPS_PER_TICKET {
             assert!(

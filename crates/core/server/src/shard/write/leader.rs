@@ -10,7 +10,7 @@
 
 use std::{mem, time::Duration};
 
-use directory::LogId;
+use directory::{Child, LogId};
 use keys::{ClockOffset, GroupTime, WallTime};
 use replication::{CommitQueue, Replica};
 use wire::{Fingerprint, MAX_REPORTS_PER_TICKET, SessionId, SignedHandshakeKey};
@@ -32,11 +32,13 @@ use crate::{
     overload::{Class, Shedder},
     rpc::Rpc,
     shard::state::{
-        Command, Index, Ledger, State,
+        Command, Index, Ledger, Stage, State,
         compression::Compression,
         entry::{Draft, Record},
         retirement::Retirement,
         session::Session,
+        session_snapshot,
+        stage::Handover,
     },
     time::{Era, Stamp},
 };
@@ -49,6 +51,7 @@ pub(crate) struct Leader {
     pub term: u64,
     /// As it will be once all that has been accepted commits.
     pub ledger: Ledger,
+    pub stage: Stage,
     /// Likewise, for the sessions that are about to change.
     changes: Changes,
     grace: Grace,
@@ -95,6 +98,7 @@ impl Leader {
         Self {
             term,
             ledger: state.ledger.clone(),
+            stage: state.stage,
             changes: Changes::new(),
             grace: Grace::default(),
             reorder: Reorder::default(),
@@ -177,7 +181,6 @@ impl Leader {
     }
 
     /// After an unsafe recovery, skips every grant and every key that the lost entries could have got to.
-    /// It does not wait for the new series' seeds: until they come, no key is better than an old one.
     pub fn allow_for_loss(&mut self, view: &LeaderView<'_>, cx: &Context) {
         let count = cx.layout().unsafe_recoveries.count;
         if count > self.ledger.unsafe_recoveries() {
@@ -200,11 +203,11 @@ impl Leader {
             }
             Call::Rekey { id } => self.rekey(id, view, cx),
             Call::ReachSeries(series) if cx.directory().seeds.series() >= series => {}
-            Call::Revoke { session } => self.revoke(session, view),
+            Call::Revoke { session } if self.stage.accepts(session) => self.revoke(session, view),
             Call::ReplaceKey {
                 session,
                 public_key,
-            } => self.replace_key(session, public_key, view),
+            } if self.stage.accepts(session) => self.replace_key(session, public_key, view),
             Call::Flush => self.command(Command::Flush, view),
             _ => return None,
         }
@@ -228,8 +231,34 @@ impl Leader {
     }
 
     fn draft_command(&mut self, command: Command) {
-        self.ledger.apply(command);
+        self.ledger.apply(&command);
+        self.stage.apply(&command);
         self.draft.push(&Record::Command(command));
+    }
+
+    /// Drafts sessions that come from the parent, in `rows` of a session snapshot.
+    pub fn import(&mut self, rows: &[u8], _: &LeaderView<'_>) {
+        for row in session_snapshot::rows(rows) {
+            let (session, fields) = (
+                session_snapshot::id_in(row),
+                session_snapshot::fields_in(row),
+            );
+            self.draft.push(&Record::Import { session, fields });
+        }
+    }
+
+    pub fn open(&mut self, handover: Handover, view: &LeaderView<'_>) {
+        self.draft
+            .continue_from(handover.time, handover.calendar.offset());
+        self.command(Command::Open(Box::new(handover)), view);
+    }
+
+    /// No session changes after this, so the packets that are held are answered first.
+    pub fn close(&mut self, children: [Child; 2], close_id: u64, view: &LeaderView<'_>) {
+        while let Some(held) = self.reorder.take_overdue(Duration::MAX) {
+            self.judge_held(&held, view);
+        }
+        self.command(Command::Close { children, close_id }, view);
     }
 
     /// In a surge, room is taken as soon as it appears. So it is looked for with each batch, and not only on a tick.
@@ -333,6 +362,8 @@ impl Leader {
         let (mut verdicts, mut refusals) = (Vec::with_capacity(batch.len()), Vec::new());
         for forwarded in batch {
             let decided = match forwarded {
+                // Its receiver has a false directory.
+                _ if !self.stage.accepts(forwarded.session()) => Err(Verdict::NO_LEADER),
                 _ if let Err(wait) =
                     self.admit(requester, &forwarded, &view.headroom, cx, &mut load.shedder) =>
                 {
@@ -592,6 +623,10 @@ impl Leader {
     }
 
     fn change(&mut self, id: SessionId, session: Session) {
+        assert!(
+            self.stage.accepts(id),
+            "session {id} is not this shard's to change"
+        );
         self.changes.push(id, session);
         self.withheld.next.changes += 1;
     }

@@ -16,3 +16,8 @@ use wire::SessionId;
 
 /// Session ids are certified by the root, so nobody can choose them to collide.
 type BySession<T> = std::collections::HashMap<SessionId, T, foldhash::fast::FixedState>;
+
+/// A session's id is a hash already. But all of a child's sessions end in the same bits, so those are mixed with others.
+fn slot_of(session: wire::SessionId) -> usize {
+    (session.0 ^ session.0 >> directory::Bucket::MAX_DEPTH) as usize
+}

@@ -30,9 +30,8 @@ impl Refusals {
     }
 }
 
-/// The low bits of a session's id are already a hash.
 fn slot(session: SessionId) -> usize {
-    session.0 as usize % SLOTS
+    super::slot_of(session) % SLOTS
 }
 
 #[cfg(test)]

@@ -1,0 +1,227 @@
+//! The control group's side of a split: what each step does to the tree of shards.
+//!
+//! Two children are listed as `Pending`, and their logs are started. They are then either dropped or made `Ready`,
+//! which tells the parent to close. From there on the shards act by themselves, and the tree only records it.
+
+use std::collections::BTreeSet;
+
+use serde::{Deserialize, Serialize};
+use wire::ShardId;
+
+use crate::{Bucket, Layout, LayoutError, Phase, Placement, REPLICAS, ServerId, Shard};
+
+/// A series has this many serial numbers for each prefix. An unsafe recovery or a recovery from a theft begins a
+/// series, so an id that lost or forged entries may have used never comes again.
+pub(crate) const SERIALS_A_SERIES: u64 = 100_000;
+
+/// How a parent's log names a child. It is enough to list the child again, should the directory lose it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Child {
+    pub id: ShardId,
+    pub initial_voters: [ServerId; REPLICAS],
+    /// See [`Shard::log_number`].
+    pub log_number: u64,
+}
+
+impl Layout {
+    /// Lists two `Pending` children of `parent` on these servers, unless it has children already.
+    pub fn begin_split(
+        &mut self,
+        parent: ShardId,
+        voters: [[ServerId; REPLICAS]; 2],
+        series: u16,
+    ) -> Result<(), LayoutError> {
+        let shard = self.shards.get(&parent);
+        let shard = shard.ok_or(LayoutError::UnknownShard(parent))?;
+        if shard.children.is_some() {
+            return Ok(());
+        } else if shard.phase != Phase::Open {
+            return Err(LayoutError::NotOpenYet(parent));
+        }
+        let (prefix, first) = (parent.prefix(), u64::from(series) * SERIALS_A_SERIES);
+        let last = self
+            .last_serials
+            .get(&prefix)
+            .map_or(first, |&it| it.max(first));
+        if shard.bucket.halves().is_none() || last + 2 >= first + SERIALS_A_SERIES {
+            return Err(LayoutError::SplitTooOften(parent));
+        }
+        let children = [0, 1].map(|half| Child {
+            id: ShardId::new(prefix, last + 1 + half as u64),
+            initial_voters: voters[half],
+            log_number: 0,
+        });
+        self.list_children(parent, children, Phase::Pending);
+        Ok(())
+    }
+
+    /// The five servers for each child of `parent`. The first of each should lead.
+    pub fn place_children(&self, parent: &Placement) -> [[ServerId; REPLICAS]; 2] {
+        let mut second = parent.target;
+        second.swap(0, 1);
+        [parent.target, second]
+    }
+
+    fn list_children(&mut self, parent: ShardId, children: [Child; 2], phase: Phase) {
+        let shard = self.shards.get_mut(&parent).expect("the caller found it");
+        let (home, halves) = (shard.placement.home, shard.bucket.halves());
+        shard.children = Some(children.map(|child| child.id));
+        for (child, bucket) in children
+            .into_iter()
+            .zip(halves.expect("the caller checked"))
+        {
+            let last = self.last_serials.entry(bucket.prefix).or_default();
+            *last = child.id.serial().max(*last);
+            let shard = Shard {
+                placement: Placement::found(home, child.initial_voters),
+                bucket,
+                parent: Some(parent),
+                children: None,
+                phase,
+                bootstrap: None,
+                log_number: child.log_number,
+            };
+            self.shards.insert(child.id, shard);
+        }
+    }
+
+    /// Each split whose children are `Pending`, by its parent.
+    pub fn pending_splits(&self) -> impl Iterator<Item = (ShardId, [ShardId; 2])> {
+        let splits = self.shards.iter();
+        let splits = splits.filter_map(|(&id, shard)| Some((id, shard.children?)));
+        splits.filter(|(_, children)| self.phase(children[0]) == Some(Phase::Pending))
+    }
+
+    /// The point of no return, for the pending `children` whose logs have these numbers.
+    pub fn make_ready(&mut self, children: [ShardId; 2], log_numbers: [u64; 2]) {
+        for (id, log_number) in children.into_iter().zip(log_numbers) {
+            let child = self.shards.get_mut(&id).expect("they are pending");
+            (child.phase, child.bootstrap, child.log_number) = (Phase::Ready, None, log_number);
+        }
+    }
+
+    /// Gives up a split whose children have not opened. Their ids are never used again.
+    pub fn drop_children(&mut self, parent: ShardId) {
+        let children = self.shards.get_mut(&parent);
+        for child in children
+            .and_then(|it| it.children.take())
+            .into_iter()
+            .flatten()
+        {
+            self.shards.remove(&child);
+        }
+    }
+
+    /// Whether `shard` was listed once, and is no longer. If this layout is merely older than it, that is false.
+    pub fn has_dropped(&self, shard: ShardId) -> bool {
+        let last = self.last_serials.get(&shard.prefix());
+        !self.shards.contains_key(&shard)
+            && last.is_some_and(|&last| (1..=last).contains(&shard.serial()))
+    }
+
+    /// The children to which `parent` is to close, once they are `Ready` or further on.
+    pub fn ready_children(&self, parent: ShardId) -> Option<[Child; 2]> {
+        let ready = |id| {
+            let shard = self.shards.get(&id).filter(|it| it.phase >= Phase::Ready)?;
+            Some(Child {
+                id,
+                initial_voters: shard.placement.initial_voters,
+                log_number: shard.log_number,
+            })
+        };
+        let [first, second] = self.shards.get(&parent)?.children?;
+        Some([ready(first)?, ready(second)?])
+    }
+
+    /// Whether it shows that `parent` has closed to `children`.
+    pub fn shows_closed(&self, parent: ShardId, children: [Child; 2]) -> bool {
+        self.phase(parent) == Some(Phase::Closed) && self.ready_children(parent) == Some(children)
+    }
+
+    /// A child that is `Ready` says that it has opened, so its parent has closed.
+    pub fn note_open(&mut self, child: ShardId) {
+        let Some(shard) = self.shards.get_mut(&child) else {
+            return;
+        };
+        if shard.phase == Phase::Ready {
+            shard.phase = Phase::Open;
+            let parent = shard.parent.expect("a root is never only ready");
+            self.shards.get_mut(&parent).expect("it is listed").phase = Phase::Closed;
+        }
+    }
+
+    /// `parent`'s log says that it has closed to `children`, which overrules any others that are listed. They differ
+    /// only if the control group has lost entries, or the layout has been rebuilt.
+    pub fn note_closed(&mut self, parent: ShardId, children: [Child; 2], series: u16) {
+        let Some(shard) = self
+            .shards
+            .get(&parent)
+            .filter(|it| it.phase >= Phase::Ready)
+        else {
+            return;
+        };
+        let listed = shard.children;
+        if self.ready_children(parent) != Some(children) {
+            let is_listable = |child: &Child| {
+                child.id.prefix() == parent.prefix()
+                    && child.id > parent
+                    && child.id.serial() / SERIALS_A_SERIES <= series.into()
+                    && self.is_spread(&child.initial_voters)
+                    && BTreeSet::from(child.initial_voters).len() == REPLICAS
+                    && self
+                        .shards
+                        .get(&child.id)
+                        .is_none_or(|it| it.parent == Some(parent))
+            };
+            let has_opened = |id: &ShardId| self.phase(*id) >= Some(Phase::Open);
+            if shard.bucket.halves().is_none()
+                || children[0].id == children[1].id
+                || !children.iter().all(is_listable)
+                || listed.iter().flatten().any(has_opened)
+            {
+                return;
+            }
+            self.drop_children(parent);
+            self.list_children(parent, children, Phase::Ready);
+        }
+        self.note_open(parent);
+        self.shards.get_mut(&parent).expect("it is listed").phase = Phase::Closed;
+    }
+
+    /// Whether the shards form one tree for each prefix, whose leaves share out its sessions.
+    pub(crate) fn is_a_tree(&self) -> bool {
+        let is_child = |id: ShardId, of: ShardId, bucket| {
+            let child = self.shards.get(&id);
+            id > of && child.is_some_and(|it| it.parent == Some(of) && it.bucket == bucket)
+        };
+        self.shards.iter().all(|(&id, shard)| {
+            let has_its_parent = match shard.parent {
+                None => {
+                    id.is_root()
+                        && shard.bucket == Bucket::whole(id.prefix())
+                        && shard.phase >= Phase::Open
+                }
+                Some(parent) => {
+                    let siblings = self.shards.get(&parent).and_then(|it| it.children);
+                    siblings.is_some_and(|it| it.contains(&id))
+                        && !id.is_root()
+                        && id.prefix() == parent.prefix()
+                        && Some(&id.serial()) <= self.last_serials.get(&id.prefix())
+                }
+            };
+            let has_its_children = match (shard.children, shard.bucket.halves()) {
+                (None, _) => shard.phase != Phase::Closed,
+                (Some(_), None) => false,
+                (Some(children), Some(halves)) => {
+                    let [first, second] = children.map(|id| self.phase(id) == Some(Phase::Pending));
+                    is_child(children[0], id, halves[0])
+                        && is_child(children[1], id, halves[1])
+                        && first == second
+                        && shard.phase >= Phase::Open
+                        && !(first && shard.phase == Phase::Closed)
+                }
+            };
+            has_its_parent && has_its_children
+        })
+    }
+}

@@ -1,0 +1,47 @@
+//! What the parties to a split say to each other.
+
+use bytes::Bytes;
+use directory::Child;
+use replication::Incarnation;
+use serde::{Deserialize, Serialize};
+use wire::ShardId;
+
+use crate::shard::state::stage::Handover;
+
+/// How far a shard has got. It is repeated to the control group until the directory shows it.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) enum SplitProgress {
+    /// From each holder of a pending child, while nothing shows that its log has begun.
+    Untouched(Incarnation),
+    /// From a child's leader. `is_whole` means that all five voters are recovered, and have its log's number.
+    Running {
+        log_number: u64,
+        is_whole: bool,
+    },
+    Open {
+        log_number: u64,
+    },
+    Closed([Child; 2]),
+}
+
+/// A child's leader asks its parent for a page of its sessions. Until the parent closes, it says that the child is there.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct PageRequest {
+    pub child: ShardId,
+    pub log_number: u64,
+    pub page: u32,
+}
+
+/// Some of a child's sessions. Any leader of the parent gives the same pages, since they never change.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct SessionPage {
+    pub child: ShardId,
+    /// Of the parent's `Close`. An unsafe recovery can lose that, and pages of the next one must not be mixed with these.
+    pub close_id: u64,
+    pub page: u32,
+    pub pages: u32,
+    /// As in a session snapshot.
+    pub rows: Bytes,
+    /// With the first page.
+    pub handover: Option<Handover>,
+}

@@ -1,0 +1,58 @@
+//! The replica of a child, before its split is certain: how its log begins, and when it may be thrown away.
+
+use std::time::Duration;
+
+use directory::{LogId, Phase};
+use replication::Incarnation;
+
+use super::{RaftGroup, StateMachine};
+use crate::{
+    context::Context,
+    load::Load,
+    messages::{Call, SessionPage, SplitProgress},
+    rpc::Rpc,
+    shard::state,
+};
+
+const OFFER_INTERVAL: Duration = Duration::from_millis(200);
+
+impl RaftGroup {
+    /// Offers this replica as one of a pending child's initial voters, and takes that place once the directory names it.
+    pub(super) fn bootstrap_if_pending(&mut self, cx: &Context, rpc: &mut Rpc) {
+        let LogId::Shard(shard) = self.log else {
+            return;
+        };
+        let Some(child) = cx
+            .layout()
+            .shards
+            .get(&shard)
+            .filter(|it| it.phase == Phase::Pending)
+        else {
+            return;
+        };
+        if let Some(named) = child.bootstrap {
+            self.replica.bootstrap(&named.map(Incarnation));
+        } else if let Some(incarnation) = self.replica.untouched_incarnation()
+            && cx.now >= self.next_offer
+        {
+            self.next_offer = cx.now + OFFER_INTERVAL;
+            let progress = SplitProgress::Untouched(incarnation);
+            rpc.notify(cx, LogId::Control, Call::SplitProgress { shard, progress });
+        }
+    }
+
+    /// A dropped child may never have had a leader to ask. So the directory's word is taken, but only for a replica
+    /// that knows of no `Open`, and so has nothing that was ever acknowledged.
+    pub(super) fn is_dropped(&self, cx: &Context) -> bool {
+        matches!(self.log, LogId::Shard(shard) if cx.layout().has_dropped(shard))
+            && self.shard().is_some_and(|shard| shard.is_importing())
+            && !self.had_history
+            && !self.replica.unapplied_proposals().any(state::opens)
+    }
+
+    pub fn on_page(&mut self, page: SessionPage, cx: &Context, rpc: &mut Rpc, load: &mut Load) {
+        if let StateMachine::Shard(shard) = &mut self.machine {
+            shard.on_page(page, &mut self.replica, cx, rpc, &mut load.counters);
+        }
+    }
+}

@@ -1,0 +1,84 @@
+//! Which replicas this server runs: it starts those that the directory gives it, and discards those that are let go.
+
+use directory::{LogId, LogPosition, ReplicaState};
+
+use super::Server;
+use crate::{
+    Job, LogChange, Outbox, SavedReplica,
+    raft_group::RaftGroup,
+    shard::state::{self, Stage, State},
+};
+
+impl Server {
+    /// Starts a replica of `log`, if the directory lists it, from whatever the disk had.
+    pub(super) fn host(&mut self, log: LogId) {
+        let directory = self.cx.directory().clone();
+        if let Some(placement) = directory.layout.placement(log)
+            && !self.raft_groups.contains_key(&log)
+        {
+            let saved = self.unlisted.remove(&log).unwrap_or_default();
+            let (cx, load, rng) = (&mut self.cx, &mut self.load, &mut self.rng);
+            let raft_group = RaftGroup::new(log, placement, saved, cx, load, rng);
+            self.raft_groups.insert(log, raft_group);
+        }
+    }
+
+    pub(super) fn host_saved_replicas(&mut self) {
+        for log in Vec::from_iter(self.unlisted.keys().copied()) {
+            self.host(log);
+        }
+    }
+
+    /// Call only while the directory is known to be current.
+    pub(super) fn discard_replicas(&mut self, out: &mut Outbox) {
+        let (cx, rpc) = (&self.cx, &mut self.rpc);
+        let left = self
+            .raft_groups
+            .extract_if(.., |_, it| it.may_be_discarded(cx, rpc));
+        let dropped = self.unlisted.extract_if(.., |log, saved| {
+            matches!(*log, LogId::Shard(shard) if cx.layout().has_dropped(shard))
+                && has_not_opened(saved)
+        });
+        for log in left.map(|(log, _)| log).chain(dropped.map(|(log, _)| log)) {
+            self.changes.push((log, LogChange::Discard));
+            out.jobs.push(Job::Discard { log });
+        }
+    }
+
+    /// What each replica on this server has applied, for `wrenfield recover`. A thief may have had some unlisted.
+    pub fn replicas(&self) -> Vec<ReplicaState> {
+        let running = self.raft_groups.values().map(|it| it.state(self.cx.now));
+        let unlisted = self.unlisted.iter().map(|(&log, saved)| {
+            let checkpoint = saved.checkpoint.as_ref();
+            let index = checkpoint
+                .map_or(0, |it| it.at.index)
+                .max(saved.log.hard_state.commit);
+            ReplicaState {
+                log,
+                applied: LogPosition {
+                    index,
+                    ..LogPosition::default()
+                },
+                voters: Default::default(),
+                others: Default::default(),
+                children: checkpoint.and_then(|it| State::at(it).stage.closed_to()),
+            }
+        });
+        running.chain(unlisted).collect()
+    }
+}
+
+/// Whether it is of a child that never opened, as far as its disk shows.
+fn has_not_opened(saved: &SavedReplica) -> bool {
+    let mut entries = saved
+        .log
+        .entries
+        .iter()
+        .filter_map(replication::proposal_in);
+    saved
+        .checkpoint
+        .iter()
+        .all(|it| State::at(it).stage == Stage::Importing)
+        && saved.pieces.is_empty()
+        && !entries.any(state::opens)
+}

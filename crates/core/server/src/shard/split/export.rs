@@ -1,0 +1,161 @@
+//! The parent's part: it closes, and gives each child its half of the sessions.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use directory::{Child, Phase};
+use rand::Rng;
+use replication::Replica;
+use wire::{SessionId, ShardId};
+
+use crate::{
+    Counters,
+    context::Context,
+    messages::{PageRequest, Reply, Requester, SessionPage},
+    rpc::Rpc,
+    shard::{
+        Shard,
+        state::{Stage, stage::Handover},
+    },
+};
+
+/// About 240 KiB, which is what a turn reads from one peer. A small page costs a simulated group, whose
+/// flushes are small too, the same paths as a large shard takes.
+fn sessions_a_page(cx: &Context) -> usize {
+    (cx.directory().flush_bytes / 8192).clamp(1, 4096)
+}
+
+/// A child that has asked this lately has a leader, and will import at once.
+const ASKING_WITHIN: Duration = Duration::from_millis(250);
+const KEEP_IDS_FOR: Duration = Duration::from_secs(10);
+
+#[derive(Default)]
+pub(super) struct Export {
+    /// The children that are waiting for the shard to close, and when each last said so.
+    waiting: BTreeMap<ShardId, (Requester, PageRequest, Duration)>,
+    /// Each half's sessions in order, and when they were last used.
+    ids: Option<([Vec<SessionId>; 2], Duration)>,
+}
+
+impl Export {
+    pub fn forget_if_idle(&mut self, now: Duration) {
+        self.ids.take_if(|(_, used)| now >= *used + KEEP_IDS_FOR);
+    }
+
+    fn is_waiting(&self, child: &Child, now: Duration) -> bool {
+        let waiting = self.waiting.get(&child.id);
+        waiting.is_some_and(|(_, it, at)| {
+            it.log_number == child.log_number && now < *at + ASKING_WITHIN
+        })
+    }
+}
+
+impl Shard {
+    /// The children to close to now, if any, and an id for that `Close`.
+    ///
+    /// Usually it waits until both are asking, so that the pause is short. But an unsafe recovery may have lost an
+    /// earlier `Close`, and its children may be open. Then it must close before it accepts anything.
+    pub(in crate::shard) fn close_due(
+        &mut self,
+        replica: &Replica,
+        cx: &Context,
+    ) -> Option<([Child; 2], u64)> {
+        let leader = self.leader.as_ref()?;
+        let children = cx.layout().ready_children(self.id)?;
+        let may_have_closed = replica.is_short()
+            || leader.ledger.unsafe_recoveries() > 0
+            || cx.layout().phase(self.id) == Some(Phase::Closed);
+        let are_waiting = children
+            .iter()
+            .all(|it| self.split.export.is_waiting(it, cx.now));
+        let is_open = [leader.stage, self.state.stage]
+            .iter()
+            .all(|it| matches!(it, Stage::Open { .. }));
+        (is_open && (may_have_closed || are_waiting)).then(|| (children, self.rng.random()))
+    }
+
+    pub(in crate::shard) fn on_page_request(
+        &mut self,
+        requester: Requester,
+        request: PageRequest,
+        replica: &mut Replica,
+        cx: &Context,
+        rpc: &mut Rpc,
+        counters: &mut Counters,
+    ) {
+        let listed = cx.layout().shards.get(&self.id).and_then(|it| it.children);
+        let reply = match self.page(request, cx) {
+            Some(page) => Reply::Sessions(Box::new(page)),
+            None => {
+                let waiting = &mut self.split.export.waiting;
+                waiting.insert(request.child, (requester, request, cx.now));
+                waiting.retain(|id, _| listed.is_some_and(|it| it.contains(id)));
+                // Silence would make the child's server look for another leader.
+                Reply::Done
+            }
+        };
+        rpc.reply(self.log(), requester, 0, reply);
+        // Reports wait from the moment that `Close` is drafted, so it does not wait for the batch interval.
+        if let Some((leader, view)) = self.as_leader(replica, cx)
+            && leader.stage != view.state.stage
+        {
+            leader.propose(replica, cx, counters);
+        }
+    }
+
+    /// Answers the children that were waiting for `Close` to commit.
+    pub(in crate::shard) fn begin_export(&mut self, cx: &Context, rpc: &mut Rpc) {
+        while self.state.stage.closed_to().is_some()
+            && let Some((_, (requester, request, _))) = self.split.export.waiting.pop_first()
+        {
+            if let Some(page) = self.page(request, cx) {
+                rpc.reply(self.log(), requester, 0, Reply::Sessions(Box::new(page)));
+            }
+        }
+    }
+
+    /// `None` unless `Close` has committed, and names the very log that asks.
+    fn page(&mut self, request: PageRequest, cx: &Context) -> Option<SessionPage> {
+        let (state, index) = (&self.state, self.index.as_ref()?);
+        let Stage::Closed {
+            bucket,
+            children,
+            close_id,
+            ..
+        } = state.stage
+        else {
+            return None;
+        };
+        let PageRequest {
+            child,
+            log_number,
+            page,
+        } = request;
+        let half = children
+            .iter()
+            .position(|it| (it.id, it.log_number) == (child, log_number))?;
+        let halves = bucket.halves()?;
+        let (ids, used) = self.split.export.ids.get_or_insert_with(|| {
+            let mut ids = [Vec::new(), Vec::new()];
+            index.ids().for_each(|id| ids[bucket.half_of(id)].push(id));
+            ids.iter_mut().for_each(|ids| ids.sort_unstable());
+            (ids, cx.now)
+        });
+        *used = cx.now;
+        let mut pages = ids[half].chunks(sessions_a_page(cx));
+        Some(SessionPage {
+            child,
+            close_id,
+            page,
+            pages: pages.len().max(1) as u32,
+            rows: index.rows(pages.nth(page as usize).unwrap_or_default()),
+            handover: (page == 0).then(|| Handover {
+                parent: self.id,
+                bucket: halves[half],
+                ledger: state.ledger.clone(),
+                calendar: state.calendar.clone(),
+                time: state.time,
+                reports_until: state.timeline.end.max(state.inherited_until),
+            }),
+        })
+    }
+}

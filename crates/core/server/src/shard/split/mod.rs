@@ -1,0 +1,108 @@
+//! A shard's side of a split. The control group's is in `control::splits`.
+//!
+//! ```text
+//! child:   name its log ─▶ ask the parent, until it answers ─▶ import sessions ─▶ Open
+//! parent:                  both children are asking: Close ─▶ export sessions, and redirect receivers
+//! ```
+//!
+//! Reports wait only from `Close` to `Open`, and the control group has no part in that. Each step follows from the log
+//! and the directory, so a new leader takes up wherever the last one was.
+
+mod export;
+mod import;
+
+use std::time::Duration;
+
+use directory::{LogId, Phase, REPLICAS};
+use rand::Rng;
+use replication::Replica;
+
+use self::{export::Export, import::Import};
+use super::{
+    Shard,
+    state::{Command, Stage},
+};
+use crate::{
+    context::Context,
+    messages::{Call, SplitProgress},
+    rpc::Rpc,
+};
+
+const REPORT_INTERVAL: Duration = Duration::from_millis(200);
+
+/// What a leader remembers of a split. None of it need outlive the leader's term.
+#[derive(Default)]
+pub(super) struct Split {
+    export: Export,
+    import: Import,
+    next_report: Duration,
+}
+
+impl Shard {
+    pub fn is_importing(&self) -> bool {
+        self.state.stage == Stage::Importing
+    }
+
+    pub fn stage(&self) -> Stage {
+        self.state.stage
+    }
+
+    pub(super) fn tick_split(&mut self, replica: &Replica, cx: &Context, rpc: &mut Rpc) {
+        if self.as_leader(replica, cx).is_none() {
+            return;
+        }
+        if self.is_importing() {
+            self.name_log(replica, cx);
+            self.ask_for_pages(replica, cx, rpc);
+        }
+        self.split.export.forget_if_idle(cx.now);
+        if cx.now >= self.split.next_report
+            && !replica.is_short()
+            && let Some(progress) = self.unrecorded_progress(replica, cx)
+        {
+            self.split.next_report = cx.now + REPORT_INTERVAL;
+            let shard = self.id;
+            rpc.notify(cx, LogId::Control, Call::SplitProgress { shard, progress });
+        }
+    }
+
+    fn name_log(&mut self, replica: &Replica, cx: &Context) {
+        if self
+            .leader
+            .as_ref()
+            .is_some_and(|it| it.ledger.log_number.is_none())
+        {
+            let number = self.rng.random();
+            if let Some((leader, view)) = self.as_leader(replica, cx) {
+                leader.command(Command::NameLog(number), &view);
+            }
+        }
+    }
+
+    /// What has committed here, and the directory does not show.
+    fn unrecorded_progress(&self, replica: &Replica, cx: &Context) -> Option<SplitProgress> {
+        let (phase, log_number) = (cx.layout().phase(self.id)?, self.state.ledger.log_number);
+        match self.state.stage {
+            Stage::Closed { children, .. } if phase != Phase::Pending => {
+                (!cx.layout().shows_closed(self.id, children))
+                    .then_some(SplitProgress::Closed(children))
+            }
+            Stage::Importing if phase == Phase::Pending => Some(SplitProgress::Running {
+                log_number: log_number?,
+                is_whole: is_whole(replica, cx),
+            }),
+            Stage::Importing => None,
+            _ => (phase < Phase::Open).then_some(SplitProgress::Open {
+                log_number: log_number?,
+            }),
+        }
+    }
+}
+
+/// Whether every voter is recovered, and has all that has committed.
+fn is_whole(replica: &Replica, cx: &Context) -> bool {
+    let status = replica.status(cx.now);
+    let followers = status.followers.iter();
+    let sound = followers.filter(|it| it.live && it.recovered && it.acked >= status.commit);
+    status.recovered && sound.count() + 1 == REPLICAS
+}
