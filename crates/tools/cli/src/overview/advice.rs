@@ -391,6 +391,11 @@ impl Server {
             .slow
             .and_then(|cause| ailment(cause.into()))
             .filter(|_| !self.draining);
+        // A rebuild may be the very reason why a server is slow.
+        let with_repairs = |trouble: &str| match repairs[..] {
+            [] => trouble.to_owned(),
+            _ => format!("{trouble}. It {}", text::list(&repairs)),
+        };
         let trouble = match (self.health.map(ailment), &self.complaint) {
             (_, Some(complaint)) => format!("says: {complaint}"),
             _ if self.revoked => format!(
@@ -402,11 +407,14 @@ impl Server {
                     "does not answer. Start it, or if it is gone for good run `wrenfield remove {id}`"
                 )
             }
-            (Some(Some(ailment)), _) if self.health != Some(Health::Draining) => ailment.into(),
-            _ if slowness.is_some() => {
-                format!("{}. It stays in the routes, as too many are out", slowness?)
+            (Some(Some(ailment)), _) if self.health != Some(Health::Draining) => {
+                with_repairs(ailment)
             }
-            _ if !repairs.is_empty() => text::list(repairs),
+            _ if slowness.is_some() => with_repairs(&format!(
+                "{}. It stays in the routes, as too many are out",
+                slowness?
+            )),
+            _ if !repairs.is_empty() => text::list(&repairs),
             _ if !self.fetching.is_empty() => {
                 format!("is copying {} from its peers", text::logs(&self.fetching))
             }
