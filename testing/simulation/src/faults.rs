@@ -383,7 +383,7 @@ impl World {
         Box::new(SeriesSecret { handshake, secret })
     }
 
-    pub(crate) fn inflict_after(&mut self, delay: Duration, fault: Fault) {
+    pub fn inflict_after(&mut self, delay: Duration, fault: Fault) {
         self.event_queue.after(delay, Event::Fault(fault));
     }
 }

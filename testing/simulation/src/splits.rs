@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeSet, time::Duration};
 
-use directory::{LogId, Phase};
+use directory::{LogId, Phase, ReplicaStage, ServerId};
 use server::Request;
 use wire::ShardId;
 
@@ -55,7 +55,10 @@ impl World {
         let mut replicas = processes.flat_map(|it| it.server.replicas());
         Some(match children[0].phase.min(children[1].phase) {
             Phase::Open | Phase::Closed => SplitStep::Done,
-            _ if replicas.any(|it| it.log == LogId::Shard(parent) && it.children.is_some()) => {
+            _ if replicas.any(|it| {
+                it.log == LogId::Shard(parent) && matches!(it.stage, ReplicaStage::Closed(_))
+            }) =>
+            {
                 SplitStep::Closed
             }
             Phase::Ready => SplitStep::Ready,
@@ -71,6 +74,21 @@ impl World {
             self.run_for(ms(1));
         }
         self.step_of(parent) >= Some(step)
+    }
+
+    /// The running server that leads `log` in the latest term, or else the one that should.
+    pub fn leader_of(&self, log: LogId) -> Option<ServerId> {
+        let processes = self.machines.values().flat_map(|it| it.running());
+        let replicas = processes.flat_map(|it| it.server.logs());
+        let leaders = replicas.filter(|(id, it)| *id == log && it.is_leading());
+        let leader = leaders
+            .max_by_key(|(_, it)| it.replica.term)
+            .map(|(_, it)| it.seen_by);
+        leader.or(self
+            .directory()
+            .layout
+            .placement(log)
+            .map(|it| it.target[0]))
     }
 
     /// Those that some server's disk has any of, whether or not a directory lists them.

@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use directory::{Directory, Layout, Recovery, ServerId, Signed};
+use directory::{Directory, Layout, ServerId, Signed};
 use server::Request;
 
 use crate::World;
@@ -27,14 +27,8 @@ impl World {
         let replicas = |id| Some((id, self.machines[&id].running()?.server.replicas()));
         let replicas: BTreeMap<_, _> = self.servers().into_iter().filter_map(replicas).collect();
         let secret = self.fresh_series();
-        layout.place_as_found(&replicas, secret.series());
-        let recovery = Signed::new(
-            Recovery {
-                series: secret.series(),
-            },
-            self.founding.group,
-            &self.root,
-        );
+        let recovery = layout.place_as_found(&replicas, secret.series());
+        let recovery = Signed::new(recovery, self.founding.group, &self.root);
         let request = Request::Recover {
             secret,
             recovery,

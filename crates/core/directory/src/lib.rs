@@ -37,7 +37,7 @@ pub use layout::{Layout, LayoutError, SPARE_REPLICAS, UnsafeRecoveries};
 pub use member::{Addresses, Member, ServerId, Site, SiteId};
 pub use placement::{LogId, LogPosition, MAX_PER_SITE, Milestone, Placement, REPLICAS};
 pub use quota::Quota;
-pub use recovery::ReplicaState;
+pub use recovery::{ReplicaStage, ReplicaState};
 pub use retention::Retention;
 pub use roots::Roots;
 pub use shards::{Phase, Shard};

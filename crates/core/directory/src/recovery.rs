@@ -1,11 +1,18 @@
 //! Rebuilding a layout that a stolen server has written to, from what it could not write: the authority's
 //! list of servers, and the membership that each log has itself committed.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    cmp::max_by_key,
+    collections::{BTreeMap, BTreeSet},
+};
 
 use serde::{Deserialize, Serialize};
+use wire::ShardId;
 
-use crate::{Child, Directory, Layout, LogId, LogPosition, Placement, ServerId};
+use crate::{
+    Child, Directory, Layout, LogId, LogPosition, Phase, Placement, REPLICAS, Recovery, ServerId,
+    Shard,
+};
 
 /// What one replica has applied of its log.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -15,18 +22,35 @@ pub struct ReplicaState {
     pub voters: BTreeSet<ServerId>,
     /// Learners, and voters that are on their way out.
     pub others: BTreeSet<ServerId>,
-    /// If it has closed.
-    pub children: Option<[Child; 2]>,
+    pub stage: ReplicaStage,
+}
+
+/// How far a replica shows its shard to have got.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ReplicaStage {
+    /// It holds no `Open`, committed or not, and no history.
+    Unopened {
+        log_number: Option<u64>,
+    },
+    Open,
+    Closed([Child; 2]),
+}
+
+impl ReplicaState {
+    fn has_opened(&self) -> bool {
+        !matches!(self.stage, ReplicaStage::Unopened { .. })
+    }
 }
 
 impl Layout {
     /// Takes a layout whose servers are right and whose placements are the founding ones, and puts each log
-    /// where its replicas say that it is. `series` is the one that the recovery begins.
+    /// where its replicas say that it is. `series` is the one that the recovery begins. Returns what the root must sign.
     pub fn place_as_found(
         &mut self,
         replicas: &BTreeMap<ServerId, Vec<ReplicaState>>,
         series: u16,
-    ) {
+    ) -> Recovery {
         self.split_as_found(replicas, series);
         let logs: Vec<_> = self.placements().map(|(log, _)| log).collect();
         for log in logs {
@@ -37,8 +61,11 @@ impl Layout {
                     .filter(|(_, state)| state.log == log && state.applied.index > 0)
             };
             let mut placement = self.placement(log).expect("it was listed above").clone();
-            // The furthest, and not the most common: former voters remember older memberships.
-            if let Some((_, furthest)) = held().max_by_key(|(_, state)| state.applied) {
+            // The furthest, and not the most common: former voters remember older memberships. A thief may have begun a
+            // second log under a child's id, but that one cannot have opened.
+            if let Some((_, furthest)) =
+                held().max_by_key(|(_, state)| (state.has_opened(), state.applied))
+            {
                 self.follow(&mut placement, furthest);
             }
             // The log may move while this is on its way. Whoever is not needed is let go once it has settled.
@@ -47,15 +74,87 @@ impl Layout {
             placement.revision = Directory::first_revision_of(series);
             *self.placement_mut(log).expect("it was listed above") = placement;
         }
+        let honest = replicas.iter().filter(|(id, _)| !self.removed.contains(id));
+        let states = Vec::from_iter(honest.flat_map(|(_, states)| states));
+        let abandoned = self.replace_false_children(&states, series);
+        Recovery { series, abandoned }
+    }
+
+    /// A thief can have a shard close to a child that does not exist, whose sessions then have no shard at all. A
+    /// child that has not opened, and is on too few servers ever to do so, gives its place to a new one.
+    fn replace_false_children(
+        &mut self,
+        states: &[&ReplicaState],
+        series: u16,
+    ) -> BTreeSet<ShardId> {
+        let is_false = |&(&id, child): &(&ShardId, &Shard)| {
+            let replicas = || states.iter().filter(|it| it.log == LogId::Shard(id));
+            let waiting = ReplicaStage::Unopened {
+                log_number: Some(child.log_number),
+            };
+            !id.is_root()
+                && !replicas().any(|it| it.has_opened())
+                && replicas().filter(|it| it.stage == waiting).count() <= REPLICAS / 2
+        };
+        let abandoned = BTreeSet::from_iter(self.shards.iter().filter(is_false).map(|(&id, _)| id));
+        for &old in &abandoned {
+            let (Some(id), Some(mut child)) =
+                (self.unused_id(old, 1, series), self.shards.remove(&old))
+            else {
+                unreachable!("the series is new, and the child was listed");
+            };
+            let parent = child
+                .parent
+                .and_then(|it| self.shards.get(&it))
+                .expect("it has closed");
+            // A log begins only on five servers that are all there.
+            let voters = self.without_the_removed(parent.placement.target);
+            (child.phase, child.placement) = (
+                Phase::Pending,
+                Placement::found(parent.placement.home, voters),
+            );
+            let parent = child
+                .parent
+                .and_then(|it| self.shards.get_mut(&it))
+                .expect("it has closed");
+            parent.children = parent
+                .children
+                .map(|both| both.map(|it| if it == old { id } else { it }));
+            self.last_serials.insert(id.prefix(), id.serial());
+            self.shards.insert(id, child);
+        }
+        abandoned
+    }
+
+    /// Replaces each of `voters` that has been removed, if any other server keeps them spread over sites.
+    fn without_the_removed(&self, mut voters: [ServerId; REPLICAS]) -> [ServerId; REPLICAS] {
+        for slot in 0..REPLICAS {
+            let with =
+                |(id, _)| std::array::from_fn(|nth| if nth == slot { id } else { voters[nth] });
+            let mut others = self
+                .servers()
+                .filter(|(id, _)| !voters.contains(id))
+                .map(with);
+            if self.removed.contains(&voters[slot])
+                && let Some(better) = others.find(|it| self.is_spread(it))
+            {
+                drop(others);
+                voters = better;
+            }
+        }
+        voters
     }
 
     /// Grows each root's tree by the `Close` entries that have committed. A split that had not got so far is forgotten.
     fn split_as_found(&mut self, replicas: &BTreeMap<ServerId, Vec<ReplicaState>>, series: u16) {
         let honest = replicas.iter().filter(|(id, _)| !self.removed.contains(id));
-        let mut closed = BTreeMap::new();
+        let mut closed = BTreeMap::<_, [Child; 2]>::new();
         for state in honest.flat_map(|(_, states)| states) {
-            if let (LogId::Shard(shard), Some(children)) = (state.log, state.children) {
-                closed.insert(shard, children);
+            if let (LogId::Shard(shard), ReplicaStage::Closed(children)) = (state.log, state.stage)
+            {
+                // An earlier recovery may have replaced one, with a later id.
+                let known = closed.entry(shard).or_insert(children);
+                *known = [0, 1].map(|half| max_by_key(known[half], children[half], |it| it.id));
             }
         }
         // A child's id is greater than its parent's, so it is listed by the time that its turn comes.

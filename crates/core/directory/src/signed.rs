@@ -3,10 +3,10 @@
 //! Any server can say anything, so all that must outlast a theft is signed. Each part only grows, and so
 //! copies merge without a quorum: the control group may be just what the thief has broken.
 
-use std::cmp::Ordering;
+use std::{cmp::Ordering, collections::BTreeSet};
 
 use serde::{Deserialize, Serialize};
-use wire::{KeyId, RootKey, RootPublic, Signature, SignedHandshakeKey};
+use wire::{KeyId, RootKey, RootPublic, ShardId, Signature, SignedHandshakeKey};
 
 use crate::{CredentialList, Identity, Roots, UnsafeRecoveries};
 
@@ -41,9 +41,11 @@ fn encode<T: Statement>(value: &T, group: u64) -> Vec<u8> {
 }
 
 /// The root's word that the layout was rebuilt as this series began. Earlier removals count for nothing.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Recovery {
     pub series: u16,
+    /// Children that can never open. Only on the root's word may a parent that has closed name another in its place.
+    pub abandoned: BTreeSet<ShardId>,
 }
 
 impl Statement for Recovery {
@@ -95,6 +97,12 @@ impl Statements {
         self.recovery
             .as_ref()
             .map_or(0, |recovery| recovery.value.series)
+    }
+
+    pub fn has_abandoned(&self, child: ShardId) -> bool {
+        self.recovery
+            .iter()
+            .any(|it| it.value.abandoned.contains(&child))
     }
 
     pub fn unsafe_recoveries(&self) -> UnsafeRecoveries {

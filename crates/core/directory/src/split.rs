@@ -3,7 +3,7 @@
 //! Two children are listed as `Pending`, and their logs are started. They are then either dropped or made `Ready`,
 //! which tells the parent to close. From there on the shards act by themselves, and the tree only records it.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use wire::ShardId;
@@ -23,6 +23,16 @@ pub struct Child {
     pub log_number: u64,
 }
 
+impl Child {
+    pub(crate) fn pending(id: ShardId, initial_voters: [ServerId; REPLICAS]) -> Self {
+        Self {
+            id,
+            initial_voters,
+            log_number: 0,
+        }
+    }
+}
+
 impl Layout {
     /// Lists two `Pending` children of `parent` on these servers, unless it has children already.
     pub fn begin_split(
@@ -38,21 +48,25 @@ impl Layout {
         } else if shard.phase != Phase::Open {
             return Err(LayoutError::NotOpenYet(parent));
         }
-        let (prefix, first) = (parent.prefix(), u64::from(series) * SERIALS_A_SERIES);
-        let last = self
-            .last_serials
-            .get(&prefix)
-            .map_or(first, |&it| it.max(first));
-        if shard.bucket.halves().is_none() || last + 2 >= first + SERIALS_A_SERIES {
+        let halves = shard.bucket.halves();
+        let [Some(first), Some(second)] =
+            [1, 2].map(|nth| halves.and(self.unused_id(parent, nth, series)))
+        else {
             return Err(LayoutError::SplitTooOften(parent));
-        }
-        let children = [0, 1].map(|half| Child {
-            id: ShardId::new(prefix, last + 1 + half as u64),
-            initial_voters: voters[half],
-            log_number: 0,
-        });
+        };
+        let children = [
+            Child::pending(first, voters[0]),
+            Child::pending(second, voters[1]),
+        ];
         self.list_children(parent, children, Phase::Pending);
         Ok(())
+    }
+
+    /// The `nth` after the last that has been used under `shard`'s prefix.
+    pub(crate) fn unused_id(&self, shard: ShardId, nth: u64, series: u16) -> Option<ShardId> {
+        let last = self.last_serials.get(&shard.prefix()).copied();
+        let serial = last.unwrap_or(0).max(u64::from(series) * SERIALS_A_SERIES) + nth;
+        (serial / SERIALS_A_SERIES == series.into()).then(|| ShardId::new(shard.prefix(), serial))
     }
 
     /// The five servers for each child of `parent`. The first of each should lead.
@@ -62,9 +76,10 @@ impl Layout {
         [parent.target, second]
     }
 
-    fn list_children(&mut self, parent: ShardId, children: [Child; 2], phase: Phase) {
+    pub(crate) fn list_children(&mut self, parent: ShardId, children: [Child; 2], phase: Phase) {
         let shard = self.shards.get_mut(&parent).expect("the caller found it");
-        let (home, halves) = (shard.placement.home, shard.bucket.halves());
+        let (Placement { home, target, .. }, halves) =
+            (shard.placement.clone(), shard.bucket.halves());
         shard.children = Some(children.map(|child| child.id));
         for (child, bucket) in children
             .into_iter()
@@ -72,8 +87,11 @@ impl Layout {
         {
             let last = self.last_serials.entry(bucket.prefix).or_default();
             *last = child.id.serial().max(*last);
+            // A thief can have a parent name any five. Such a child never runs, and `recover` replaces it.
+            let voters = Some(child.initial_voters)
+                .filter(|it| self.is_spread(it) && BTreeSet::from(*it).len() == REPLICAS);
             let shard = Shard {
-                placement: Placement::found(home, child.initial_voters),
+                placement: Placement::found(home, voters.unwrap_or(target)),
                 bucket,
                 parent: Some(parent),
                 children: None,
@@ -85,19 +103,26 @@ impl Layout {
         }
     }
 
-    /// Each split whose children are `Pending`, by its parent.
-    pub fn pending_splits(&self) -> impl Iterator<Item = (ShardId, [ShardId; 2])> {
-        let splits = self.shards.iter();
-        let splits = splits.filter_map(|(&id, shard)| Some((id, shard.children?)));
-        splits.filter(|(_, children)| self.phase(children[0]) == Some(Phase::Pending))
+    /// Each shard that has `Pending` children, with those.
+    pub fn pending_children(&self) -> BTreeMap<ShardId, Vec<ShardId>> {
+        let mut children = BTreeMap::<_, Vec<_>>::new();
+        for (&id, shard) in self
+            .shards
+            .iter()
+            .filter(|(_, it)| it.phase == Phase::Pending)
+        {
+            children
+                .entry(shard.parent.expect("a root is never pending"))
+                .or_default()
+                .push(id);
+        }
+        children
     }
 
-    /// The point of no return, for the pending `children` whose logs have these numbers.
-    pub fn make_ready(&mut self, children: [ShardId; 2], log_numbers: [u64; 2]) {
-        for (id, log_number) in children.into_iter().zip(log_numbers) {
-            let child = self.shards.get_mut(&id).expect("they are pending");
-            (child.phase, child.bootstrap, child.log_number) = (Phase::Ready, None, log_number);
-        }
+    /// The point of no return, for a pending child whose log has this number.
+    pub fn make_ready(&mut self, child: ShardId, log_number: u64) {
+        let child = self.shards.get_mut(&child).expect("it is pending");
+        (child.phase, child.bootstrap, child.log_number) = (Phase::Ready, None, log_number);
     }
 
     /// Gives up a split whose children have not opened. Their ids are never used again.
@@ -112,11 +137,12 @@ impl Layout {
         }
     }
 
-    /// Whether `shard` was listed once, and is no longer. If this layout is merely older than it, that is false.
-    pub fn has_dropped(&self, shard: ShardId) -> bool {
-        let last = self.last_serials.get(&shard.prefix());
-        !self.shards.contains_key(&shard)
-            && last.is_some_and(|&last| (1..=last).contains(&shard.serial()))
+    /// Whether `shard` was dropped before any parent could close to it. If this layout is merely older than it, that is
+    /// false. So it is for an id from before `series`: the entry that made it `Ready` may have been lost since.
+    pub fn has_dropped(&self, shard: ShardId, series: u16) -> bool {
+        let last = self.last_serials.get(&shard.prefix()).copied().unwrap_or(0);
+        let first = u64::from(series) * SERIALS_A_SERIES + 1;
+        !self.shards.contains_key(&shard) && (first..=last).contains(&shard.serial())
     }
 
     /// The children to which `parent` is to close, once they are `Ready` or further on.
@@ -166,8 +192,6 @@ impl Layout {
                 child.id.prefix() == parent.prefix()
                     && child.id > parent
                     && child.id.serial() / SERIALS_A_SERIES <= series.into()
-                    && self.is_spread(&child.initial_voters)
-                    && BTreeSet::from(child.initial_voters).len() == REPLICAS
                     && self
                         .shards
                         .get(&child.id)
@@ -216,9 +240,8 @@ impl Layout {
                     let [first, second] = children.map(|id| self.phase(id) == Some(Phase::Pending));
                     is_child(children[0], id, halves[0])
                         && is_child(children[1], id, halves[1])
-                        && first == second
+                        && (first == second || shard.phase == Phase::Closed)
                         && shard.phase >= Phase::Open
-                        && !(first && shard.phase == Phase::Closed)
                 }
             };
             has_its_parent && has_its_children

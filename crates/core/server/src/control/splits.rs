@@ -25,10 +25,8 @@ pub(super) struct Splits(BTreeMap<ShardId, Heard>);
 struct Heard {
     since: Duration,
     untouched: BTreeMap<ServerId, Incarnation>,
+    /// Once its log is running.
     log_number: Option<u64>,
-    is_whole: bool,
-    /// So it was `Ready` once, in entries that an unsafe recovery has lost.
-    is_open: bool,
 }
 
 impl Splits {
@@ -44,27 +42,22 @@ impl Splits {
             (SplitProgress::Untouched(incarnation), Some(heard)) => {
                 heard.untouched.insert(from, incarnation);
             }
-            (
-                SplitProgress::Running {
-                    log_number,
-                    is_whole,
-                },
-                Some(heard),
-            ) => {
-                (heard.log_number, heard.is_whole) = (Some(log_number), is_whole);
+            (SplitProgress::Running { log_number }, Some(heard)) => {
+                heard.log_number = Some(log_number)
             }
-            (SplitProgress::Open { log_number }, Some(heard)) => {
-                (heard.log_number, heard.is_open) = (Some(log_number), true);
+            (SplitProgress::Open, _) => layout.note_open(shard),
+            (SplitProgress::Closed(children), _)
+                if !children.iter().any(|it| draft.signed.has_abandoned(it.id)) =>
+            {
+                layout.note_closed(shard, children, series)
             }
-            (SplitProgress::Open { .. }, None) => layout.note_open(shard),
-            (SplitProgress::Closed(children), _) => layout.note_closed(shard, children, series),
             _ => {}
         }
     }
 
     pub fn tick(&mut self, layout: &mut Layout, now: Duration) {
-        let splits = Vec::from_iter(layout.pending_splits());
-        let pending = BTreeSet::from_iter(splits.iter().flat_map(|(_, children)| *children));
+        let splits = layout.pending_children();
+        let pending = BTreeSet::from_iter(splits.values().flatten().copied());
         self.0.retain(|child, _| pending.contains(child));
         for child in pending {
             let heard = self.0.entry(child).or_insert_with(|| Heard {
@@ -74,15 +67,18 @@ impl Splits {
             heard.name_initial_voters(layout.shards.get_mut(&child).expect("it is listed"));
         }
         for (parent, children) in splits {
-            let heard = children.map(|child| &self.0[&child]);
-            let has_opened = heard.iter().any(|it| it.is_open);
-            if let [Some(first), Some(second)] = heard.map(|it| it.log_number)
-                && (has_opened || heard.iter().all(|it| it.is_whole))
-            {
-                layout.make_ready(children, [first, second]);
-            } else if !has_opened
-                && (now >= heard[0].since + DROP_AFTER
-                    || children.iter().any(|it| is_losing_a_server(*it, layout)))
+            let running = children
+                .iter()
+                .map(|&id| Some((id, self.0[&id].log_number?)));
+            let is_hopeless = |id: &ShardId| {
+                now >= self.0[id].since + DROP_AFTER || is_losing_a_server(*id, layout)
+            };
+            if let Some(running) = running.collect::<Option<Vec<_>>>() {
+                running
+                    .into_iter()
+                    .for_each(|(id, log_number)| layout.make_ready(id, log_number));
+            // A closed parent has a pending child only from `recover`, and cannot do without it.
+            } else if layout.phase(parent) == Some(Phase::Open) && children.iter().any(is_hopeless)
             {
                 layout.drop_children(parent);
             }
@@ -92,7 +88,6 @@ impl Splits {
 
 impl Heard {
     fn name_initial_voters(&self, child: &mut directory::Shard) {
-        debug_assert_eq!(child.phase, Phase::Pending);
         let voters = child.placement.initial_voters.iter();
         let named = Vec::from_iter(voters.filter_map(|id| Some(self.untouched.get(id)?.0)));
         child.bootstrap = child.bootstrap.or(named.try_into().ok());

@@ -13,14 +13,11 @@ use crate::shard::state::stage::Handover;
 pub(crate) enum SplitProgress {
     /// From each holder of a pending child, while nothing shows that its log has begun.
     Untouched(Incarnation),
-    /// From a child's leader. `is_whole` means that all five voters are recovered, and have its log's number.
+    /// From a child's leader, once all five voters are recovered and have its log's number.
     Running {
         log_number: u64,
-        is_whole: bool,
     },
-    Open {
-        log_number: u64,
-    },
+    Open,
     Closed([Child; 2]),
 }
 

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use directory::{LogId, Phase};
+use directory::{LogId, Phase, ReplicaStage};
 use replication::Incarnation;
 
 use super::{RaftGroup, StateMachine};
@@ -11,7 +11,6 @@ use crate::{
     load::Load,
     messages::{Call, SessionPage, SplitProgress},
     rpc::Rpc,
-    shard::state,
 };
 
 const OFFER_INTERVAL: Duration = Duration::from_millis(200);
@@ -44,10 +43,16 @@ impl RaftGroup {
     /// A dropped child may never have had a leader to ask. So the directory's word is taken, but only for a replica
     /// that knows of no `Open`, and so has nothing that was ever acknowledged.
     pub(super) fn is_dropped(&self, cx: &Context) -> bool {
-        matches!(self.log, LogId::Shard(shard) if cx.layout().has_dropped(shard))
-            && self.shard().is_some_and(|shard| shard.is_importing())
-            && !self.had_history
-            && !self.replica.unapplied_proposals().any(state::opens)
+        let series = cx.directory().latest_series();
+        matches!(self.log, LogId::Shard(shard) if cx.layout().has_dropped(shard, series))
+            && matches!(self.stage(), ReplicaStage::Unopened { .. })
+    }
+
+    pub(super) fn stage(&self) -> ReplicaStage {
+        match self.shard().map(|shard| shard.replica_stage(&self.replica)) {
+            Some(ReplicaStage::Unopened { .. }) if self.had_history => ReplicaStage::Open,
+            stage => stage.unwrap_or(ReplicaStage::Open),
+        }
     }
 
     pub fn on_page(&mut self, page: SessionPage, cx: &Context, rpc: &mut Rpc, load: &mut Load) {

@@ -113,7 +113,7 @@ impl RaftGroup {
             applied: self.replica.position(),
             voters,
             others,
-            children: self.shard().and_then(|it| it.stage().closed_to()),
+            stage: self.stage(),
         }
     }
 

@@ -1,13 +1,9 @@
 //! Which replicas this server runs: it starts those that the directory gives it, and discards those that are let go.
 
-use directory::{LogId, LogPosition, ReplicaState};
+use directory::{LogId, LogPosition, ReplicaStage, ReplicaState};
 
 use super::Server;
-use crate::{
-    Job, LogChange, Outbox, SavedReplica,
-    raft_group::RaftGroup,
-    shard::state::{self, Stage, State},
-};
+use crate::{Job, LogChange, Outbox, SavedReplica, raft_group::RaftGroup, shard::state::State};
 
 impl Server {
     /// Starts a replica of `log`, if the directory lists it, from whatever the disk had.
@@ -36,8 +32,8 @@ impl Server {
             .raft_groups
             .extract_if(.., |_, it| it.may_be_discarded(cx, rpc));
         let dropped = self.unlisted.extract_if(.., |log, saved| {
-            matches!(*log, LogId::Shard(shard) if cx.layout().has_dropped(shard))
-                && has_not_opened(saved)
+            matches!(*log, LogId::Shard(shard) if cx.layout().has_dropped(shard, cx.directory().latest_series()))
+                && matches!(stage_of(*log, saved), ReplicaStage::Unopened { .. })
         });
         for log in left.map(|(log, _)| log).chain(dropped.map(|(log, _)| log)) {
             self.changes.push((log, LogChange::Discard));
@@ -61,24 +57,30 @@ impl Server {
                 },
                 voters: Default::default(),
                 others: Default::default(),
-                children: checkpoint.and_then(|it| State::at(it).stage.closed_to()),
+                stage: stage_of(log, saved),
             }
         });
         running.chain(unlisted).collect()
     }
 }
 
-/// Whether it is of a child that never opened, as far as its disk shows.
-fn has_not_opened(saved: &SavedReplica) -> bool {
-    let mut entries = saved
-        .log
-        .entries
-        .iter()
-        .filter_map(replication::proposal_in);
-    saved
+fn stage_of(log: LogId, saved: &SavedReplica) -> ReplicaStage {
+    let LogId::Shard(shard) = log else {
+        return ReplicaStage::Open;
+    };
+    let state = saved
         .checkpoint
-        .iter()
-        .all(|it| State::at(it).stage == Stage::Importing)
-        && saved.pieces.is_empty()
-        && !entries.any(state::opens)
+        .as_ref()
+        .map_or_else(|| State::new(shard), State::at);
+    match state.replica_stage(
+        saved
+            .log
+            .entries
+            .iter()
+            .filter_map(replication::proposal_in),
+    ) {
+        // Its log has been damaged.
+        ReplicaStage::Unopened { .. } if !saved.pieces.is_empty() => ReplicaStage::Open,
+        stage => stage,
+    }
 }

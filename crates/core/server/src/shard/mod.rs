@@ -170,6 +170,7 @@ impl Shard {
         // Only entries cost memory. Heartbeats are still answered, since they confirm queries.
         message.has_entries() && self.is_behind_with_flushes(cx)
             || positions.any(|it| cx.clock.is_above_ceiling(it))
+            || self.is_too_soon_for(message, cx)
     }
 
     pub fn unflushed_bytes(&self) -> u64 {
@@ -234,6 +235,10 @@ impl Shard {
             .leader
             .as_mut()
             .filter(|_| cx.holds_lease(replica) && replica.can_propose())?;
+        // A directory from before the log's own series may not show children that have opened.
+        if leader.ledger.is_past(cx.directory().seeds.handshake_key()) {
+            return None;
+        }
         let (stamp, date) = (cx.stamp()?, cx.clock.date(cx.now)?);
         // A child's log will go on from its parent's last entry, so until then it has no time or keys of its own.
         if !is_importing {

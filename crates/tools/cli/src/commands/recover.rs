@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use anyhow::{Context, ensure};
 use api::PublicDirectory;
 use authority::{Authority, Paths};
-use directory::{Layout, Member, Recovery, ServerId, Statements};
+use directory::{Layout, Member, ServerId, Statements};
 
 use crate::{
     consent::Consent,
@@ -94,7 +94,7 @@ impl Recover {
         }
         let secret = authority.fresh_series(signed.key_id())?;
         let series = secret.series();
-        layout.place_as_found(&replicas, series);
+        let recovery = layout.place_as_found(&replicas, series);
         layout
             .members
             .iter()
@@ -103,7 +103,7 @@ impl Recover {
 
         let recover = api::Recover {
             secret,
-            recovery: authority.sign(Recovery { series }),
+            recovery: authority.sign(recovery),
             layout,
         };
         for (id, answer) in group.at_each(&servers, |server| server.recover(&recover)) {

@@ -53,7 +53,8 @@ impl Shard {
     /// The children to close to now, if any, and an id for that `Close`.
     ///
     /// Usually it waits until both are asking, so that the pause is short. But an unsafe recovery may have lost an
-    /// earlier `Close`, and its children may be open. Then it must close before it accepts anything.
+    /// earlier `Close`, and its children may be open. Then it must close before it accepts anything. A shard closes
+    /// a second time only to replace a child that the root has abandoned.
     pub(in crate::shard) fn close_due(
         &mut self,
         replica: &Replica,
@@ -67,10 +68,27 @@ impl Shard {
         let are_waiting = children
             .iter()
             .all(|it| self.split.export.is_waiting(it, cx.now));
-        let is_open = [leader.stage, self.state.stage]
-            .iter()
-            .all(|it| matches!(it, Stage::Open { .. }));
-        (is_open && (may_have_closed || are_waiting)).then(|| (children, self.rng.random()))
+        let is_due = match leader.stage {
+            _ if leader.stage != self.state.stage => false,
+            Stage::Importing => false,
+            Stage::Open { .. } => may_have_closed || are_waiting,
+            Stage::Closed {
+                children: named, ..
+            } => {
+                let may_name = |(old, new): (&Child, &Child)| {
+                    (old.id, old.log_number) == (new.id, new.log_number)
+                        || cx.directory().signed.has_abandoned(old.id)
+                };
+                named
+                    .iter()
+                    .any(|it| cx.directory().signed.has_abandoned(it.id))
+                    && named.iter().zip(&children).all(may_name)
+                    && !children
+                        .iter()
+                        .any(|it| cx.directory().signed.has_abandoned(it.id))
+            }
+        };
+        is_due.then(|| (children, self.rng.random()))
     }
 
     pub(in crate::shard) fn on_page_request(

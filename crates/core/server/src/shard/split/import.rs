@@ -14,7 +14,7 @@ use crate::{
     rpc::Rpc,
     shard::{
         Shard,
-        state::{Stage, stage::Handover},
+        state::{Command, Stage, stage::Handover},
     },
 };
 
@@ -109,7 +109,11 @@ impl Shard {
         }
         let import = &mut self.split.import;
         import.under_way.take_if(|it| it.close_id != page.close_id);
+        let mut begins = None;
         if let (None, Some(handover)) = (&import.under_way, page.handover) {
+            begins = Some(Command::Import {
+                reports_until: handover.reports_until,
+            });
             import.under_way = Some(UnderWay {
                 close_id: page.close_id,
                 handover,
@@ -130,6 +134,9 @@ impl Shard {
             .take_if(|it| it.awaited.is_empty() && it.unasked.is_empty());
 
         let (leader, view) = self.as_leader(replica, cx).expect("it was fit just now");
+        begins
+            .into_iter()
+            .for_each(|command| leader.command(command, &view));
         leader.import(&page.rows, &view);
         if let Some(UnderWay { handover, .. }) = complete {
             leader.open(handover, &view);

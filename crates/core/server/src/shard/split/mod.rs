@@ -13,14 +13,14 @@ mod import;
 
 use std::time::Duration;
 
-use directory::{LogId, Phase, REPLICAS};
+use directory::{LogId, Phase, REPLICAS, ReplicaStage};
 use rand::Rng;
 use replication::Replica;
 
 use self::{export::Export, import::Import};
 use super::{
     Shard,
-    state::{Command, Stage},
+    state::{self, Command, Stage},
 };
 use crate::{
     context::Context,
@@ -43,8 +43,16 @@ impl Shard {
         self.state.stage == Stage::Importing
     }
 
-    pub fn stage(&self) -> Stage {
-        self.state.stage
+    pub fn replica_stage(&self, replica: &Replica) -> ReplicaStage {
+        self.state.replica_stage(replica.unapplied_proposals())
+    }
+
+    /// Whoever has a child's `Open` must also know that it is `Ready`. Otherwise one unsafe recovery could lose both
+    /// that and the parent's `Close`, and leave the parent and the child open side by side.
+    pub(super) fn is_too_soon_for(&self, message: &replication::Message, cx: &Context) -> bool {
+        self.is_importing()
+            && cx.layout().phase(self.id) < Some(Phase::Ready)
+            && message.proposals().any(state::opens)
     }
 
     pub(super) fn tick_split(&mut self, replica: &Replica, cx: &Context, rpc: &mut Rpc) {
@@ -82,19 +90,17 @@ impl Shard {
     /// What has committed here, and the directory does not show.
     fn unrecorded_progress(&self, replica: &Replica, cx: &Context) -> Option<SplitProgress> {
         let (phase, log_number) = (cx.layout().phase(self.id)?, self.state.ledger.log_number);
-        match self.state.stage {
-            Stage::Closed { children, .. } if phase != Phase::Pending => {
-                (!cx.layout().shows_closed(self.id, children))
-                    .then_some(SplitProgress::Closed(children))
+        match (self.state.stage, phase) {
+            (Stage::Importing, Phase::Pending) if is_whole(replica, cx) => {
+                Some(SplitProgress::Running {
+                    log_number: log_number?,
+                })
             }
-            Stage::Importing if phase == Phase::Pending => Some(SplitProgress::Running {
-                log_number: log_number?,
-                is_whole: is_whole(replica, cx),
-            }),
-            Stage::Importing => None,
-            _ => (phase < Phase::Open).then_some(SplitProgress::Open {
-                log_number: log_number?,
-            }),
+            (Stage::Open { .. }, Phase::Ready) => Some(SplitProgress::Open),
+            (Stage::Closed { children, .. }, _) if !cx.layout().shows_closed(self.id, children) => {
+                Some(SplitProgress::Closed(children))
+            }
+            _ => None,
         }
     }
 }

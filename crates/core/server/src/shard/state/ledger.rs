@@ -100,6 +100,10 @@ pub(crate) enum Command {
     },
     /// A child's first command.
     NameLog(u64),
+    /// An import begins, of sessions whose reports lie before this. If it has to begin again, they stay.
+    Import {
+        reports_until: GroupTime,
+    },
     /// The child has imported every session, and takes their reports from here on. It ends the present flush.
     Open(Box<Handover>),
     /// The sessions pass to these children. It ends the present flush.
@@ -124,6 +128,11 @@ impl Ledger {
         };
         // A signature is checked only in the moment before this leader's directory catches up.
         ours == key || ours.series > key.series && ours.verify_after(key).is_ok()
+    }
+
+    /// Whether it is in a later series than that of `key`.
+    pub fn is_past(&self, key: &SignedHandshakeKey) -> bool {
+        self.key_step().series > key.series && self.has_reached(key)
     }
 
     pub fn may_rekey_in(&self, period: u32) -> bool {
@@ -194,7 +203,11 @@ impl Ledger {
             Command::GrantNonces => self.grants += 1,
             Command::SetTarget(configuration) => self.configuration = Some(configuration),
             Command::UnsafeRecovery { count } => self.grants = u32::from(count) << GRANT_BITS,
-            Command::Flush | Command::Manifest(_) | Command::Probe | Command::Close { .. } => {}
+            Command::Flush
+            | Command::Manifest(_)
+            | Command::Probe
+            | Command::Import { .. }
+            | Command::Close { .. } => {}
             Command::ResizeFlushes { extra_eighths } => {
                 self.flush_extra_eighths = extra_eighths.min(8)
             }

@@ -24,7 +24,7 @@ pub mod timeline;
 use std::{ops::Range, sync::Arc};
 
 use bytes::Bytes;
-use directory::{Manifest, ManifestChange, Milestone, Piece, SegmentId};
+use directory::{Manifest, ManifestChange, Milestone, Piece, ReplicaStage, SegmentId};
 use keys::{GroupTime, WallTime};
 use serde::{Deserialize, Serialize};
 use wire::ShardId;
@@ -107,13 +107,15 @@ impl State {
                 Command::Open(ref handover) => {
                     (previous_time, previous_era) = (handover.time, handover.ledger.era);
                     self.calendar = handover.calendar.clone();
-                    self.inherited_until = handover.reports_until;
                     effects.opened = true;
                 }
                 Command::Flush | Command::Expire { .. } | Command::Close { .. } => {
                     effects.flush = true
                 }
                 Command::Compact { .. } => (effects.flush, effects.compact) = (true, true),
+                Command::Import { reports_until } => {
+                    self.inherited_until = self.inherited_until.max(reports_until)
+                }
                 Command::Probe => effects.probe = true,
                 Command::Manifest(change) => {
                     Arc::make_mut(&mut self.manifest).apply(change);
@@ -155,6 +157,24 @@ impl State {
         }
     }
 
+    /// How far the shard has got, by this state and the entries that a replica has yet to apply to it.
+    pub fn replica_stage<'a>(&self, unapplied: impl Iterator<Item = &'a Bytes>) -> ReplicaStage {
+        let mut log_number = self.ledger.log_number;
+        match self.stage {
+            Stage::Closed { children, .. } => return ReplicaStage::Closed(children),
+            Stage::Open { .. } => return ReplicaStage::Open,
+            Stage::Importing => {}
+        }
+        for command in unapplied.flat_map(commands_in) {
+            match command {
+                Command::Open(_) => return ReplicaStage::Open,
+                Command::NameLog(number) => _ = log_number.get_or_insert(number),
+                _ => {}
+            }
+        }
+        ReplicaStage::Unopened { log_number }
+    }
+
     pub fn at(checkpoint: &Checkpoint) -> Self {
         Self::decode(checkpoint.state.clone())
             .expect("a checkpoint is of an unknown version; upgrade this server")
@@ -187,9 +207,14 @@ pub fn released_by(entry: &[u8]) -> Vec<SegmentId> {
 
 /// Whether an entry that comes straight from a log has a child's `Open`.
 pub(crate) fn opens(entry: &Bytes) -> bool {
-    let is_open = |command| matches!(command, Command::Open(_));
-    decompress(entry)
-        .is_some_and(|it| Records::of(&it).is_some_and(|mut it| it.commands().any(is_open)))
+    commands_in(entry)
+        .iter()
+        .any(|it| matches!(it, Command::Open(_)))
+}
+
+fn commands_in(entry: &Bytes) -> Vec<Command> {
+    let commands = |entry: Bytes| Some(Records::of(&entry)?.commands().collect());
+    decompress(entry).and_then(commands).unwrap_or_default()
 }
 
 /// The manifest in a checkpoint, if it is a shard's.

@@ -62,14 +62,15 @@ impl Stage {
                 bucket: handover.bucket,
                 parent: Some(handover.parent),
             },
-            (Self::Open { bucket, parent }, &Command::Close { children, close_id }) => {
-                Self::Closed {
-                    bucket,
-                    parent,
-                    children,
-                    close_id,
-                }
-            }
+            (
+                Self::Open { bucket, parent } | Self::Closed { bucket, parent, .. },
+                &Command::Close { children, close_id },
+            ) => Self::Closed {
+                bucket,
+                parent,
+                children,
+                close_id,
+            },
             _ => return,
         }
     }

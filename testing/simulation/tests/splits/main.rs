@@ -1,0 +1,188 @@
+//! A shard splits while its vehicles report. The world holds every ack and every answer to the promises meanwhile.
+
+mod faults;
+mod keys;
+mod recoveries;
+
+use std::time::Duration;
+
+use directory::{LogId, Phase, ServerId};
+use wire::ShardId;
+use wrenfield_simulation::{Fault, OnDisk, Shape, SplitStep, World};
+
+const TIMEOUT: Duration = Duration::from_secs(90);
+const VEHICLES: usize = 24;
+
+fn seconds(count: u64) -> Duration {
+    Duration::from_secs(count)
+}
+
+/// Small flushes also make small pages, so that an import takes several.
+fn shape(sites: usize, servers_a_site: u16) -> Shape {
+    Shape {
+        periods_ms: &[200, 500],
+        flush_bytes: 8 << 10,
+        ..Shape::calm(sites, servers_a_site, VEHICLES)
+    }
+}
+
+fn reporting(seed: u64, shape: Shape) -> World {
+    let mut world = World::new(seed, shape);
+    world.is_reading = false;
+    world.run_until_whole(TIMEOUT);
+    world.is_reporting = true;
+    world.run_for(seconds(2));
+    world
+}
+
+/// The root that has most vehicles.
+fn busiest(world: &World) -> ShardId {
+    let shards = Vec::from_iter((0..VEHICLES).map(|vehicle| world.shard_of(vehicle)));
+    let count = |shard: &&ShardId| shards.iter().filter(|it| it == shard).count();
+    *shards.iter().max_by_key(count).unwrap()
+}
+
+/// Begins to split `parent`, and stops at `step`.
+fn split_until(world: &mut World, parent: ShardId, step: SplitStep) {
+    world.split(parent);
+    assert!(world.run_until_step(parent, step, TIMEOUT), "{step:?}");
+}
+
+fn cut_off(world: &mut World, from: &[ServerId], lasts: Duration) {
+    let to = world.servers().into_iter().filter(|id| !from.contains(id));
+    world.inflict(Fault::Partition {
+        from: from.into(),
+        to: to.collect(),
+        lasts,
+        one_way: false,
+        stalls: false,
+    });
+    world.inflict_after(lasts, Fault::Heal);
+}
+
+fn black_out(world: &mut World, lasts: Duration) {
+    for id in world.servers() {
+        world.inflict(Fault::CutPower(id));
+        world.inflict_after(lasts, Fault::Restart(id, OnDisk::Kept));
+    }
+}
+
+/// Every command is done, every vehicle is served, and every acknowledged report can be read and is protected.
+fn assert_heals(world: &mut World) {
+    world.run_until_whole(TIMEOUT);
+    world.run_for(seconds(1));
+    world.run_until_acked(seconds(15));
+    world.assume_repaired();
+}
+
+#[test]
+fn a_shard_splits_three_times_over_with_a_short_pause_and_no_handshake() {
+    let mut world = reporting(1, shape(5, 1));
+    let (hellos, began) = (world.hellos_sent(), world.now());
+    for depth in 1..=3 {
+        let parent = world.shard_of(0);
+        split_until(&mut world, parent, SplitStep::Done);
+        let layout = &world.directory().layout;
+        assert_eq!(layout.phase(parent), Some(Phase::Closed));
+        assert_eq!(layout.shards[&world.shard_of(0)].bucket.depth, depth);
+    }
+    world.run_until_acked(TIMEOUT);
+    let waits = world.waits_of_reports_due(began..world.now());
+    let longest = waits.into_iter().max().unwrap();
+    assert!(longest < Duration::from_millis(250), "{longest:?}");
+    assert_eq!(world.hellos_sent(), hellos);
+    assert_heals(&mut world);
+}
+
+#[test]
+fn no_ack_waits_for_the_control_group_once_the_children_are_ready() {
+    let mut world = reporting(2, shape(5, 2));
+    let control = world.holders(LogId::Control);
+    let is_apart = |vehicle: &usize| {
+        world
+            .shard_servers(*vehicle)
+            .iter()
+            .all(|id| !control.contains(id))
+    };
+    let vehicle = (0..VEHICLES).find(is_apart).unwrap();
+    let parent = world.shard_of(vehicle);
+    split_until(&mut world, parent, SplitStep::Closed);
+    control
+        .iter()
+        .for_each(|&id| world.inflict(Fault::Kill(id)));
+
+    world.run_for(seconds(5));
+    let acked = world.acked(vehicle);
+    world.run_for(seconds(2));
+    assert!(world.acked(vehicle) > acked);
+    assert_eq!(world.directory().layout.phase(parent), Some(Phase::Open));
+
+    control
+        .iter()
+        .for_each(|&id| world.inflict(Fault::Restart(id, OnDisk::Kept)));
+    assert_heals(&mut world);
+}
+
+#[test]
+fn a_split_that_cannot_start_is_dropped_and_leaves_nothing_behind_and_its_ids_never_return() {
+    let mut world = reporting(3, shape(5, 1));
+    let parent = busiest(&world);
+    split_until(&mut world, parent, SplitStep::Bootstrapped);
+    let (dropped, absent) = (
+        world.children_of(parent).unwrap(),
+        world.holders(LogId::Shard(parent))[4],
+    );
+    world.forget_commands();
+    world.inflict(Fault::Kill(absent));
+    world.run_for(seconds(15));
+    assert!(
+        dropped
+            .iter()
+            .all(|it| world.shards_on_disks().contains(it))
+    );
+    world.run_until_acked(seconds(1));
+
+    world.run_for(seconds(15));
+    assert_eq!(world.children_of(parent), None);
+    world.inflict(Fault::Restart(absent, OnDisk::Kept));
+    world.run_for(seconds(15));
+    assert!(
+        dropped
+            .iter()
+            .all(|it| !world.shards_on_disks().contains(it))
+    );
+
+    split_until(&mut world, parent, SplitStep::Done);
+    assert!(world.children_of(parent).unwrap()[0] > dropped[1]);
+    assert_heals(&mut world);
+}
+
+#[test]
+fn children_outlive_a_blackout_in_which_no_server_had_saved_the_directory_that_lists_them() {
+    let mut world = reporting(4, shape(5, 2));
+    let control = world.holders(LogId::Control);
+    let is_apart = |vehicle: &usize| {
+        world
+            .shard_servers(*vehicle)
+            .iter()
+            .all(|id| !control.contains(id))
+    };
+    let parent = world.shard_of((0..VEHICLES).find(is_apart).unwrap());
+    world.delay_saving_directories(seconds(20));
+    split_until(&mut world, parent, SplitStep::Done);
+    world.run_for(seconds(1));
+    black_out(&mut world, seconds(1));
+    world.delay_saving_directories(Duration::ZERO);
+    assert_heals(&mut world);
+}
+
+#[test]
+fn a_closed_shard_and_its_children_move_off_a_server_that_is_retired() {
+    let mut world = reporting(5, shape(6, 1));
+    let parent = busiest(&world);
+    split_until(&mut world, parent, SplitStep::Done);
+    let leaving = world.holders(LogId::Shard(parent))[0];
+    world.inflict(Fault::Retire(leaving));
+    assert_heals(&mut world);
+    assert_eq!(world.directory().layout.logs_held_by(leaving).next(), None);
+}
