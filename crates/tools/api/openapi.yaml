@@ -122,13 +122,19 @@ paths:
   /v1/feed:
     get:
       operationId: beginFeed
-      summary: A starting cursor for each shard
-      description: Follow each one by itself, in parallel if you like. The shards never change.
+      summary: A starting cursor for each root shard
+      description: |
+        Follow each one by itself, in parallel if you like. They lead to every shard that a split has made. A site that
+        is added later has roots of its own, so ask again now and then, and follow any cursor whose place in the list is new.
       parameters:
         - name: since_ms
           in: query
           description: Start with the first report dated then or later, rather than with the oldest that are kept.
           schema: { $ref: "#/components/schemas/Time" }
+        - name: shard
+          in: query
+          description: Give a cursor for this shard alone, such as one whose reports have expired unread.
+          schema: { type: integer, minimum: 0 }
       responses:
         "200":
           description: The cursors.
@@ -147,6 +153,9 @@ paths:
       description: |
         Following `next` gives every saved report once, and each session's in order. A page may be empty with more to
         come. You have caught up when `end_ms` is not null and `read_until_ms` has reached it.
+
+        A shard that has split ends with an empty page that has `children` in place of `next`. Replace its cursor with
+        those two, in one write, and follow both.
       parameters:
         - { name: cursor, in: path, required: true, schema: { $ref: "#/components/schemas/Cursor" } }
         - { name: page_bytes, in: query, description: "Ask for a smaller page than the usual 256 KiB, or 1 MiB from the shard's leader.", schema: { type: integer, minimum: 0 } }
@@ -159,11 +168,12 @@ paths:
                 type: object
                 required: [next, read_until_ms, end_ms, history_starts_ms, reports]
                 properties:
-                  next: { $ref: "#/components/schemas/Cursor" }
+                  next: { oneOf: [{ $ref: "#/components/schemas/Cursor" }, { type: "null" }] }
+                  children: { type: array, minItems: 2, maxItems: 2, items: { $ref: "#/components/schemas/Cursor" } }
                   read_until_ms: { type: integer, description: "Every report before this position has now been given. A position never falls, and is not a date." }
                   end_ms:
                     type: [integer, "null"]
-                    description: Every report acknowledged before the call lies before this position. Null if you are far behind.
+                    description: Every report acknowledged before the call lies before this position. Null if you are far behind, or the shard has split.
                   history_starts_ms: { type: integer, description: The date up to which reports have expired. It is 0 if none has. }
                   reports:
                     type: array

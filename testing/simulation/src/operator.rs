@@ -37,6 +37,8 @@ pub(crate) struct Operator {
     pub queries_answered: u64,
     queries: Queries,
     pub reports_fed: u64,
+    /// For [`World::answer_to`].
+    answer: Option<Result<Answer, Refusal>>,
     /// Those that have refused a query until they know who has been revoked.
     not_current: BTreeSet<ServerId>,
 }
@@ -67,6 +69,7 @@ pub(crate) enum Purpose {
     Command(u64),
     Bootstrap,
     Status,
+    Test,
     Verdict {
         asked_at: Duration,
     },
@@ -173,6 +176,19 @@ impl World {
             }),
             purpose,
         );
+    }
+
+    /// Asks any server once, and runs until it answers.
+    pub fn answer_to(&mut self, request: Request) -> Result<Answer, Refusal> {
+        self.ask(request, Purpose::Test);
+        let until = self.now() + Duration::from_secs(10);
+        while self.operator.answer.is_none() && self.now() < until {
+            self.run_for(ms(1));
+        }
+        self.operator
+            .answer
+            .take()
+            .expect("a request has a deadline")
     }
 
     /// What `status` says now.
@@ -297,6 +313,7 @@ impl World {
             {
                 self.operator.commands.remove(&number);
             }
+            (Purpose::Test, answer) => self.operator.answer = Some(answer),
             (Purpose::Bootstrap, answer) => self.on_bootstrap_answer(server, answer),
             (Purpose::Status, Ok(Answer::Status(status))) => self.operator.status = Some(status),
             (Purpose::Verdict { asked_at }, Ok(Answer::Status(status))) => {

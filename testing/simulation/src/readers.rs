@@ -1,58 +1,83 @@
 //! Readers of the feed, each held to its promise: every saved report once, and each session in order.
 //!
-//! They ask any server, often twice at once, and nap, so that cursors go stale across flushes and failovers.
+//! They ask any server, often twice at once, and nap, so that cursors go stale across flushes, failovers and splits.
 
 use std::{collections::BTreeMap, time::Duration};
 
+use directory::Bucket;
 use keys::{GroupTime, WallTime};
 use rand::{Rng, seq::IndexedRandom};
 use server::{Cursor, FeedPage, Query, Refusal, Request};
-use wire::{SessionId, ShardId};
+use wire::{Prefix, SessionId, ShardId};
 
 use crate::{World, event_queue::ms, operator::Purpose, promises::report};
 
+/// It reads one root, and all the shards that come from it.
 pub(crate) struct Reader {
-    cursor: Cursor,
+    prefix: Prefix,
+    places: BTreeMap<ShardId, Place>,
     /// The next sequence number of each session that it has seen.
     next: BTreeMap<SessionId, u64>,
-    /// Whether its first page said that older reports had expired. `None` before that page.
-    began_late: Option<bool>,
-    pages_read: u64,
+    /// Counts its pages and its fresh starts.
+    moves: u64,
     naps_until: Duration,
     last_refusal: Option<Refusal>,
     /// An audit is waiting for it, and would take a reader that kept starting again for a feed that is stuck.
     is_awaited: bool,
 }
 
+/// Where a reader is in one shard.
+#[derive(Clone, Copy)]
+struct Place {
+    cursor: Cursor,
+    /// Worked out from the splits that it has come through, and not taken from a directory.
+    bucket: Bucket,
+    /// Whether a page that it asked for as a new reader said that older reports had expired.
+    began_late: bool,
+    /// The reader's count of moves when it came here. An answer to an earlier request is ignored.
+    since_move: u64,
+}
+
 /// What a request for a page must be checked against.
 pub(crate) struct Asked {
     reader: usize,
-    pages_read: u64,
+    place: Place,
     acked: BTreeMap<SessionId, u64>,
 }
 
 impl Reader {
-    pub fn new(shard: ShardId) -> Self {
-        let cursor = Cursor::new(shard, GroupTime(0));
-        let (next, began_late, pages_read, naps_until, last_refusal, is_awaited) =
-            Default::default();
-        Self {
-            cursor,
+    pub fn new(prefix: Prefix) -> Self {
+        let (places, next, moves, naps_until, last_refusal, is_awaited) = Default::default();
+        let mut reader = Self {
+            prefix,
+            places,
             next,
-            began_late,
-            pages_read,
+            moves,
             naps_until,
             last_refusal,
             is_awaited,
-        }
+        };
+        reader.start_again();
+        reader
     }
 
     fn start_again(&mut self) {
-        *self = Self {
-            pages_read: self.pages_read + 1,
-            is_awaited: self.is_awaited,
-            ..Self::new(self.cursor.shard)
+        self.places.clear();
+        self.next.clear();
+        (self.naps_until, self.last_refusal) = Default::default();
+        let cursor = Cursor::new(self.prefix.root(), GroupTime(0));
+        self.move_to(cursor, Bucket::whole(self.prefix), false);
+    }
+
+    fn move_to(&mut self, cursor: Cursor, bucket: Bucket, began_late: bool) {
+        self.moves += 1;
+        let place = Place {
+            cursor,
+            bucket,
+            began_late,
+            since_move: self.moves,
         };
+        self.places.insert(cursor.shard, place);
     }
 }
 
@@ -72,23 +97,24 @@ impl World {
     }
 
     fn read_feed(&mut self, index: usize) {
-        let Reader {
-            cursor,
-            pages_read,
-            naps_until,
-            ..
-        } = self.readers[index];
-        if self.event_queue.now >= naps_until {
+        for shard in Vec::from_iter(self.readers[index].places.keys().copied()) {
+            self.read_feed_of(index, shard);
+        }
+    }
+
+    fn read_feed_of(&mut self, index: usize, shard: ShardId) {
+        let place = self.readers[index].places[&shard];
+        if self.event_queue.now >= self.readers[index].naps_until {
             let most_bytes = *[1, 500, 4000, 4000, u32::MAX]
                 .choose(&mut self.rng)
                 .expect("some");
             let asked = Asked {
                 reader: index,
-                pages_read,
-                acked: self.acked_in(cursor.shard),
+                place,
+                acked: self.acked_in(place.bucket),
             };
             // As text, which is all that a real reader keeps.
-            let cursor = cursor.to_string().parse().expect("it is a cursor");
+            let cursor = place.cursor.to_string().parse().expect("it is a cursor");
             self.ask(
                 Request::Query(Query::Feed { cursor, most_bytes }),
                 Purpose::Feed(asked),
@@ -96,12 +122,12 @@ impl World {
         }
     }
 
-    fn acked_in(&self, shard: ShardId) -> BTreeMap<SessionId, u64> {
+    fn acked_in(&self, bucket: Bucket) -> BTreeMap<SessionId, u64> {
         let sessions = self
             .fleet
             .iter()
             .map(|van| van.vehicle.session())
-            .filter(|id| id.prefix().root() == shard);
+            .filter(|id| bucket.contains(*id));
         sessions
             .map(|session| (session, self.promises.acked(session)))
             .collect()
@@ -111,8 +137,10 @@ impl World {
         let has_abandoned = self.directory().layout.unsafe_recoveries.count > 0;
         let (reader, now) = (&mut self.readers[asked.reader], self.event_queue.now);
         reader.last_refusal = answer.as_ref().err().cloned();
+        let Place { cursor, bucket, .. } = asked.place;
+        let since_move = reader.places.get(&cursor.shard).map(|it| it.since_move);
         let page = match answer {
-            _ if reader.pages_read != asked.pages_read => return,
+            _ if since_move != Some(asked.place.since_move) => return,
             Ok(page) => page,
             Err(refusal) if refusal.is_transient() => return,
             Err(Refusal::ArchiveDamaged { .. }) if self.archive_url.is_some() => return,
@@ -120,13 +148,13 @@ impl World {
                 return reader.start_again();
             }
             Err(Refusal::Lost { .. }) if has_abandoned => return,
-            Err(refusal) => panic!("the feed refused {}: {refusal}", reader.cursor),
+            Err(refusal) => panic!("the feed refused {cursor}: {refusal}"),
         };
-        let began_late = *reader
-            .began_late
-            .get_or_insert(page.history_starts > WallTime(0));
+        let began_late = asked.place.began_late
+            || cursor.from == GroupTime(0) && page.history_starts > WallTime(0);
         for found in page.reports.iter() {
             let (session, seq) = (found.session, found.seq);
+            assert!(bucket.contains(session), "{session} came after {cursor}");
             let next = reader.next.entry(session).or_insert_with(|| {
                 let first = if began_late { seq } else { 0 };
                 self.promises.has_expired(session, first, now);
@@ -134,8 +162,7 @@ impl World {
             });
             assert_eq!(
                 seq, *next,
-                "after {}, the feed skipped or repeated in {session}",
-                reader.cursor
+                "after {cursor}, the feed skipped or repeated in {session}"
             );
             assert!(
                 found.payload == report(session, seq),
@@ -157,10 +184,20 @@ impl World {
                 }
             }
         }
-        let has_moved = std::mem::replace(&mut reader.cursor, page.next) != page.next;
-        reader.pages_read += 1;
-        if has_moved && !has_caught_up {
-            self.read_feed(asked.reader);
+        if let Some(children) = page.children.as_deref().copied() {
+            reader.places.remove(&cursor.shard);
+            let halves = bucket.halves().expect("it has split");
+            for (child, half) in children.into_iter().zip(halves) {
+                reader.move_to(child, half, began_late);
+            }
+            for child in children {
+                self.read_feed_of(asked.reader, child.shard);
+            }
+            return;
+        }
+        reader.move_to(page.next, bucket, began_late);
+        if page.next != cursor && !has_caught_up {
+            self.read_feed_of(asked.reader, cursor.shard);
         }
     }
 
@@ -169,7 +206,7 @@ impl World {
         let acked: Vec<_> = self
             .readers
             .iter()
-            .map(|reader| self.acked_in(reader.cursor.shard))
+            .map(|reader| self.acked_in(Bucket::whole(reader.prefix)))
             .collect();
         let mut unfinished = BTreeMap::from_iter(acked.into_iter().enumerate());
         self.run_until(Duration::from_secs(60), |world| {
@@ -190,12 +227,13 @@ impl World {
                 world.read_feed(index);
             }
             let Reader {
-                cursor,
+                places,
                 last_refusal,
                 ..
             } = &world.readers[*unfinished.keys().next()?];
+            let cursors = Vec::from_iter(places.values().map(|it| it.cursor.to_string()));
             Some(format!(
-                "the feed is stuck at {cursor}, refused with {last_refusal:?}"
+                "the feed is stuck at {cursors:?}, refused with {last_refusal:?}"
             ))
         });
     }

@@ -244,7 +244,7 @@ impl World {
         let fleet: Vec<Van> = (0..shape.vehicles).map(enroll).collect();
         let readers = fleet
             .iter()
-            .map(|van| Reader::new(van.vehicle.session().prefix().root()))
+            .map(|van| Reader::new(van.vehicle.session().prefix()))
             .collect();
 
         let (format, flush_bytes) = (Directory::FORMAT, shape.flush_bytes);

@@ -105,6 +105,12 @@ impl Layout {
         std::iter::successors(Some(shard), |id| self.shards.get(id)?.parent)
     }
 
+    /// Whether a shard that is not listed could come from a split that this layout, of `series`, has yet to hear of.
+    pub fn may_yet_list(&self, shard: ShardId, series: u16) -> bool {
+        self.shards.contains_key(&shard.prefix().root())
+            && shard.serial() / crate::split::SERIALS_A_SERIES >= series.into()
+    }
+
     /// The roots whose home is nearest to `site`. A vehicle based there is best enrolled under one of their prefixes.
     pub fn roots_near(&self, site: SiteId) -> Vec<ShardId> {
         let remoteness = |root| self.remoteness(site, self.shards[&root].placement.home);

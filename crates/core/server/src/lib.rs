@@ -77,5 +77,6 @@ pub use outbox::Outbox;
 pub use receiver::{Handshake, OpenedBatch, Opener, WorkedHandshake};
 pub use server::{Server, Setup};
 pub use shard::state::{
-    Checkpoint, Flush, decompress, manifest_at, positions_at, released_by, reports_in,
+    Checkpoint, Flush, decompress, imported_in, inherited_at, manifest_at, positions_at,
+    released_by, reports_in,
 };

@@ -134,8 +134,11 @@ pub struct FeedPage {
     pub reports: Batch,
     /// Where to go on from. Save it only once these reports have been dealt with.
     pub next: Cursor,
+    /// Set on the last page of a shard that has split, which holds no reports. Go on from both of these, in place
+    /// of `next`, which would only give this page again.
+    pub children: Option<Box<[Cursor; 2]>>,
     /// Every report acknowledged before the request lies before this position. A reader that is far
-    /// behind is not told, since a quorum must be asked first.
+    /// behind is not told, since a quorum must be asked first. Nor is the reader of a shard that has split.
     pub end: Option<GroupTime>,
     /// The date of the point before which reports have expired. It is 0 if none has.
     pub history_starts: WallTime,
@@ -228,7 +231,7 @@ mod tests {
             "",
             "v2-3-50",
             "v1-3",
-            "v1-70000-50",
+            "v1-18446744073709551616-50",
             "v1-3-50-90",
             "v1-3-50-90-xyz-7",
         ] {

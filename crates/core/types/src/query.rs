@@ -66,6 +66,15 @@ impl Query {
         }
     }
 
+    /// The session that it is about, when it is put to a shard of `prefix`.
+    pub fn session(&self, prefix: Prefix) -> Option<SessionId> {
+        match *self {
+            Self::Reports { session, .. } | Self::Summary { session } => Some(session),
+            Self::Find { within_shard } => Some(SessionId::new(prefix, within_shard)),
+            Self::Feed { .. } => None,
+        }
+    }
+
     /// Which kind it is throttled with.
     pub fn kind(&self) -> QueryKind {
         match self {

@@ -18,7 +18,7 @@ use crate::{
     Summary, UnsafeRecovery, Vehicle,
     any_server::AnyServer,
     feed,
-    limiter::{Lane, Limiter},
+    limiter::{Lane, Limiter, lane_of},
 };
 
 /// Longer than a server takes to give up on a shard, so that its reason is heard.
@@ -226,14 +226,14 @@ impl Client {
         } else {
             QueryKind::Older
         };
-        self.read_async((kind, Some(session.prefix().root())), request, from_json)
+        self.read_async(lane_of(kind, session), request, from_json)
             .await
     }
 
     /// `None` if the session has never connected, nor been registered or revoked.
     pub fn summary(&self, session: SessionId) -> Result<Option<Summary>, Error> {
         self.read(
-            (QueryKind::Session, Some(session.prefix().root())),
+            lane_of(QueryKind::Session, session),
             || self.request(Method::GET, &format!("sessions/{session}")),
             from_json,
         )
@@ -269,18 +269,19 @@ impl Client {
             self.request(Method::GET, &format!("feed/{cursor}"))
                 .header(ACCEPT, feed::BINARY_PAGE)
         };
-        self.read(
-            (QueryKind::Feed, Some(cursor.shard)),
-            request,
-            feed::decode_binary,
-        )
+        self.read((QueryKind::Feed, Some(cursor.shard)), request, |body| {
+            feed::decode_binary(body, cursor)
+        })
     }
 
-    /// A cursor that has reached this time is past every report acknowledged before the call.
-    pub fn feed_end(&self, shard: ShardId) -> Result<GroupTime, Error> {
+    /// A cursor that has reached this time is past every report acknowledged before the call. `None` if the shard has
+    /// split, so that some of those are its children's.
+    pub fn feed_end(&self, shard: ShardId) -> Result<Option<GroupTime>, Error> {
         let page = self.feed(Cursor::new(shard, GroupTime(u64::MAX)))?;
-        page.end
-            .ok_or_else(|| self.unreadable(serde_json::Error::missing_field("end_ms")))
+        match (page.end, page.children) {
+            (None, None) => Err(self.unreadable(serde_json::Error::missing_field("end_ms"))),
+            (end, _) => Ok(end),
+        }
     }
 
     /// How the whole group is doing, as far as this server can find out.

@@ -4,7 +4,7 @@ use bytes::Bytes;
 use keys::{GroupTime, WallTime};
 use serde::{Deserialize, Serialize};
 use types::{Batch, BatchedReport, Cursor, FeedPage};
-use wire::SessionId;
+use wire::{SessionId, ShardId};
 
 use crate::bodies::{as_base64, as_text};
 
@@ -17,9 +17,11 @@ pub const BINARY_PAGE: &str = "application/vnd.wrenfield.feed.v1";
 pub struct CursorsQuery {
     /// Start with the first report with this date or a later one, rather than with the oldest that are kept.
     pub since_ms: Option<WallTime>,
+    /// Begin with this shard alone, and leave out the reports that its ancestors have.
+    pub shard: Option<ShardId>,
 }
 
-/// One for each shard.
+/// One for each root. The others are named by their parents' last pages.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Cursors {
     /// In order of shard.
@@ -41,7 +43,10 @@ pub struct FeedQuery {
 /// A [`FeedPage`] but for its reports.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct FeedPosition {
-    next: CursorText,
+    /// Null on a shard's last page, so that a reader that overlooks `children` fails, and does not wait for ever.
+    next: Option<CursorText>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    children: Option<[CursorText; 2]>,
     /// Positions, for readers that do not look inside cursors.
     read_until_ms: GroupTime,
     end_ms: Option<GroupTime>,
@@ -70,7 +75,8 @@ pub struct JsonFeedPage<'a> {
 impl From<&FeedPage> for FeedPosition {
     fn from(page: &FeedPage) -> Self {
         Self {
-            next: CursorText(page.next),
+            next: page.children.is_none().then_some(CursorText(page.next)),
+            children: page.children.as_ref().map(|it| it.map(CursorText)),
             read_until_ms: page.next.from,
             end_ms: page.end,
             history_starts_ms: page.history_starts,
@@ -112,13 +118,14 @@ pub fn encode_binary(page: &FeedPage) -> Vec<u8> {
     [&position[..], b"\n", &page.reports.0].concat()
 }
 
-pub(crate) fn decode_binary(body: Bytes) -> serde_json::Result<FeedPage> {
+pub(crate) fn decode_binary(body: Bytes, asked: Cursor) -> serde_json::Result<FeedPage> {
     let line_bytes = body
         .iter()
         .position(|byte| *byte == b'\n')
         .map_or(body.len(), |at| at + 1);
     let FeedPosition {
         next,
+        children,
         end_ms,
         history_starts_ms,
         ..
@@ -126,7 +133,8 @@ pub(crate) fn decode_binary(body: Bytes) -> serde_json::Result<FeedPage> {
     let reports = Batch(body.slice(line_bytes..));
     Ok(FeedPage {
         reports,
-        next: next.0,
+        next: next.map_or(asked, |it| it.0),
+        children: children.map(|it| it.map(|it| it.0).into()),
         end: end_ms,
         history_starts: history_starts_ms,
     })
@@ -134,8 +142,6 @@ pub(crate) fn decode_binary(body: Bytes) -> serde_json::Result<FeedPage> {
 
 #[cfg(test)]
 mod tests {
-    use wire::ShardId;
-
     use super::*;
 
     #[test]
@@ -144,7 +150,8 @@ mod tests {
         let report = b"\xbc\x0a\0\0\0\0\x03\0\x05\0\0\0\0\0\0\0\x07\0\0\0\0\0\0\0\x02\0hi";
         let binary = [position.as_bytes(), b"}\n", report].concat();
 
-        let page = decode_binary(binary.clone().into()).unwrap();
+        let page =
+            decode_binary(binary.clone().into(), Cursor::new(ShardId(3), GroupTime(0))).unwrap();
 
         assert_eq!(
             (page.next, encode_binary(&page)),
@@ -155,5 +162,20 @@ mod tests {
             position.to_owned()
                 + r#","reports":[{"session":"0003000000000abc","seq":5,"received_ms":7,"payload":"aGk="}]}"#
         );
+    }
+
+    #[test]
+    fn a_shards_last_page_has_children_in_place_of_a_next_cursor() {
+        let binary = concat!(
+            r#"{"next":null,"children":["v1-10003-8","v1-20003-8"],"#,
+            r#""read_until_ms":9,"end_ms":null,"history_starts_ms":0}"#,
+            "\n"
+        );
+
+        let page = decode_binary(binary.into(), Cursor::new(ShardId(3), GroupTime(9))).unwrap();
+
+        let children = [10_003, 20_003].map(|id| Cursor::new(ShardId(id), GroupTime(8)));
+        assert_eq!(page.children, Some(children.into()));
+        assert_eq!(encode_binary(&page), binary.as_bytes());
     }
 }

@@ -7,7 +7,7 @@ use std::{
 };
 
 use types::{QueryKind, Refusal, RetryBudget, Throttle};
-use wire::ShardId;
+use wire::{SessionId, ShardId};
 
 use crate::Error;
 
@@ -29,6 +29,12 @@ pub struct Limiter {
 
 /// Reads that are likely to be refused together. Some have no one shard.
 pub type Lane = (QueryKind, Option<ShardId>);
+
+/// A client does not know how shards have split, so all the sessions of one root share a lane. Servers have one for
+/// each shard.
+pub fn lane_of(kind: QueryKind, session: SessionId) -> Lane {
+    (kind, Some(session.prefix().root()))
+}
 
 impl Limiter {
     pub fn new() -> Self {

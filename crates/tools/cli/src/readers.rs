@@ -1,4 +1,6 @@
 //! Reading the feed in parallel: a thread for each shard, each asking a server that holds it.
+//!
+//! Reading begins at the roots. A thread that comes to a split starts one for each child, and ends.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -9,6 +11,7 @@ use std::{
 
 use anyhow::{Context, bail};
 use api::{Cursor, FeedPage, GroupTime, Refusal, WallTime};
+use directory::{Layout, LogId, Phase};
 use wire::ShardId;
 
 use crate::{group::Group, overview::reports_in};
@@ -17,6 +20,7 @@ use crate::{group::Group, overview::reports_in};
 const MAX_PAGES_WAITING: usize = 16;
 /// How long a reader that has caught up waits before it asks again.
 const REST: Duration = Duration::from_millis(100);
+const LOOK_FOR_ROOTS_EVERY: Duration = Duration::from_secs(5);
 
 /// The flags that say which reports to read.
 #[derive(clap::Args)]
@@ -24,7 +28,7 @@ pub struct Selection {
     /// Start at this time, like 2027-01-04T16:00:00Z or a `received_ms`, or this long ago, like 15min [default: the oldest kept]
     #[arg(long, value_name = "WHEN", value_parser = moment)]
     pub since: Option<WallTime>,
-    /// Read only these shards, to share the work between processes [default: all]
+    /// Read only these shards and all that have split from them, to share the work between processes [default: all]
     #[arg(long, value_name = "N,...", value_delimiter = ',')]
     shards: Vec<u64>,
     /// Pass over history that was abandoned, and say so, instead of stopping at it
@@ -55,108 +59,154 @@ pub enum Until {
 }
 
 impl Selection {
-    /// Where to start in each shard that is to be read. One that has a cursor in `saved` starts from that.
+    /// Where to start reading. A shard for which `saved` has a cursor, or its descendants', goes on from there.
     pub fn cursors(
         &self,
-        group: &mut Group,
+        layout: &Layout,
         saved: &BTreeMap<ShardId, Cursor>,
     ) -> anyhow::Result<Vec<Cursor>> {
-        let all: BTreeSet<_> = group
-            .ask(api::Client::directory)?
-            .layout
-            .shard_ids()
-            .collect();
-        let chosen: BTreeSet<_> = self.shards.iter().copied().map(ShardId).collect();
-        if let Some(shard) = chosen.difference(&all).next() {
-            bail!("there is no shard {shard}; `wrenfield status` lists them");
+        let mut chosen = BTreeSet::from_iter(self.shards.iter().copied().map(ShardId));
+        let mut since = self.since.unwrap_or_default();
+        if chosen.is_empty() {
+            let saved_roots = saved.keys().map(|shard| shard.prefix().root());
+            chosen.extend(layout.roots().chain(saved_roots));
+            // A root that has come since the last run must not start at a later run's `--since 15min`.
+            since = if saved.is_empty() { since } else { WallTime(0) };
         }
-        let start = |shard| {
-            saved
-                .get(&shard)
-                .copied()
-                .unwrap_or(Cursor::since(shard, self.since.unwrap_or_default()))
-        };
-        Ok(if chosen.is_empty() { all } else { chosen }
-            .into_iter()
-            .map(start)
-            .collect())
+        let mut cursors = Vec::new();
+        for &shard in &chosen {
+            let is_below = |it: ShardId| {
+                it.prefix().root() == shard || layout.ancestry(it).any(|above| above == shard)
+            };
+            let before = cursors.len();
+            cursors.extend(saved.values().filter(|it| is_below(it.shard)));
+            if let Some(other) = chosen.iter().find(|&&it| it != shard && is_below(it)) {
+                bail!(
+                    "shard {other} has split from shard {shard}, and is read with it; leave it out"
+                );
+            } else if cursors.len() > before {
+                continue;
+            } else if layout.phase(shard).is_none_or(|it| it == Phase::Pending) {
+                bail!("there is no shard {shard}; `wrenfield status` lists them");
+            }
+            // A server that has yet to hear of a split cannot say where its children belong.
+            let is_unplaced =
+                |it: &&ShardId| it.prefix() == shard.prefix() && layout.phase(**it).is_none();
+            if let Some(unplaced) = saved.keys().find(is_unplaced) {
+                bail!("the server that answered has not heard of shard {unplaced}; try again");
+            }
+            cursors.push(Cursor::since(shard, since));
+        }
+        Ok(cursors)
     }
-}
 
-/// Each shard's pages come in order. The readers end when they are done, or when the receiver is dropped.
-pub fn read(
-    group: &mut Group,
-    cursors: &[Cursor],
-    until: Until,
-    skip_lost: bool,
-) -> anyhow::Result<Receiver<anyhow::Result<FeedPage>>> {
-    let layout = group.ask(api::Client::directory)?.layout;
-    if until == Until::Stopped {
-        group.watch_members();
-    }
-    let (sender, pages) = mpsc::sync_channel(MAX_PAGES_WAITING);
-    for &cursor in cursors {
-        let placement = layout
-            .placement(directory::LogId::Shard(cursor.shard))
-            .context("a shard has gone")?;
-        // Pages then need not cross the links between servers, which reports need.
-        let group = group.preferring(&layout.members[&placement.target[0]]);
+    /// Each shard's pages come in order, and before its children's. The readers end when they are done, or when the
+    /// receiver is dropped.
+    pub fn read(
+        &self,
+        group: &mut Group,
+        layout: &Layout,
+        cursors: &[Cursor],
+        until: Until,
+    ) -> Receiver<anyhow::Result<FeedPage>> {
+        if until == Until::Stopped {
+            group.watch_members();
+        }
+        let (sender, pages) = mpsc::sync_channel(MAX_PAGES_WAITING);
         let reader = Reader {
-            group,
-            cursor,
-            skip_lost,
-            pages: sender.clone(),
+            group: group.clone(),
+            until,
+            skip_lost: self.skip_lost,
+            pages: sender,
         };
-        thread::spawn(move || reader.run(until));
+        cursors.iter().for_each(|&it| reader.start(it, layout));
+        if until == Until::Stopped && self.shards.is_empty() {
+            let roots = cursors.iter().map(|it| it.shard.prefix().root()).collect();
+            thread::spawn(move || reader.follow_new_roots(roots));
+        }
+        pages
     }
-    Ok(pages)
 }
 
+#[derive(Clone)]
 struct Reader {
     group: Group,
-    cursor: Cursor,
+    until: Until,
     skip_lost: bool,
     pages: SyncSender<anyhow::Result<FeedPage>>,
 }
 
 impl Reader {
-    fn run(mut self, until: Until) {
-        if let Err(error) = self.read(until) {
-            self.pages.send(Err(error)).ok();
+    /// Reads from `cursor` on a thread of its own.
+    fn start(&self, cursor: Cursor, layout: &Layout) {
+        let mut reader = self.clone();
+        // Pages then need not cross the links between servers, which reports need.
+        if let Some(placement) = layout.placement(LogId::Shard(cursor.shard)) {
+            reader.group = self.group.preferring(&layout.members[&placement.target[0]]);
+        }
+        thread::spawn(move || {
+            if let Err(error) = reader.read(cursor) {
+                reader.pages.send(Err(error)).ok();
+            }
+        });
+    }
+
+    /// A site that is added has roots of its own, to which no cursor leads.
+    fn follow_new_roots(mut self, mut known: BTreeSet<ShardId>) {
+        loop {
+            thread::sleep(LOOK_FOR_ROOTS_EVERY);
+            let layout = match self.ask(api::Client::directory) {
+                Ok(directory) => directory.layout,
+                Err(error) => return drop(self.pages.send(Err(error))),
+            };
+            for root in layout.roots().filter(|&root| known.insert(root)) {
+                self.start(Cursor::new(root, GroupTime(0)), &layout);
+            }
         }
     }
 
-    fn read(&mut self, until: Until) -> anyhow::Result<()> {
-        let shard = self.cursor.shard;
-        let end = match until {
-            Until::Now => self.group.ask(|server| server.feed_end(shard))?,
-            Until::Stopped => GroupTime(u64::MAX),
+    fn ask<T>(
+        &mut self,
+        call: impl FnMut(&api::Client) -> Result<T, api::Error>,
+    ) -> anyhow::Result<T> {
+        match self.until {
+            Until::Now => self.group.ask(call),
+            Until::Stopped => self.group.insist(call),
+        }
+    }
+
+    fn read(&mut self, mut cursor: Cursor) -> anyhow::Result<()> {
+        let shard = cursor.shard;
+        let end = match self.until {
+            Until::Now => self.ask(|server| server.feed_end(shard))?,
+            Until::Stopped => None,
         };
-        while self.cursor.from < end {
-            let fetch = |server: &api::Client| server.feed(self.cursor);
+        while end.is_none_or(|end| cursor.from < end) {
+            let fetch = |server: &api::Client| server.feed(cursor);
             // Asking the group costs a second call, to check on the server first.
-            let page = match (fetch(&self.group.last_to_answer()), until) {
-                (Ok(page), _) => page,
-                (
-                    Err(api::Error::Refused(Refusal::Lost {
-                        gap,
-                        resume: Some(resume),
-                    })),
-                    _,
-                ) if self.skip_lost => {
+            let page = match fetch(&self.group.last_to_answer()) {
+                Ok(page) => page,
+                Err(api::Error::Refused(Refusal::Lost {
+                    gap,
+                    resume: Some(resume),
+                })) if self.skip_lost => {
                     eprintln!(
                         "shard {shard}: skipping {}, which were abandoned",
                         reports_in(&gap)
                     );
-                    self.cursor = *resume;
+                    cursor = *resume;
                     continue;
                 }
-                (Err(_), Until::Now) => self.group.ask(fetch)?,
-                (Err(_), Until::Stopped) => self.group.insist(fetch)?,
+                Err(_) => self.ask(fetch)?,
             };
             let has_caught_up = page.end.is_some() && page.reports.0.is_empty();
-            self.cursor = page.next;
+            let children = page.children.clone();
+            cursor = page.next;
             if self.pages.send(Ok(page)).is_err() {
+                break;
+            } else if let Some(children) = children {
+                let layout = self.ask(api::Client::directory)?.layout;
+                children.iter().for_each(|&it| self.start(it, &layout));
                 break;
             } else if has_caught_up {
                 thread::sleep(REST);

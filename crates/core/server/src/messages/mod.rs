@@ -166,6 +166,8 @@ pub(crate) enum Call {
     GrantNonces,
     /// To [`Query::Find`], [`Reply::Done`] means "not in this shard".
     Query(Query),
+    /// To a shard that has closed, on the word of its child.
+    Inherited(Inherited),
     Rekey {
         id: u64,
     },
@@ -211,6 +213,15 @@ pub(crate) enum Call {
     },
 }
 
+/// Reports that a session had before it came to some shard. The answer is a page whose `end` means nothing, and which
+/// is empty if all that the ancestor had have expired.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct Inherited {
+    pub session: SessionId,
+    pub from: u64,
+    pub until: u64,
+}
+
 /// An operator's change to the directory.
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) enum Change {
@@ -238,6 +249,12 @@ pub(crate) enum Change {
 pub(crate) enum Reply {
     /// The call has been carried out, and is committed.
     Done,
+    /// The reports that were asked for begin in an ancestor. `end` is the session's count in this shard.
+    AskParent {
+        parent: ShardId,
+        wanted: Inherited,
+        end: u64,
+    },
     Nonces {
         grant: u32,
     },
@@ -250,7 +267,9 @@ pub(crate) enum Reply {
     Inventory(Box<InventoryReply>),
     NotAMember,
     /// The shard has closed, and these have its sessions. It also answers a batch of packets, none of which was judged.
+    /// A call about history gets it in place of `Done`, once the shard has done its own part.
     Closed {
+        /// In the order of [`directory::Bucket::halves`].
         children: [ShardId; 2],
     },
     Sessions(Box<SessionPage>),

@@ -1,9 +1,11 @@
 //! Carries out operators' and readers' requests by calling the logs that they concern, again and
-//! again until each has replied or time is up.
+//! again until each has replied or time is up. A shard that has split replies with its children, which must then
+//! reply too. So however stale this server's directory is, the shards that have replied cover every session.
 //!
 //! This is where a read enters the group, so it is where excess is cheapest to refuse, and where retries are limited.
 
 mod plan;
+mod trail;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -13,7 +15,10 @@ use std::{
 
 use directory::{LogId, ServerId};
 
-use self::plan::plan;
+use self::{
+    plan::{heirs, plan},
+    trail::{Step, Trail},
+};
 use crate::{
     Answer, Counters, GroupStatus, HistoryRead, LogStatus, Outbox, Query, QueryKind, Refusal,
     Request, RequestId, ServerStatus,
@@ -49,9 +54,12 @@ pub(crate) struct Requests {
 struct Open {
     request: RequestId,
     call: Call,
-    /// The first of those called. A query counts against its share of the gate.
-    log: Option<LogId>,
+    /// For a query: the first log called, against whose share of the gate it counts.
+    lane: Option<(LogId, QueryKind)>,
     unanswered: BTreeSet<LogId>,
+    answered: BTreeSet<LogId>,
+    /// For reports that lie before a split.
+    trail: Option<Box<Trail>>,
     retry_at: Duration,
     give_up_at: Duration,
     /// What a request for status has gathered.
@@ -70,7 +78,7 @@ impl Requests {
         out: &mut Outbox,
     ) {
         self.queries += u64::from(matches!(what, Request::Query(_)));
-        let planned = plan(what, &mut cx.gossip)
+        let planned = plan(what, &mut cx.gossip, &cx.redirects)
             .and_then(|(call, logs)| self.admit(&call, &logs, cx.now).map(|()| (call, logs)));
         let (call, unanswered) = match planned {
             Ok(planned) => planned,
@@ -90,9 +98,11 @@ impl Requests {
         let (retry_at, give_up_at) = (cx.now, cx.now + timeout);
         let mut open = Open {
             request,
+            lane: unanswered.first().copied().zip(call.query_kind()),
             call,
-            log: unanswered.first().copied(),
             unanswered,
+            answered: BTreeSet::new(),
+            trail: None,
             retry_at,
             give_up_at,
             logs: BTreeMap::new(),
@@ -143,12 +153,46 @@ impl Requests {
         }
     }
 
-    pub fn on_reply(&mut self, log: LogId, id: u64, reply: Reply, cx: &Context, out: &mut Outbox) {
+    pub fn on_reply(
+        &mut self,
+        log: LogId,
+        id: u64,
+        reply: Reply,
+        cx: &Context,
+        rpc: &mut Rpc,
+        out: &mut Outbox,
+    ) {
         let Some(open) = self.open.get_mut(&id) else {
             return;
         };
-        open.unanswered.remove(&log);
+        if !open.unanswered.remove(&log) {
+            return;
+        }
+        open.answered.insert(log);
         let answer = match reply {
+            Reply::Closed { children } if let LogId::Shard(parent) = log => {
+                let heirs = heirs(&open.call, parent, children, cx.layout());
+                open.unanswered.extend(heirs.difference(&open.answered));
+                open.send_first(id, &heirs, &mut self.retries, cx, rpc);
+                None
+            }
+            Reply::AskParent {
+                parent,
+                wanted,
+                end,
+            } if let LogId::Shard(child) = log => {
+                let begin = || Trail::begin(&open.call, child, end).map(Box::new);
+                open.trail = open.trail.take().or_else(begin);
+                let step = match &mut open.trail {
+                    Some(trail) => trail.on_sent_to_parent(child, parent, wanted),
+                    None => Step::Finish(Err(Refusal::Unavailable(log))),
+                };
+                return self.take_step(id, step, cx, rpc, out);
+            }
+            Reply::Answer(answer) if let Some(trail) = &mut open.trail => {
+                let step = trail.on_answer(answer);
+                return self.take_step(id, step, cx, rpc, out);
+            }
             // Done only once our own directory shows it, or the next `status` here could deny it.
             Reply::Answer(Ok(Answer::WaitingFor(logs))) if logs.is_empty() => {
                 Some(Ok(Answer::WaitingFor(match &open.call {
@@ -174,6 +218,22 @@ impl Requests {
         }
     }
 
+    fn take_step(&mut self, id: u64, step: Step, cx: &Context, rpc: &mut Rpc, out: &mut Outbox) {
+        let mut open = self.open.remove(&id).expect("it has just had a reply");
+        match step {
+            Step::Finish(answer) => self.close(open, Some(answer), cx, out),
+            Step::Call(shard, call) => {
+                let logs = BTreeSet::from([LogId::Shard(shard)]);
+                (open.call, open.unanswered) = (call, logs.clone());
+                open.answered.clear();
+                // A shard may be called twice, and a repeat of its first reply is no reply to the second call.
+                self.last_call += 1;
+                open.send_first(self.last_call, &logs, &mut self.retries, cx, rpc);
+                self.open.insert(self.last_call, open);
+            }
+        }
+    }
+
     fn close(
         &mut self,
         open: Open,
@@ -181,7 +241,7 @@ impl Requests {
         cx: &Context,
         out: &mut Outbox,
     ) {
-        let (request, lane) = (open.request, open.log.zip(open.call.query_kind()));
+        let (request, lane) = (open.request, open.lane);
         let answer = answer.unwrap_or_else(|| open.conclude(cx));
         if let Some((log, kind)) = lane {
             self.gate.close(log, kind, &answer);
@@ -242,14 +302,31 @@ impl Requests {
 
 impl Call {
     fn query_kind(&self) -> Option<QueryKind> {
-        let Self::Query(query) = self else {
-            return None;
-        };
-        Some(query.kind())
+        match self {
+            Self::Query(query) => Some(query.kind()),
+            Self::Inherited(_) => Some(QueryKind::Older),
+            _ => None,
+        }
     }
 }
 
 impl Open {
+    /// To logs that a reply has just named.
+    fn send_first(
+        &mut self,
+        id: u64,
+        logs: &BTreeSet<LogId>,
+        retries: &mut BTreeMap<LogId, RetryBudget>,
+        cx: &Context,
+        rpc: &mut Rpc,
+    ) {
+        self.send(id, cx, rpc, |log| logs.contains(&log));
+        if self.lane.is_some() {
+            logs.iter()
+                .for_each(|log| retries.entry(*log).or_default().on_first_try());
+        }
+    }
+
     fn send(
         &mut self,
         id: u64,
@@ -293,8 +370,13 @@ impl Open {
                     .map(|(log, _)| (log, self.logs.remove(&log)))
                     .collect(),
             }))),
-            (Call::Query(_), Some(&log)) => Err(Refusal::Unavailable(log)),
+            (Call::Query(_) | Call::Inherited(_), Some(&log)) => self
+                .trail
+                .and_then(|trail| trail.page_so_far())
+                .ok_or(Refusal::Unavailable(log)),
             (Call::Query(Query::Find { .. }), None) => Ok(Answer::Found(None)),
+            // Only a reply that no honest shard gives leaves a read with nobody to ask.
+            _ if let Some((log, _)) = self.lane => Err(Refusal::Unavailable(log)),
             _ => Ok(Answer::WaitingFor(self.unanswered.into_iter().collect())),
         }
     }

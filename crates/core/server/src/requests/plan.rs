@@ -2,13 +2,13 @@
 
 use std::collections::BTreeSet;
 
-use directory::{Directory, Invalid, LogId};
+use directory::{Directory, Invalid, Layout, LogId};
 use keys::SeriesSecret;
-use wire::SessionId;
+use wire::{SessionId, ShardId};
 
 use crate::{
     Query, Refusal, Request,
-    context::Gossip,
+    context::{Gossip, Redirects},
     messages::{Call, Change},
 };
 
@@ -16,28 +16,44 @@ use crate::{
 pub(super) fn plan(
     request: Request,
     gossip: &mut Gossip,
+    redirects: &Redirects,
 ) -> Result<(Call, BTreeSet<LogId>), Refusal> {
     check_is_current(&request, gossip)?;
     let layout = &gossip.directory().layout;
     let log_of = |session: SessionId| {
-        layout
-            .shard_of(session)
+        redirects
+            .shard_of(session, layout)
             .map(LogId::Shard)
             .ok_or(Refusal::NoSuchShard(session))
     };
     let to_shard = |session, call| log_of(session).map(|log| (call, [log].into()));
-    let to_all_shards = |call| Ok((call, layout.shard_ids().map(LogId::Shard).collect()));
+    // If any of them has closed since, its reply adds its children.
+    let to_open_shards = |call| Ok((call, layout.open_shards().map(LogId::Shard).collect()));
+    let to_all_history = |call| {
+        let with_ancestors = layout.open_shards().flat_map(|it| layout.ancestry(it));
+        Ok((call, with_ancestors.map(LogId::Shard).collect()))
+    };
     let to_control = |change| Ok((Call::Change(Box::new(change)), [LogId::Control].into()));
     match request {
         Request::Query(query) => match query {
             Query::Reports { session, .. } | Query::Summary { session } => {
                 to_shard(session, Call::Query(query))
             }
-            Query::Find { .. } => to_all_shards(Call::Query(query)),
-            Query::Feed { cursor, .. } => match layout.shards.contains_key(&cursor.shard) {
-                true => Ok((Call::Query(query), [LogId::Shard(cursor.shard)].into())),
-                false => Err(Refusal::ForeignCursor),
-            },
+            Query::Find { within_shard } => {
+                let session_in = |root: ShardId| SessionId::new(root.prefix(), within_shard);
+                let logs = layout.roots().map(|root| log_of(session_in(root)));
+                Ok((Call::Query(query), logs.collect::<Result<_, _>>()?))
+            }
+            Query::Feed { cursor, .. } => {
+                let log = LogId::Shard(cursor.shard);
+                if layout.shards.contains_key(&cursor.shard) {
+                    Ok((Call::Query(query), [log].into()))
+                } else if layout.may_yet_list(cursor.shard, gossip.directory().seeds.series()) {
+                    Err(Refusal::Unavailable(log))
+                } else {
+                    Err(Refusal::ForeignCursor)
+                }
+            }
         },
         Request::Register { vehicles, by_admin } => {
             let logs = vehicles
@@ -64,10 +80,10 @@ pub(super) fn plan(
             Call::Status,
             layout.placements().map(|(log, _)| log).collect(),
         )),
-        Request::Rekey { id } => to_all_shards(Call::Rekey { id }),
-        Request::Flush => to_all_shards(Call::Flush),
-        Request::Compact { id } => to_all_shards(Call::Compact { id }),
-        Request::MarkHistoryLost => to_all_shards(Call::MarkHistoryLost),
+        Request::Rekey { id } => to_open_shards(Call::Rekey { id }),
+        Request::Flush => to_all_history(Call::Flush),
+        Request::Compact { id } => to_all_history(Call::Compact { id }),
+        Request::MarkHistoryLost => to_all_history(Call::MarkHistoryLost),
         Request::FreshRekey {
             secret,
             signed,
@@ -136,6 +152,25 @@ pub(super) fn plan(
     }
 }
 
+/// Those of a closed shard's `children` that `call` concerns. A shard refuses a session that is not its own, so
+/// a wrong bucket in the directory costs only time.
+pub(super) fn heirs(
+    call: &Call,
+    parent: ShardId,
+    children: [ShardId; 2],
+    layout: &Layout,
+) -> BTreeSet<LogId> {
+    let session = match call {
+        Call::Query(query) => query.session(parent.prefix()),
+        Call::Revoke { session } | Call::ReplaceKey { session, .. } => Some(*session),
+        _ => None,
+    };
+    match (session, layout.shards.get(&parent)) {
+        (Some(session), Some(it)) => [LogId::Shard(children[it.bucket.half_of(session)])].into(),
+        _ => children.map(LogId::Shard).into(),
+    }
+}
+
 /// A caller's credentials mean nothing until this server knows who has been revoked.
 fn check_is_current(request: &Request, gossip: &Gossip) -> Result<(), Refusal> {
     let is_current = match request {
@@ -194,7 +229,7 @@ fn begin_series(
             gossip
                 .directory()
                 .layout
-                .shard_ids()
+                .open_shards()
                 .map(LogId::Shard)
                 .collect(),
         ),

@@ -273,7 +273,9 @@ impl Server {
                     raft_group.on_page(*page, &self.cx, &mut self.rpc, &mut self.load);
                 }
             }
-            reply => self.requests.on_reply(log, id, reply, &self.cx, out),
+            reply => self
+                .requests
+                .on_reply(log, id, reply, &self.cx, &mut self.rpc, out),
         }
     }
 

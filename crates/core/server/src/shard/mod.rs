@@ -294,21 +294,13 @@ impl Shard {
             && let Some(index) = &self.index
         {
             leader.release(replica, log, cx, rpc, counters);
-            let State {
-                time,
-                timeline,
-                manifest,
-                calendar,
-                ..
-            } = &self.state;
+            let time = &self.state.time;
             // More may yet be dated in the last entry's millisecond, unless our clock has left it
             // with nothing on its way. A later leader starts after it.
             let is_over =
                 leader.is_at_rest() && cx.stamp().is_some_and(|stamp| stamp.time() > *time);
             let feed = Feed {
-                timeline,
-                manifest,
-                calendar,
+                state: &self.state,
                 memtable: &self.memtable,
                 closed_before: GroupTime(time.0 + u64::from(is_over)),
                 end: None,

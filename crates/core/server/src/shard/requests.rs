@@ -4,7 +4,7 @@ use replication::Replica;
 
 use super::{
     Shard,
-    read::Read,
+    read::{Read, Wanted},
     state::{Command, Stage},
 };
 use crate::{
@@ -60,8 +60,19 @@ impl Shard {
                 return Ok(());
             }
         };
-        let query = match call {
-            Call::Query(query) => query,
+        // A closed shard has history like any other, but its children have more.
+        let done = match view.state.stage.children() {
+            Some(children) => Reply::Closed { children },
+            None => Reply::Done,
+        };
+        let wanted = match call {
+            Call::Query(query) => Wanted::Query(query),
+            Call::Inherited(inherited) => Wanted::Inherited(inherited),
+            Call::Flush => {
+                leader.command(Command::Flush, &view);
+                leader.withhold(requester, ResponseBody::Reply { id, reply: done });
+                return Ok(());
+            }
             Call::Register {
                 mut vehicles,
                 by_admin,
@@ -92,13 +103,13 @@ impl Shard {
                     leader.command(Command::Compact { id: compaction }, &view);
                 }
                 if self.history.has_compacted(compaction, &self.state) {
-                    rpc.reply(log, requester, id, Reply::Done);
+                    rpc.reply(log, requester, id, done);
                 }
                 return Ok(());
             }
             Call::MarkHistoryLost => {
                 if self.mark_history_lost(replica, cx, rpc) {
-                    rpc.reply(log, requester, id, Reply::Done);
+                    rpc.reply(log, requester, id, done);
                 }
                 return Ok(());
             }
@@ -113,8 +124,8 @@ impl Shard {
                 return Ok(());
             }
         };
-        let last_refusal = match query {
-            Query::Summary { session } => leader.refusals.last(session),
+        let last_refusal = match wanted {
+            Wanted::Query(Query::Summary { session }) => leader.refusals.last(session),
             _ => None,
         };
         let deadline = cx.now
@@ -125,16 +136,16 @@ impl Shard {
             Read {
                 requester,
                 call: id,
-                query,
+                wanted,
                 last_refusal,
                 kept_from: None,
                 deadline,
             },
-            self.state.timeline.end,
+            &self.state,
             rpc,
         );
         // Someone is waiting for a query. The feed's readers ask again at once, so they keep to the batch interval.
-        if !matches!(query, Query::Feed { .. }) {
+        if !matches!(wanted, Wanted::Query(Query::Feed { .. })) {
             self.reads.request_read_index(replica);
         }
         Ok(())

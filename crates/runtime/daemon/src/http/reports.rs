@@ -143,14 +143,19 @@ fn as_lines(page: &Page) -> Vec<u8> {
 
 pub async fn feed_cursors(
     Extension(caller): Api,
-    Parameters(CursorsQuery { since_ms }): Parameters<CursorsQuery>,
+    Parameters(CursorsQuery { since_ms, shard }): Parameters<CursorsQuery>,
 ) -> Reply {
     let directory = caller.call(Call::Look).await?.directory;
     let cursor = |shard| CursorText(Cursor::since(shard, since_ms.unwrap_or_default()));
-    Ok(Json(Cursors {
-        cursors: directory.layout.shard_ids().map(cursor).collect(),
-    })
-    .into_response())
+    let cursors = match shard {
+        None => directory.layout.roots().map(cursor).collect(),
+        Some(shard) if directory.layout.shards.contains_key(&shard) => vec![cursor(shard)],
+        Some(shard) => {
+            let why = format!("this server knows of no shard {shard}");
+            return Err(Failure::new(StatusCode::NOT_FOUND, why));
+        }
+    };
+    Ok(Json(Cursors { cursors }).into_response())
 }
 
 pub async fn feed_page(

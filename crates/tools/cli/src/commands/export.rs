@@ -8,7 +8,7 @@ use indicatif::{ProgressBar, ProgressStyle};
 use crate::{
     atomic_file::AtomicFile,
     group::Target,
-    readers::{self, Selection, Until},
+    readers::{Selection, Until},
     text::count,
 };
 
@@ -30,8 +30,12 @@ impl Export {
         let style = ProgressStyle::with_template("{spinner} {human_pos} reports in {elapsed}")?;
         let progress = ProgressBar::no_length().with_style(style);
         let mut group = self.target.connect(paths)?;
-        let cursors = self.selection.cursors(&mut group, &Default::default())?;
-        for page in readers::read(&mut group, &cursors, Until::Now, self.selection.skip_lost)? {
+        let layout = group.ask(api::Client::directory)?.layout;
+        let cursors = self.selection.cursors(&layout, &Default::default())?;
+        for page in self
+            .selection
+            .read(&mut group, &layout, &cursors, Until::Now)
+        {
             let reports = page?.reports;
             // Where dates have stepped back, older ones can follow the first that was asked for.
             let wanted = || {

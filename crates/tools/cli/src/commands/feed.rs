@@ -23,7 +23,7 @@ use crate::{
     atomic_file::AtomicFile,
     delivery::Delivery,
     group::Target,
-    readers::{self, Selection, Until},
+    readers::{Selection, Until},
 };
 
 /// How long a batch lasts, and so how much is given again after a crash.
@@ -75,19 +75,15 @@ impl Feed {
     fn deliver(&self, delivery: &mut Delivery, paths: &Paths) -> anyhow::Result<()> {
         let mut progress = Progress::load(self.cursors.as_deref())?;
         let mut group = self.target.connect(paths)?;
-        let starts = self.selection.cursors(&mut group, &progress.confirmed)?;
+        let layout = group.ask(api::Client::directory)?.layout;
+        let starts = self.selection.cursors(&layout, &progress.confirmed)?;
         // Or a rerun would take `--since 15min` for a later time.
-        progress.save(starts.iter().copied())?;
-        let pages = readers::read(
-            &mut group,
-            &starts,
-            if self.follow {
-                Until::Stopped
-            } else {
-                Until::Now
-            },
-            self.selection.skip_lost,
-        )?;
+        progress.save(starts.iter().map(|it| (it.shard, Some(*it))))?;
+        let until = match self.follow {
+            true => Until::Stopped,
+            false => Until::Now,
+        };
+        let pages = self.selection.read(&mut group, &layout, &starts, until);
         let stop = stop_on_signals()?;
 
         let (mut lines, mut batch_began) = (Vec::new(), Instant::now());
@@ -135,7 +131,8 @@ struct Progress {
     /// Holds `confirmed`, one cursor a line. With it is the lock that keeps a second process from it.
     file: Option<(PathBuf, File)>,
     confirmed: BTreeMap<ShardId, Cursor>,
-    unconfirmed: BTreeMap<ShardId, Cursor>,
+    /// `None` for a shard that has been read to its end, and whose children's cursors take the place of its own.
+    unconfirmed: BTreeMap<ShardId, Option<Cursor>>,
 }
 
 impl Progress {
@@ -170,26 +167,45 @@ impl Progress {
     /// For a page that is about to be written.
     fn add(&mut self, page: &FeedPage) -> anyhow::Result<()> {
         let shard = page.next.shard;
-        self.unconfirmed.insert(shard, page.next);
+        let moves = match page.children.as_deref().copied() {
+            None => vec![(shard, Some(page.next))],
+            Some([a, b]) => vec![(shard, None), (a.shard, Some(a)), (b.shard, Some(b))],
+        };
         // "The oldest kept" moves on by itself, so a rerun from there would not be told what had expired.
-        if self.confirmed[&shard] == Cursor::new(shard, GroupTime(0)) {
-            self.save([Cursor::since(shard, page.history_starts.max(WallTime(1)))])?;
+        let is_first = match self.confirmed.get(&shard) {
+            Some(cursor) => *cursor == Cursor::new(shard, GroupTime(0)),
+            None => shard.is_root(),
+        };
+        if is_first && page.children.is_some() {
+            // The shard had nothing to give, so there is nothing to confirm.
+            return self.save(moves);
+        } else if is_first {
+            let start = Cursor::since(shard, page.history_starts.max(WallTime(1)));
+            self.save([(shard, Some(start))])?;
         }
+        self.unconfirmed.extend(moves);
         Ok(())
     }
 
     fn end_batch(&mut self, delivery: &mut Delivery) -> anyhow::Result<()> {
         let batch = std::mem::take(&mut self.unconfirmed);
         if !batch.is_empty() && delivery.confirm()? {
-            self.save(batch.into_values())
+            self.save(batch)
         } else {
             Ok(())
         }
     }
 
-    fn save(&mut self, cursors: impl IntoIterator<Item = Cursor>) -> anyhow::Result<()> {
-        self.confirmed
-            .extend(cursors.into_iter().map(|cursor| (cursor.shard, cursor)));
+    fn save(
+        &mut self,
+        moves: impl IntoIterator<Item = (ShardId, Option<Cursor>)>,
+    ) -> anyhow::Result<()> {
+        for (shard, cursor) in moves {
+            match cursor {
+                Some(cursor) => self.confirmed.insert(shard, cursor),
+                None => self.confirmed.remove(&shard),
+            };
+        }
         let Some((file, _)) = &self.file else {
             return Ok(());
         };

@@ -118,7 +118,10 @@ fn a_cursor_from_the_log_still_holds_once_its_reports_are_compacted() {
     let (mut van, router) = (group.enroll("van"), group.router());
     let ([leader, ..], shard) = (holders(&group, &van), van.vehicle.session().prefix().root());
     let read = |cursor: &mut Cursor| {
-        let (end, mut seqs) = (group.api(leader).feed_end(shard).unwrap(), Vec::new());
+        let (end, mut seqs) = (
+            group.api(leader).feed_end(shard).unwrap().unwrap(),
+            Vec::new(),
+        );
         while cursor.from < end {
             let page = group.api(leader).feed(*cursor).unwrap();
             seqs.extend(page.reports.iter().map(|report| report.seq));

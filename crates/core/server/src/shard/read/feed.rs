@@ -3,21 +3,22 @@
 //! A reader that keeps up is given whole milliseconds from the log. One that has fallen behind the log
 //! is given a *window*, as wide as a segment, in the segment's own order. Either way a session's reports
 //! come in order, since their times never fall and each window is finished before the next is begun.
+//!
+//! A shard that has split ends its feed with a page that names its children's cursors. Readers come to a child only
+//! that way, so they have had a session's earlier reports by then.
 
-use directory::Manifest;
 use keys::{GroupTime, WallTime};
+use wire::{SessionId, ShardId};
 
 use crate::{
-    Batch, Cursor, FeedPage, Refusal, ReportKey, Scan,
+    Batch, Cursor, FeedPage, Gap, Refusal, ReportKey, Scan,
     interface::PartlyRead,
-    shard::state::{calendar::Calendar, memtable::Memtable, reports_in, timeline::Timeline},
+    shard::state::{State, memtable::Memtable, reports_in},
 };
 
 #[derive(Clone, Copy)]
 pub(crate) struct Feed<'a> {
-    pub timeline: &'a Timeline,
-    pub manifest: &'a Manifest,
-    pub calendar: &'a Calendar,
+    pub state: &'a State,
     pub memtable: &'a Memtable,
     /// No more reports can have a position before this, by this leader or by any other.
     pub closed_before: GroupTime,
@@ -57,6 +58,7 @@ impl Window {
         FeedPage {
             reports,
             next,
+            children: None,
             end: self.end,
             history_starts: self.history_starts,
         }
@@ -67,20 +69,33 @@ impl Feed<'_> {
     /// A page ends with the first report, or millisecond of reports, that takes it to `most_bytes`.
     pub fn after(&self, mut cursor: Cursor, most_bytes: usize) -> Result<Next, Refusal> {
         let Self {
-            timeline, memtable, ..
+            state, memtable, ..
         } = *self;
+        let (timeline, children) = (&state.timeline, state.stage.children());
         let history_starts = self.history_starts();
         let is_new = cursor.from == GroupTime(0) && cursor.partly_read.is_none();
-        if is_new && cursor.since.is_none_or(|date| date >= history_starts) {
+        if is_new
+            && !timeline.holds_reports()
+            && cursor.since.is_none()
+            && let Some(children) = children
+        {
+            // It has been given nothing, so it begins with the oldest that they have kept.
+            return Ok(self.last_page(cursor, children, |child| Cursor::new(child, GroupTime(0))));
+        } else if is_new && cursor.since.is_none_or(|date| date >= history_starts) {
             cursor.from = timeline.starts;
         } else if cursor.from < timeline.starts {
             return Err(Refusal::Expired {
                 shard: cursor.shard,
                 history_starts,
             });
+        } else if !is_new && cursor.from < state.inherited_until && cursor.since.is_none() {
+            return Err(self.lost_by_parent(cursor));
         }
         if let Some(date) = cursor.since {
-            let first = self.calendar.first_dated(date, cursor.from);
+            let first = state.calendar.first_dated(date, cursor.from);
+            if let Some(children) = children.filter(|_| first >= timeline.end) {
+                return Ok(self.last_page(cursor, children, |child| Cursor::since(child, date)));
+            }
             // Until the log gets there, a step of the clocks could bring that date sooner.
             if first >= self.closed_before {
                 let next = Cursor {
@@ -90,11 +105,21 @@ impl Feed<'_> {
                 return Ok(Next::Page(FeedPage {
                     reports: Batch::default(),
                     next,
-                    end: self.end,
+                    children: None,
+                    end: self.end_to_tell(),
                     history_starts,
                 }));
             }
             cursor = Cursor::new(cursor.shard, first);
+        }
+        if let Some(children) = children.filter(|_| cursor.from >= timeline.end) {
+            // Not 0, which would pass over whatever they have let expire.
+            let from = state.reports_end().max(GroupTime(1));
+            return Ok(self.last_page(cursor, children, |child| Cursor::new(child, from)));
+        }
+        // Or the next cursor could be taken for one from a parent that has lost reports.
+        if cursor.partly_read.is_none() {
+            cursor.from = cursor.from.max(state.inherited_until);
         }
         let (first_flush, written) = (timeline.flush_at(cursor.from), memtable.flushes_written());
         let on_disk = |until, end_flush| {
@@ -110,7 +135,7 @@ impl Feed<'_> {
 
         let Some(PartlyRead { until, .. }) = cursor.partly_read else {
             // A narrower window would have to pass over the whole of the segment too.
-            let segment = self
+            let segment = state
                 .manifest
                 .segment_of(first_flush)
                 .filter(|_| first_flush < written);
@@ -122,7 +147,11 @@ impl Feed<'_> {
             );
         };
         let last_flush = timeline.flush_at(GroupTime(until.0.saturating_sub(1)));
-        let in_one_segment = self.manifest.overlapping(first_flush..last_flush + 1).len() <= 1;
+        let in_one_segment = state
+            .manifest
+            .overlapping(first_flush..last_flush + 1)
+            .len()
+            <= 1;
         if until <= cursor.from
             || !in_one_segment && self.end.is_some()
             || self.end.is_some_and(|end| until > end)
@@ -139,19 +168,59 @@ impl Feed<'_> {
         }
     }
 
+    fn last_page(
+        &self,
+        cursor: Cursor,
+        children: [ShardId; 2],
+        cursor_of: impl Fn(ShardId) -> Cursor,
+    ) -> Next {
+        Next::Page(FeedPage {
+            reports: Batch::default(),
+            next: cursor,
+            children: Some(children.map(cursor_of).into()),
+            end: None,
+            history_starts: self.history_starts(),
+        })
+    }
+
+    /// The reader came here from a parent whose feed ended sooner than it had when this shard opened. So an unsafe
+    /// recovery has taken the end of the parent's log.
+    fn lost_by_parent(&self, cursor: Cursor) -> Refusal {
+        let State {
+            calendar,
+            inherited_until,
+            ..
+        } = self.state;
+        let prefix = cursor.shard.prefix();
+        Refusal::Lost {
+            gap: Gap {
+                first_session: SessionId::new(prefix, 0),
+                last_session: SessionId::new(prefix, u64::MAX),
+                from: calendar.date_of(cursor.from),
+                until: calendar.date_of(*inherited_until),
+            },
+            resume: Some(Box::new(Cursor::new(cursor.shard, *inherited_until))),
+        }
+    }
+
+    /// A reader that stopped at a closed shard's end would miss what its children have acknowledged.
+    fn end_to_tell(&self) -> Option<GroupTime> {
+        self.end.filter(|_| self.state.stage.children().is_none())
+    }
+
     fn window(&self, start: Cursor, until: GroupTime) -> Window {
         Window {
             start,
             until,
-            end: self.end,
+            end: self.end_to_tell(),
             history_starts: self.history_starts(),
         }
     }
 
     fn history_starts(&self) -> WallTime {
-        match self.timeline.starts {
+        match self.state.timeline.starts {
             GroupTime(0) => WallTime(0),
-            position => self.calendar.date_of(position),
+            position => self.state.calendar.date_of(position),
         }
     }
 
@@ -207,8 +276,6 @@ impl Feed<'_> {
 
 #[cfg(test)]
 mod tests {
-    use wire::ShardId;
-
     use super::*;
     use crate::shard::state::{
         Command,
@@ -217,31 +284,26 @@ mod tests {
 
     #[test]
     fn a_reader_that_began_on_an_empty_log_is_still_told_of_an_expiry() {
-        let (mut timeline, memtable) = (
-            Timeline::default(),
-            &Memtable::new(ShardId(0), 1 << 20, None),
-        );
-        let calendar = &Calendar::default();
-        let after = |timeline: &_, cursor| {
+        let mut state = State::new(ShardId(0));
+        let memtable = &Memtable::new(ShardId(0), 1 << 20, None);
+        let after = |state: &_, cursor| {
             Feed {
-                timeline,
-                manifest: &Manifest::default(),
-                calendar,
+                state,
                 memtable,
                 closed_before: GroupTime(0),
                 end: None,
             }
             .after(cursor, 1)
         };
-        let Ok(Next::Page(page)) = after(&timeline, Cursor::new(ShardId(0), GroupTime(0))) else {
+        let Ok(Next::Page(page)) = after(&state, Cursor::new(ShardId(0), GroupTime(0))) else {
             panic!()
         };
 
-        timeline.add_reports(GroupTime(5));
-        timeline.flush(GroupTime(9));
+        state.timeline.add_reports(GroupTime(5));
+        state.timeline.flush(GroupTime(9));
 
         assert!(matches!(
-            after(&timeline, page.next),
+            after(&state, page.next),
             Err(Refusal::Expired { .. })
         ));
     }
@@ -258,17 +320,12 @@ mod tests {
     fn a_window_beyond_the_last_report_is_refused_once_a_quorum_has_confirmed_that_it_is_the_last()
     {
         let cursor: Cursor = "v1-0-50-90-0000000000000abc-7".parse().unwrap();
-        let (mut timeline, memtable) = (
-            Timeline::default(),
-            Memtable::new(cursor.shard, 1 << 20, None),
-        );
-        timeline.add_reports(GroupTime(60));
-        let calendar = &Calendar::default();
-        let manifest = &Manifest::default();
+        let mut state = State::new(cursor.shard);
+        let memtable = Memtable::new(cursor.shard, 1 << 20, None);
+        state.timeline.add_reports(GroupTime(60));
+        let timeline = &state.timeline;
         let feed = |end| Feed {
-            timeline: &timeline,
-            manifest,
-            calendar,
+            state: &state,
             memtable: &memtable,
             closed_before: timeline.end,
             end,

@@ -2,6 +2,7 @@
 //! that this replica still leads; so it sees every report acknowledged before it began.
 
 pub mod feed;
+mod lineage;
 
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
@@ -10,7 +11,6 @@ use std::{
 };
 
 use directory::{LogId, ServerId};
-use keys::GroupTime;
 use rand::SeedableRng;
 use rand_chacha::ChaCha12Rng;
 use replication::Replica;
@@ -21,15 +21,14 @@ use crate::{
     Answer, Batch, Found, HistoryRead, Job, Kept, Lookup, Outbox, Page, Query, Refusal, Refused,
     Scan, Start,
     context::Context,
-    messages::{Origin, Reply, Requester},
+    messages::{Inherited, Origin, Reply, Requester},
     overload::Queue,
     rpc::Rpc,
-    shard::state::{State, index::Index},
+    shard::state::{Stage, State, index::Index},
 };
 
 /// Small enough that a page does not hold up the heartbeats behind it on a link.
 const PAGE_BYTES: usize = 256 << 10;
-const PAGE_REPORTS: u32 = 4096;
 /// A feed page that crosses no link may be larger. A reader gets one a turn, and a busy turn is long.
 const LOCAL_FEED_PAGE_BYTES: usize = 1 << 20;
 /// Bounds on memory, beyond which reads are refused. It is delay that usually refuses them, well before.
@@ -52,13 +51,19 @@ const MAX_CATCHING_UP_PER_TURN: usize = 2;
 pub(crate) struct Read {
     pub requester: Requester,
     pub call: u64,
-    pub query: Query,
+    pub wanted: Wanted,
     /// For a summary. The leader remembers it, and the log does not.
     pub last_refusal: Option<Refused>,
     /// Set once the disk has said that the reports first asked for have expired.
     pub kept_from: Option<u64>,
     /// After this its caller has given up.
     pub deadline: Duration,
+}
+
+#[derive(Clone, Copy)]
+pub(crate) enum Wanted {
+    Query(Query),
+    Inherited(Inherited),
 }
 
 /// What to do with the disk's answer.
@@ -110,9 +115,8 @@ impl Reads {
         }
     }
 
-    /// `reports_end` is just after the shard's last report.
-    pub fn admit(&mut self, read: Read, reports_end: GroupTime, rpc: &mut Rpc) {
-        match read.query {
+    pub fn admit(&mut self, read: Read, state: &State, rpc: &mut Rpc) {
+        match read.wanted {
             // A caller repeats its call while it waits, and a slow read would only be slower for being done twice.
             _ if self
                 .calls_on_disk
@@ -120,12 +124,16 @@ impl Reads {
             _ if self.waiting.len() + self.ready.len() + self.on_disk.len() >= MAX_WAITING => {
                 self.answer(read, Err(Refusal::OVERLOADED), rpc)
             }
-            Query::Feed { cursor, .. } if cursor.from + FAR_BEHIND < reports_end => {
+            Wanted::Query(Query::Feed { cursor, .. })
+                if cursor.from + FAR_BEHIND < state.timeline.end =>
+            {
                 match self.catching_up.len() < MAX_CATCHING_UP {
                     true => self.catching_up.push_back(read),
                     false => self.answer(read, Err(Refusal::OVERLOADED), rpc),
                 }
             }
+            // Nothing is added to a closed shard, so there is nothing that a deposed leader could lack.
+            _ if state.stage.children().is_some() => self.waiting.push_front((0, read)),
             _ => self.push(read),
         }
     }
@@ -199,7 +207,7 @@ impl Reads {
                 read,
                 index,
                 &Feed {
-                    end: Some(feed.timeline.end),
+                    end: Some(feed.state.timeline.end),
                     ..*feed
                 },
                 cx,
@@ -224,28 +232,43 @@ impl Reads {
         rpc: &mut Rpc,
         out: &mut Outbox,
     ) {
-        match read.query {
-            _ if cx.now >= read.deadline => {}
+        let stage = &feed.state.stage;
+        let query = match read.wanted {
+            _ if cx.now >= read.deadline || *stage == Stage::Importing => return,
+            Wanted::Query(query) => query,
+            // A parent that has lost its closing is about to close again.
+            Wanted::Inherited(_) if stage.children().is_none() => return,
+            Wanted::Inherited(Inherited {
+                session,
+                from,
+                until,
+            }) => {
+                return self.serve_reports(read, (session, from..until), index, feed, cx, rpc, out);
+            }
+        };
+        if let Some(session) = query.session(self.shard.prefix())
+            && !stage.accepts(session)
+        {
+            // Its count is frozen, and its children's are not.
+            if let Some(children) = stage.children() {
+                self.reply(read, Reply::Closed { children }, rpc);
+            }
+            return;
+        }
+        match query {
             Query::Reports {
                 session,
                 start,
                 limit,
             } => {
                 let end = index.session(session).unwrap_or_default().position.next;
-                let from = match start {
-                    Start::From(seq) => seq.min(end),
-                    Start::Last(count) => end.saturating_sub(count),
-                };
-                let to = end.min(from + u64::from(limit.clamp(1, PAGE_REPORTS)));
-                let wanted = (session, from..to);
-                if let Some(page) = self.reports_or_look_up(read, wanted, index, feed, cx, out) {
-                    self.answer_page(read, page, rpc);
-                }
+                let seqs = lineage::page_of(start, limit, end);
+                self.serve_reports(read, (session, seqs), index, feed, cx, rpc, out);
             }
             Query::Summary { session: id } => {
                 let summary = index
                     .session(id)
-                    .map(|session| session.summary(read.last_refusal, feed.calendar));
+                    .map(|session| session.summary(read.last_refusal, &feed.state.calendar));
                 self.answer(read, Ok(Answer::Summary(summary)), rpc);
             }
             Query::Find { within_shard } => {
@@ -255,12 +278,7 @@ impl Reads {
                     .is_some_and(|session| session.is_a_vehicles())
                 {
                     true => self.answer(read, Ok(Answer::Found(Some(id))), rpc),
-                    false => rpc.reply(
-                        LogId::Shard(self.shard),
-                        read.requester,
-                        read.call,
-                        Reply::Done,
-                    ),
+                    false => self.reply(read, Reply::Done, rpc),
                 }
             }
             Query::Feed { cursor, most_bytes } => {
@@ -284,27 +302,40 @@ impl Reads {
         }
     }
 
-    /// Returns the page if all of it is in memory. Otherwise it waits for the disk.
-    fn reports_or_look_up(
+    /// Answers at once if all of the page is in memory or in an ancestor. Otherwise it waits for the disk.
+    #[expect(clippy::too_many_arguments)]
+    fn serve_reports(
         &mut self,
         read: Read,
-        (
-            id,
-            Range {
-                start: from,
-                end: to,
-            },
-        ): (SessionId, Range<u64>),
+        (id, seqs): (SessionId, Range<u64>),
         index: &Index,
         &Feed {
-            timeline, memtable, ..
+            state, memtable, ..
         }: &Feed,
         cx: &Context,
-
+        rpc: &mut Rpc,
         out: &mut Outbox,
-    ) -> Option<Page> {
-        let session = index.session(id).unwrap_or_default();
+    ) {
+        let (session, timeline) = (index.session(id).unwrap_or_default(), &state.timeline);
         let end = session.position.next;
+        if let Some(parent) = state.stage.parent()
+            && let Some(wanted) =
+                lineage::in_parent(id, &seqs, index.inherited(id, memtable), state)
+        {
+            return self.reply(
+                read,
+                Reply::AskParent {
+                    parent,
+                    wanted,
+                    end,
+                },
+                rpc,
+            );
+        } else if seqs.start >= end && !seqs.is_empty() {
+            let gap = lineage::lost_with_the_log(id, &session, state);
+            return self.answer(read, Err(Refusal::Lost { gap, resume: None }), rpc);
+        }
+        let (from, to) = (seqs.start, seqs.end.min(end));
         let (reports, first_in_memory) = index.read(id, from..to, memtable);
         let (rest, first_in_memory) = (
             Page {
@@ -316,7 +347,7 @@ impl Reads {
         );
         let seqs = from..first_in_memory.min(to);
         if seqs.is_empty() {
-            return Some(rest);
+            return self.answer_page(read, rest, rpc);
         }
         let on_disk = OnDisk::Reports {
             count: seqs.end - seqs.start,
@@ -338,7 +369,6 @@ impl Reads {
             most_bytes: PAGE_BYTES,
         };
         self.look_up(lookup, read, on_disk, cx, out);
-        None
     }
 
     fn look_up(
@@ -403,8 +433,10 @@ impl Reads {
                     kept_from: Some(first),
                     ..read
                 };
-                if let Query::Reports { start, .. } = &mut read.query {
-                    *start = Start::From(first);
+                match &mut read.wanted {
+                    Wanted::Query(Query::Reports { start, .. }) => *start = Start::From(first),
+                    Wanted::Query(_) => {}
+                    Wanted::Inherited(wanted) => wanted.from = first,
                 }
                 self.push(read);
             }
@@ -468,11 +500,10 @@ impl Reads {
             Ok(Answer::Feed(page)) => page.reports.0.len(),
             _ => 0,
         };
-        rpc.reply(
-            LogId::Shard(self.shard),
-            read.requester,
-            read.call,
-            Reply::Answer(answer),
-        );
+        self.reply(read, Reply::Answer(answer), rpc);
+    }
+
+    fn reply(&self, read: Read, reply: Reply, rpc: &mut Rpc) {
+        rpc.reply(LogId::Shard(self.shard), read.requester, read.call, reply);
     }
 }

@@ -21,7 +21,7 @@ use crate::{
 /// About 240 KiB, which is what a turn reads from one peer. A small page costs a simulated group, whose
 /// flushes are small too, the same paths as a large shard takes.
 fn sessions_a_page(cx: &Context) -> usize {
-    (cx.directory().flush_bytes / 8192).clamp(1, 4096)
+    (cx.directory().flush_bytes / 8192).clamp(1, 3584)
 }
 
 /// A child that has asked this lately has a leader, and will import at once.
@@ -172,7 +172,7 @@ impl Shard {
                 ledger: state.ledger.clone(),
                 calendar: state.calendar.clone(),
                 time: state.time,
-                reports_until: state.timeline.end.max(state.inherited_until),
+                reports_until: state.reports_end(),
             }),
         })
     }

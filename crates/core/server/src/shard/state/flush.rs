@@ -73,17 +73,21 @@ impl Flush {
                     .is_none_or(|row| session_snapshot::id_in(row) < id),
                 "an entry is out of order"
             );
-            let mut session = Session::default();
+            let (mut session, mut inherited) = (Session::default(), 0);
             if let [row, rest @ ..] = old
                 && session_snapshot::id_in(row) == id
             {
                 (session, old) = (session_snapshot::decode(row), rest);
+                inherited = session_snapshot::inherited_in(row);
             }
             while let Some((record, time, offset)) = records.take_if_of(id) {
                 session.apply(&record, time);
+                if let Record::Import { .. } = record {
+                    inherited = session.position.next;
+                }
                 record.reports(time, offset).try_for_each(&mut save)?;
             }
-            session_snapshot::encode(id, &session, new.push_mut([0; _]));
+            session_snapshot::encode(id, &session, inherited, new.push_mut([0; _]));
         }
         new.extend_from_slice(old);
         let session_snapshot = self

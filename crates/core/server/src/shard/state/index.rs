@@ -4,7 +4,10 @@
 //! records are chained backwards, so indexing one costs a single push, and a query walks only the
 //! session that it wants.
 
-use std::{collections::VecDeque, ops::Range};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    ops::Range,
+};
 
 use bytes::Bytes;
 use wire::{Position, SessionId};
@@ -44,6 +47,9 @@ struct Place {
 
 pub(crate) struct Index {
     sessions: Table<(Session, Link)>,
+    /// The counts of the sessions that were imported after the snapshot that this was built from. They do not fit
+    /// in a session's cache line, and only queries need them.
+    imported: BTreeMap<SessionId, u64>,
     places: VecDeque<Place>,
     /// How many places have been dropped from the front.
     released: u64,
@@ -54,6 +60,7 @@ impl Index {
         let rows = session_snapshot::rows(memtable.session_snapshot());
         let mut index = Self {
             sessions: Table::with_room_for(rows.len()),
+            imported: BTreeMap::new(),
             places: VecDeque::new(),
             released: 0,
         };
@@ -92,6 +99,8 @@ impl Index {
                     previous: *last,
                 });
                 *last = Link::to(self.released + self.places.len() as u64);
+            } else if let Record::Import { .. } = record {
+                self.imported.insert(id, session.position.next);
             }
         }
     }
@@ -120,13 +129,22 @@ impl Index {
         ids.iter().for_each(|&id| self.prefetch(id));
         for &id in ids {
             let session = self.session(id).unwrap_or_default();
-            session_snapshot::encode(id, &session, rows.push_mut([0; _]));
+            session_snapshot::encode(id, &session, 0, rows.push_mut([0; _]));
         }
         rows.into_flattened().into()
     }
 
     pub fn session(&self, id: SessionId) -> Option<Session> {
         self.sessions.get(id).map(|(session, _)| *session)
+    }
+
+    /// How many reports a session had when it came from the parent.
+    pub fn inherited(&self, id: SessionId, memtable: &Memtable) -> u64 {
+        self.imported.get(&id).copied().unwrap_or_else(|| {
+            let rows = session_snapshot::rows(memtable.session_snapshot());
+            let place = rows.binary_search_by_key(&id, session_snapshot::id_in);
+            place.map_or(0, |place| session_snapshot::inherited_in(&rows[place]))
+        })
     }
 
     /// For a session that is about to be looked up.

@@ -35,8 +35,11 @@ use self::{
     timeline::Timeline,
 };
 pub use self::{
-    checkpoint::Checkpoint, compression::decompress, entry::reports_in, flush::Flush,
-    session_snapshot::positions_at,
+    checkpoint::Checkpoint,
+    compression::decompress,
+    entry::reports_in,
+    flush::Flush,
+    session_snapshot::{imported_in, inherited_at, positions_at},
 };
 pub(crate) use self::{
     index::Index,
@@ -48,7 +51,7 @@ pub(crate) use self::{
 use crate::{Gap, encoding};
 
 /// It covers the session snapshot too.
-const CHECKPOINT_VERSION: u8 = 14;
+const CHECKPOINT_VERSION: u8 = 15;
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct State {
@@ -81,8 +84,8 @@ impl State {
             ledger: Ledger::default(),
             time: GroupTime::default(),
             reports: 0,
-            inherited_until: GroupTime::default(),
             timeline: Timeline::default(),
+            inherited_until: GroupTime::default(),
             manifest: Arc::default(),
             calendar: Calendar::default(),
         }
@@ -139,6 +142,11 @@ impl State {
         let segment = manifest.flush(at);
         manifest.expire(self.timeline.expired_flushes);
         segment
+    }
+
+    /// The end of the last report that it or any ancestor has accepted.
+    pub fn reports_end(&self) -> GroupTime {
+        self.timeline.end.max(self.inherited_until)
     }
 
     /// Which reports one part of these flushes holds.

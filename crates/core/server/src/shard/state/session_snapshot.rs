@@ -3,11 +3,15 @@
 use bytes::{Buf, BufMut};
 use wire::{Fingerprint, Generation, Position, SessionId};
 
-use super::session::{PackedGeneration, Session};
+use super::{
+    entry::{Record, Records},
+    session::{PackedGeneration, Session},
+};
 use crate::Checkpoint;
 
-pub(super) type Row = [u8; size_of::<SessionId>() + size_of::<Fields>()];
-/// A row after its id.
+/// An id, the session, and how many reports it had when it came from the shard's parent.
+pub(super) type Row = [u8; size_of::<SessionId>() + size_of::<Fields>() + size_of::<u64>()];
+/// A [`Session`].
 pub type Fields = [u8; 51];
 
 pub fn rows(session_snapshot: &[u8]) -> &[Row] {
@@ -15,15 +19,20 @@ pub fn rows(session_snapshot: &[u8]) -> &[Row] {
 }
 
 pub fn fields_in(row: &Row) -> &Fields {
-    row.last_chunk().expect("a row ends with them")
+    let after_id = &row[size_of::<SessionId>()..];
+    after_id.first_chunk().expect("a row has them")
 }
 
 pub fn id_in(row: &Row) -> SessionId {
     SessionId((&row[..]).get_u64_le())
 }
 
+pub(super) fn inherited_in(row: &Row) -> u64 {
+    u64::from_le_bytes(*row.last_chunk().expect("a row ends with it"))
+}
+
 #[inline]
-pub(super) fn encode(id: SessionId, session: &Session, row: &mut Row) {
+pub(super) fn encode(id: SessionId, session: &Session, inherited: u64, row: &mut Row) {
     let mut rest = &mut row[..];
     rest.put_u64_le(id.0);
     rest.put_u64_le(session.position.next);
@@ -35,6 +44,7 @@ pub(super) fn encode(id: SessionId, session: &Session, row: &mut Row) {
     rest.put_u16_le(session.via);
     rest.put_u32_le(session.heard_s);
     rest.put_u16_le(session.supports);
+    rest.put_u64_le(inherited);
 }
 
 #[inline]
@@ -68,4 +78,20 @@ pub fn positions_at(checkpoint: &Checkpoint) -> impl Iterator<Item = (SessionId,
     rows(&checkpoint.session_snapshot)
         .iter()
         .map(|row| (id_in(row), decode(row).position))
+}
+
+/// How many reports each session had when it came from the shard's parent, for those that had any.
+pub fn inherited_at(checkpoint: &Checkpoint) -> impl Iterator<Item = (SessionId, u64)> {
+    rows(&checkpoint.session_snapshot)
+        .iter()
+        .map(|row| (id_in(row), inherited_in(row)))
+        .filter(|(_, reports)| *reports > 0)
+}
+
+/// How far each session that an entry imports had got in the shard's parent.
+pub fn imported_in(entry: &[u8]) -> impl Iterator<Item = (SessionId, Position)> {
+    Records::placed_in(entry).filter_map(|(_, record)| match record {
+        Record::Import { session, fields } => Some((session, decode_fields(fields).position)),
+        _ => None,
+    })
 }

@@ -82,7 +82,6 @@ impl Stage {
     }
 
     /// The shard that has its sessions' earlier reports.
-    #[allow(dead_code)]
     pub fn parent(&self) -> Option<ShardId> {
         match *self {
             Self::Importing => None,

@@ -42,6 +42,10 @@ impl Timeline {
             .any(|end| *end > self.starts)
     }
 
+    pub fn has_expired_any(&self) -> bool {
+        self.starts > GroupTime(0)
+    }
+
     pub fn holds_reports(&self) -> bool {
         self.end > self.starts
     }

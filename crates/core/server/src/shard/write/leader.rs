@@ -208,7 +208,6 @@ impl Leader {
                 session,
                 public_key,
             } if self.stage.accepts(session) => self.replace_key(session, public_key, view),
-            Call::Flush => self.command(Command::Flush, view),
             _ => return None,
         }
         Some(Reply::Done)
