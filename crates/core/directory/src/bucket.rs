@@ -9,7 +9,7 @@ use wire::{Prefix, SessionId};
 ///
 /// A segment's parts go by the high bits of the id. Splitting by the low ones leaves every child with all three
 /// parts equally full, so its history takes no more room than a root's.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Bucket {
     pub prefix: Prefix,
     pub depth: u8,

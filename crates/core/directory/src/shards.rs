@@ -26,7 +26,7 @@ pub struct Shard {
 }
 
 /// How far a shard has got, as far as the control group has heard. A root begins at `Open`.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Phase {
     /// Its log is being started. It never moves, and may yet be dropped.
