@@ -6,7 +6,7 @@
 use std::{collections::BTreeMap, mem, time::Duration};
 
 use directory::{LogId, REPLICAS, SPARE_REPLICAS, ServerId};
-use health::{Claim, Condition, Outside, Reason, Removal, Standing, Verdict};
+use health::{Claim, Condition, Outside, Reason, Removal, Role, Roles, Standing, Verdict};
 use rand::{Rng, seq::IteratorRandom};
 use server::{GroupStatus, Request, Start};
 use wire::SessionId;
@@ -173,7 +173,12 @@ impl World {
                 .filter(|(_, seen)| seen.replica.recovered)
                 .map(|(log, _)| log),
         );
+        let roles = Roles::of_group(status);
         for (log, _) in &status.logs {
+            // It holds nothing, and is dropped if it cannot start.
+            if roles.of(*log) == Role::Pending {
+                continue;
+            }
             let count = recovered.iter().filter(|it| *it == log).count();
             assert!(
                 count >= REPLICAS,

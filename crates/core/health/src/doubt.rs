@@ -64,6 +64,10 @@ pub enum Reason {
     /// The shard has moved on to a series of keys that has yet to be handed out.
     SeriesUnminted,
     ProbeFailed,
+    /// Its parent has closed, and it has yet to get all its sessions.
+    Importing,
+    /// It has closed, and the directory does not list the children that it names.
+    ChildrenUnlisted,
     /// The shard works, but a server that routes lead to gets no answer from it.
     Unreached(ServerId),
     /// Every holder has answered, and none has some part.
@@ -97,7 +101,11 @@ pub enum Reason {
     VotersLagging,
     TooFewServers,
     Moving,
+    /// It is ready to take over from its parent, and for a long time its parent has not closed.
+    SplitStuck,
 
+    /// It is a new child, and its parent has yet to close.
+    Splitting,
     /// A holder has yet to read its pieces since it stopped uncleanly, or has not lately looked for them.
     Unverified(ServerId),
     /// A check has yet to be made by the present leader, or a holder has yet to report since it started.
@@ -138,12 +146,14 @@ impl Doubt {
                 Standing::Unproven
             }
             Reason::Unverified(_)
+            | Reason::Splitting
             | Reason::Unchecked
             | Reason::DiskUnmeasured
             | Reason::NoCheckIns => Standing::Unproven,
             _ => Standing::Fails,
         };
-        let known_within_s = (reason == Reason::Unchecked).then_some(NEXT_CHECK_S);
+        let known_within_s =
+            matches!(reason, Reason::Unchecked | Reason::Splitting).then_some(NEXT_CHECK_S);
         Self {
             claim,
             subject,

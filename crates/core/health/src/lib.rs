@@ -9,6 +9,7 @@
 mod doubt;
 mod logs;
 mod removal;
+mod roles;
 mod servers;
 
 use std::{collections::BTreeSet, time::Duration};
@@ -17,6 +18,7 @@ use directory::{LogId, REPLICAS, ServerId};
 pub use doubt::{Claim, Doubt, Reason, Standing, Subject};
 pub use logs::judge_log;
 pub use removal::{Objection, Removal, objections};
+pub use roles::{Role, Roles};
 use serde::Serialize;
 pub use servers::{can_receive, judge_server};
 use types::{Check, GroupStatus, Health, Scrub, ShardEvidence};
@@ -61,9 +63,10 @@ pub struct Outside {
 impl Verdict {
     pub fn of(status: &GroupStatus, outside: &Outside) -> Self {
         let mut doubts = Vec::new();
+        let roles = Roles::of_group(status);
         for (log, seen) in &status.logs {
             doubts.extend(judge_log(
-                *log,
+                (*log, roles.of(*log)),
                 seen.as_ref(),
                 &status.layout,
                 &status.servers,
@@ -169,7 +172,9 @@ impl Verdict {
             self.doubts
                 .iter()
                 .filter_map(|doubt| match (doubt.subject, doubt.claim) {
-                    (Subject::Log(it), _) if it == log && doubt.reason == Reason::NoLeader => {
+                    (Subject::Log(LogId::Control), _)
+                        if log == LogId::Control && doubt.reason == Reason::NoLeader =>
+                    {
                         Some(Condition::Stalled)
                     }
                     (Subject::Log(it), _) if it == log => Some(doubt.condition()),

@@ -3,15 +3,19 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use directory::{Layout, LogId, REPLICAS, SPARE_REPLICAS, ServerId};
-use types::{Census, Check, Health, LogStatus, ProbeRefusal, Scrub, ServerStatus, ShardEvidence};
+use types::{
+    Census, Check, Health, LogStatus, ProbeRefusal, Scrub, ServerStatus, ShardEvidence, ShardStage,
+};
 
-use crate::{Claim, Doubt, Reason, Subject};
+use crate::{Claim, Doubt, Reason, Role, Subject};
 
 /// A compaction and an upload of the largest segment take a few minutes.
 const MAX_ARCHIVE_LAG: Duration = Duration::from_secs(15 * 60);
 const MAX_BACKLOG_DELAY_MS: u64 = 3_000;
 /// A surge may keep backlogs waiting for any time, but even then a flush ends every few seconds.
 const MAX_FLUSH_STUCK_MS: u64 = 30_000;
+/// A child is ready within 20 s or dropped, and its parent then closes at once.
+const MAX_SPLIT_MS: u64 = 30_000;
 
 type Servers = BTreeMap<ServerId, ServerStatus>;
 /// Nothing, if a claim has been shown. Otherwise, the most urgent reason that it has not.
@@ -20,12 +24,13 @@ type Shown = Result<(), Reason>;
 /// `seen` is `None` if no replica has answered. `servers` need list none, but shows what a leader cannot know: who
 /// gets no answer from it, who has restarted since it last heard, and how soon a scrub will end.
 pub fn judge_log(
-    log: LogId,
+    (log, role): (LogId, Role),
     seen: Option<&LogStatus>,
     layout: &Layout,
     servers: &Servers,
 ) -> Vec<Doubt> {
     let judge = |claim| {
+        require(role != Role::Pending, Reason::Splitting)?;
         let seen = seen
             .filter(|seen| seen.is_leading())
             .ok_or(Reason::NoLeader)?;
@@ -38,23 +43,48 @@ pub fn judge_log(
                 .and(can_lose_two(seen, evidence()?, servers))
                 .and(can_lose_a_site(evidence()?, layout)),
             Claim::Room => is_being_archived(seen),
-            Claim::Service => is_in_service(log, seen, layout),
+            Claim::Service => {
+                has_its_place_in_a_split(role, seen).and(is_in_service(log, seen, layout))
+            }
         }
     };
-    let claims = Claim::ALL.into_iter().filter(|claim| claim.is_made_of(log));
-    let doubts =
-        claims.filter_map(|claim| Some(Doubt::new(claim, Subject::Log(log), judge(claim).err()?)));
+    let claims = Claim::ALL
+        .into_iter()
+        .filter(|claim| claim.is_made_of(role));
+    let failures = claims.filter_map(|claim| Some((claim, judge(claim).err()?)));
+    let orphaned = seen.and_then(|seen| has_listed_children(seen, layout).err());
+    let doubts = failures
+        .chain(orphaned.map(|reason| (Claim::Acks, reason)))
+        .map(|(claim, reason)| Doubt::new(claim, Subject::Log(log), reason));
     doubts.map(|doubt| with_forecast(doubt, servers)).collect()
 }
 
-impl Claim {
-    /// The control group has no reports.
-    pub fn is_made_of(self, log: LogId) -> bool {
-        log != LogId::Control || matches!(self, Self::Redundancy | Self::Service)
+/// Otherwise no log in the directory stands for some of its sessions, and their reports have nowhere to go.
+fn has_listed_children(seen: &LogStatus, layout: &Layout) -> Shown {
+    let Some(ShardStage::Closed { children }) = seen.stage else {
+        return Ok(());
+    };
+    let are_listed = children.iter().all(|it| layout.shards.contains_key(it));
+    require(are_listed, Reason::ChildrenUnlisted)
+}
+
+fn has_its_place_in_a_split(role: Role, seen: &LogStatus) -> Shown {
+    match (role, seen.stage, &seen.evidence) {
+        (Role::Ready, Some(ShardStage::Importing { for_ms }), _) if for_ms > MAX_SPLIT_MS => {
+            Err(Reason::SplitStuck)
+        }
+        (Role::Ready, ..) => Err(Reason::Splitting),
+        // It must still commit, to repair its history and let it expire, and a root to grant nonces.
+        (Role::Closed, _, Some(evidence)) if evidence.probe_refusal.is_none() => {
+            passed(evidence.probe, Reason::ProbeFailed)
+        }
+        _ => Ok(()),
     }
 }
 
 fn takes_reports(seen: &LogStatus, evidence: &ShardEvidence) -> Shown {
+    let is_importing = matches!(seen.stage, Some(ShardStage::Importing { .. }));
+    require(!is_importing, Reason::Importing)?;
     require(!seen.out_of_space, Reason::OutOfSpace)?;
     require(
         evidence.flushes_stuck_ms <= MAX_FLUSH_STUCK_MS,

@@ -9,7 +9,7 @@ use directory::{DiskLevel, LogId, REPLICAS, SPARE_REPLICAS, ServerId};
 use types::{Census, GroupStatus, Health, LogStatus, ServerStatus, Slowness, Spread};
 
 use crate::{
-    has_heard_from_control,
+    Role, Roles, has_heard_from_control,
     logs::{halves, is_current, is_sound, is_verified},
     servers::receivers,
 };
@@ -82,9 +82,11 @@ pub fn objections(
         removal,
         spare,
     };
+    let roles = Roles::of_group(status);
     let concerned = status
         .logs
         .iter()
+        .filter(|(log, _)| roles.of(*log) != Role::Pending)
         .filter(|(log, seen)| question.concerns(*log, seen.as_ref()));
     let of_logs = concerned.filter_map(|(log, seen)| question.of_log(*log, seen.as_ref()).err());
     of_logs.chain(question.of_receivers().err()).collect()

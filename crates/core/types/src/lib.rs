@@ -27,7 +27,8 @@ pub use raft::{FollowerStatus, Incarnation, RaftStatus};
 pub use request::{Answer, Page, Refusal, Refused, Report, Request, RequestId, Summary};
 pub use retry_budget::RetryBudget;
 pub use status::{
-    ArchiveProgress, Gap, GroupStatus, Health, HistoryStatus, LogStatus, ServerStatus, Slowness,
+    ArchiveProgress, Gap, GroupStatus, Health, HistoryStatus, LogStatus, ServerStatus, ShardStage,
+    Slowness,
 };
 pub use storage::{
     ArchiveProbe, ArchiveStatus, CopyProgress, DiskStatus, ProbeStep, Probed, ReplicaStatus,

@@ -101,6 +101,8 @@ pub struct ServerStatus {
     pub unreached: Vec<ShardId>,
     /// The logs in which its replica has [forked](crate::RaftStatus::forked). No leader hears from those.
     pub forked: Vec<LogId>,
+    /// The logs of which its disk has a replica, and which its directory does not list.
+    pub unlisted: Vec<LogId>,
     /// Its last request to the store was answered, or there is no archive.
     pub can_use_archive: bool,
     /// The latest series whose secret is on its disk.
@@ -128,11 +130,13 @@ pub struct LogStatus {
     pub seen_by: ServerId,
     /// That replica's Raft state.
     pub replica: crate::RaftStatus,
-    /// The epoch that its sessions are given. `None` for the control group.
+    /// `None` for the control group.
+    pub stage: Option<ShardStage>,
+    /// The epoch that its sessions are given. `None` unless it is an open shard.
     pub epoch: Option<Epoch>,
-    /// How many sessions the shard has.
+    /// How many sessions the shard has. Only an open one has any, so that none is counted twice.
     pub sessions: u64,
-    /// How many reports it has saved.
+    /// How many reports it has saved, apart from those that its ancestors did.
     pub reports: u64,
     /// The id of the last forced rekey that it has applied.
     pub last_rekey: Option<u64>,
@@ -144,6 +148,24 @@ pub struct LogStatus {
     pub history: HistoryStatus,
     /// `None` unless the replica leads a shard.
     pub evidence: Option<ShardEvidence>,
+}
+
+/// What a shard's own log says of it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ShardStage {
+    /// It has yet to get all its sessions from its parent.
+    Importing {
+        /// For how long its present leader has been waiting.
+        for_ms: u64,
+    },
+    /// It takes reports.
+    Open,
+    /// It has split, and only keeps the history that it made.
+    Closed {
+        /// The shards that have its sessions.
+        children: [ShardId; 2],
+    },
 }
 
 impl GroupStatus {

@@ -6,6 +6,7 @@ use anyhow::{Context, bail, ensure};
 use api::{ArchiveProbe, GroupStatus, ProbeStep, Progress};
 use archive::Location;
 use directory::{Archive, LogId, ServerId};
+use health::{Role, Roles};
 
 use crate::{
     consent::Consent,
@@ -118,13 +119,13 @@ pub fn pause(group: &mut Group) -> anyhow::Result<()> {
         let status = server.status()?;
         let epoch = status
             .archive
+            .as_ref()
             .filter(|archive| archive.paused)
             .map_or(u64::MAX, |archive| archive.epoch);
-        let waiting = status.logs.into_iter().filter(|(log, seen)| {
-            *log != LogId::Control && seen.as_ref().is_none_or(|seen| seen.archive.epoch < epoch)
-        });
+        let waiting = with_history(&status)
+            .filter(|(_, seen)| seen.as_ref().is_none_or(|seen| seen.archive.epoch < epoch));
         Ok(Progress {
-            waiting_for: waiting.map(|(log, _)| log).collect(),
+            waiting_for: waiting.map(|(log, _)| *log).collect(),
         })
     })
 }
@@ -158,12 +159,14 @@ fn leaders(status: &GroupStatus) -> anyhow::Result<BTreeMap<LogId, (ServerId, u6
             "{log} has no leader, so nobody can say what it has archived; see `wrenfield status`"
         ),
     };
-    status
-        .logs
-        .iter()
-        .filter(|(log, _)| *log != LogId::Control)
-        .map(leader)
-        .collect()
+    with_history(status).map(leader).collect()
+}
+
+/// A pending child has none, and can open only under a directory that is later than this one.
+fn with_history(status: &GroupStatus) -> impl Iterator<Item = &(LogId, Option<api::LogStatus>)> {
+    let roles = Roles::of_group(status);
+    let logs = status.logs.iter();
+    logs.filter(move |(log, _)| !matches!(roles.of(*log), Role::Control | Role::Pending))
 }
 
 /// An election is routine, and in a large group one is often under way, so it is no reason to give up.

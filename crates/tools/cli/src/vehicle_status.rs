@@ -61,7 +61,7 @@ impl VehicleStatus {
             "vehicle",
             format!(
                 "{name}: session {session}, in shard {}",
-                session.prefix().root()
+                (self.status.layout.shard_of(*session)).unwrap_or(session.prefix().root())
             ),
         )];
         let Some(summary) = self

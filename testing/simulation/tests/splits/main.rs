@@ -2,7 +2,9 @@
 
 mod faults;
 mod keys;
+mod reads;
 mod recoveries;
+mod status;
 
 use std::time::Duration;
 

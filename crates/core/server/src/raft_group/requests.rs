@@ -82,6 +82,7 @@ impl RaftGroup {
         let mut log = LogStatus {
             seen_by,
             replica,
+            stage: None,
             epoch: None,
             sessions: 0,
             reports: 0,

@@ -14,6 +14,7 @@ use std::{
 };
 
 use directory::{LogId, ServerId};
+use wire::ShardId;
 
 use self::{
     plan::{heirs, plan},
@@ -377,6 +378,15 @@ impl Open {
             (Call::Query(Query::Find { .. }), None) => Ok(Answer::Found(None)),
             // Only a reply that no honest shard gives leaves a read with nobody to ask.
             _ if let Some((log, _)) = self.lane => Err(Refusal::Unavailable(log)),
+            // A root may have been added just before, which this server has heard of only from the replies.
+            (Call::Rekey { .. } | Call::ReachSeries(_), None) => {
+                let is_covered = |shard: &ShardId| {
+                    let mut line = directory.layout.ancestry(*shard);
+                    line.any(|it| self.answered.contains(&LogId::Shard(it)))
+                };
+                let missed = directory.layout.open_shards().filter(|it| !is_covered(it));
+                Ok(Answer::WaitingFor(missed.map(LogId::Shard).collect()))
+            }
             _ => Ok(Answer::WaitingFor(self.unanswered.into_iter().collect())),
         }
     }

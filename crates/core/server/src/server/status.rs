@@ -88,6 +88,7 @@ impl Server {
                 .map(|at| (self.cx.now - at).as_millis() as u64),
             unreached: self.health_monitor.unreached(self.cx.now),
             forked: forked.collect(),
+            unlisted: self.unlisted.keys().copied().collect(),
             can_use_archive: self.can_use_archive,
             slow: self.slowness(),
             shedding_queries_ms: self.requests.has_shed_queries_for(self.cx.now).as_millis() as u64,

@@ -8,20 +8,24 @@ use super::{
     state::{self, Index},
     write::epochs::Epochs,
 };
-use crate::{LogStatus, ShardEvidence, context::Context};
+use crate::{LogStatus, ShardEvidence, ShardStage, context::Context};
 
 impl Shard {
     pub fn describe(&self, status: &mut LogStatus, replica: &Replica, cx: &Context) {
-        let (ledger, schedule) = (&self.state.ledger, &cx.directory().schedule);
-        status.epoch = cx
-            .stamp()
-            .map(|stamp| Epochs::new(ledger, 0, schedule, stamp.time()).current());
-        let as_of_last_flush =
-            state::session_snapshot::rows(self.memtable.session_snapshot()).len();
-        status.sessions = self
-            .index
-            .as_ref()
-            .map_or(as_of_last_flush, Index::sessions) as u64;
+        let ledger = &self.state.ledger;
+        status.stage = Some(self.stage_status(cx));
+        if status.stage == Some(ShardStage::Open) {
+            let schedule = &cx.directory().schedule;
+            status.epoch = cx
+                .stamp()
+                .map(|stamp| Epochs::new(ledger, 0, schedule, stamp.time()).current());
+            let as_of_last_flush =
+                state::session_snapshot::rows(self.memtable.session_snapshot()).len();
+            status.sessions = self
+                .index
+                .as_ref()
+                .map_or(as_of_last_flush, Index::sessions) as u64;
+        }
         status.out_of_space = self.low_disk.refuses_reports;
         status.reports = self.state.reports;
         status.last_rekey = ledger.rekeys.back().copied();
@@ -29,6 +33,19 @@ impl Shard {
         status.archive = self.history.archive_progress(&view);
         status.history = self.history.status(&view);
         status.evidence = self.evidence(&view);
+    }
+
+    fn stage_status(&self, cx: &Context) -> ShardStage {
+        match self.state.stage.children() {
+            Some(children) => ShardStage::Closed { children },
+            None if self.is_importing() => {
+                // A child makes no probe before it opens, so they have been awaited since it was first led.
+                let led_since = self.leader.as_ref().map(|it| it.probes.check(cx.now).1);
+                let for_ms = led_since.map_or(0, |since| (cx.now - since).as_millis() as u64);
+                ShardStage::Importing { for_ms }
+            }
+            None => ShardStage::Open,
+        }
     }
 
     fn evidence(&self, view: &history::View<'_>) -> Option<ShardEvidence> {

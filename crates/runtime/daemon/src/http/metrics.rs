@@ -1,8 +1,8 @@
 //! One server's metrics, for Prometheus. They are worked out from a [`Snapshot`] at each scrape, so they
 //! cost reports nothing and need no other server. `deploy/alerts.yml` puts the group's together.
 
-use directory::LogId;
-use health::{Claim, Doubt, Standing};
+use directory::{LogId, Phase};
+use health::{Claim, Doubt, Roles, Standing};
 use keys::WallTime;
 use prometheus::{CounterVec, GaugeVec, Opts, Registry, TextEncoder, proto};
 use serde::Serialize;
@@ -103,9 +103,18 @@ impl Page {
             Opts::new("log_claim", help),
             &["log", "claim", "standing"],
         ));
+        let roles = Roles::new(
+            &directory.layout,
+            logs.iter().map(|(log, seen)| (*log, seen)),
+        );
         for (log, seen) in logs {
-            let mut doubts =
-                health::judge_log(*log, Some(seen), &directory.layout, &Default::default());
+            let role = roles.of(*log);
+            let mut doubts = health::judge_log(
+                (*log, role),
+                Some(seen),
+                &directory.layout,
+                &Default::default(),
+            );
             if seen
                 .replica
                 .leader
@@ -117,7 +126,7 @@ impl Page {
             }
             let claims = Claim::ALL
                 .into_iter()
-                .filter(|claim| claim.is_made_of(*log));
+                .filter(|claim| claim.is_made_of(role));
             claims.for_each(|claim| set(&of_logs, &[&label(*log)], claim, &doubts));
         }
 
@@ -138,8 +147,21 @@ impl Page {
         );
         self.gauge(
             "shards",
-            "In the group, by this server's directory.",
-            directory.layout.shards.len() as f64,
+            "That are to take reports, in the group, by this server's directory.",
+            directory.layout.open_shards().count() as f64,
+        );
+        let phases = [Phase::Pending, Phase::Ready, Phase::Open, Phase::Closed].map(|phase| {
+            let shards = directory.layout.shards.values();
+            (
+                word(&phase),
+                shards.filter(|it| it.phase == phase).count() as f64,
+            )
+        });
+        self.gauges(
+            "shards_by_phase",
+            "Likewise all that are listed. A split's children are pending and then ready, for seconds.",
+            "phase",
+            phases,
         );
         self.gauge(
             "shards_unreached",
@@ -391,7 +413,7 @@ impl Page {
             "shard_segments_to_repair",
             "Those of which a server lacks its share. Only from a leader.",
             |it| {
-                it.epoch
+                it.stage
                     .filter(|_| it.is_leading())
                     .map(|_| it.history.segments_to_repair)
             },
@@ -400,7 +422,7 @@ impl Page {
             "shard_spare_disks",
             "How many more its history could lose, up to 2. Only from a leader.",
             |it| {
-                it.epoch
+                it.stage
                     .filter(|_| it.is_leading())
                     .map(|_| it.history.spare_disks.unwrap_or(2).into())
             },
@@ -409,7 +431,7 @@ impl Page {
             it.epoch.map(|_| it.sessions)
         });
         of_each("shard_reports", "Saved, expired ones included.", |it| {
-            it.epoch.map(|_| it.reports)
+            it.stage.map(|_| it.reports)
         });
         of_each("shard_key_series", "The series of its epoch.", |it| {
             Some(it.epoch?.series.into())

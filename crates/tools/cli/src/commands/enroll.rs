@@ -183,7 +183,7 @@ impl Enroll {
         let session = enrolled.session;
 
         println!(
-            "enrolled {name} as session {session}, in shard {}",
+            "enrolled {name} as session {session}, under shard {}",
             session.prefix().root()
         );
         self.say_where_credentials_are(paths, name);

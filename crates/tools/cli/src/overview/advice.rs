@@ -19,6 +19,7 @@ impl Overview {
         let mut advice =
             Vec::from_iter(reasons.into_iter().flat_map(|reason| self.explain(reason)));
         advice.extend(self.about_forecasts());
+        advice.extend(self.about_unlisted_replicas());
         let mut said = BTreeSet::new();
         advice.retain(|line| said.insert(line.clone()));
         advice
@@ -65,6 +66,11 @@ impl Overview {
                     "Server {id} is in the routes, but gets no answer from {logs}. Mend the network between them."
                 )
             }
+            Reason::Importing | Reason::SplitStuck | Reason::Splitting => return self.about_splits(reason),
+            Reason::ChildrenUnlisted => format!(
+                "Split into shards that the directory does not list, so their vehicles get no acks: {logs}. The control \
+                 group lists them as soon as it hears. If it is running and this lasts, run `wrenfield recover`."
+            ),
             Reason::HistoryLost => return self.about_lost_history(),
             Reason::HoldersSilent => format!(
                 "Some history cannot be read until a server that holds it is back: {logs}. Wipe no server meanwhile."
@@ -145,7 +151,7 @@ impl Overview {
             .collect()
     }
 
-    fn logs_with(&self, reason: Reason) -> Vec<LogId> {
+    pub(super) fn logs_with(&self, reason: Reason) -> Vec<LogId> {
         let subjects = self.subjects_with(reason);
         self.logs_where(|log| subjects.contains(&Subject::Log(log.id)))
     }

@@ -9,6 +9,7 @@ mod clocks;
 mod disks;
 mod history;
 mod render;
+mod splits;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -19,9 +20,9 @@ use std::{
 use api::{GroupStatus, Health, HistoryStatus, LogStatus, Scrub, ServerStatus};
 use authority::Paths;
 use directory::{Addresses, LogId, Member, REPLICAS, SPARE_REPLICAS, ServerId};
-use health::{Claim, Condition, Doubt, Outside, Verdict};
+use health::{Claim, Condition, Doubt, Outside, Role, Roles, Verdict};
 use serde::Serialize;
-use wire::Epoch;
+use wire::{Epoch, ShardId};
 
 pub use self::{advice::ailment, history::reports_in};
 use crate::{
@@ -80,6 +81,8 @@ struct Server {
     fetching: Vec<LogId>,
     /// The logs of which it holds entries that the group does not.
     forked: Vec<LogId>,
+    /// The logs of which it keeps a replica that the directory does not list.
+    unlisted: Vec<LogId>,
     disk: Option<disks::Disk>,
     counters: Option<api::Counters>,
 }
@@ -87,6 +90,9 @@ struct Server {
 #[derive(Serialize)]
 struct Log {
     id: LogId,
+    role: Role,
+    /// The shard that it has split from.
+    parent: Option<ShardId>,
     home: String,
     condition: Condition,
     leader: Option<ServerId>,
@@ -195,7 +201,8 @@ impl Overview {
             },
         );
 
-        let log = |id, seen| Log::new(id, seen, &status, verdict.condition_of(id));
+        let roles = Roles::of_group(&status);
+        let log = |id, seen| Log::new((id, roles.of(id)), seen, &status, verdict.condition_of(id));
         let logs = status.logs.iter().map(|(id, seen)| log(*id, seen.as_ref()));
         let (control, shards): (Vec<_>, _) = logs.partition(|log| log.id == LogId::Control);
         let mut overview = Self {
@@ -315,6 +322,9 @@ impl Server {
                 .map(|server| server.fetching.clone())
                 .unwrap_or_default(),
             forked: own.map(|server| server.forked.clone()).unwrap_or_default(),
+            unlisted: own
+                .map(|server| server.unlisted.clone())
+                .unwrap_or_default(),
             disk: own.and_then(|server| {
                 Some(disks::Disk::new(server.disk.as_ref()?, counters.as_ref()))
             }),
@@ -325,7 +335,7 @@ impl Server {
 
 impl Log {
     fn new(
-        id: LogId,
+        (id, role): (LogId, Role),
         seen: Option<&LogStatus>,
         status: &GroupStatus,
         condition: Condition,
@@ -335,6 +345,11 @@ impl Log {
             |lost: BTreeSet<_>| lost.is_subset(&status.layout.unsafe_recoveries.servers);
         let mut log = Self {
             id,
+            role,
+            parent: match id {
+                LogId::Shard(shard) => status.layout.ancestry(shard).nth(1),
+                LogId::Control => None,
+            },
             loss: status.layout.lost_holders(id).map(|lost| {
                 if is_abandoned(lost) {
                     Loss::Abandoned
@@ -399,7 +414,8 @@ impl Log {
             learners,
             waiting_for,
             epoch,
-            sessions,
+            // The replica that answered may be behind its children's.
+            sessions: if role == Role::Open { sessions } else { 0 },
             reports,
             ..log
         }

@@ -4,7 +4,7 @@ use std::{collections::BTreeSet, time::Duration};
 
 use api::Health;
 use directory::LogId;
-use health::Condition;
+use health::{Condition, Role};
 use serde::Serialize;
 
 use super::{Log, Overview, Router, Server, disks::Disk};
@@ -73,9 +73,8 @@ impl Overview {
             .filter(|server| server.health.is_some())
             .count();
         let sites: BTreeSet<_> = self.servers.iter().map(|server| &server.site).collect();
-        let working = self
-            .shards
-            .iter()
+        let with_role = |role| self.shards.iter().filter(move |shard| shard.role == role);
+        let working = with_role(Role::Open)
             .filter(|shard| shard.condition != Condition::Stalled)
             .count();
         let total = |field: fn(&Log) -> u64| self.shards.iter().map(field).sum::<u64>();
@@ -94,14 +93,18 @@ impl Overview {
         let [servers, sites, shards] = [
             (self.servers.len(), "server"),
             (sites.len(), "site"),
-            (self.shards.len(), "shard"),
+            (with_role(Role::Open).count(), "shard"),
         ]
         .map(|(how_many, noun)| count(how_many, noun));
         let reports = count(total(|shard| shard.reports), "report");
         let sessions = count(total(|shard| shard.sessions), "session");
+        let closed = match with_role(Role::Closed).count() {
+            0 => String::new(),
+            closed => format!(", and {closed} more closed by splits"),
+        };
         let mut lines = vec![(
             word(self.condition),
-            format!("{up} of {servers} up in {sites}; {working} of {shards} acknowledging"),
+            format!("{up} of {servers} up in {sites}; {working} of {shards} acknowledging{closed}"),
         )];
         lines.extend(self.claim_lines());
         lines.push(("saved".into(), format!("{reports} from {sessions}")));
@@ -198,10 +201,14 @@ impl Log {
                 self.leader.map(|_| (self.sessions, self.reports)),
             ),
         };
+        let state = match self.role {
+            Role::Control | Role::Open => word(self.condition),
+            role => format!("{}, {}", word(role), word(self.condition)),
+        };
         [
             name,
             self.home.clone(),
-            word(self.condition),
+            state,
             or_dash(self.leader),
             copies.join(" "),
             or_dash(self.epoch),

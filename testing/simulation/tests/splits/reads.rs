@@ -10,9 +10,9 @@ use wrenfield_simulation::{Fault, OnDisk, Shape, SplitStep, World};
 
 const TIMEOUT: Duration = Duration::from_secs(60);
 const SECOND: Duration = Duration::from_secs(1);
-const VEHICLES: usize = 40;
+pub const VEHICLES: usize = 40;
 
-fn running(seed: u64) -> World {
+pub fn running(seed: u64) -> World {
     let shape = Shape {
         periods_ms: &[100],
         flush_bytes: 16 << 10,
@@ -23,7 +23,7 @@ fn running(seed: u64) -> World {
     world
 }
 
-fn report(world: &mut World, each: u64) {
+pub fn report(world: &mut World, each: u64) {
     (0..VEHICLES).for_each(|vehicle| world.push_reports(vehicle, each));
     world.run_until_acked(TIMEOUT);
 }
@@ -37,7 +37,7 @@ fn split_until(world: &mut World, step: SplitStep) -> ShardId {
 }
 
 /// The first vehicle then has `each` reports in each of four shards.
-fn split_three_times(world: &mut World, each: u64) {
+pub fn split_three_times(world: &mut World, each: u64) {
     for _ in 0..3 {
         report(world, each);
         split_until(world, SplitStep::Done);

@@ -1,0 +1,106 @@
+//! What `status` and `safe-to` say of each step of a split.
+
+use health::{Condition, Reason, Removal, Subject, Verdict};
+use server::{GroupStatus, LogStatus, Request, ShardStage};
+
+use super::{
+    reads::{VEHICLES, report, running, split_three_times},
+    *,
+};
+
+fn has_doubt(verdict: &Verdict, shard: ShardId, reason: Reason) -> bool {
+    let subject = Subject::Log(LogId::Shard(shard));
+    let mut doubts = verdict.doubts.iter();
+    doubts.any(|it| (it.subject, it.reason) == (subject, reason))
+}
+
+#[test]
+fn status_counts_each_session_and_report_once_and_is_healthy_after_splits() {
+    let mut world = running(7);
+    split_three_times(&mut world, 3);
+    world.check_verdicts();
+    world.run_until_called_healthy(TIMEOUT);
+
+    let logs = world.status().logs;
+    let seen = || logs.iter().filter_map(|(_, seen)| seen.as_ref());
+    assert_eq!(seen().map(|it| it.sessions).sum::<u64>(), VEHICLES as u64);
+    assert_eq!(
+        seen().map(|it| it.reports).sum::<u64>(),
+        12 * VEHICLES as u64
+    );
+}
+
+#[test]
+fn a_child_that_cannot_start_stalls_nothing_and_holds_up_no_restart() {
+    let mut world = running(8);
+    report(&mut world, 1);
+    world.inflict(Fault::Pause(ServerId(5)));
+    let parent = world.shard_of(0);
+    world.command_once_at(ServerId(1), Request::Split { shard: parent });
+    world.run_for(seconds(8));
+    if world.step_of(parent).is_none() {
+        world.command_once_at(ServerId(1), Request::Split { shard: parent });
+        world.run_for(seconds(1));
+    }
+    assert_eq!(world.step_of(parent), Some(SplitStep::Listed));
+
+    let status = world.status();
+    let verdict = Verdict::of(&status, &Default::default());
+    let [child, _] = world.children_of(parent).unwrap();
+    assert!(has_doubt(&verdict, child, Reason::Splitting), "{verdict:?}");
+    assert_eq!(verdict.condition(), Condition::Degraded, "{verdict:?}");
+    let objections = health::objections(&status, &[ServerId(5)].into(), Removal::Stop, 1);
+    assert_eq!(objections, []);
+}
+
+fn seen_of(status: &mut GroupStatus, shard: ShardId) -> &mut Option<LogStatus> {
+    let mut logs = status.logs.iter_mut();
+    &mut logs.find(|it| it.0 == LogId::Shard(shard)).unwrap().1
+}
+
+/// Each case is a real status with one thing changed, since five servers cannot stop one log and leave another running.
+#[test]
+fn a_split_that_is_stuck_is_stalled_only_if_reports_are_waiting() {
+    let mut world = reporting(9, shape(5, 1));
+    let parent = world.shard_of(0);
+    split_until(&mut world, parent, SplitStep::Done);
+    world.run_for(seconds(20));
+    let (healthy, children) = (world.status(), world.children_of(parent).unwrap());
+    let judge = |change: &dyn Fn(&mut GroupStatus)| {
+        let mut status = healthy.clone();
+        change(&mut status);
+        Verdict::of(&status, &Default::default())
+    };
+    let rewind = |status: &mut GroupStatus, parents_stage, for_ms| {
+        status.layout.shards.get_mut(&parent).unwrap().phase = Phase::Open;
+        seen_of(status, parent).as_mut().unwrap().stage = Some(parents_stage);
+        for child in children {
+            status.layout.shards.get_mut(&child).unwrap().phase = Phase::Ready;
+            seen_of(status, child).as_mut().unwrap().stage = Some(ShardStage::Importing { for_ms });
+        }
+    };
+    let closed = ShardStage::Closed { children };
+    assert_eq!(judge(&|_| {}).condition(), Condition::Healthy);
+
+    let silent_parent = judge(&|status| *seen_of(status, parent) = None);
+    assert_eq!(silent_parent.condition(), Condition::Degraded);
+
+    let waiting = judge(&|status| rewind(status, ShardStage::Open, 100));
+    assert_eq!(waiting.condition(), Condition::Unproven);
+
+    let stuck = judge(&|status| rewind(status, ShardStage::Open, 60_000));
+    assert_eq!(stuck.condition(), Condition::Degraded);
+    assert!(has_doubt(&stuck, children[0], Reason::SplitStuck));
+
+    // The directory has yet to hear of the close.
+    let importing = judge(&|status| rewind(status, closed, 100));
+    assert_eq!(importing.condition(), Condition::Stalled);
+    assert!(has_doubt(&importing, children[0], Reason::Importing));
+
+    let orphaned = judge(&|status| {
+        status.layout.shards.retain(|id, _| !children.contains(id));
+        (status.logs).retain(|(log, _)| !children.map(LogId::Shard).contains(log));
+    });
+    assert_eq!(orphaned.condition(), Condition::Stalled);
+    assert!(has_doubt(&orphaned, parent, Reason::ChildrenUnlisted));
+}
