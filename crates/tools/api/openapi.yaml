@@ -286,6 +286,23 @@ paths:
                 backlog: { type: integer, minimum: 0, description: Reports that a vehicle which has been quiet may save at once. }
       responses: *command
 
+  /v1/autosplit:
+    put:
+      operationId: setAutosplit
+      summary: Set whether shards split by themselves, and for how much load
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [enabled, min_reports_per_s, window_s]
+              properties:
+                enabled: { type: boolean }
+                min_reports_per_s: { type: integer, minimum: 1, description: A shard that takes fewer is not split for its load. }
+                window_s: { type: integer, minimum: 1, description: Nothing splits or moves for a load that has not lasted this long. }
+      responses: *command
+
   /v1/archive:
     put:
       operationId: setArchive

@@ -86,6 +86,7 @@ pub static FOUNDING: LazyLock<Founding> = LazyLock::new(|| {
         flush_bytes: 4096,
         retention: None,
         quota: Default::default(),
+        autosplit: Default::default(),
         archive: None,
         redundancy: Default::default(),
     };

@@ -12,7 +12,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use directory::{LogId, ServerId, SiteId};
+use directory::{LogId, Observed, ServerId, SiteId};
 use wrenfield_simulation::{Fault, Shape, Traffic, World};
 
 const BRIEF_SITES: usize = 60;
@@ -87,13 +87,16 @@ fn weigh_directory(sites: usize) {
     let bytes = postcard::to_stdvec(world.directory())
         .expect("a Vec takes any length")
         .len();
-    let (mut layout, present) = (
+    let (mut layout, observed) = (
         world.directory().layout.clone(),
-        BTreeSet::from_iter(world.servers()),
+        Observed {
+            present: BTreeSet::from_iter(world.servers()),
+            ..Observed::default()
+        },
     );
     let time = |_| {
         let began = Instant::now();
-        layout.plan(&present, &BTreeSet::new(), &Default::default());
+        layout.plan(&observed);
         began.elapsed()
     };
     let planning = (0..9).map(time).min().unwrap_or_default();

@@ -262,6 +262,7 @@ impl World {
                 flush_bytes,
                 retention: None,
                 quota: Default::default(),
+                autosplit: Default::default(),
                 archive: None,
                 redundancy: Default::default(),
             },

@@ -7,7 +7,8 @@ use serde::{Deserialize, Serialize};
 use wire::{Issuer, RootPublic, SignedHandshakeKey};
 
 use crate::{
-    Archive, Layout, Quota, RedundancySetting, Retention, Roots, Statements, validity::VERSION_BITS,
+    Archive, Autosplit, Layout, Quota, RedundancySetting, Retention, Roots, Statements,
+    validity::VERSION_BITS,
 };
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -31,13 +32,14 @@ pub struct Directory {
     /// `None` keeps every report for ever.
     pub retention: Option<Retention>,
     pub quota: Quota,
+    pub autosplit: Autosplit,
     pub redundancy: RedundancySetting,
     /// `None` keeps all history on the servers' own disks.
     pub archive: Option<Archive>,
 }
 
 impl Directory {
-    pub const FORMAT: u32 = 14;
+    pub const FORMAT: u32 = 15;
     /// A server holds about this much in memory for each of its replicas.
     pub const USUAL_FLUSH_BYTES: usize = 32 << 20;
 

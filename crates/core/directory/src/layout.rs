@@ -69,6 +69,8 @@ pub enum LayoutError {
         "shard {0} cannot split again: its bucket is as small as any can be, or its prefix needs the new shard ids that `wrenfield rekey --fresh` brings"
     )]
     SplitTooOften(ShardId),
+    #[error("this group has the most shards that it can list, so no more can split")]
+    TooManyShards,
 }
 
 impl Layout {

@@ -4,6 +4,7 @@
 //! peer that has an older one, so no report ever waits on the control group.
 
 mod archive;
+mod autosplit;
 mod bucket;
 mod credentials;
 mod directory;
@@ -24,6 +25,7 @@ mod split;
 mod validity;
 
 pub use archive::Archive;
+pub use autosplit::Autosplit;
 pub use bucket::Bucket;
 pub use credentials::{Credential, CredentialList, VerifyingKey};
 pub use directory::Directory;
@@ -36,6 +38,7 @@ pub use identity::Identity;
 pub use layout::{Layout, LayoutError, SPARE_REPLICAS, UnsafeRecoveries};
 pub use member::{Addresses, Member, ServerId, Site, SiteId};
 pub use placement::{LogId, LogPosition, MAX_PER_SITE, Milestone, Placement, REPLICAS};
+pub use planner::{LEADER_WEIGHT, LoadHistory, LoadSample, Observed, Rate, ShardLoad};
 pub use quota::Quota;
 pub use recovery::{ReplicaStage, ReplicaState};
 pub use retention::Retention;

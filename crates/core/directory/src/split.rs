@@ -14,6 +14,9 @@ use crate::{Bucket, Layout, LayoutError, Phase, Placement, REPLICAS, ServerId, S
 /// series, so an id that lost or forged entries may have used never comes again.
 pub(crate) const SERIALS_A_SERIES: u64 = 100_000;
 
+/// Closed ones included. A split cannot be undone, so not even a thief may ask for more.
+pub(crate) const MAX_SHARDS: usize = 1 << 15;
+
 /// How a parent's log names a child. It is enough to list the child again, should the directory lose it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Child {
@@ -47,6 +50,9 @@ impl Layout {
             return Ok(());
         } else if shard.phase != Phase::Open {
             return Err(LayoutError::NotOpenYet(parent));
+        } else if self.shards.len() + 2 > MAX_SHARDS / 2 {
+            // The rest is left for new roots, and for children that are listed again.
+            return Err(LayoutError::TooManyShards);
         }
         let halves = shard.bucket.halves();
         let [Some(first), Some(second)] =
@@ -67,13 +73,6 @@ impl Layout {
         let last = self.last_serials.get(&shard.prefix()).copied();
         let serial = last.unwrap_or(0).max(u64::from(series) * SERIALS_A_SERIES) + nth;
         (serial / SERIALS_A_SERIES == series.into()).then(|| ShardId::new(shard.prefix(), serial))
-    }
-
-    /// The five servers for each child of `parent`. The first of each should lead.
-    pub fn place_children(&self, parent: &Placement) -> [[ServerId; REPLICAS]; 2] {
-        let mut second = parent.target;
-        second.swap(0, 1);
-        [parent.target, second]
     }
 
     pub(crate) fn list_children(&mut self, parent: ShardId, children: [Child; 2], phase: Phase) {

@@ -8,7 +8,10 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Directory, Layout, Placement, split::SERIALS_A_SERIES};
+use crate::{
+    Directory, Layout, Placement,
+    split::{MAX_SHARDS, SERIALS_A_SERIES},
+};
 
 /// A hundred directories a second for 21 years. With the series, it is still exact as a JSON number.
 pub(crate) const VERSION_BITS: u32 = 36;
@@ -118,6 +121,7 @@ impl Layout {
                 .values()
                 .all(|member| self.sites.contains_key(&member.site))
             && self.placements().all(|(_, placement)| is_sound(placement))
+            && self.shards.len() <= MAX_SHARDS
             && self.is_a_tree()
     }
 }

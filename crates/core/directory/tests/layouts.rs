@@ -3,8 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use wrenfield_directory::{
-    Addresses, DiskSpace, DiskUsage, Layout, LayoutError, LogId, LogPosition, Member, Placement,
-    ServerId, Site, SiteId,
+    Addresses, DiskSpace, DiskUsage, Layout, LayoutError, LogId, LogPosition, Member, Observed,
+    Placement, ServerId, Site, SiteId,
 };
 
 /// Sites stand on a line, in order.
@@ -62,6 +62,13 @@ fn everyone(layout: &Layout) -> BTreeSet<ServerId> {
     layout.servers().map(|(id, _)| id).collect()
 }
 
+fn all_present(layout: &Layout) -> Observed {
+    Observed {
+        present: everyone(layout),
+        ..Observed::default()
+    }
+}
+
 fn sites_of(layout: &Layout, placement: &Placement) -> [u16; 5] {
     placement.target.map(|id| layout.members[&id].site.0)
 }
@@ -93,7 +100,11 @@ fn assert_any_majority_is_three_servers_in_two_sites(layout: &Layout) {
 fn settle(layout: &mut Layout, away: &BTreeSet<ServerId>) -> usize {
     let (present, mut moves) = (&everyone(layout) - away, 0);
     loop {
-        layout.plan(&present, away, &Default::default());
+        layout.plan(&Observed {
+            present: present.clone(),
+            away: away.clone(),
+            ..Observed::default()
+        });
         assert_any_majority_is_three_servers_in_two_sites(layout);
         let logs = layout
             .shards
@@ -174,11 +185,10 @@ fn nothing_moves_onto_or_off_a_server_that_has_only_just_gone_quiet() {
     let before = layout.clone();
 
     for quiet in [ServerId(1), newcomer] {
-        layout.plan(
-            &(&everyone(&layout) - &[quiet].into()),
-            &BTreeSet::new(),
-            &Default::default(),
-        );
+        layout.plan(&Observed {
+            present: &everyone(&layout) - &[quiet].into(),
+            ..Observed::default()
+        });
         assert_eq!(layout, before);
     }
 }
@@ -247,7 +257,7 @@ fn holders_are_let_go_only_when_the_latest_target_has_been_reached() {
     let mut layout = found(&[1; 7]).unwrap();
     for gone in [1, 2] {
         layout.remove(ServerId(gone)).unwrap();
-        layout.plan(&everyone(&layout), &BTreeSet::new(), &Default::default());
+        layout.plan(&all_present(&layout));
     }
     let (placement, at) = (
         layout
@@ -282,7 +292,7 @@ fn a_logs_third_holder_is_not_removed_until_it_has_been_repaired() {
     });
 
     assert_eq!(layout.remove(third), refusal);
-    layout.plan(&everyone(&layout), &BTreeSet::new(), &Default::default());
+    layout.plan(&all_present(&layout));
     assert_eq!(layout.remove(third), refusal, "a target is not yet a copy");
     settle(&mut layout, &BTreeSet::new());
     assert_eq!(layout.remove(third), Ok(()));
@@ -392,7 +402,10 @@ fn a_repair_gives_a_server_only_as_many_replicas_as_fit_counting_those_on_their_
     let disks = disks(&layout, |id| if id == small { 250 } else { 1000 });
 
     for _ in 0..3 {
-        layout.plan(&everyone(&layout), &BTreeSet::new(), &disks);
+        layout.plan(&Observed {
+            disks: disks.clone(),
+            ..all_present(&layout)
+        });
         assert_eq!(shards_aimed_at(&layout, small), 2);
     }
 }
@@ -403,7 +416,10 @@ fn replicas_leave_a_crowded_disk_one_at_a_time_and_do_not_come_back() {
     let crowded = ServerId(3);
     for _ in 0..10 {
         let disks = disks(&layout, |id| if id == crowded { 530 } else { 1000 });
-        layout.plan(&everyone(&layout), &BTreeSet::new(), &disks);
+        layout.plan(&Observed {
+            disks: disks.clone(),
+            ..all_present(&layout)
+        });
         assert_any_majority_is_three_servers_in_two_sites(&layout);
         assert_eq!(shards_aimed_at(&layout, crowded), 4);
         layout

@@ -96,6 +96,8 @@ pub enum Request {
     },
     /// Sets how much each vehicle may save.
     SetQuota(directory::Quota),
+    /// Sets whether shards split by themselves, and for how much load.
+    SetAutosplit(directory::Autosplit),
     /// Its epoch is ignored. The URL may change, or go, only while the archive is paused.
     SetArchive(Option<directory::Archive>),
     /// Done once it is decided. Each shard then converts its history, as it would repair it.

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use directory::{DiskUsage, Layout, LogId, ServerId};
+use directory::{DiskUsage, Layout, LoadSample, LogId, ServerId};
 use keys::{ClockOffset, GroupTime, WallTime};
 use serde::{Deserialize, Serialize};
 use wire::{Epoch, SessionId, ShardId};
@@ -121,6 +121,8 @@ pub struct ServerStatus {
     pub time: Option<GroupTime>,
     /// `None` until it has been measured. The free space allows for the flushes that are yet to come.
     pub disk: Option<DiskUsage>,
+    /// Of the open shards that it leads.
+    pub loads: Vec<(ShardId, LoadSample)>,
 }
 
 /// A log as its leader sees it or, while it has none, as one of its replicas does.

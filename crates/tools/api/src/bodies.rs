@@ -4,8 +4,8 @@ use std::{collections::BTreeSet, num::NonZeroU64};
 
 use bytes::Bytes;
 use directory::{
-    Archive, Directory, Layout, LogId, Member, Quota, Recovery, Redundancy, ReplicaState,
-    Retention, ServerId, Signed, Site, Statements, UnsafeRecoveries,
+    Archive, Autosplit, Directory, Layout, LogId, Member, Quota, Recovery, Redundancy,
+    ReplicaState, Retention, ServerId, Signed, Site, Statements, UnsafeRecoveries,
 };
 use keys::{Schedule, SeriesSecret, WallTime};
 use serde::{Deserialize, Serialize};
@@ -162,6 +162,8 @@ pub struct PublicDirectory {
     pub retention: Option<Retention>,
     /// How much each vehicle may save.
     pub quota: Quota,
+    /// Whether shards split by themselves, and for how much load.
+    pub autosplit: Autosplit,
     /// `None` if all history stays on the servers' disks.
     pub archive: Option<Archive>,
     /// How history is protected against lost disks.
@@ -181,6 +183,7 @@ impl From<&Directory> for PublicDirectory {
             signed: directory.signed.clone(),
             retention: directory.retention,
             quota: directory.quota,
+            autosplit: directory.autosplit,
             archive: directory.archive.clone(),
             redundancy: directory.redundancy.scheme,
         }

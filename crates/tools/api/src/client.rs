@@ -400,6 +400,11 @@ impl Client {
         )
     }
 
+    /// Sets whether shards split by themselves, and for how much load.
+    pub fn set_autosplit(&self, settings: directory::Autosplit) -> Result<Progress, Error> {
+        self.call(self.request(Method::PUT, "autosplit").json(&settings))
+    }
+
     /// Sets how much each vehicle may save.
     pub fn set_archive(&self, archive: Option<&directory::Archive>) -> Result<Progress, Error> {
         self.call(self.request(Method::PUT, "archive").json(&archive))

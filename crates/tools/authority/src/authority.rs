@@ -329,6 +329,7 @@ fn first_directory(series: &SeriesSecret, layout: Layout, rekey_period_s: f64) -
         flush_bytes: Directory::USUAL_FLUSH_BYTES,
         retention: None,
         quota: Default::default(),
+        autosplit: Default::default(),
         archive: None,
         redundancy: Default::default(),
     }

@@ -1,22 +1,23 @@
 //! What each of an operator's changes does to the directory, and how to tell that it has taken effect.
 
-use directory::{Archive, Directory, LayoutError, LogId, Phase, RedundancySetting, Retention};
+use directory::{Archive, Directory, LogId, Phase, RedundancySetting, Retention};
 
-use crate::{Refusal, messages::Change};
+use super::leader::Leader;
+use crate::{Refusal, context::Context, messages::Change};
 
 /// Every change can be made twice.
-pub(super) fn apply(change: &Change, draft: &mut Directory) -> Result<(), Refusal> {
+pub(super) fn apply(change: &Change, leader: &mut Leader, cx: &Context) -> Result<(), Refusal> {
+    let draft = &mut leader.draft;
     match change {
         Change::Add { id, member, site } => draft.layout.add(*id, member.clone(), site.clone())?,
         Change::Drain(id) => draft.layout.drain(*id)?,
         Change::CancelDrain(id) => draft.layout.cancel_drain(*id)?,
         Change::Remove(id) => draft.layout.remove(*id)?,
         Change::Split(shard) => {
-            let (series, layout) = (draft.latest_series(), &mut draft.layout);
-            let parent = layout.placement(LogId::Shard(*shard));
-            let voters = layout.place_children(parent.ok_or(LayoutError::UnknownShard(*shard))?);
-            layout.begin_split(*shard, voters, series)?
+            let observed = leader.observe(cx);
+            leader.draft.layout.split(*shard, &observed)?
         }
+        Change::Autosplit(settings) => draft.autosplit = *settings,
         // Gossip brings these.
         Change::UnsafeRecovery(_) | Change::FreshRekey | Change::Credentials(_) => {}
         Change::Retain { age_s } if retained_s(draft) == *age_s => {}
@@ -83,6 +84,7 @@ pub(crate) fn outstanding(change: &Change, committed: &Directory) -> Vec<LogId> 
         Change::Retain { age_s } if retained_s(committed) == *age_s => Vec::new(),
         Change::Archive(archive) if has_archive(committed, archive.as_ref()) => Vec::new(),
         Change::Redundancy(scheme) if committed.redundancy.scheme == *scheme => Vec::new(),
+        Change::Autosplit(settings) if committed.autosplit == *settings => Vec::new(),
         Change::Quota(quota) if committed.quota == *quota => Vec::new(),
         Change::Credentials(list) if committed.signed.credentials.includes(list) => Vec::new(),
         // A fresh rekey is the shards' business once the requester's own directory has the new seeds.

@@ -5,7 +5,7 @@ use std::{
     time::Duration,
 };
 
-use directory::{Directory, DiskSpace, REPLICAS, ServerId};
+use directory::{Directory, DiskSpace, LoadHistory, Observed, REPLICAS, ServerId};
 use keys::GroupTime;
 use replication::Index;
 
@@ -34,6 +34,7 @@ pub(super) struct Leader {
     date: Option<Reading>,
     slow_cap: Cap,
     pub splits: Splits,
+    loads: LoadHistory,
     next_plan: Duration,
     /// What the last plan was made from: the draft's version, and who was present and away, and roughly
     /// how much space each had.
@@ -58,6 +59,7 @@ impl Leader {
             date: None,
             slow_cap: Cap::default(),
             splits: Splits::default(),
+            loads: LoadHistory::default(),
             // Time for everyone to check in, so that a replacement is chosen from all of them.
             next_plan: now + 2 * CHECK_IN_INTERVAL,
             planned_for: None,
@@ -72,6 +74,12 @@ impl Leader {
         now: Duration,
     ) -> Reply {
         let may_leave_routes = self.slow_cap.admits(from, &status, &committed.layout);
+        for (shard, sample) in &status.loads {
+            let placement = committed.layout.shards.get(shard).map(|it| &it.placement);
+            if placement.is_some_and(|it| it.holders.contains(&from)) {
+                self.loads.hear(*shard, sample, now);
+            }
+        }
         self.check_ins.insert(from, (now, status));
         Reply::CheckedIn {
             directory_version: committed.version,
@@ -86,7 +94,7 @@ impl Leader {
             return;
         }
         self.next_plan = cx.now + PLAN_INTERVAL;
-        self.plan(cx.replace_after, cx.now);
+        self.plan(cx);
         let present = self
             .check_ins
             .iter()
@@ -130,7 +138,8 @@ impl Leader {
         saved > REPLICAS / 2 || is_short && saved >= self.present(now).count().max(1)
     }
 
-    fn plan(&mut self, replace_after: Duration, now: Duration) {
+    pub fn observe(&self, cx: &Context) -> Observed {
+        let (now, replace_after) = (cx.now, cx.replace_after);
         let staying = self
             .present(now)
             .filter(|(_, status)| status.health != Health::Stopping);
@@ -145,21 +154,32 @@ impl Leader {
         if counted.intersection(&away).count() * 2 > counted.len() {
             away.clear();
         }
-        // Planning holds up this server's reports, for 10 ms in a group of 1,000.
-        let disks = || {
-            self.present(now)
-                .filter_map(|(id, status)| Some((id, status.disk.as_ref()?)))
-        };
-        let inputs = (
-            self.draft.version,
+        let disks = self.present(now);
+        let disks = disks.filter_map(|(id, status)| Some((id, status.disk.clone()?)));
+        Observed {
             present,
             away,
-            disks().map(|(_, disk)| roughly(disk.space)).collect(),
-        );
-        if self.planned_for.as_ref() != Some(&inputs) {
-            let disks = disks().map(|(id, disk)| (id, disk.clone())).collect();
-            self.draft.layout.plan(&inputs.1, &inputs.2, &disks);
-            self.planned_for = Some(inputs);
+            disks: disks.collect(),
+            loads: self.loads.loads(self.draft.autosplit, now),
+            autosplit: self.draft.autosplit,
+            series: self.draft.latest_series(),
+        }
+    }
+
+    /// Planning holds up this server's reports, for 10 ms in a group of 1,000, so it waits for something to change.
+    fn plan(&mut self, cx: &Context) {
+        let draft = &self.draft;
+        let has_new_loads = self.loads.tick(&draft.layout, draft.autosplit, cx.now);
+        let observed = self.observe(cx);
+        let inputs = Some((
+            draft.version,
+            observed.present.clone(),
+            observed.away.clone(),
+            Vec::from_iter(observed.disks.values().map(|disk| roughly(disk.space))),
+        ));
+        if has_new_loads || self.planned_for != inputs {
+            self.draft.layout.plan(&observed);
+            self.planned_for = inputs;
         }
     }
 

@@ -142,7 +142,7 @@ impl Control {
                 Reply::Done
             }
             Call::Change(change) => {
-                let made = changes::apply(&change, &mut leader.draft);
+                let made = changes::apply(&change, leader, cx);
                 Reply::Answer(made.map(|()| Answer::WaitingFor(outstanding(&change, committed))))
             }
             _ => return Ok(()),

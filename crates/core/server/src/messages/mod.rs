@@ -243,6 +243,7 @@ pub(crate) enum Change {
     Redundancy(directory::Redundancy),
     CancelDrain(ServerId),
     Split(ShardId),
+    Autosplit(directory::Autosplit),
 }
 
 #[derive(Serialize, Deserialize)]

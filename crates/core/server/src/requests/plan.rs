@@ -104,6 +104,7 @@ pub(super) fn plan(
                 directory.layout.unsafe_recoveries = directory.signed.unsafe_recoveries();
                 (directory.version, directory.retention, directory.quota) =
                     (version, None, Default::default());
+                directory.autosplit = Default::default();
                 // A thief may have named a store of their own. `status` asks for the real one.
                 directory.archive = None;
             })
@@ -119,6 +120,7 @@ pub(super) fn plan(
         Request::Retain { age_s } => to_control(Change::Retain { age_s }),
         Request::SetArchive(archive) => to_control(Change::Archive(archive)),
         Request::SetRedundancy(scheme) => to_control(Change::Redundancy(scheme)),
+        Request::SetAutosplit(settings) => to_control(Change::Autosplit(settings)),
         Request::SetQuota(quota) => to_control(Change::Quota(quota)),
         Request::Split { shard } => to_control(Change::Split(shard)),
         Request::Drain { id } => to_control(Change::Drain(id)),

@@ -98,6 +98,7 @@ impl Server {
             wall_clock,
             time: self.time(),
             disk: self.disk.clone(),
+            loads: self.shards().filter_map(|it| it.load(&self.cx)).collect(),
         }
     }
 

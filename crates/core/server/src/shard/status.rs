@@ -1,11 +1,13 @@
 //! What a shard's replica says of itself in `status`.
 
+use directory::LoadSample;
 use replication::Replica;
+use wire::ShardId;
 
 use super::{
     Shard, history,
     history_driver::history_view,
-    state::{self, Index},
+    state::{self, Index, Stage},
     write::epochs::Epochs,
 };
 use crate::{LogStatus, ShardEvidence, ShardStage, context::Context};
@@ -46,6 +48,14 @@ impl Shard {
             }
             None => ShardStage::Open,
         }
+    }
+
+    /// `None` unless it leads, and takes reports.
+    pub fn load(&self, cx: &Context) -> Option<(ShardId, LoadSample)> {
+        let is_open = matches!(self.state.stage, Stage::Open { .. });
+        let traffic = &self.leader.as_ref().filter(|_| is_open)?.traffic;
+        let home = cx.layout().placement(self.log())?.home;
+        Some((self.id, traffic.sample(home, cx.layout(), cx.now)?))
     }
 
     fn evidence(&self, view: &history::View<'_>) -> Option<ShardEvidence> {

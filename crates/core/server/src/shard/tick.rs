@@ -70,6 +70,8 @@ impl Shard {
             leader.command(Command::ResizeFlushes { extra_eighths }, &view);
         }
         leader.meter.tick(cx.directory().quota, cx.now);
+        let interval = cx.directory().autosplit.sample_interval();
+        leader.traffic.tick(interval, cx.now);
         // A directory from since the unsafe recovery shows any children, so a `Close` that was lost has been drafted again.
         if replica.is_short() && cx.directory().seeds.series() == cx.directory().latest_series() {
             leader.allow_for_loss(&view, cx);

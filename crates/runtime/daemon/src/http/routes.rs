@@ -123,6 +123,10 @@ pub fn routes() -> Vec<(&'static str, MethodRouter)> {
             "/v1/quota",
             put(async |api, Json(quota)| ask(api, Request::SetQuota(quota)).await),
         ),
+        (
+            "/v1/autosplit",
+            put(async |api, Json(settings)| ask(api, Request::SetAutosplit(settings)).await),
+        ),
         ("/v1/archive", put(set_archive)),
         ("/v1/archive/probe", post(probe_archive)),
         (

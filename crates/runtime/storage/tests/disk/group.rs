@@ -652,6 +652,7 @@ pub fn directory(version: u64) -> Directory {
         flush_bytes: Directory::USUAL_FLUSH_BYTES,
         retention: None,
         quota: Default::default(),
+        autosplit: Default::default(),
         archive: None,
         redundancy: Default::default(),
     }

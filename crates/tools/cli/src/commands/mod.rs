@@ -1,6 +1,7 @@
 //! One file for each command, or small family of them. `--help` lists them in this order.
 
 mod archive;
+mod autosplit;
 mod bootstrap;
 mod compact;
 mod completions;
@@ -56,6 +57,7 @@ pub enum Command {
     Compact(compact::Compact),
     Archive(archive::Archive),
     Quota(quota::Quota),
+    Autosplit(autosplit::Autosplit),
     Init(init::Init),
     Server(serve::Server),
     Bootstrap(bootstrap::Bootstrap),
@@ -92,6 +94,7 @@ impl Command {
             Self::Compact(command) => command.run(paths),
             Self::Archive(command) => command.run(paths),
             Self::Quota(command) => command.run(paths),
+            Self::Autosplit(command) => command.run(paths),
             Self::Flap(command) => command.run(paths),
             Self::Status(command) => return command.run(paths),
             Self::SafeTo(command) => return command.run(paths),

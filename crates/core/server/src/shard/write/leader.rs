@@ -23,6 +23,7 @@ use super::{
     probes::Probes,
     refusals::Refusals,
     reorder::{Held, Reorder},
+    traffic::Traffic,
 };
 use crate::{
     Counters, ProbeRefusal, Refusal,
@@ -58,6 +59,7 @@ pub(crate) struct Leader {
     reorder: Reorder,
     pub refusals: Refusals,
     pub meter: Meter,
+    pub traffic: Traffic,
     pub probes: Probes,
     draft: Draft,
     /// The length of the draft, if it began with a probe.
@@ -103,6 +105,7 @@ impl Leader {
             grace: Grace::default(),
             reorder: Reorder::default(),
             refusals: Refusals::default(),
+            traffic: Traffic::new(cx.now),
             meter: Meter::new(cx.directory().quota),
             draft: Draft::after(state.time, state.calendar.offset()),
             lone_probe_bytes: None,
@@ -249,6 +252,7 @@ impl Leader {
     pub fn open(&mut self, handover: Handover, view: &LeaderView<'_>) {
         self.draft
             .continue_from(handover.time, handover.calendar.offset());
+        self.traffic = Traffic::new(view.now);
         self.command(Command::Open(Box::new(handover)), view);
     }
 
@@ -399,6 +403,7 @@ impl Leader {
                 Err(refusal) => refusals.push((forwarded.id(), refusal)),
             }
         }
+        self.traffic.credit(requester.origin.server);
         if mem::take(&mut self.saw_stop_and_wait) {
             load.saw_stop_and_wait_at = Some(cx.now);
         }
@@ -539,6 +544,11 @@ impl Leader {
             session.position = reports.fold(session.position, wire::Position::after);
             self.saw_stop_and_wait |= view.time <= session.heard_by();
             self.meter.charge(id, reports, view.now);
+            if let Stage::Open { bucket, .. } = self.stage
+                && class != Class::Backlog
+            {
+                self.traffic.count(bucket.half_of(id), new);
+            }
             self.admission
                 .charge(view.headroom.rank(class), reports.0.len(), view.now);
             let via = requester.origin.server;

@@ -11,6 +11,7 @@ mod meter;
 mod probes;
 mod refusals;
 mod reorder;
+mod traffic;
 
 use wire::SessionId;
 

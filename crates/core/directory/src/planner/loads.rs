@@ -1,0 +1,212 @@
+//! Turns what shards' leaders say each second into what has been true for a while.
+//!
+//! A split is for ever and a move copies history, so neither may follow a surge or a lull. A rate is therefore kept
+//! as the least and the most that it has been in the last window. The planner acts only if the busy side at its
+//! least is clearly above the other at its most. That also makes it harmless that leaders measure at different times.
+//!
+//! All of this is in the control leader's memory. The next leader waits for a window of its own.
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    ops::{AddAssign, SubAssign},
+    time::Duration,
+};
+
+use serde::{Deserialize, Serialize};
+use wire::ShardId;
+
+use crate::{Autosplit, Layout, Phase, SiteId};
+
+/// Routes can stay wrong for minutes, and a new home means copying up to five replicas.
+const WINDOWS_TO_CHANGE_HOME: u32 = 10;
+/// A leader checks in each second, if it and a majority of its shard are working.
+const CURRENT_WITHIN: Duration = Duration::from_secs(4);
+/// A child inherits its parent's rates, but must see for itself whether its own halves share them.
+const OWN_SAMPLES_TO_SPLIT: u32 = 2;
+/// After each split that is dropped the wait doubles, from one window to 64.
+const MAX_DOUBLINGS: u32 = 6;
+
+/// What a shard's leader has saved in the last few seconds, backlogs aside.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LoadSample {
+    /// From each half of its bucket.
+    pub reports_per_min: [u32; 2],
+    /// The sites that received at least half as many of them as any other did.
+    pub sites: Vec<SiteId>,
+    /// Its home received under a quarter as many as some other site.
+    pub has_left_home: bool,
+}
+
+/// The least and the most that something has been in the last window, in reports a minute.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Rate {
+    pub least: u64,
+    pub most: u64,
+}
+
+/// What the planner knows of a shard's load.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct ShardLoad {
+    pub rate: Rate,
+    /// It has been watched for a whole window, its leader is working, and no split of it has just failed.
+    pub may_split: bool,
+    /// Each child would get at least a quarter of its reports. One hot vehicle cannot be divided.
+    pub is_divisible: bool,
+    /// Like a [`LoadSample`]'s, but only what has held for a long time.
+    pub sites: Vec<SiteId>,
+    pub has_left_home: bool,
+}
+
+#[derive(Default)]
+pub struct LoadHistory {
+    shards: BTreeMap<ShardId, Watched>,
+    next_sample: Duration,
+}
+
+#[derive(Clone, Default)]
+struct Watched {
+    latest: LoadSample,
+    heard_at: Option<Duration>,
+    rates: VecDeque<u64>,
+    own_samples: u32,
+    sites_since: BTreeMap<SiteId, Duration>,
+    left_home_since: Option<Duration>,
+    is_splitting: bool,
+    splits_dropped: u32,
+    split_again_at: Duration,
+}
+
+impl LoadHistory {
+    pub fn hear(&mut self, shard: ShardId, sample: &LoadSample, now: Duration) {
+        let watched = self.shards.entry(shard).or_default();
+        (watched.latest, watched.heard_at) = (sample.clone(), Some(now));
+    }
+
+    /// Call it about once a second, and before planning. Returns whether it took new samples.
+    pub fn tick(&mut self, layout: &Layout, settings: Autosplit, now: Duration) -> bool {
+        self.follow_splits(layout, settings, now);
+        let is_due = now >= self.next_sample;
+        if is_due {
+            self.next_sample = now + settings.sample_interval();
+            let current = self.shards.values_mut().filter(|it| it.is_current(now));
+            current.for_each(|it| it.take_sample(now));
+        }
+        is_due
+    }
+
+    fn follow_splits(&mut self, layout: &Layout, settings: Autosplit, now: Duration) {
+        for (&id, shard) in &layout.shards {
+            let Some(watched) = self.shards.get_mut(&id) else {
+                continue;
+            };
+            if watched.is_splitting && shard.children.is_none() {
+                let windows = 1 << watched.splits_dropped.min(MAX_DOUBLINGS);
+                watched.split_again_at = now + settings.window() * windows;
+                watched.splits_dropped += 1;
+            }
+            watched.is_splitting = shard.children.is_some();
+            let heirs = shard.children.map(|ids| (ids, watched.halves()));
+            for (id, heir) in heirs
+                .into_iter()
+                .flat_map(|(ids, it)| ids.into_iter().zip(it))
+            {
+                self.shards.entry(id).or_insert(heir);
+            }
+        }
+        self.shards
+            .retain(|&id, _| layout.phase(id).is_some_and(|it| it != Phase::Closed));
+    }
+
+    pub fn loads(&self, settings: Autosplit, now: Duration) -> BTreeMap<ShardId, ShardLoad> {
+        let load = |(&id, watched): (_, &Watched)| (id, watched.load(settings, now));
+        self.shards.iter().map(load).collect()
+    }
+}
+
+impl Watched {
+    fn is_current(&self, now: Duration) -> bool {
+        self.heard_at.is_some_and(|at| now < at + CURRENT_WITHIN)
+    }
+
+    fn latest_rate(&self) -> u64 {
+        self.latest.reports_per_min.map(u64::from).iter().sum()
+    }
+
+    fn has_a_whole_window(&self) -> bool {
+        self.rates.len() > Autosplit::SAMPLES_IN_A_WINDOW as usize
+    }
+
+    fn take_sample(&mut self, now: Duration) {
+        if self.has_a_whole_window() {
+            self.rates.pop_front();
+        }
+        self.rates.push_back(self.latest_rate());
+        self.own_samples = self.own_samples.saturating_add(1);
+        let since = |&site| (site, self.sites_since.get(&site).copied().unwrap_or(now));
+        self.sites_since = self.latest.sites.iter().map(since).collect();
+        self.left_home_since =
+            Some(self.left_home_since.unwrap_or(now)).filter(|_| self.latest.has_left_home);
+    }
+
+    /// What its children would have shown, had they been there.
+    fn halves(&self) -> [Self; 2] {
+        let whole = self.latest_rate() as f64;
+        self.latest.reports_per_min.map(|half| {
+            let share = (f64::from(half) + 1.0) / (whole + 2.0);
+            let rates = self.rates.iter().map(|&it| (it as f64 * share) as u64);
+            Self {
+                latest: LoadSample {
+                    reports_per_min: [half / 2; 2],
+                    ..LoadSample::default()
+                },
+                rates: rates.collect(),
+                sites_since: self.sites_since.clone(),
+                ..Self::default()
+            }
+        })
+    }
+
+    fn load(&self, settings: Autosplit, now: Duration) -> ShardLoad {
+        let rates = || self.rates.iter().copied().chain([self.latest_rate()]);
+        let least = rates().min().filter(|_| self.has_a_whole_window());
+        let has_lasted = |since| now >= since + settings.window() * WINDOWS_TO_CHANGE_HOME;
+        let sites = self.sites_since.iter().filter(|(_, it)| has_lasted(**it));
+        let halves = self.latest.reports_per_min.map(u64::from);
+        ShardLoad {
+            rate: Rate {
+                least: least.unwrap_or(0),
+                most: rates().max().unwrap_or(0),
+            },
+            may_split: self.has_a_whole_window()
+                && self.own_samples >= OWN_SAMPLES_TO_SPLIT
+                && self.is_current(now)
+                && now >= self.split_again_at,
+            is_divisible: halves.iter().all(|half| 4 * half >= self.latest_rate()),
+            sites: sites.map(|(&site, _)| site).collect(),
+            has_left_home: self.left_home_since.is_some_and(has_lasted),
+        }
+    }
+}
+
+impl Rate {
+    pub(super) fn map(self, f: impl Fn(u64) -> u64) -> Self {
+        Self {
+            least: f(self.least),
+            most: f(self.most),
+        }
+    }
+}
+
+impl AddAssign for Rate {
+    fn add_assign(&mut self, other: Self) {
+        self.least += other.least;
+        self.most += other.most;
+    }
+}
+
+impl SubAssign for Rate {
+    fn sub_assign(&mut self, other: Self) {
+        self.least -= other.least;
+        self.most -= other.most;
+    }
+}

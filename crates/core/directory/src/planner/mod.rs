@@ -1,0 +1,294 @@
+//! Decides which replicas move and which shards split. It is a function of the layout and of what has been observed.
+//!
+//! Where a shard lives is settled in two steps. Its home is a site that its vehicles reach, and its replicas are in
+//! the sites nearest to that. Load chooses only among homes that are equally near, and among the servers of one site.
+//!
+//! The planner only names targets. A log reaches its target in one joint change, so each membership
+//! that it ever has is some target, and no target has more than two servers in a site.
+
+mod loads;
+mod moves;
+mod splits;
+
+use std::{
+    cmp::Reverse,
+    collections::{BTreeMap, BTreeSet},
+};
+
+use wire::ShardId;
+
+pub use self::loads::{LoadHistory, LoadSample, Rate, ShardLoad};
+use crate::{
+    Autosplit, DiskSpace, DiskUsage, Layout, LogId, MAX_PER_SITE, Phase, Placement, REPLICAS,
+    ServerId, SiteId,
+};
+
+/// A leader judges each report, sends it four times and answers for it. A follower only writes it.
+pub const LEADER_WEIGHT: u64 = 3;
+
+type Target = [ServerId; REPLICAS];
+
+/// All that the planner goes by, besides the layout.
+#[derive(Clone, Debug, Default)]
+pub struct Observed {
+    /// These servers can take replicas now.
+    pub present: BTreeSet<ServerId>,
+    /// These have been silent for long enough to be replaced. Those in neither set are left as they are.
+    pub away: BTreeSet<ServerId>,
+    /// A server that is not here is taken to have room.
+    pub disks: BTreeMap<ServerId, DiskUsage>,
+    /// A shard that is not here is taken to be idle.
+    pub loads: BTreeMap<ShardId, ShardLoad>,
+    pub autosplit: Autosplit,
+    /// The directory's latest, from which children take their ids.
+    pub series: u16,
+}
+
+impl Layout {
+    /// Begins splits, and gives logs better targets. Splits come first, since they copy nothing.
+    pub fn plan(&mut self, observed: &Observed) {
+        let mut planner = Planner::new(self, observed);
+        let (splits, moves) = (planner.plan_splits(), planner.plan_moves());
+        for (parent, children) in splits {
+            // A prefix that has run out of ids keeps the shards that it has.
+            _ = self.begin_planned_split(parent, children, observed.series);
+        }
+        for (log, Place { home, target }) in moves {
+            let placement = self.placement_mut(log).expect("it was listed");
+            placement.home = home;
+            placement.set_target(target);
+        }
+    }
+}
+
+#[derive(Clone, Copy, PartialEq)]
+struct Place {
+    home: SiteId,
+    target: Target,
+}
+
+impl From<&Placement> for Place {
+    fn from(&Placement { home, target, .. }: &Placement) -> Self {
+        Self { home, target }
+    }
+}
+
+/// What a server, or the servers of a site, will have once all that has been planned is done.
+#[derive(Clone, Copy, Default)]
+struct Tally {
+    /// For a server, what its replicas weigh. For a site, the reports of the shards whose home it is.
+    load: Rate,
+    open_replicas: usize,
+}
+
+struct Planner<'a> {
+    layout: &'a Layout,
+    observed: &'a Observed,
+    /// The servers that may take replicas, by site.
+    takers: BTreeMap<SiteId, Vec<ServerId>>,
+    /// Those sites, nearest to each site first. Sorting them for each slot would stall a large group's loop.
+    nearest: BTreeMap<SiteId, Vec<SiteId>>,
+    /// The reports of each shard that takes any, or soon will. A parent's go to its children as soon as they
+    /// are listed. It then weighs only what its history does, like the control group.
+    rates: BTreeMap<LogId, Rate>,
+    /// All of them at their most, divided among the takers.
+    fair_share: u64,
+    servers: BTreeMap<ServerId, Tally>,
+    sites: BTreeMap<SiteId, Tally>,
+    /// Servers involved in a move. Repair is urgent, but a mere improvement waits for them.
+    busy: BTreeSet<ServerId>,
+    /// What a replica of each log takes: the most that any server holds of it.
+    log_bytes: BTreeMap<LogId, u64>,
+    /// What each server has yet to copy, for the moves that are under way.
+    incoming_bytes: BTreeMap<ServerId, u64>,
+}
+
+impl<'a> Planner<'a> {
+    fn new(layout: &'a Layout, observed: &'a Observed) -> Self {
+        let mut takers = BTreeMap::<_, Vec<_>>::new();
+        for (id, member) in layout
+            .servers()
+            .filter(|(id, member)| observed.present.contains(id) && !member.draining)
+        {
+            takers.entry(member.site).or_default().push(id);
+        }
+        let nearest_to = |&home: &SiteId| {
+            let mut sites = Vec::from_iter(takers.keys().copied());
+            sites.sort_by_cached_key(|&site| layout.remoteness(home, site));
+            (home, sites)
+        };
+        let nearest = layout.sites.keys().map(nearest_to).collect();
+        let mut log_bytes = BTreeMap::<_, u64>::new();
+        for (&log, &bytes) in observed.disks.values().flat_map(|it| &it.replica_bytes) {
+            log_bytes
+                .entry(log)
+                .and_modify(|most| *most = bytes.max(*most))
+                .or_insert(bytes);
+        }
+        let mut planner = Self {
+            layout,
+            observed,
+            takers,
+            nearest,
+            rates: BTreeMap::new(),
+            fair_share: 0,
+            servers: BTreeMap::from_iter(layout.members.keys().map(|&id| (id, Tally::default()))),
+            sites: BTreeMap::from_iter(layout.sites.keys().map(|&id| (id, Tally::default()))),
+            busy: BTreeSet::new(),
+            log_bytes,
+            incoming_bytes: BTreeMap::new(),
+        };
+        for (&id, shard) in layout.shards.iter().filter(|(_, it)| it.children.is_none()) {
+            let rate = observed
+                .loads
+                .get(&id)
+                .map(|it| it.rate)
+                .unwrap_or_default();
+            planner.rates.insert(LogId::Shard(id), rate);
+            planner.add((&shard.placement).into(), rate);
+        }
+        let total: u64 = planner.rates.values().map(|it| it.most).sum();
+        planner.fair_share = total / planner.takers.values().flatten().count().max(1) as u64;
+        for (log, placement) in layout.placements().filter(|(_, it)| it.is_moving()) {
+            planner.busy.extend(&placement.holders);
+            for id in placement.target {
+                planner.expect_copy(log, id);
+            }
+        }
+        planner
+    }
+
+    /// Of the replica in `slot`, for a shard with this rate.
+    fn weight(&self, rate: Rate, slot: usize) -> Rate {
+        let times = if slot == 0 { LEADER_WEIGHT } else { 1 };
+        rate.map(|it| times * it + self.observed.autosplit.min_reports_per_min())
+    }
+
+    fn add(&mut self, place: Place, rate: Rate) {
+        self.tally(place, rate, |tally, load, replicas| {
+            tally.load += load;
+            tally.open_replicas += replicas;
+        });
+    }
+
+    fn subtract(&mut self, place: Place, rate: Rate) {
+        self.tally(place, rate, |tally, load, replicas| {
+            tally.load -= load;
+            tally.open_replicas -= replicas;
+        });
+    }
+
+    fn tally(&mut self, place: Place, rate: Rate, change: impl Fn(&mut Tally, Rate, usize)) {
+        change(self.sites.entry(place.home).or_default(), rate, 0);
+        for (slot, id) in place.target.into_iter().enumerate() {
+            let (weight, site) = (self.weight(rate, slot), self.site(id));
+            change(self.servers.entry(id).or_default(), weight, 1);
+            change(self.sites.entry(site).or_default(), Rate::default(), 1);
+        }
+    }
+
+    /// The best server to join `others`, among those that the replica `fits` on: in a site of its own if it can be,
+    /// then in the nearest, and then the one with the least `cost`.
+    fn best_beside<Cost: Ord>(
+        &self,
+        home: SiteId,
+        others: &[ServerId],
+        fits: impl Fn(ServerId) -> bool,
+        cost: impl Fn(ServerId) -> Cost,
+    ) -> Option<ServerId> {
+        (0..MAX_PER_SITE).find_map(|sharing| {
+            let sites = self.nearest[&home].iter();
+            let mut sites = sites.filter(|&&site| self.sharing(others, site) == sharing);
+            sites.find_map(|site| {
+                let takers = self.takers[site].iter().copied();
+                let free = takers.filter(|id| !others.contains(id) && fits(*id));
+                free.min_by_key(|id| cost(*id))
+            })
+        })
+    }
+
+    /// A replica that takes reports goes where there is least work, and any other where there is most room.
+    fn cost(&self, log: LogId, id: ServerId) -> (Reverse<Option<u64>>, u64) {
+        let is_closed = log != LogId::Control && !self.rates.contains_key(&log);
+        let space = is_closed.then(|| self.space_with(log, id)).flatten();
+        (
+            Reverse(space.map(|it| it.free_bytes)),
+            self.servers[&id].load.most,
+        )
+    }
+
+    /// A better home for a shard with this rate, among the sites that its vehicles have long been reaching.
+    /// The shard must be counted at `home` already.
+    fn better_home(&self, home: SiteId, rate: Rate, load: &ShardLoad) -> Option<SiteId> {
+        if load.rate.least < self.observed.autosplit.min_reports_per_min() {
+            return None;
+        }
+        let sites = load.sites.iter().copied();
+        let (would_lead, site) = sites
+            .filter(|site| *site != home && self.nearest[&home].contains(site))
+            .map(|site| {
+                let led = self.sites[&site].load.most + rate.most;
+                (led / self.takers_in(site), site)
+            })
+            .min()?;
+        let leads = self.sites[&home].load.least / self.takers_in(home).max(1);
+        (load.has_left_home || 4 * leads > 5 * would_lead.max(self.fair_share)).then_some(site)
+    }
+
+    fn takers_in(&self, site: SiteId) -> u64 {
+        self.takers.get(&site).map_or(0, Vec::len) as u64
+    }
+
+    fn is_taker(&self, id: ServerId) -> bool {
+        let here = self.takers.get(&self.site(id));
+        here.is_some_and(|here| here.binary_search(&id).is_ok())
+    }
+
+    /// Whether it is closing to its children, or opening from its parent.
+    fn is_splitting(&self, id: ShardId) -> bool {
+        let shard = &self.layout.shards[&id];
+        shard.phase < Phase::Open || shard.phase == Phase::Open && shard.children.is_some()
+    }
+
+    fn bytes_of(&self, log: LogId) -> u64 {
+        self.log_bytes.get(&log).copied().unwrap_or(0)
+    }
+
+    fn bytes_to_copy(&self, log: LogId, to: ServerId) -> u64 {
+        let disk = self.observed.disks.get(&to);
+        let held = disk.and_then(|disk| disk.replica_bytes.get(&log));
+        self.bytes_of(log) - held.copied().unwrap_or(0)
+    }
+
+    fn expect_copy(&mut self, log: LogId, to: ServerId) {
+        *self.incoming_bytes.entry(to).or_default() += self.bytes_to_copy(log, to);
+    }
+
+    fn space(&self, id: ServerId) -> Option<DiskSpace> {
+        Some(self.observed.disks.get(&id)?.space)
+    }
+
+    /// The space that server `to` would have with a replica of `log`, and all that it is copying already.
+    fn space_with(&self, log: LogId, to: ServerId) -> Option<DiskSpace> {
+        let incoming = self.incoming_bytes.get(&to).copied().unwrap_or(0);
+        Some(
+            self.space(to)?
+                .after(incoming + self.bytes_to_copy(log, to)),
+        )
+    }
+
+    /// How many of `servers` are in `site`.
+    fn sharing(&self, servers: &[ServerId], site: SiteId) -> usize {
+        servers.iter().filter(|&&id| self.site(id) == site).count()
+    }
+
+    /// The first of a target leads, and should be where the vehicles are.
+    fn nearest_first(&self, home: SiteId, mut target: Target) -> Place {
+        target.sort_by_key(|&id| self.layout.remoteness(home, self.site(id)));
+        Place { home, target }
+    }
+
+    fn site(&self, id: ServerId) -> SiteId {
+        self.layout.members[&id].site
+    }
+}

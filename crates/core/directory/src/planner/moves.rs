@@ -1,0 +1,177 @@
+//! Which replicas move: off servers that are gone, leaving or full, then off crowded disks, then towards their
+//! vehicles and an even spread. A replica moves only to a disk that can spare the room for it.
+
+use std::cmp::Reverse;
+
+use super::{Place, Planner, Target};
+use crate::{DiskLevel, DiskSpace, LogId, Placement, REPLICAS, ServerId, SiteId};
+
+impl Planner<'_> {
+    pub(super) fn plan_moves(&mut self) -> Vec<(LogId, Place)> {
+        let mut moves = Vec::new();
+        // The largest go first, while there is most room for them, and relieve a crowded disk soonest.
+        let mut placements = Vec::from_iter(self.layout.lasting_placements());
+        placements.sort_by_key(|(log, _)| Reverse(self.bytes_of(*log)));
+        for (log, placement) in placements {
+            let from = Place::from(placement);
+            if let Some(to) = self
+                .repair(log, placement)
+                .or_else(|| self.take_back(log, placement))
+                .or_else(|| self.improve(log, from))
+            {
+                self.note_move(log, from, to);
+                moves.push((log, to));
+            }
+        }
+        moves
+    }
+
+    /// Replaces every unfit server for which there is a replacement.
+    fn repair(&self, log: LogId, placement: &Placement) -> Option<Place> {
+        let mut place = Place::from(placement);
+        for slot in 0..REPLICAS {
+            let id = place.target[slot];
+            if self.layout.removed.contains(&id)
+                || self.layout.members[&id].draining
+                || self.observed.away.contains(&id)
+                || self
+                    .space(id)
+                    .is_some_and(|it| it.level() == DiskLevel::Full)
+                || placement.is_moving() && self.cannot_finish_copy(log, id)
+            {
+                let fits = |to| self.space_with(log, to).is_none_or(DiskSpace::has_headroom);
+                place.target[slot] = self.best_for(log, place, slot, fits).unwrap_or(id);
+            }
+        }
+        (place.target != placement.target).then(|| self.nearest_first(place.home, place.target))
+    }
+
+    /// Keeps a replica on a server that has come back while it was being replaced, if it would otherwise be deleted
+    /// there and later copied back. No move that was made for the better can be undone by this.
+    fn take_back(&self, log: LogId, placement: &Placement) -> Option<Place> {
+        let place = Place::from(placement);
+        let leaving = placement.holders.iter().copied();
+        let mut leaving = leaving.filter(|id| !place.target.contains(id) && self.is_taker(*id));
+        leaving.find_map(|back| {
+            self.space_with(log, back)
+                .is_none_or(|space| !space.is_crowded())
+                .then_some(())?;
+            // The stand-in is the worst placed of them, or else the one that has the least of the history.
+            let slots = (0..REPLICAS).filter(|&slot| self.is_better(log, place, slot, back));
+            let slot = slots.max_by_key(|&slot| {
+                let id = place.target[slot];
+                (self.site_cost(place, slot, id), self.bytes_to_copy(log, id))
+            })?;
+            Some(self.replacing(place, slot, back))
+        })
+    }
+
+    /// Follows the shard's vehicles, or moves one replica off a crowded disk or to a better server.
+    fn improve(&self, log: LogId, place: Place) -> Option<Place> {
+        let is_free = |id: &ServerId| !self.busy.contains(id) && self.is_taker(*id);
+        if !place.target.iter().all(is_free)
+            || matches!(log, LogId::Shard(id) if self.is_splitting(id))
+        {
+            return None;
+        } else if let Some(home) = self.new_home(log, place.home) {
+            // The replicas follow one at a time, as they do to any nearer site.
+            return Some(self.nearest_first(home, place.target));
+        }
+        (0..REPLICAS).rev().find_map(|slot| {
+            let is_crowded = self
+                .space(place.target[slot])
+                .is_some_and(DiskSpace::is_crowded);
+            let stays_roomy = |to| self.space_with(log, to).is_none_or(DiskSpace::is_roomy);
+            let relief = (is_crowded && self.bytes_of(log) > 0)
+                .then(|| self.best_for(log, place, slot, stays_roomy))
+                .flatten();
+            // Nothing may move to a disk from which it would only be moved off again.
+            let fits = |to| {
+                self.space_with(log, to)
+                    .is_none_or(|space| !space.is_crowded() || is_crowded && space.has_headroom())
+            };
+            let to = relief.or_else(|| {
+                self.best_for(log, place, slot, fits)
+                    .filter(|&to| self.is_better(log, place, slot, to))
+            })?;
+            (!self.busy.contains(&to)).then(|| self.replacing(place, slot, to))
+        })
+    }
+
+    /// A root's home is where its vehicles enrol, so it stays. It follows them by splitting.
+    fn new_home(&self, log: LogId, home: SiteId) -> Option<SiteId> {
+        match log {
+            LogId::Shard(id) if !id.is_root() => {
+                self.better_home(home, *self.rates.get(&log)?, self.observed.loads.get(&id)?)
+            }
+            _ => None,
+        }
+    }
+
+    /// Whether `to` is in a better site than the server in `slot`, or in the same one and clearly less busy.
+    ///
+    /// The gap must be half as much again as the replica weighs, so a move can never make its own reverse look good.
+    /// It must also be a sixth of the busier server's load, or light replicas would chase every drift of heavy ones.
+    fn is_better(&self, log: LogId, place: Place, slot: usize, to: ServerId) -> bool {
+        let from = place.target[slot];
+        if self.site(from) != self.site(to) {
+            return self.site_cost(place, slot, to) < self.site_cost(place, slot, from);
+        }
+        self.rates.get(&log).is_some_and(|&rate| {
+            let busier = self.servers[&from].load.least;
+            let gap = busier.saturating_sub(self.servers[&to].load.most);
+            2 * gap >= 3 * self.weight(rate, slot).least && 6 * gap >= busier
+        })
+    }
+
+    /// The best server for `slot` that is not in the target yet.
+    fn best_for(
+        &self,
+        log: LogId,
+        place: Place,
+        slot: usize,
+        fits: impl Fn(ServerId) -> bool,
+    ) -> Option<ServerId> {
+        self.best_beside(
+            place.home,
+            &others(place.target, slot),
+            |id| id != place.target[slot] && fits(id),
+            |id| self.cost(log, id),
+        )
+    }
+
+    /// Of having `id` in `slot`. A site of its own matters more to a replica than a near one.
+    fn site_cost(&self, place: Place, slot: usize, id: ServerId) -> (usize, u64) {
+        (
+            self.sharing(&others(place.target, slot), self.site(id)),
+            self.layout.remoteness(place.home, self.site(id)),
+        )
+    }
+
+    /// A shard may have grown since its target was chosen, and the move would then never end.
+    fn cannot_finish_copy(&self, log: LogId, to: ServerId) -> bool {
+        let bytes = self.bytes_to_copy(log, to);
+        self.space(to)
+            .is_some_and(|space| !space.after(bytes).has_headroom())
+    }
+
+    fn replacing(&self, mut place: Place, slot: usize, with: ServerId) -> Place {
+        place.target[slot] = with;
+        self.nearest_first(place.home, place.target)
+    }
+
+    fn note_move(&mut self, log: LogId, from: Place, to: Place) {
+        self.busy.extend(from.target.into_iter().chain(to.target));
+        for id in to.target.into_iter().filter(|id| !from.target.contains(id)) {
+            self.expect_copy(log, id);
+        }
+        if let Some(&rate) = self.rates.get(&log) {
+            self.subtract(from, rate);
+            self.add(to, rate);
+        }
+    }
+}
+
+fn others(target: Target, slot: usize) -> [ServerId; REPLICAS - 1] {
+    std::array::from_fn(|nth| target[nth + usize::from(nth >= slot)])
+}

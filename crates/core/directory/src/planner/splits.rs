@@ -1,0 +1,140 @@
+//! Which shards split, and where their children go.
+//!
+//! Shards never merge, and each split is a pause. So a shard splits only if that lets another server share its work:
+//! when it takes far more than a server near its vehicles would, or when a site has more servers than replicas.
+
+use std::cmp::Reverse;
+
+use wire::ShardId;
+
+use super::{Observed, Place, Planner, ShardLoad};
+use crate::{Layout, LayoutError, LogId, Phase, REPLICAS, ServerId, SiteId};
+
+/// A shard is hot at 7/4 of its share. That is under 2, so that a site's second server is enough to split its one shard,
+/// and over 3/2, so that two shards do for three servers. Followers fill the gaps between leaders.
+const HOT_QUARTERS: u64 = 7;
+/// Hot spots that come and go could otherwise split every shard in turn, for ever.
+const MAX_OPEN_SHARDS_A_SERVER: usize = 4;
+/// One split at a time, and one more for each this many servers.
+const SERVERS_A_SPLIT: usize = 8;
+
+impl Layout {
+    /// Lists two children of `parent` on the best servers for them, whatever its load, unless it has children already.
+    /// If too few servers are fit, they are listed on its own.
+    pub fn split(&mut self, parent: ShardId, observed: &Observed) -> Result<(), LayoutError> {
+        let placement = self.placement(LogId::Shard(parent));
+        let place = Place::from(placement.ok_or(LayoutError::UnknownShard(parent))?);
+        let children = Planner::new(self, observed).place_children(parent);
+        self.begin_planned_split(parent, children.unwrap_or([place; 2]), observed.series)
+    }
+
+    pub(super) fn begin_planned_split(
+        &mut self,
+        parent: ShardId,
+        places: [Place; 2],
+        series: u16,
+    ) -> Result<(), LayoutError> {
+        if self.shards[&parent].children.is_none() {
+            self.begin_split(parent, places.map(|it| it.target), series)?;
+            let children = self.shards[&parent].children.into_iter().flatten();
+            for (id, place) in children.zip(places) {
+                let child = self.placement_mut(LogId::Shard(id));
+                child.expect("it has just been listed").home = place.home;
+            }
+        }
+        Ok(())
+    }
+}
+
+impl Planner<'_> {
+    pub(super) fn plan_splits(&mut self) -> Vec<(ShardId, [Place; 2])> {
+        let (layout, observed) = (self.layout, self.observed);
+        let takers = self.takers.values().flatten().count();
+        let unopened = layout.shards.values().filter(|it| it.phase < Phase::Open);
+        let room = (1 + takers / SERVERS_A_SPLIT)
+            .saturating_sub(unopened.count().div_ceil(2))
+            .min((MAX_OPEN_SHARDS_A_SERVER * takers).saturating_sub(self.rates.len()));
+        let loads = observed.loads.iter().filter(|_| observed.autosplit.enabled);
+        let mut candidates = Vec::from_iter(loads.filter(|(id, it)| self.may_split(**id, it)));
+        // Among idle shards, the largest bucket has the most vehicles to come.
+        candidates.sort_by_key(|(id, it)| (Reverse(it.rate.least), layout.shards[id].bucket.depth));
+        let splits = candidates.into_iter().filter_map(|(&id, load)| {
+            self.should_split(id, load).then_some(())?;
+            Some((id, self.place_children(id)?))
+        });
+        splits.take(room).collect()
+    }
+
+    /// Overload does not hold a split back, since a split may be its cure. Only missing replicas do.
+    fn may_split(&self, id: ShardId, load: &ShardLoad) -> bool {
+        load.may_split
+            && self.layout.shards.get(&id).is_some_and(|shard| {
+                shard.phase == Phase::Open
+                    && shard.children.is_none()
+                    && shard.placement.target.iter().all(|id| self.is_taker(*id))
+            })
+    }
+
+    fn should_split(&self, id: ShardId, load: &ShardLoad) -> bool {
+        let Place { home, target } = (&self.layout.shards[&id].placement).into();
+        let has_too_few_replicas = |server: ServerId| {
+            let site = self.site(server);
+            (self.sites[&site].open_replicas as u64) < self.takers_in(site)
+        };
+        load.is_divisible && self.is_hot(home, load)
+            || target.into_iter().any(has_too_few_replicas)
+            || id.is_root() && self.better_home(home, load.rate, load).is_some()
+    }
+
+    /// A busy site's shards are not hot if it has no other server to lead their children. A server that is down
+    /// raises both shares, and so can only put a split off.
+    fn is_hot(&self, home: SiteId, load: &ShardLoad) -> bool {
+        let others = load.sites.iter().copied();
+        let others = others.filter(|site| *site != home && self.nearest[&home].contains(site));
+        let (led, servers) = others.chain([home]).fold((0, 0), |(led, servers), site| {
+            (
+                led + self.sites[&site].load.most,
+                servers + self.takers_in(site),
+            )
+        });
+        let share = self.fair_share.max(led / servers.max(1));
+        load.rate.least >= self.observed.autosplit.min_reports_per_min()
+            && 4 * load.rate.least > HOT_QUARTERS * share
+    }
+
+    /// Counts them in place of their parent. `None` if too few servers have room for them.
+    fn place_children(&mut self, parent: ShardId) -> Option<[Place; 2]> {
+        let log = LogId::Shard(parent);
+        let (place, rate) = (self.layout.placement(log)?.into(), *self.rates.get(&log)?);
+        let (half, load) = (rate.map(|it| it / 2), self.observed.loads.get(&parent));
+        // Each child is counted where its parent was, until it has a place of its own.
+        self.subtract(place, rate);
+        (0..2).for_each(|_| self.add(place, half));
+        let children = [(); 2].map(|()| {
+            let home = load.and_then(|load| self.better_home(place.home, half, load));
+            self.subtract(place, half);
+            let child = self.place_new(home.unwrap_or(place.home));
+            self.add(child.unwrap_or(place), half);
+            child
+        });
+        if let [Some(first), Some(second)] = children {
+            self.rates.remove(&log);
+            return Some([first, second]);
+        }
+        for child in children {
+            self.subtract(child.unwrap_or(place), half);
+        }
+        self.add(place, rate);
+        None
+    }
+
+    fn place_new(&self, home: SiteId) -> Option<Place> {
+        let has_room = |id| self.space(id).is_none_or(|space| !space.is_crowded());
+        let mut chosen = Vec::with_capacity(REPLICAS);
+        for _ in 0..REPLICAS {
+            let load = |id| self.servers[&id].load.most;
+            chosen.push(self.best_beside(home, &chosen, has_room, load)?);
+        }
+        Some(self.nearest_first(home, chosen.try_into().ok()?))
+    }
+}
