@@ -33,6 +33,8 @@ pub const LEAD_IN: Duration = Duration::from_millis(500);
 
 const WATCH_EVERY: Duration = Duration::from_millis(100);
 const SAMPLE_DISK_EVERY: Duration = Duration::from_secs(1);
+/// How evenly the servers share the work is judged over this much of the end, when a group that grew has settled.
+const LATE_SPAN: Duration = Duration::from_secs(20);
 
 pub struct Drill {
     pub workload: Workload,
@@ -213,8 +215,22 @@ impl Drill {
     ) -> anyhow::Result<()> {
         let deadline = self.workload.duration + self.workload.drain;
         let mut sample_at = Duration::ZERO;
+        let late = [
+            self.workload.duration.saturating_sub(LATE_SPAN),
+            self.workload.duration,
+        ];
+        let mut spent = Vec::new();
         loop {
             stage.group.watch(stage.logbook)?;
+            if late
+                .get(spent.len())
+                .is_some_and(|&at| stage.clock.now() >= at)
+            {
+                spent.push(stage.group.spent());
+                if let [before, after] = &spent[..] {
+                    note_late_cpu(stage, before, after);
+                }
+            }
             if stage.clock.now() >= sample_at {
                 sample_at = stage.clock.now() + SAMPLE_DISK_EVERY;
                 disk_totals(&self.out)
@@ -227,6 +243,15 @@ impl Drill {
                 return Ok(());
             }
             thread::sleep(WATCH_EVERY);
+        }
+    }
+}
+
+fn note_late_cpu(stage: &Stage, before: &[Spent], after: &[Spent]) {
+    for (nth, &server) in stage.group.servers.keys().enumerate() {
+        let cpu_us = after[nth].since(before[nth]).cpu.as_micros() as u64;
+        if cpu_us > 0 {
+            stage.logbook.note(Note::LateCpu { server, cpu_us });
         }
     }
 }

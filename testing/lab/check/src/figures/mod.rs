@@ -35,6 +35,9 @@ pub struct Figures {
     pub told_busy: u64,
     pub cpu_us_per_report: Option<f64>,
     pub reports_per_cpu_second: Option<f64>,
+    /// These two are of the last 20 s, among the servers that ran then.
+    pub busiest_cpu_over_mean: Option<f64>,
+    pub late_cpu_us: BTreeMap<String, u64>,
     pub peak_server_rss_mib: Option<f64>,
     pub worst_second_p99_ms: Option<f64>,
     pub backlog_cleared_s: Option<f64>,
@@ -141,6 +144,10 @@ impl Tally {
         let stored_bytes = total_if_known(|usage| usage.stored_bytes)
             .map(|bytes| bytes.saturating_add(archive_bytes));
         let cpu_us = total(|usage| usage.cpu_us);
+        let late_cpu_us = BTreeMap::from_iter(context.notes.iter().filter_map(|note| match note {
+            Note::LateCpu { server, cpu_us } => Some((server.to_string(), *cpu_us)),
+            _ => None,
+        }));
         let queries = traffic.query_times.summary();
 
         Figures {
@@ -151,6 +158,10 @@ impl Tally {
             told_busy: traffic.told_busy,
             cpu_us_per_report: per_report(cpu_us),
             reports_per_cpu_second: cpu_us.and_then(|cpu_us| ratio(acked * 1_000_000, cpu_us)),
+            busiest_cpu_over_mean: late_cpu_us.values().max().and_then(|most| {
+                ratio(most * late_cpu_us.len() as u64, late_cpu_us.values().sum())
+            }),
+            late_cpu_us,
             peak_server_rss_mib: usages()
                 .map(|usage| usage.peak_rss_bytes)
                 .max()

@@ -42,6 +42,11 @@ pub enum Note {
         how: String,
     },
     Usage(Usage),
+    /// What a server that was running used in the last 20 s of the workload.
+    LateCpu {
+        server: ServerName,
+        cpu_us: u64,
+    },
     /// What the archive held at the end. `bytes_nowhere_else` were on no server's disk.
     Archive {
         reports: u64,

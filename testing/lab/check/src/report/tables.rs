@@ -134,6 +134,10 @@ impl Verdict {
                 pair(number(queries.p50), number(queries.p99)),
             ),
             ("server CPU a report, µs", number(it.cpu_us_per_report)),
+            (
+                "busiest CPU over the mean, last 20 s",
+                number(it.busiest_cpu_over_mean),
+            ),
             ("peak server memory, MiB", number(it.peak_server_rss_mib)),
             (
                 "link datagrams / bytes a report",

@@ -5,7 +5,7 @@ use std::fs;
 use serde_json::{Value, json};
 use wrenfield_check::record::{Asked, Note, Query, Seen};
 
-use crate::history::{History, VAN, key, time};
+use crate::history::{History, VAN, key, server, time};
 
 fn result(history: &History) -> Value {
     serde_json::to_value(history.judge()).unwrap()
@@ -39,6 +39,17 @@ fn result_json_has_the_keys_that_scripts_rely_on() {
         "per_report.disk_bytes": 110.0, "packet_overhead_bytes": 48, "ack_bytes": 48, "bytes_to_attackers": 48,
     });
     assert_has(&result, expected);
+}
+
+#[test]
+fn the_busiest_servers_late_cpu_is_given_over_the_mean() {
+    let mut history = History::empty();
+    assert_has(&result(&history), json!({ "busiest_cpu_over_mean": null }));
+    for (nth, cpu_us) in [(1, 100), (2, 600), (3, 200)] {
+        let server = server(1, nth);
+        history.notes.push(Note::LateCpu { server, cpu_us });
+    }
+    assert_has(&result(&history), json!({ "busiest_cpu_over_mean": 2.0 }));
 }
 
 #[test]
