@@ -129,6 +129,7 @@ fn phase(world: &mut World, name: &str, is_over: impl Fn(&World) -> bool) {
             bytes_sent,
             bytes_received,
             ref peers,
+            ..
         } = traffic[id];
         let [frames_sent, frames_received, bytes_sent, bytes_received] =
             [frames_sent, frames_received, bytes_sent, bytes_received]

@@ -42,13 +42,18 @@ pub struct Traffic {
     pub bytes_sent: u64,
     pub frames_received: u64,
     pub bytes_received: u64,
+    /// Of every frame that it sent, and when.
+    pub hash: u64,
     /// Those that it sent to.
     pub peers: BTreeSet<ServerId>,
 }
 
 impl Network {
-    fn count(&mut self, from: ServerId, to: ServerId, bytes: usize) {
+    fn count(&mut self, from: ServerId, to: ServerId, frame: &[u8], now: Duration) {
+        let bytes = frame.len();
         let sender = self.traffic.entry(from).or_default();
+        sender.hash =
+            xxhash_rust::xxh3::xxh3_64_with_seed(frame, sender.hash ^ now.as_nanos() as u64);
         sender.frames_sent += 1;
         sender.bytes_sent += bytes as u64;
         sender.peers.insert(to);
@@ -123,7 +128,7 @@ impl World {
             Some(Cut { until, .. }) => *until,
             None => now,
         };
-        self.network.count(from, to, frame.len());
+        self.network.count(from, to, &frame, now);
         let uplink = &mut self
             .machines
             .get_mut(&from)

@@ -50,6 +50,8 @@ pub struct Tally {
     /// Times that `status` said `healthy`, and was held to it.
     pub healthy_looks: u64,
     pub frames: u64,
+    /// Equal for two runs only if servers said just the same to each other.
+    pub frames_hash: u64,
     pub slowest_recovery: Duration,
 }
 
@@ -71,6 +73,7 @@ pub fn storms(seeds: Range<u64>, trace: Trace) -> (Tally, BTreeMap<u64, String>)
                 total.objects_uploaded += tally.objects_uploaded;
                 total.healthy_looks += tally.healthy_looks;
                 total.frames += tally.frames;
+                total.frames_hash ^= tally.frames_hash;
                 total.slowest_recovery = total.slowest_recovery.max(tally.slowest_recovery);
             }
             Err(panic) => {
@@ -154,6 +157,7 @@ pub fn storm(seed: u64, trace: Trace) -> Tally {
         .iter()
         .map(|van| world.promises.acked(van.vehicle.session()))
         .sum();
+    let traffic = world.take_traffic();
     Tally {
         reports,
         queries: world.operator.queries_answered,
@@ -161,11 +165,8 @@ pub fn storm(seed: u64, trace: Trace) -> Tally {
         expiries_seen: world.promises.expiries_seen,
         objects_uploaded: world.objects_and_uploads().1,
         healthy_looks: world.verdicts.healthy_looks,
-        frames: world
-            .take_traffic()
-            .values()
-            .map(|traffic| traffic.frames_sent)
-            .sum(),
+        frames: traffic.values().map(|it| it.frames_sent).sum(),
+        frames_hash: traffic.values().fold(0, |hash, it| hash ^ it.hash),
         ..tally
     }
 }
