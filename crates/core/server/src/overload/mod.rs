@@ -18,3 +18,6 @@ pub use queue::Queue;
 pub(crate) use shedder::Shedder;
 pub use types::RetryBudget;
 pub(crate) use waitlist::Waitlist;
+
+/// What a report that a query handles counts for besides its payload, which may be a single byte.
+pub(crate) const BYTES_A_REPORT: usize = 64;

@@ -5,6 +5,8 @@ use std::{collections::BTreeMap, time::Duration};
 use directory::LogId;
 use types::{Answer, QueryKind, Refusal, Throttle};
 
+use super::BYTES_A_REPORT;
+
 /// Of the pages that one shard owes this server, for one kind of query. They share a link with the log, and this
 /// is about the most that they put ahead of an entry: 17 ms at 1 Gbit/s. At 45 ms a round trip it allows 46 MB/s.
 const WINDOW_BYTES: usize = 2 << 20;
@@ -41,7 +43,11 @@ impl QueryGate {
         let bytes = match answer {
             Err(Refusal::Overloaded { .. }) => return lane.throttle.on_refused(),
             Err(Refusal::Unavailable(_)) => return,
-            Ok(Answer::Reports(page)) => page.reports.iter().map(|it| it.payload.len()).sum(),
+            Ok(Answer::Reports(page)) => page
+                .reports
+                .iter()
+                .map(|it| BYTES_A_REPORT + it.payload.len())
+                .sum(),
             // A reader of the feed has one page under way for each shard, and must not fall behind for a query.
             _ => 0,
         };
@@ -73,7 +79,7 @@ mod tests {
 
     #[test]
     fn the_larger_the_pages_the_fewer_are_asked_for_at_once() {
-        let open_at_once = |bytes| {
+        let open_at_once = |(reports, bytes)| {
             let (mut gate, log, kind) = (QueryGate::default(), LogId::Control, QueryKind::Older);
             let report = Report {
                 seq: 0,
@@ -82,7 +88,7 @@ mod tests {
                 payload: vec![0; bytes].into(),
             };
             let page = Ok(Answer::Reports(Page {
-                reports: vec![report],
+                reports: vec![report; reports],
                 end: 1,
                 kept_from: None,
             }));
@@ -94,6 +100,7 @@ mod tests {
                 .filter(|_| gate.opens(log, kind, Duration::ZERO))
                 .count()
         };
-        assert_eq!([1 << 10, 256 << 10].map(open_at_once), [1000, 9]);
+        let pages = [(1, 1 << 10), (256, 1 << 10), (4096, 1)];
+        assert_eq!(pages.map(open_at_once), [1000, 8, 8]);
     }
 }

@@ -22,7 +22,7 @@ use crate::{
     Scan, Start,
     context::Context,
     messages::{Inherited, Origin, Reply, Requester},
-    overload::Queue,
+    overload::{BYTES_A_REPORT, Queue},
     rpc::Rpc,
     shard::state::{Stage, State, index::Index},
 };
@@ -337,6 +337,7 @@ impl Reads {
         }
         let (from, to) = (seqs.start, seqs.end.min(end));
         let (reports, first_in_memory) = index.read(id, from..to, memtable);
+        self.bytes_given += reports.len() * BYTES_A_REPORT;
         let (rest, first_in_memory) = (
             Page {
                 reports,

@@ -2,10 +2,11 @@
 //!
 //! It is built from the last session snapshot and the entries since, when a replica first leads. Each session's
 //! records are chained backwards, so indexing one costs a single push, and a query walks only the
-//! session that it wants.
+//! session that it wants. A long chain has shortcuts into it, so a query walks little more than its page.
 
 use std::{
     collections::{BTreeMap, VecDeque},
+    iter,
     ops::Range,
 };
 
@@ -20,6 +21,9 @@ use super::{
     table::Table,
 };
 use crate::{Report, prefetch::prefetch};
+
+/// Queries are served on the loop, and one busy vehicle can have a million reports in a memtable.
+const SHORTCUT_EVERY: u64 = 256;
 
 /// Counts places from 1. The default is no place. Six bytes are what a session's cache line has left,
 /// and last one leader for nine years at a million records a second.
@@ -51,6 +55,8 @@ pub(crate) struct Index {
     /// in a session's cache line, and only queries need them.
     imported: BTreeMap<SessionId, u64>,
     places: VecDeque<Place>,
+    /// To each record that takes its session past a multiple of [`SHORTCUT_EVERY`], by where the record ends.
+    shortcuts: BTreeMap<(SessionId, u64), Link>,
     /// How many places have been dropped from the front.
     released: u64,
 }
@@ -62,6 +68,7 @@ impl Index {
             sessions: Table::with_room_for(rows.len()),
             imported: BTreeMap::new(),
             places: VecDeque::new(),
+            shortcuts: BTreeMap::new(),
             released: 0,
         };
         for row in rows {
@@ -92,13 +99,17 @@ impl Index {
         for (offset, id, judged, record) in records {
             let (session, last) = self.sessions.get_or_add(id);
             session.apply_judged(&record, time, judged);
-            if let Record::Reports { .. } = record {
+            if let Record::Reports { first_seq, .. } = record {
                 self.places.push_back(Place {
                     entry: number,
                     offset: offset as u32,
                     previous: *last,
                 });
                 *last = Link::to(self.released + self.places.len() as u64);
+                let end = session.position.next;
+                if first_seq / SHORTCUT_EVERY < end / SHORTCUT_EVERY {
+                    self.shortcuts.insert((id, end), *last);
+                }
             } else if let Record::Import { .. } = record {
                 self.imported.insert(id, session.position.next);
             }
@@ -112,6 +123,8 @@ impl Index {
             .partition_point(|place| memtable.entry(place.entry).is_none());
         self.places.drain(..gone);
         self.released += gone as u64;
+        self.shortcuts
+            .retain(|_, link| link.place() > self.released);
     }
 
     pub fn sessions(&self) -> usize {
@@ -161,12 +174,7 @@ impl Index {
         memtable: &Memtable,
     ) -> (Vec<Report>, Option<u64>) {
         let (mut found, mut oldest_seen) = (Vec::new(), None);
-        let mut link = self
-            .sessions
-            .get(id)
-            .map_or_else(Link::default, |(_, last)| *last);
-        while link.place() > self.released {
-            let place = &self.places[(link.place() - self.released - 1) as usize];
+        for place in self.back_from(id, seqs.end) {
             let entry = memtable
                 .entry(place.entry)
                 .expect("its place would have been released with it");
@@ -193,13 +201,85 @@ impl Index {
             }));
             found[newer..].reverse();
             oldest_seen = Some(first_seq);
-            link = if first_seq > seqs.start {
-                place.previous
-            } else {
-                Link::default()
-            };
+            if first_seq <= seqs.start {
+                break;
+            }
         }
         found.reverse();
         (found, oldest_seen)
+    }
+
+    /// A session's places, newest first, from one that is not far beyond the report before `end`.
+    fn back_from(&self, id: SessionId, end: u64) -> impl Iterator<Item = &Place> {
+        let shortcut = self.shortcuts.range((id, end)..=(id, u64::MAX)).next();
+        let first = shortcut
+            .map(|(_, link)| *link)
+            .or_else(|| Some(self.sessions.get(id)?.1));
+        let place = |link: Link| {
+            let nth = link.place().checked_sub(self.released + 1)?;
+            Some(&self.places[nth as usize])
+        };
+        iter::successors(first.and_then(place), move |it| place(it.previous))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use directory::ServerId;
+    use keys::GroupTime;
+    use wire::ShardId;
+
+    use super::*;
+    use crate::{
+        Checkpoint,
+        shard::state::{Run, entry::Draft},
+    };
+
+    const VAN: SessionId = SessionId(1);
+
+    /// Adds an entry for each run of three reports. A report is its own sequence number.
+    fn push(memtable: &mut Memtable, index: &mut Index, seqs: Range<u64>) {
+        for first_seq in seqs.step_by(3) {
+            let (mut draft, mut run) = (Draft::after(GroupTime(0), Default::default()), Vec::new());
+            let reports = [0, 1, 2].map(|nth| (first_seq + nth).to_le_bytes());
+            draft.push(&Record::Reports {
+                session: VAN,
+                first_seq,
+                via: ServerId(1),
+                reports: Run::append(reports.iter().map(|it| &it[..]), &mut run),
+            });
+            let entry = draft.finish();
+            index.add(memtable.push(entry.clone()), &entry, |_| None);
+        }
+    }
+
+    #[test]
+    fn any_page_of_a_long_chain_is_found_in_a_short_walk_and_shortcuts_go_with_their_flush() {
+        let mut memtable = Memtable::new(ShardId(0), 1 << 30, None);
+        let mut index = Index::of(&memtable);
+        push(&mut memtable, &mut index, 0..900);
+        let (at, state, session_snapshot) = Default::default();
+        memtable.flush(Checkpoint {
+            at,
+            flushes: 1,
+            state,
+            session_snapshot,
+        });
+        push(&mut memtable, &mut index, 900..3000);
+        memtable.release(1);
+        index.release(&memtable);
+
+        for from in 0..=3000 {
+            let to = 3000.min(from + 5);
+            let (reports, first_in_memory) = index.read(VAN, from..to, &memtable);
+            let payloads = reports.iter().map(|it| it.payload.to_vec());
+            assert!(payloads.eq((from.max(900)..to).map(|seq| seq.to_le_bytes().to_vec())));
+            assert_eq!(first_in_memory.unwrap().max(from), from.max(900));
+
+            let beyond_the_page =
+                3 * index.back_from(VAN, to).count() as u64 - to.saturating_sub(900);
+            assert!(beyond_the_page <= SHORTCUT_EVERY + 3, "from {from}");
+        }
+        assert_eq!(index.shortcuts.len(), 8);
     }
 }
