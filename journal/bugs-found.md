@@ -324,3 +324,17 @@ Pinned by `a_sync_speeds_up_when_the_limit_on_its_disk_is_lifted`.
 the scrubber had no checksum for it, and `status` said that any two disks could go. A clean stop then synced the header, so the next start insisted on it and set the whole log aside, just as two other servers came back
 from backups. This was the third bug to come of that one unsynced header, so it is now synced as it is written, and scrubbed like everything else. The tests of the other two therefore now damage a header that has been synced.
 Pinned by `a_flipped_bit_in_the_header_of_an_empty_log_file_is_noticed_while_the_server_runs`.
+
+## A hostile reader
+
+Found by reading the read path for work whose size the caller chooses, and then trying it on five processes. The simulation charges nothing for the loop's time on queries, so no storm could have.
+
+**One reader could depose every leader on a server.** A query walked its session's whole chain in the memtable, from the newest record back, however small its page. And a turn's budget for queries
+counted only payloads, as did the window of pages on a link. With 36,000 reports of one vehicle in memory, 1,250 connections that asked for its first report took four shards' terms from 1 to 3 or 5 in
+14 s, and another vehicle waited 2.7 s for an ack. Pages of 4,096 one-byte reports took one term from 1 to 21 in 28 s. Long chains now have a shortcut every 256 reports, and each report counts for 64 bytes
+besides its payload. The second flood then caused no election. Pinned by `any_page_of_a_long_chain_is_found_in_a_short_walk_and_shortcuts_go_with_their_flush`,
+`a_turn_gives_fewer_pages_if_they_hold_many_small_reports` and `the_larger_the_pages_the_fewer_are_asked_for_at_once`.
+
+**An idle leader slept on queries, and then refused them for overload.** Those that did not fit in a turn's budget waited for whatever next woke the loop, which in a quiet group is the tick.
+Of a burst of 1,500, only 567 had been answered after 200 ms, and not all after a second. A turn that leaves reads now asks for the next at once.
+Pinned by `an_idle_leader_goes_straight_on_with_the_queries_that_did_not_fit_in_a_turn`.

@@ -191,3 +191,41 @@ fn the_audit_lets_a_reader_finish_a_long_feed() {
 
     world.audit();
 }
+
+/// How many of a burst of queries for 500 reports in memory an idle group answers in each millisecond.
+fn answers_to_a_burst(count: usize) -> Vec<u64> {
+    let shape = Shape {
+        flush_bytes: 32 << 20,
+        ..Shape::calm(5, 1, 1)
+    };
+    let mut world = World::new(1, shape);
+    world.run_until_whole(60 * SECOND);
+    world.is_reading = false;
+    world.push_reports(0, 500);
+    world.run_until_acked(60 * SECOND);
+    world.run_for(5 * SECOND);
+    world.take_queries();
+
+    (0..count).for_each(|_| world.query(world.session_of(0), server::Start::From(0)));
+    let each_ms = (0..1000).map(|_| {
+        world.run_for(Duration::from_millis(1));
+        world.take_queries().answered
+    });
+    each_ms.collect()
+}
+
+#[test]
+fn an_idle_leader_goes_straight_on_with_the_queries_that_did_not_fit_in_a_turn() {
+    let each_ms = answers_to_a_burst(1500);
+    assert_eq!(each_ms[..200].iter().sum::<u64>(), 1500);
+}
+
+/// Their payloads alone would allow 46.
+#[test]
+fn a_turn_gives_fewer_pages_if_they_hold_many_small_reports() {
+    let in_the_first_turn = answers_to_a_burst(300).into_iter().find(|it| *it > 0);
+    assert!(
+        matches!(in_the_first_turn, Some(..=30)),
+        "{in_the_first_turn:?}"
+    );
+}

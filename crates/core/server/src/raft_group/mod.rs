@@ -206,6 +206,11 @@ impl RaftGroup {
             .is_some_and(|shard| shard.low_disk.left_behind.contains(&server))
     }
 
+    /// With fewer than three voters, a leader serves none.
+    pub fn has_reads_to_serve(&self) -> bool {
+        self.shard().is_some_and(|it| it.reads.has_more_to_serve()) && !self.replica.is_short()
+    }
+
     /// `None` for the control group.
     pub fn shard(&self) -> Option<&Shard> {
         match &self.machine {

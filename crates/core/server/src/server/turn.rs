@@ -51,7 +51,10 @@ impl Server {
         }
         self.batch_timer
             .plan_proposal(self.has_proposal(), &self.cx);
-        let due = self.batch_timer.next_turn(self.ingress.waiting());
+        let due = match self.raft_groups.values().any(RaftGroup::has_reads_to_serve) {
+            true => now,
+            false => self.batch_timer.next_turn(self.ingress.waiting()),
+        };
         self.slow.checks.ended_turn(due, now);
         due
     }

@@ -173,6 +173,11 @@ impl Reads {
         self.read_index = self.read_index.max((token, index));
     }
 
+    /// Whether [`Self::serve`] has left some for the next turn.
+    pub fn has_more_to_serve(&self) -> bool {
+        !self.ready.is_empty() || !self.catching_up.is_empty()
+    }
+
     pub fn abandon(&mut self) {
         self.waiting.clear();
         self.ready.clear();
