@@ -509,6 +509,16 @@ paths:
       parameters: [{ $ref: "#/components/parameters/server" }]
       responses: *command
 
+  /v1/shards/{shard}/split:
+    post:
+      operationId: splitShard
+      summary: Have two new shards take over a shard's sessions
+      description: >-
+        It is done once both are open. A split whose servers are not all up is dropped after 20 s,
+        and a repeat then begins another.
+      parameters: [{ name: shard, in: path, required: true, schema: { type: integer, minimum: 0 } }]
+      responses: *command
+
   /v1/unsafe-recovery:
     post:
       operationId: unsafeRecovery

@@ -428,6 +428,11 @@ impl Client {
         )
     }
 
+    /// Splits a shard in two. It is done once both are open. If the split is dropped, a repeat begins another.
+    pub fn split(&self, shard: ShardId) -> Result<Progress, Error> {
+        self.call(self.request(Method::POST, &format!("shards/{shard}/split")))
+    }
+
     /// Moves a server's replicas elsewhere.
     pub fn drain(&self, id: ServerId) -> Result<Progress, Error> {
         self.call(self.request(Method::POST, &format!("servers/{id}/drain")))

@@ -215,6 +215,10 @@ pub fn routes() -> Vec<(&'static str, MethodRouter)> {
             post(async |api| ask(api, Request::MarkHistoryLost).await),
         ),
         (
+            "/v1/shards/{shard}/split",
+            post(async |api, Path(shard)| ask(api, Request::Split { shard }).await),
+        ),
+        (
             "/v1/servers/{id}",
             put(add).delete(async |api, Path(id)| ask(api, Request::Remove { id }).await),
         ),

@@ -130,6 +130,7 @@ impl Served {
                 client.revoke(SESSION),
                 client.flush(),
                 client.compact(7),
+                client.split(wire::ShardId(10_007)),
                 client.mark_history_lost(),
                 client.retain(None),
                 client.add(ServerId(6), member, None),
@@ -157,7 +158,7 @@ fn a_reader_may_read_an_admin_may_do_all_and_nobody_else_anything() {
     let (group, other) = (TestGroup::found(), TestGroup::found());
     let served = Served::by(&group.server(1));
 
-    assert_eq!(served.reached_by(&group.admin(), &group), (8, 10));
+    assert_eq!(served.reached_by(&group.admin(), &group), (8, 11));
     assert_eq!(served.reached_by(&group.reader(), &group), (8, 0));
     assert_eq!(
         served.reached_by(&group.server(1), &group),

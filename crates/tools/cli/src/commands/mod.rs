@@ -26,6 +26,7 @@ mod root;
 mod safe_to;
 mod send;
 mod serve;
+mod split;
 mod status;
 mod unsafe_recovery;
 mod up;
@@ -64,6 +65,7 @@ pub enum Command {
     Health(health::Health),
     Router(serve::Router),
     Add(membership::Add),
+    Split(split::Split),
     Drain(membership::Drain),
     Remove(membership::Remove),
     #[command(name = "unsafe-recover", alias = "write-off")]
@@ -112,6 +114,7 @@ impl Command {
             Self::Bootstrap(command) => command.run(paths),
             Self::Router(command) => command.run(paths),
             Self::Add(command) => command.run(paths),
+            Self::Split(command) => command.run(paths),
             Self::Drain(command) => command.run(paths),
             Self::Remove(command) => command.run(paths),
             Self::UnsafeRecovery(command) => command.run(paths),

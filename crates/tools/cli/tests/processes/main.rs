@@ -35,5 +35,6 @@ mod restarts;
 mod rig;
 mod roots;
 mod separate_machines;
+mod splits;
 mod theft;
 mod unsafe_recovery;
