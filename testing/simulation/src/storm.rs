@@ -1,5 +1,6 @@
 //! One run from one seed: a random group, two spells of overlapping faults, and healing after each.
 //! In one run of four, a long history of membership takes the first spell's place. A lull with a single fault ends each.
+//! In one of three, shards split all the while.
 //!
 //! The faults stay within what the promises assume: at most two disks lost before the group is whole
 //! again, and always five members, counting two a site. `docs/limits.md` lists all that is left out.
@@ -8,6 +9,7 @@ mod ambush;
 mod damage;
 mod generations;
 mod lull;
+mod splits;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -42,6 +44,8 @@ pub struct Tally {
     pub faults: u64,
     /// Those that came back.
     pub former_voters: u64,
+    /// Those that were completed.
+    pub splits: u64,
     pub reports: u64,
     pub queries: u64,
     pub reports_fed: u64,
@@ -66,6 +70,7 @@ pub fn storms(seeds: Range<u64>, trace: Trace) -> (Tally, BTreeMap<u64, String>)
             Ok(tally) => {
                 total.faults += tally.faults;
                 total.former_voters += tally.former_voters;
+                total.splits += tally.splits;
                 total.reports += tally.reports;
                 total.queries += tally.queries;
                 total.reports_fed += tally.reports_fed;
@@ -113,8 +118,9 @@ pub fn storm(seed: u64, trace: Trace) -> Tally {
 
     let mut tally = Tally::default();
     let has_generations = seed % 4 == 1;
+    let has_splits = seed.is_multiple_of(3);
     if has_generations {
-        tally.former_voters = generations::run(&mut world, &mut rng);
+        tally.former_voters = generations::run(&mut world, &mut rng, has_splits);
     }
     for _ in usize::from(has_generations)..SPELLS {
         // Each spell has its own few favourite faults, so that rare combinations come up.
@@ -128,6 +134,9 @@ pub fn storm(seed: u64, trace: Trace) -> Tally {
         let mut spell = Spell::new(&mut world, &mut rng);
         while spell.world.now() < ends {
             let kind = *kinds.choose(&mut spell.rng).expect("some");
+            if has_splits && spell.rng.random_bool(0.3) {
+                spell.split();
+            }
             kind(&mut spell);
             spell.attack();
             spell.trouble_the_archive();
@@ -158,7 +167,9 @@ pub fn storm(seed: u64, trace: Trace) -> Tally {
         .map(|van| world.promises.acked(van.vehicle.session()))
         .sum();
     let traffic = world.take_traffic();
+    let layout = &world.directory().layout;
     Tally {
+        splits: (layout.open_shards().count() - layout.roots().count()) as u64,
         reports,
         queries: world.operator.queries_answered,
         reports_fed: world.operator.reports_fed,
@@ -250,6 +261,7 @@ const KINDS: &[Kind] = &[
     |spell| spell.add(),
     |spell| spell.lose_server(),
     |spell| spell.retire(),
+    |spell| spell.split(),
     |spell| spell.world.inflict(Fault::Rekey),
     |spell| spell.rekey_afresh(),
     |spell| spell.trouble_a_vehicle(),

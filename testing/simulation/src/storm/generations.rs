@@ -30,12 +30,24 @@ const DURING_A_MOVE: &[Kind] = &[
 type Five = [ServerId; REPLICAS];
 
 /// Returns how many former voters came back. Afterwards the group is whole, and all of them are removed.
-pub(super) fn run(world: &mut World, rng: &mut ChaCha8Rng) -> u64 {
+pub(super) fn run(world: &mut World, rng: &mut ChaCha8Rng, has_splits: bool) -> u64 {
     let (mut fives, mut returns) = (Vec::new(), 0);
     for generations_left in (0..rng.random_range(1..=4)).rev() {
+        if has_splits {
+            let mut spell = Spell::new(world, rng);
+            spell.split();
+            spell.heal();
+        }
         // Only a log that somebody reads can be seen to go wrong.
         let log = match world.fleet.choose(rng).filter(|_| rng.random_bool(0.8)) {
-            Some(van) => LogId::Shard(van.vehicle.session().prefix().root()),
+            Some(van) => {
+                let layout = &world.directory().layout;
+                let shard = layout
+                    .shard_of(van.vehicle.session())
+                    .expect("it was enrolled here");
+                let ancestry = Vec::from_iter(layout.ancestry(shard));
+                LogId::Shard(*ancestry.choose(rng).expect("some"))
+            }
             None => LogId::Control,
         };
         let mut spell = Spell::new(world, rng);

@@ -31,6 +31,21 @@ fn a_rekey_at_any_step_ends_the_old_keys_in_both_children() {
 }
 
 #[test]
+fn a_vehicle_that_is_revoked_at_any_step_saves_nothing_more() {
+    for (seed, step) in (0..).zip(SplitStep::ALL) {
+        let mut world = reporting(seed, shape(5, 1));
+        let parent = world.shard_of(0);
+        split_until(&mut world, parent, step);
+        world.inflict(Fault::Revoke(0));
+        world.run_until_whole(TIMEOUT);
+        let acked = world.acked(0);
+        world.inflict(Fault::Reboot(0));
+        world.run_for(seconds(12));
+        assert_eq!(world.acked(0), acked);
+    }
+}
+
+#[test]
 fn a_blackout_between_close_and_open_ends_the_keys_from_before_it() {
     let mut world = reporting(1, shape(5, 1));
     let parent = busiest(&world);

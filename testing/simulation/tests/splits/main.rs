@@ -30,7 +30,6 @@ fn shape(sites: usize, servers_a_site: u16) -> Shape {
 
 fn reporting(seed: u64, shape: Shape) -> World {
     let mut world = World::new(seed, shape);
-    world.is_reading = false;
     world.run_until_whole(TIMEOUT);
     world.is_reporting = true;
     world.run_for(seconds(2));
@@ -75,6 +74,7 @@ fn assert_heals(world: &mut World) {
     world.run_for(seconds(1));
     world.run_until_acked(seconds(15));
     world.assume_repaired();
+    world.audit();
 }
 
 #[test]

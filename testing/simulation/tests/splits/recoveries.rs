@@ -88,6 +88,8 @@ fn recover_finds_every_child_that_a_thief_has_unlisted_even_after_restarts() {
 #[test]
 fn recover_replaces_children_that_a_thief_made_up() {
     let mut world = reporting(2, shape(5, 2));
+    // A reader that had been given a false child's cursor would be told to start again.
+    world.is_reading = false;
     let parent = world.shard_of(0);
     steal(&mut world, |directory| {
         let layout = &mut directory.layout;
