@@ -4,7 +4,7 @@ use std::{
     cmp::Reverse,
     collections::{BTreeMap, BTreeSet, HashMap},
     convert::Infallible,
-    ops::ControlFlow,
+    ops::{ControlFlow, Range},
     path::Path,
     sync::Arc,
 };
@@ -28,7 +28,7 @@ pub struct Inspection {
     /// Sorted. Each position ends the session's unbroken run from its first report, through history and
     /// then the log, whose last entries may never have been committed. Where this disk lacks some of the
     /// session's part of history, the run starts from its checkpoint, and `shards` must show that the other
-    /// disks have the rest.
+    /// disks have the rest. So too for the reports that a session had before a split.
     pub sessions: Vec<(SessionId, Position)>,
     pub shards: BTreeMap<ShardId, ShardOnDisk>,
     /// Of the parts here, and how many reports are in them. Parity counts in neither.
@@ -50,6 +50,8 @@ pub struct ShardOnDisk {
     pub released: Vec<SegmentId>,
     /// How many reports of each session came before its checkpoint.
     pub checkpointed: HashMap<SessionId, u64>,
+    /// The reports that each session has saved in this shard. Earlier ones are its ancestors'.
+    pub saved: HashMap<SessionId, Range<u64>>,
 }
 
 impl ShardOnDisk {
@@ -73,11 +75,14 @@ impl ShardOnDisk {
     /// The report from which the disk can be counted on. With no other disk to look at, a checkpoint is believed
     /// only beside a share of history. A new voter has none at first, yet counts for what is in its log.
     pub fn first_held(&self, session: SessionId) -> u64 {
-        if self.has_a_share() {
-            0
-        } else {
-            self.checkpointed.get(&session).copied().unwrap_or(0)
-        }
+        let checkpointed = self.checkpointed.get(&session);
+        let unshared = checkpointed.filter(|_| !self.has_a_share());
+        self.inherited(session).max(unshared.copied().unwrap_or(0))
+    }
+
+    /// How many reports a session had when it came from the shard's parent.
+    pub fn inherited(&self, session: SessionId) -> u64 {
+        self.saved.get(&session).map_or(0, |saved| saved.start)
     }
 
     fn has_all_of(&self, part: Piece) -> bool {
@@ -120,22 +125,23 @@ pub fn inspect_after(
 ) -> Result<Inspection, OpenError> {
     let _lock = data_dir::lock_for_reading(path)?;
     let (mut inspection, mut positions) = (Inspection::default(), Positions::default());
-    for log in data_dir::replica_folders(path)? {
+    // A parent's id is below its children's, so a session's reports are met in order.
+    for log in BTreeSet::from_iter(data_dir::replica_folders(path)?) {
         if let LogId::Shard(shard) = log {
-            positions.0.extend(
-                archived
-                    .iter()
-                    .filter(|(session, _)| session.prefix().root() == shard),
-            );
+            for (&session, &position) in archived {
+                if session.prefix() == shard.prefix() {
+                    positions.skip_to(session, position);
+                }
+            }
             let folder = data_dir::replica_folder(path, log);
             let on_disk = inspection
-                .read_history(&folder, shard, &mut positions)
+                .read_history(&folder, shard, archived, &mut positions)
                 .map_err(Failure::from)?;
             inspection.shards.insert(shard, on_disk);
         }
     }
     let mut needs_log = false;
-    for (log, saved) in Log::peek(&data_dir::log_folder(path))? {
+    for (log, saved) in BTreeMap::from_iter(Log::peek(&data_dir::log_folder(path))?) {
         let LogId::Shard(shard) = log else { continue };
         let on_disk = inspection.shards.entry(shard).or_default();
         for entry in saved
@@ -145,8 +151,18 @@ pub fn inspect_after(
             .filter_map(server::decompress)
         {
             on_disk.released.extend(server::released_by(&entry));
-            server::reports_in(&entry)
-                .for_each(|report| needs_log |= positions.follow(for_history(report)));
+            for (session, position) in server::imported_in(&entry) {
+                positions.skip_to(session, position);
+                // The log may go back to before the checkpoint.
+                if !on_disk.checkpointed.contains_key(&session) {
+                    on_disk.saved.insert(session, position.next..position.next);
+                }
+            }
+            for report in server::reports_in(&entry) {
+                let saved = on_disk.saved.entry(report.session).or_default();
+                saved.end += u64::from(report.seq == saved.end);
+                needs_log |= positions.follow(for_history(report));
+            }
         }
         let follows = saved
             .entries
@@ -180,6 +196,18 @@ pub fn checkpoint_in(file: &[u8]) -> Option<Checkpoint> {
 struct Positions(HashMap<SessionId, Position>);
 
 impl Positions {
+    fn next_of(&self, session: SessionId) -> u64 {
+        self.0.get(&session).map_or(0, |it| it.next)
+    }
+
+    /// Takes `position` on trust, unless the session has got as far already.
+    fn skip_to(&mut self, session: SessionId, position: Position) {
+        let ours = self.0.entry(session).or_default();
+        if position.next > ours.next {
+            *ours = position;
+        }
+    }
+
     /// Returns whether it was the session's next report.
     fn follow(&mut self, report: Report<&[u8]>) -> bool {
         let position = self.0.entry(report.session).or_default();
@@ -192,10 +220,29 @@ impl Positions {
 }
 
 impl Inspection {
+    /// The shards here that have had a session, the latest first.
+    pub fn shards_of(&self, session: SessionId) -> impl Iterator<Item = (ShardId, &ShardOnDisk)> {
+        let shards = self.shards.iter().rev().map(|(id, it)| (*id, it));
+        shards.filter(move |(_, it)| it.saved.contains_key(&session))
+    }
+
+    /// The report from which the disk can be counted on, through as many ancestors as it holds.
+    pub fn first_held(&self, session: SessionId) -> u64 {
+        let mut first = None;
+        for (_, shard) in self.shards_of(session) {
+            if first.is_some_and(|first| shard.saved[&session].end < first) {
+                break;
+            }
+            first = Some(shard.first_held(session).min(first.unwrap_or(u64::MAX)));
+        }
+        first.unwrap_or(0)
+    }
+
     fn read_history(
         &mut self,
         folder: &Path,
         shard: ShardId,
+        archived: &HashMap<SessionId, Position>,
         positions: &mut Positions,
     ) -> Result<ShardOnDisk, segments::Error> {
         let checkpoint = checksummed::peek::<Checkpoint>(&folder.join(CHECKPOINT));
@@ -227,11 +274,7 @@ impl Inspection {
             .segments()
             .iter()
             .any(|segment| segment.archived.is_some());
-        let lacks_archive = is_archived
-            && !positions
-                .0
-                .keys()
-                .any(|session| session.prefix().root() == shard);
+        let lacks_archive = is_archived && !archived.keys().any(|it| it.prefix() == shard.prefix());
         let has_expired = on_disk
             .manifest
             .covering(0..on_disk.manifest.flushes())
@@ -242,15 +285,27 @@ impl Inspection {
         on_disk
             .checkpointed
             .extend(listed().map(|(session, listed)| (session, listed.next)));
-        for (session, listed) in
-            listed().filter(|(session, _)| !is_here[Piece::of(*session).index()])
-        {
-            let position = positions.0.entry(session).or_default();
-            *position = if listed.next > position.next {
-                listed
-            } else {
-                *position
-            };
+        let inherited: HashMap<_, _> = checkpoint.iter().flat_map(server::inherited_at).collect();
+        let mut unhashed = Vec::new();
+        for (session, listed) in listed() {
+            let first = inherited.get(&session).copied().unwrap_or(0);
+            on_disk.saved.insert(session, first..listed.next);
+            // The archive was read only as far as it has no gap, and an ancestor may have yet to fill one.
+            let is_past_a_gap =
+                is_archived && archived.get(&session).map_or(0, |it| it.next) < first;
+            if !is_here[Piece::of(session).index()] || is_past_a_gap {
+                positions.skip_to(session, listed);
+            } else if positions.next_of(session) < first {
+                // The hash goes on from the parent's, which is elsewhere. The reports can still be counted.
+                positions.skip_to(
+                    session,
+                    Position {
+                        next: first,
+                        ..listed
+                    },
+                );
+                unhashed.push((session, listed));
+            }
         }
 
         let mut parts = Vec::from_iter(
@@ -274,15 +329,15 @@ impl Inspection {
             })?;
         }
         // Other disks' checkpoints are believed on the strength of this.
-        let is_short = |(session, listed): &(SessionId, Position)| {
-            positions.0.get(session).map_or(0, |it| it.next) < listed.next
-        };
+        let is_short =
+            |(session, listed): &(SessionId, Position)| positions.next_of(*session) < listed.next;
         let short = listed().find(is_short).and_then(|(session, _)| {
             Some((
                 session,
                 *parts.iter().find(|id| id.piece == Piece::of(session))?,
             ))
         });
+        positions.0.extend(unhashed);
         match short {
             Some((session, id)) => Err(segments::Error::Damaged {
                 id,

@@ -27,10 +27,14 @@ impl Inspect {
                 eprintln!("warning: this disk lacks some of its share of shard {shard}'s history");
             }
         }
-        // A record says that a disk holds a session from its first report.
-        disk.sessions
-            .retain(|(session, _)| disk.shards[&session.prefix().root()].first_held(*session) == 0);
+        // A record says that a disk holds a session from its first report. With no other disk to look at, what
+        // came before a split is taken on trust.
+        let mut sessions = std::mem::take(&mut disk.sessions);
+        sessions.retain(|&(session, _)| {
+            let latest = disk.shards_of(session).next();
+            latest.is_none_or(|(_, it)| it.first_held(session) == it.inherited(session))
+        });
         let workload = Workload::read(&self.workload)?;
-        drill::record_disk(&self.record, &workload, self.server, disk.sessions)
+        drill::record_disk(&self.record, &workload, self.server, sessions)
     }
 }

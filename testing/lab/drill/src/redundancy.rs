@@ -3,13 +3,41 @@
 //!
 //! No one disk can show that, so this looks at all of a shard's disks together.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use directory::{Piece, PieceId, Pieces, Segment, SegmentId};
-use storage::ShardOnDisk;
+use storage::{Inspection, ShardOnDisk};
+use wire::{Position, SessionId};
 use workload::ServerName;
 
 pub type Disks<'a> = BTreeMap<ServerName, &'a ShardOnDisk>;
+
+/// The sessions that came to some shard with reports which too few disks have, or with two to spare too few sites.
+/// A child's disks are counted for all of a session's reports, so this is what holds its ancestors to the promise.
+pub fn without_their_past(
+    disks: &BTreeMap<ServerName, Inspection>,
+    archived: &HashMap<SessionId, Position>,
+    spare: usize,
+) -> BTreeSet<SessionId> {
+    let mut saved = BTreeMap::<_, Vec<_>>::new();
+    for (&server, disk) in disks {
+        for (&session, seqs) in disk.shards.values().flat_map(|it| &it.saved) {
+            saved.entry(session).or_default().push((server, seqs));
+        }
+    }
+    saved.retain(|session, saved| {
+        let is_safe = |seq: u64| {
+            let holders = saved.iter().filter(|(_, seqs)| seqs.contains(&seq));
+            let holders = BTreeSet::from_iter(holders.map(|(server, _)| *server));
+            let sites = BTreeSet::from_iter(holders.iter().map(|it| it.site));
+            archived.get(session).is_some_and(|it| seq < it.next)
+                || holders.len() > spare && (spare < 2 || sites.len() > 1)
+        };
+        let mut last_inherited = saved.iter().filter_map(|(_, it)| it.start.checked_sub(1));
+        !last_inherited.all(is_safe)
+    });
+    saved.into_keys().collect()
+}
 
 /// A flush that would not survive the loss of some `spare` disks, or with two to spare of some site,
 /// and those disks.
@@ -106,6 +134,29 @@ mod tests {
     };
 
     use super::*;
+
+    #[test]
+    fn a_childs_disks_count_only_if_three_have_what_its_parent_saved() {
+        let session = SessionId(7);
+        let orphaned = |parents_ends: [u64; 3]| {
+            let disk = |(site, end)| {
+                let shard = |seqs| ShardOnDisk {
+                    saved: [(session, seqs)].into(),
+                    ..Default::default()
+                };
+                let shards = [(0, 0..end), (10_000, 5..9)]
+                    .map(|(id, seqs)| (wire::ShardId(id), shard(seqs)));
+                let disk = Inspection {
+                    shards: shards.into(),
+                    ..Default::default()
+                };
+                (format!("{site}.1").parse().unwrap(), disk)
+            };
+            let disks = (1..).zip(parents_ends).map(disk).collect();
+            without_their_past(&disks, &HashMap::new(), 2).contains(&session)
+        };
+        assert_eq!([[5, 5, 5], [5, 5, 4]].map(orphaned), [false, true]);
+    }
 
     /// Five disks in five sites, each past one flush and holding the pieces whose numbers are given.
     fn weakness_of(pieces: [&[u8]; 5], change: impl Fn(&mut [ShardOnDisk; 5])) -> Option<usize> {

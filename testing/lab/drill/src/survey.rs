@@ -256,11 +256,19 @@ fn read(
         )?;
         let lost = Vec::from_iter(lost.iter().map(ServerName::to_string)).join(", ");
         eprintln!("flush {flush} of shard {shard} would not survive the loss of [{lost}]");
-        Some(shard)
+        Some(shard.prefix())
     }));
+    let orphaned = redundancy::without_their_past(&found, &archived.positions, spare);
+    if let Some(session) = orphaned.first() {
+        let count = orphaned.len();
+        eprintln!(
+            "too few disks have what {count} sessions saved before a split, such as {session}"
+        );
+    }
     let record = |(server, mut disk): (ServerName, storage::Inspection)| {
-        disk.sessions
-            .retain(|(session, _)| !weak.contains(&session.prefix().root()));
+        disk.sessions.retain(|(session, _)| {
+            !weak.contains(&session.prefix()) && !orphaned.contains(session)
+        });
         logbook.disk(survey, server, disk.sessions);
         (
             server,

@@ -6,14 +6,13 @@ use std::{
 };
 
 use serde_json::json;
-use wire::SessionId;
 
 use crate::text::{count, number};
 
 /// List the sessions on a stopped server's disk, and how many reports of each it holds
 ///
 /// A disk that lacks some of its share of a shard's history, as a new replica does for a while, holds a session's
-/// reports only from `first` on.
+/// reports only from `first` on. So does one that holds a shard and not the one that it split from.
 #[derive(clap::Args)]
 pub struct Inspect {
     data_dir: PathBuf,
@@ -34,14 +33,15 @@ impl Inspect {
                 "warning: some of this disk's share of shard {shard}'s history is missing, so only its log counts"
             );
         }
-        let first_held =
-            |session: SessionId| disk.shards[&session.prefix().root()].first_held(session);
         let mut out = BufWriter::new(io::stdout().lock());
         let mut reports = 0;
         for (session, position) in &disk.sessions {
-            let first = first_held(*session);
+            let first = disk.first_held(*session);
             let (shard, next, hash) = (
-                session.prefix().root(),
+                disk.shards_of(*session)
+                    .next()
+                    .map(|(shard, _)| shard)
+                    .unwrap_or(session.prefix().root()),
                 position.next,
                 hex::encode(position.hash),
             );
