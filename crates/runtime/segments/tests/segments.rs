@@ -212,7 +212,8 @@ fn a_part_knows_which_way_to_look_for_a_report_that_it_lacks() {
                 Some(first) if seq < *first => Whereabouts::Earlier,
                 Some(_) => Whereabouts::Later,
             };
-            assert_eq!(part.whereabouts((session, seq)).unwrap(), expected);
+            let held = part.seqs_of(session).unwrap();
+            assert_eq!(Whereabouts::of(seq, held.as_ref()), expected);
         }
     }
 }

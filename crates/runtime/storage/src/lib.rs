@@ -219,6 +219,7 @@ fn start_upkeep(shared: &Arc<Shared>) -> Threads {
         ("repair", repair as fn(&Shared)),
         ("repair", repair),
         ("compact", |shared| {
+            thread::lower_priority();
             tasks::keep_working(shared, WorkerPool::Compaction)
         }),
         ("scrub", scrub::keep_scrubbing),

@@ -26,6 +26,8 @@ use crate::{
     scrub,
 };
 
+const DECODED_BYTES: usize = 64 << 20;
+
 pub struct Shared {
     pub data_dir: DataDir,
     pub io_pacer: IoPacer,
@@ -61,7 +63,7 @@ impl Shared {
             peers: Peers::new(dial),
             archive: ArchiveClient::default(),
             buffers: Buffers::default(),
-            decoded: Mutex::default(),
+            decoded: Mutex::new(Cache::new(DECODED_BYTES)),
             tasks: Mutex::default(),
             copy_limits,
             measured: Mutex::default(),

@@ -81,7 +81,7 @@ fn read(file: &[u8]) -> (Vec<(u64, Vec<u8>)>, bool) {
         .source(PIECE)
         .and_then(|source| Part::open(source, SHARD, PIECE))
     {
-        part.whereabouts((SESSION, 1)).ok();
+        part.seqs_of(SESSION).ok();
         let visited = interleave(&[part], FIRST_KEY, |report| {
             reports.push((report.seq, report.payload.to_vec()));
             Ok(ControlFlow::<()>::Continue(()))

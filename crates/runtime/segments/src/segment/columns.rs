@@ -9,11 +9,11 @@ use bytes::Bytes;
 use parquet::{
     basic::{Compression, Encoding, ZstdLevel},
     column::{
-        page::{self, CompressedPage, PageWriter},
+        page::{self, CompressedPage, PageMetadata, PageReader, PageWriter},
         reader::ColumnReaderImpl,
         writer::{ColumnCloseResult, get_column_writer, get_typed_column_writer},
     },
-    data_type::{ByteArray, ByteArrayType, DataType, Int32Type, Int64Type},
+    data_type::{DataType, Int32Type, Int64Type},
     errors::{ParquetError, Result},
     file::{
         metadata::{ColumnChunkMetaData, ColumnChunkMetaDataBuilder, SortingColumn},
@@ -221,18 +221,22 @@ pub struct Page {
     seqs: Vec<i64>,
     received_ms: Vec<i64>,
     clock_offsets_ms: Vec<i64>,
-    payloads: Vec<ByteArray>,
+    /// End to end, each from its place in `offsets` to the next.
+    payloads: Bytes,
+    offsets: Vec<usize>,
 }
 
 impl Page {
     pub(super) fn decode(columns: [Bytes; COLUMNS], rows: usize, codec: Codec) -> Result<Self> {
         let [sessions, seqs, received_ms, clock_offsets_ms, payloads] = columns;
+        let (payloads, offsets) = decode_payloads(payloads, rows, codec)?;
         Ok(Self {
             sessions: decode::<Int64Type>(0, sessions, rows, codec)?,
             seqs: decode::<Int64Type>(1, seqs, rows, codec)?,
             received_ms: decode::<Int64Type>(2, received_ms, rows, codec)?,
             clock_offsets_ms: decode::<Int64Type>(3, clock_offsets_ms, rows, codec)?,
-            payloads: decode::<ByteArrayType>(PAYLOAD_COLUMN, payloads, rows, codec)?,
+            payloads,
+            offsets,
         })
     }
 
@@ -252,15 +256,76 @@ impl Page {
             seq,
             position_ms,
             received_ms,
-            payload: self.payloads[row].data(),
+            payload: &self.payloads[self.offsets[row]..self.offsets[row + 1]],
         })
     }
 }
 
 fn decode<T: DataType>(column: usize, page: Bytes, rows: usize, codec: Codec) -> Result<Vec<T::T>> {
     let pages = pages_in(SCHEMA.column(column), page, codec)?;
+    values_in::<T>(SCHEMA.column(column), Box::new(pages), rows)
+}
+
+/// The reverse of [`encode_payloads`]. Asked for the values, the library would count a reference to each, which
+/// was a seventh of the cost of a lookup.
+fn decode_payloads(page: Bytes, rows: usize, codec: Codec) -> Result<(Bytes, Vec<usize>)> {
+    let invalid = || ParquetError::General("a page's payloads are not of the lengths given".into());
+    let page = pages_in(SCHEMA.column(PAYLOAD_COLUMN), page, codec)?.get_next_page()?;
+    let bytes = page.ok_or_else(invalid)?.buffer().clone();
+    let lengths = OnePage(Some(page::Page::DataPage {
+        buf: bytes.clone(),
+        num_values: rows as u32,
+        encoding: Encoding::DELTA_BINARY_PACKED,
+        def_level_encoding: Encoding::RLE,
+        rep_level_encoding: Encoding::RLE,
+        statistics: None,
+    }));
+    let lengths = values_in::<Int32Type>(LENGTHS.column(0), Box::new(lengths), rows)?;
+    // From the end, since the library does not say where the lengths stop.
+    let mut offsets = vec![bytes.len(); rows + 1];
+    for (row, length) in lengths.into_iter().enumerate().rev() {
+        offsets[row] = (offsets[row + 1].checked_sub(length as usize)).ok_or_else(invalid)?;
+    }
+    Ok((bytes, offsets))
+}
+
+/// Hands a page that is already in memory to the library's decoder.
+struct OnePage(Option<page::Page>);
+
+impl Iterator for OnePage {
+    type Item = Result<page::Page>;
+
+    fn next(&mut self) -> Option<Self::Item> {
+        self.0.take().map(Ok)
+    }
+}
+
+impl PageReader for OnePage {
+    fn get_next_page(&mut self) -> Result<Option<page::Page>> {
+        Ok(self.0.take())
+    }
+
+    fn peek_next_page(&mut self) -> Result<Option<PageMetadata>> {
+        Ok(self.0.as_ref().map(|page| PageMetadata {
+            num_rows: None,
+            num_levels: Some(page.num_values() as usize),
+            is_dict: false,
+        }))
+    }
+
+    fn skip_next_page(&mut self) -> Result<()> {
+        self.0 = None;
+        Ok(())
+    }
+}
+
+fn values_in<T: DataType>(
+    column: ColumnDescPtr,
+    pages: Box<dyn PageReader>,
+    rows: usize,
+) -> Result<Vec<T::T>> {
     let mut values = Vec::with_capacity(rows);
-    let mut reader = ColumnReaderImpl::<T>::new(SCHEMA.column(column), Box::new(pages));
+    let mut reader = ColumnReaderImpl::<T>::new(column, pages);
     reader.read_records(rows, None, None, &mut values)?;
     if values.len() != rows {
         return Err(ParquetError::General(format!(

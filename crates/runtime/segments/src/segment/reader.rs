@@ -8,7 +8,7 @@ use std::{
 
 use bytes::Bytes;
 use directory::{Description, Object, PieceId};
-use serde::de::DeserializeOwned;
+use serde::{Deserialize, de::DeserializeOwned};
 use wire::{SessionId, ShardId};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -38,6 +38,18 @@ pub enum Whereabouts {
     Later,
     /// This part has none of them.
     Unknown,
+}
+
+impl Whereabouts {
+    /// `held` is what [`Part::seqs_of`] gave for the report's session.
+    pub fn of(seq: u64, held: Option<&Range<u64>>) -> Self {
+        match held {
+            None => Self::Unknown,
+            Some(seqs) if seq < seqs.start => Self::Earlier,
+            Some(seqs) if seq < seqs.end => Self::Here,
+            Some(_) => Self::Later,
+        }
+    }
 }
 
 impl<'a> Part<'a> {
@@ -131,30 +143,39 @@ impl<'a> Part<'a> {
         if self.indexes.is_none() {
             self.source.prefetch(self.header.indexes())?;
         }
-        let blocks: Vec<SessionBlockEntry> = self.read_index(self.header.sessions)?;
+        let is_reached = |entry: &SessionBlockEntry| entry.first <= session;
         let Some(SessionBlockEntry { first, block }) =
-            blocks.iter().rfind(|it| it.first <= session)
+            self.last_while(self.header.sessions, is_reached)?
         else {
             return Ok(None);
         };
-        let mut id = first.0;
-        let entry = self
-            .read_index::<SessionEntry>(*block)?
-            .into_iter()
-            .find(|entry| {
-                id = id.saturating_add(entry.id_step);
-                id == session.0
-            });
-        Ok(entry.map(|entry| entry.first_seq..entry.first_seq.saturating_add(entry.reports)))
+        let (mut next_id, mut id) = (first.0, None);
+        let entry = self.last_while(block, |entry: &SessionEntry| {
+            next_id = next_id.saturating_add(entry.id_step);
+            let is_reached = next_id <= session.0;
+            id = is_reached.then_some(next_id).or(id);
+            is_reached
+        })?;
+        Ok(entry
+            .filter(|_| id == Some(session.0))
+            .map(|entry| entry.first_seq..entry.first_seq.saturating_add(entry.reports)))
     }
 
-    pub fn whereabouts(&self, (session, seq): Key) -> Result<Whereabouts, Error> {
-        Ok(match self.seqs_of(session)? {
-            None => Whereabouts::Unknown,
-            Some(seqs) if seq < seqs.start => Whereabouts::Earlier,
-            Some(seqs) if seq < seqs.end => Whereabouts::Here,
-            Some(_) => Whereabouts::Later,
-        })
+    /// The last entry of an index before the first that `is_reached` refuses. It parses no further.
+    fn last_while<T: DeserializeOwned>(
+        &self,
+        index: Extent,
+        mut is_reached: impl FnMut(&T) -> bool,
+    ) -> Result<Option<T>, Error> {
+        let (bytes, damaged) = (self.read(index)?, |why| Error::damaged(self.id(), why));
+        let (mut entries, mut last) = (postcard::Deserializer::from_bytes(&bytes), None);
+        for _ in 0..usize::deserialize(&mut entries).map_err(damaged)? {
+            match T::deserialize(&mut entries).map_err(damaged)? {
+                entry if is_reached(&entry) => last = Some(entry),
+                _ => break,
+            }
+        }
+        Ok(last)
     }
 
     /// Starts at the page where `from` is, or would be.

@@ -14,7 +14,7 @@ mod transfer;
 use std::{collections::BTreeMap, mem, sync::Arc, time::Duration};
 
 use archive::{Error, Store};
-use host::{sync::Mutex, time::Instant};
+use host::{sync::Mutex, thread, time::Instant};
 use types::ArchiveStatus;
 use wire::ShardId;
 
@@ -35,6 +35,8 @@ const CHECK_INTERVAL_WHILE_FAILING: Duration = Duration::from_secs(1);
 const PING_TIMEOUT: Duration = Duration::from_secs(2);
 const BRIEF_PING_TIMEOUT: Duration = Duration::from_millis(300);
 const MAX_PROBES: usize = 4;
+/// Of row groups that queries have read, which is some 500 of them.
+const CACHE_BYTES: usize = 256 << 20;
 
 pub struct ArchiveClient {
     pub opener: Mutex<Option<Opener>>,
@@ -53,6 +55,8 @@ pub struct Connection {
     group: u64,
     store: Store,
     cache: Mutex<Cache>,
+    /// Taken before `cache`.
+    fetches: Mutex<object::Fetches>,
     failure: Mutex<Option<Error>>,
 }
 
@@ -119,6 +123,7 @@ pub fn spawn(shared: &Arc<Shared>, work: Work, job: impl FnOnce(&Shared) + Send 
     *count += 1;
     let shared = shared.clone();
     threads.spawn("archive", move || {
+        thread::lower_priority();
         job(&shared);
         lock(&shared.archive.running)
             .entry(work)
@@ -149,14 +154,14 @@ pub fn connect(shared: &Shared, epoch: Option<u64>) -> Result<Arc<Connection>, E
         return Ok(connection.clone());
     }
     let store = shared.archive.open(&archive.url)?;
-    let (url, cache, failure) = (archive.url.clone(), Mutex::default(), Mutex::default());
     Ok(connection
         .insert(Arc::new(Connection {
-            url,
+            url: archive.url.clone(),
             group,
             store,
-            cache,
-            failure,
+            cache: Mutex::new(Cache::new(CACHE_BYTES)),
+            fetches: Mutex::default(),
+            failure: Mutex::default(),
         }))
         .clone())
 }

@@ -1,6 +1,6 @@
 //! Reads ranges of archived parts. Whoever is given the bytes checks every one of them.
 
-use std::{ops::Range, sync::Arc};
+use std::{collections::BTreeMap, ops::Range, sync::Arc};
 
 use bytes::Bytes;
 use directory::{Object, PieceId};
@@ -10,9 +10,16 @@ use wire::ShardId;
 use super::{BRIEF_PING_TIMEOUT, Connection, PING_TIMEOUT};
 use crate::{lock, pieces::cache::Fetched};
 
+/// The ranges that are being fetched, each with all who wait for it.
+pub type Fetches = BTreeMap<(Object, u64, u64), Vec<Then>>;
+type Then = Box<dyn FnOnce(Result<Fetched, Error>) + Send>;
+
 impl Connection {
-    /// Returns at once, and calls `then` on another thread within a few seconds. What it fetches is cached even
-    /// if its query has run out of time, so the caller's next try gets further.
+    /// Returns at once, and calls `then` within a few seconds. What it fetches is cached even if its query has
+    /// run out of time, so the caller's next try gets further.
+    ///
+    /// Callers that want one range share a request, since a part that has just been archived is in no cache, and
+    /// all who were reading it from a disk come for it at once.
     pub fn begin_fetch(
         self: Arc<Self>,
         shard: ShardId,
@@ -20,6 +27,17 @@ impl Connection {
         range: Range<u64>,
         then: impl FnOnce(Result<Fetched, Error>) + Send + 'static,
     ) {
+        let (key, mut fetches) = ((object, range.start, range.end), lock(&self.fetches));
+        if let Some(waiting) = fetches.get_mut(&key) {
+            return waiting.push(Box::new(then));
+        }
+        // It may have come while the lookup waited for its turn.
+        if let Some(fetched) = self.cached(object, &range) {
+            drop(fetches);
+            return then(Ok(fetched));
+        }
+        fetches.insert(key, vec![Box::new(then)]);
+        drop(fetches);
         self.clone().store.spawn(async move {
             let (path, offset) = (object.path(self.group, shard), range.start);
             // Copied, since the network's buffer may be far larger than what the cache would count.
@@ -28,7 +46,17 @@ impl Connection {
                 bytes: Bytes::copy_from_slice(&bytes),
             };
             let fetched = self.read_object(&path, object.id, range).await.map(copy);
-            then(fetched.inspect(|fetched| lock(&self.cache).insert(object, fetched.clone())));
+            if let Ok(fetched) = &fetched {
+                lock(&self.cache).insert(object, fetched.clone());
+            }
+            let waiting = lock(&self.fetches).remove(&key);
+            for then in waiting.into_iter().flatten() {
+                then(match &fetched {
+                    Ok(fetched) => Ok(fetched.clone()),
+                    Err(Error::Damaged { .. }) => Err(missing(object.id)),
+                    Err(_) => Err(Error::Unavailable(object.id)),
+                });
+            }
         });
     }
 
@@ -50,10 +78,7 @@ impl Connection {
     ) -> Result<Bytes, Error> {
         match self.read(path, range.clone()).await {
             Ok(bytes) if bytes.len() as u64 == range.end - range.start => Ok(bytes),
-            Ok(_) | Err(archive::Error::Missing(_)) => Err(Error::Damaged {
-                id,
-                why: "its object is missing or cut short".into(),
-            }),
+            Ok(_) | Err(archive::Error::Missing(_)) => Err(missing(id)),
             Err(_) => Err(Error::Unavailable(id)),
         }
     }
@@ -84,5 +109,12 @@ impl Connection {
             self.note(None);
         }
         Ok(())
+    }
+}
+
+fn missing(id: PieceId) -> Error {
+    Error::Damaged {
+        id,
+        why: "its object is missing or cut short".into(),
     }
 }

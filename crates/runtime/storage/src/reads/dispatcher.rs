@@ -73,6 +73,7 @@ pub struct Dispatcher {
     /// The lookups that are fetching, each with how many answers it awaits.
     fetching: BTreeMap<u64, (Box<PendingLookup>, usize)>,
     last_key: u64,
+    handed_back_at: Instant,
     calls: Calls<Purpose>,
 }
 
@@ -102,6 +103,7 @@ impl Dispatcher {
             slots: [SLOTS_FOR_PEERS, SLOTS_FOR_ARCHIVE].map(slots),
             fetching: BTreeMap::new(),
             last_key: 0,
+            handed_back_at: Instant::now(),
             calls: Calls::new(),
         }
     }
@@ -148,6 +150,7 @@ impl Dispatcher {
                     .into_iter()
                     .for_each(|purpose| self.on_reply(peer, purpose, None));
             }
+            self.hand_back_the_slow();
             self.give_out_work();
             (0..self.slots.len()).for_each(|kind| self.give_out_slots(kind));
             for (to, message) in self.calls.take_sendable() {
@@ -161,7 +164,29 @@ impl Dispatcher {
         !self.calls.is_empty()
             || !self.new.is_empty()
             || !self.nearly_done.is_empty()
+            || !self.fetching.is_empty()
             || are_slots_awaited
+    }
+
+    /// A slow store must not make this server seem silent to a peer that asked only for its disks.
+    fn hand_back_the_slow(&mut self) {
+        let now = Instant::now();
+        if now < self.handed_back_at + TICK {
+            return;
+        }
+        self.handed_back_at = now;
+        let mut replies = Vec::new();
+        for (pending, _) in self.fetching.values_mut() {
+            if pending.is_beyond_request && (pending.page_due..pending.deadline).contains(&now) {
+                // It ends when its bytes come, with a reply that the peer ignores.
+                pending.deadline = now;
+                let found = pending.gathered.take().unwrap_or(Found::ArchiveUnavailable);
+                replies.extend(pending.asker.map(|asker| (asker, found)));
+            }
+        }
+        for (asker, found) in replies {
+            self.reply(asker, ReadReply::Found(found));
+        }
     }
 
     fn route(&mut self, mut pending: Box<PendingLookup>) {
@@ -462,6 +487,12 @@ impl Dispatcher {
                 id: pending.id,
                 found,
             }),
+            // The peer then tries the archive, and judges for itself what is wrong there.
+            (Some(asker), found) if pending.is_beyond_request => {
+                let found = found.filter(|it| matches!(it, Found::Reports(_) | Found::Overloaded));
+                let found = found.unwrap_or(Found::ArchiveUnavailable);
+                self.reply(asker, ReadReply::Found(found))
+            }
             (Some(asker), found) => {
                 self.reply(asker, found.map_or(ReadReply::Nothing, ReadReply::Found))
             }

@@ -4,8 +4,9 @@
 //! workers read the disk and decode.
 //!
 //! - A lookup concerns one part of each segment. It is sent whole, as a message, to a server that holds that part.
-//! - One that needs the archive goes to a peer only if this disk lacks the copies of its indexes.
-//! - If none answers, or the part is archived, it is done here. A worker goes as far as it can with the
+//! - If it begins in the archive, that server reads the archive too, so that one page can have all the reports.
+//!   Should that fail or be slow, it is tried here, or at any peer with the copies of indexes that this disk lacks.
+//! - If no holder answers, or all of it is archived, it is done here. A worker goes as far as it can with the
 //!   [bytes to hand](remote), and names those that it lacks. The dispatcher asks for them, and has the
 //!   [lookup](pending) run again when they have come.
 

@@ -15,7 +15,7 @@ use super::{
 use crate::{
     archive::{self, Connection, indexes},
     lock,
-    pieces::{cache::Cache, sources::Sources},
+    pieces::sources::Sources,
     shared::Shared,
 };
 
@@ -37,6 +37,9 @@ pub struct PendingLookup {
     pub tried: Vec<ServerId>,
     /// The archive is read only once the servers' disks are known not to have what comes first.
     pub is_in_archive: bool,
+    /// Whether it has gone on to the archive for a peer that asked only for the disks. That saves the caller a
+    /// second page, and spreads a busy shard's reads of the archive over its holders' caches.
+    pub is_beyond_request: bool,
     /// A search that asked the store for indexes could take thousands of requests, so that is done only once
     /// every peer has been found to lack the copies too.
     pub needs_copies: bool,
@@ -45,7 +48,7 @@ pub struct PendingLookup {
     pub has_slot: bool,
     pub remote: Remote,
     pub gathered: Gathered,
-    page_due: Instant,
+    pub page_due: Instant,
     failed_tries: usize,
     /// The objects that an earlier try found damaged.
     damaged: Vec<Object>,
@@ -86,6 +89,7 @@ impl PendingLookup {
             deadline: came + time_left,
             tried: Vec::new(),
             is_in_archive,
+            is_beyond_request: false,
             connection: None,
             has_slot: false,
             remote: Remote::default(),
@@ -143,11 +147,25 @@ impl PendingLookup {
 
     pub fn turn_to_archive(&mut self) {
         (self.is_in_archive, self.gathered, self.failed_tries) = (true, Gathered::default(), 0);
+        self.is_beyond_request = self.asker.is_some();
         self.tried.clear();
     }
 
     /// Goes as far as it can without a network.
     pub fn run(&mut self, shared: &Shared) -> Outcome {
+        // One with a slot must first trade it for the other kind.
+        let may_turn =
+            !self.is_in_archive && !self.has_slot && matches!(self.lookup, Lookup::Session { .. });
+        match self.try_repeatedly(shared) {
+            Outcome::Finished(Some(Found::ArchiveUnavailable)) if may_turn => {
+                self.turn_to_archive();
+                self.try_repeatedly(shared)
+            }
+            outcome => outcome,
+        }
+    }
+
+    fn try_repeatedly(&mut self, shared: &Shared) -> Outcome {
         if self.is_in_archive {
             self.connection = archive::connect(shared, None).ok();
         }
@@ -241,7 +259,7 @@ impl PendingLookup {
             }
             Err(error) => {
                 self.remote.forget_all();
-                *lock(&shared.decoded) = Cache::default();
+                lock(&shared.decoded).clear();
                 shared.put_up_with(folder, error);
             }
         }

@@ -5,6 +5,7 @@
 
 use std::{
     cell::Cell,
+    collections::BTreeMap,
     mem,
     ops::{ControlFlow, Range},
 };
@@ -81,6 +82,10 @@ impl Gathered {
     }
 }
 
+/// The parts in which a search has come upon a session, by their places, each with the numbers that it holds.
+/// They are few, and most are about to be read.
+type Opened<'a> = BTreeMap<usize, (Part<'a>, Range<u64>)>;
+
 /// Why a segment that might have mattered was passed over.
 enum Obstacle {
     Lost(Found),
@@ -152,10 +157,16 @@ impl<'a> Reader<'a> {
         }
     }
 
+    fn is_on_other_disks(&self, place: usize) -> bool {
+        let (segment, piece) = (self.segments[place].id, self.piece);
+        let here = self.sources.folder.description(PieceId { segment, piece });
+        self.segments[place].archived.is_none() && here.is_none()
+    }
+
     /// The place of the segment that holds `key`, if any that can be read does. It gallops back from the
     /// newest and then bisects, so a session's latest reports cost one look, and its oldest only a few more
     /// however long the history is. Otherwise it gives the place after the session's last earlier report.
-    fn search(&self, key: Key) -> Result<usize, Error> {
+    fn search(&self, (session, seq): Key, opened: &mut Opened<'a>) -> Result<usize, Error> {
         // The archive is read only once the local segments have been searched.
         let is_searched = |segment: &Segment| self.archive.is_none() || segment.archived.is_some();
         let (mut start, mut end, mut stride, mut after_earlier) =
@@ -170,7 +181,10 @@ impl<'a> Reader<'a> {
                 let Ok(part) = self.open(place)? else {
                     continue;
                 };
-                match part.whereabouts(key)? {
+                let held = part.seqs_of(session)?;
+                let whereabouts = Whereabouts::of(seq, held.as_ref());
+                opened.extend(held.map(|held| (place, (part, held))));
+                match whereabouts {
                     Whereabouts::Here => return Ok(place),
                     Whereabouts::Earlier => {
                         end = place;
@@ -204,26 +218,30 @@ impl<'a> Reader<'a> {
             resume_at,
             ..
         } = gathered;
-        let (mut obstacle, mut stopped_at) = (None, None);
+        let (mut obstacle, mut stopped_at, mut opened) = (None, None, Opened::new());
         let first = match *resume_at {
             Some(flush) => self
                 .segments
                 .partition_point(|segment| segment.id.last < flush),
-            None => self.search((session, seqs.start))?,
+            None => self.search((session, seqs.start), &mut opened)?,
         };
         for place in first..self.segments.len() {
             // The next run must meet any obstacle again, or it could take a gap for an expiry.
             if obstacle.is_none() {
                 *resume_at = Some(self.segments[place].id.first);
             }
-            // What is on servers' disks is read much faster by their holders, for the next page.
-            if self.archive.is_some()
-                && self.segments[place].archived.is_none()
-                && !reports.is_empty()
-            {
+            // What is on other servers' disks is read much faster by them, for the next page.
+            if self.archive.is_some() && !reports.is_empty() && self.is_on_other_disks(place) {
                 break;
             }
-            let part = match self.open(place)? {
+            let part = match opened.remove(&place) {
+                Some((part, held)) => Ok((Some(held), part)),
+                None => match self.open(place)? {
+                    Ok(part) => Ok((part.seqs_of(session)?, part)),
+                    Err(why) => Err(why),
+                },
+            };
+            let (held, part) = match part {
                 Ok(part) => part,
                 Err(Obstacle::Archived) => {
                     obstacle = Some(Obstacle::Archived);
@@ -235,7 +253,7 @@ impl<'a> Reader<'a> {
                 }
             };
             let from = (session, seqs.start + reports.len() as u64);
-            let Some(held) = part.seqs_of(session)?.filter(|held| held.end > from.1) else {
+            let Some(held) = held.filter(|held| held.end > from.1) else {
                 continue;
             };
             let visited = interleave(&[part], from, |report| {

@@ -15,7 +15,7 @@ use server::{Done, Found, Job, Kept, Lookup, Sweep};
 use tempfile::TempDir;
 use wire::{SessionId, ShardId};
 
-use crate::group::{Disk, eventually, flip, manifest, part};
+use crate::group::{Disk, durable_manifest, eventually, flip, group, manifest, part, read_job};
 
 /// A shard of the full fleet makes ten a day.
 const SEGMENTS_IN_A_YEAR: u64 = 3650;
@@ -144,7 +144,7 @@ impl Archived {
                 kept,
                 most_bytes: usize::MAX,
             };
-            self.disk.storage().submit(crate::group::read_job(lookup));
+            self.disk.storage().submit(read_job(lookup));
             let Done::Read {
                 found: Some(Found::Reports(reports)),
                 ..
@@ -219,6 +219,62 @@ fn a_new_server_needs_no_more_requests_than_that_and_none_to_get_the_indexes() {
     archived.peer = None;
     assert_eq!(requests_by(&archived.disk), at_start);
     assert_eq!(archived.requests_for(LATE, 0..10), 10);
+}
+
+#[test]
+fn lookups_that_want_one_row_group_at_once_share_a_request() {
+    let archived = Archived::new(8);
+    let (disk, before) = (&archived.disk, requests_by(&archived.disk));
+
+    for seq in 0..100 {
+        disk.storage().submit(read_job(Lookup::Session {
+            session: BULK,
+            seqs: seq..seq + 1,
+            kept: Kept {
+                flushes: 0..8,
+                since: GroupTime(0),
+            },
+            most_bytes: usize::MAX,
+        }));
+    }
+    (0..100).for_each(|_| drop(disk.done()));
+
+    // A server that starts also asks once whether the store is there.
+    assert!((1..=2).contains(&(requests_by(disk) - before)));
+}
+
+#[test]
+fn one_page_has_both_the_archived_reports_and_those_on_a_holders_disk() {
+    let ((_, [holder, leader]), lake) = (group(), TempDir::new().unwrap());
+    let mut manifest = durable_manifest(&[&holder], 3);
+    leader.fetch(1);
+    let PieceId { segment: id, piece } = part(0, 0);
+    manifest.apply(ManifestChange::Archived {
+        id,
+        epoch: 0,
+        parts: holder.parts(id),
+        checksums: [0; 3],
+    });
+    for piece in Piece::PARTS {
+        let (object, _) = manifest.segment_of(0).unwrap().object(piece).unwrap();
+        let path = lake.path().join(object.path(1, SHARD));
+        fs::create_dir_all(path.parent().unwrap()).unwrap();
+        fs::copy(holder.file(object.id), path).unwrap();
+    }
+    for disk in [&holder, &leader] {
+        disk.use_archive(lake.path());
+        disk.show(&manifest);
+    }
+    let (object, _) = manifest.segment_of(0).unwrap().object(piece).unwrap();
+    let copy = holder.path(&format!("shards/0/indexes/{object}"));
+    eventually(|| copy.with_extension("index").exists().then_some(()));
+
+    assert_eq!(leader.read(40..140, usize::MAX), Some(100));
+
+    // A holder that cannot use the store leaves it to the leader.
+    let empty_lake = TempDir::new().unwrap();
+    holder.use_archive(empty_lake.path());
+    assert_eq!(leader.read(40..140, usize::MAX), Some(10));
 }
 
 #[test]
