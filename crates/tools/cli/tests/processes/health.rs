@@ -263,8 +263,18 @@ fn a_store_that_lists_objects_but_will_not_give_them_is_noticed_and_nothing_is_a
 
 #[test]
 fn a_damaged_object_is_not_forgotten_when_its_shard_changes_leader() {
-    let group = Group::with("--vehicles 0 --archive lake --archive-after 1s");
+    let group = Group::with("--vehicles 0 --archive lake --archive-after 1day");
+    let lake = group.path("lake").canonicalize().unwrap();
+    let archive_after = |age| {
+        group.run(&format!(
+            "archive set file://{} --after {age}",
+            lake.display()
+        ))
+    };
+    // Only once it is compacted. Otherwise the reports may be spread over small objects, or an upload that the
+    // compaction overtakes may leave a large one that nothing reads.
     let (shard, _) = fill(&group);
+    archive_after("1s");
     wait_until("the upload", || {
         group.status()["archive"]["bytes"].as_u64() > Some(500_000)
     });
@@ -272,14 +282,13 @@ fn a_damaged_object_is_not_forgotten_when_its_shard_changes_leader() {
         (1..=6).all(|id| group.segments(id, shard).is_empty())
     });
     // So that no sweep comes upon it by chance.
-    let lake = group.path("lake").canonicalize().unwrap();
-    group.run(&format!(
-        "archive set file://{} --after 1day",
-        lake.display()
-    ));
+    archive_after("1day");
     group.run("status --wait");
-    let object = objects_in(&lake).remove(0);
-    flip_a_bit(&object);
+    let large = Vec::from_iter(objects_in(&lake).into_iter().filter(is_large));
+    let [object] = &large[..] else {
+        panic!("all the reports should be in one object, not {large:?}")
+    };
+    flip_a_bit(object);
     assert_mentions(&group.refuse("query lorry"), &["missing or damaged"]);
 
     let leader = || group.status()["shards"][shard.0 as usize]["leader"].as_u64();
