@@ -6,8 +6,9 @@
 
 use std::time::Duration;
 
-/// Of the loop's time, spent ready to run but without a core.
-const MAX_WAITING: f64 = 0.1;
+/// Of the loop's time, spent ready to run but without a core. A shared machine with cores to spare shows a tenth or
+/// two, which reports do not notice.
+const MAX_WAITING: f64 = 0.3;
 /// Of its time, spent running or waiting to. Beyond this, delay in a queue climbs steeply.
 const MAX_BUSY: f64 = 0.7;
 /// A loop that is this busy is making reports queue, so the floors too give way, to this share of themselves.
@@ -19,6 +20,11 @@ const MIN_SPAN: Duration = Duration::from_millis(100);
 /// For each such span. So the rate halves in 0.7 s, and doubles in 2.3 s.
 const CUT: f64 = 0.9;
 const RAISE: f64 = 1.03;
+/// After a spike it climbs faster, by this share of the way back to the rate that was last sustained, as BIC TCP
+/// does. That rate is trusted less with each cut, in case it is the machine that has changed.
+const REGAIN: f64 = 0.25;
+const MAX_RAISE: f64 = 1.25;
+const DOUBT: f64 = 0.97;
 /// Far more than a loop could take.
 const MAX_PER_S: f64 = 1e6;
 /// Queries may come this far ahead of their rate.
@@ -48,6 +54,7 @@ pub(crate) struct QueryLimits {
 pub(crate) struct Rate {
     floor_per_s: f64,
     per_s: f64,
+    sustained_per_s: f64,
     tokens: f64,
     filled_at: Duration,
     /// Since the last reading, and a moving average up to it.
@@ -90,10 +97,9 @@ impl QueryLimits {
         for rate in [&mut self.from_callers, &mut self.from_peers] {
             rate.measure(span);
             if has_spare {
-                rate.per_s = MAX_PER_S.min(rate.per_s * RAISE);
+                rate.raise();
             } else if rate.is_binding() || reading.at >= self.last_spare_at + BURST {
-                rate.per_s =
-                    (rate.per_s.min(rate.admitted_per_s) * CUT).max(rate.floor_per_s * share);
+                rate.cut(share);
             }
         }
     }
@@ -104,6 +110,7 @@ impl Rate {
         Self {
             floor_per_s,
             per_s: MAX_PER_S,
+            sustained_per_s: 0.0,
             tokens: floor_per_s,
             filled_at: Duration::ZERO,
             admitted: 0,
@@ -123,6 +130,18 @@ impl Rate {
     fn measure(&mut self, span: Duration) {
         let per_s = f64::from(std::mem::take(&mut self.admitted)) / span.as_secs_f64();
         self.admitted_per_s = self.admitted_per_s.midpoint(per_s);
+    }
+
+    fn raise(&mut self) {
+        let regained = self.per_s + (self.sustained_per_s - self.per_s) * REGAIN;
+        self.per_s = MAX_PER_S.min(regained.clamp(self.per_s * RAISE, self.per_s * MAX_RAISE));
+        self.sustained_per_s = self.sustained_per_s.max(self.admitted_per_s);
+    }
+
+    fn cut(&mut self, share_of_floor: f64) {
+        let taken_per_s = self.per_s.min(self.admitted_per_s);
+        self.per_s = (taken_per_s * CUT).max(self.floor_per_s * share_of_floor);
+        self.sustained_per_s *= DOUBT;
     }
 
     fn is_binding(&self) -> bool {
@@ -154,7 +173,7 @@ mod tests {
 
     #[test]
     fn queries_settle_at_the_rate_that_the_machine_can_spare() {
-        let each_s = admitted_each_s(true, |_, admitted| admitted / 30);
+        let each_s = admitted_each_s(true, |_, admitted| admitted / 10);
         assert!(
             each_s[5..].iter().all(|it| (2850..3400).contains(it)),
             "{each_s:?}"
@@ -166,6 +185,19 @@ mod tests {
         let each_s = admitted_each_s(true, |tenth, _| if tenth < 70 { 50 } else { 0 });
         assert!(
             (490..510).contains(&each_s[6]) && each_s[19] == 10_000,
+            "{each_s:?}"
+        );
+    }
+
+    #[test]
+    fn the_rate_is_back_two_seconds_after_a_spike() {
+        let waits_ms = |tenth, admitted: u32| match tenth {
+            100..115 => 95,
+            _ => admitted / 10,
+        };
+        let each_s = admitted_each_s(true, waits_ms);
+        assert!(
+            each_s[11] < 1500 && each_s[13] > each_s[9] * 7 / 10,
             "{each_s:?}"
         );
     }
