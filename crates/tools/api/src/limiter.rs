@@ -11,9 +11,9 @@ use wire::{SessionId, ShardId};
 
 use crate::Error;
 
-/// Each has a connection. A server allows an identity 256, and it takes a TLS handshake to be told so, which
+/// Each has a connection. A server allows an identity 512, and it takes a TLS handshake to be told so, which
 /// costs both ends more than most reads do.
-const MAX_READS_TO_A_SERVER: usize = 200;
+const MAX_READS_TO_A_SERVER: usize = 450;
 
 const POISONED: &str = "no holder of the lock panics";
 

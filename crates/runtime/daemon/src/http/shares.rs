@@ -12,9 +12,10 @@ use api::Identity;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 const RESERVED_CONNECTIONS: usize = 16;
-/// Connections, and also calls, which outlive a caller that hangs up.
-pub const MAX_FOR_ONE_IDENTITY: usize = 256;
-const POOL_CONNECTIONS: usize = 1024;
+/// Connections, and also calls, which outlive a caller that hangs up. A read that crosses sites three times
+/// takes about 100 ms, so this allows one caller 5,000 a second.
+pub const MAX_FOR_ONE_IDENTITY: usize = 512;
+const POOL_CONNECTIONS: usize = 2048;
 
 pub struct Shares {
     me: Identity,

@@ -301,21 +301,21 @@ fn a_provisioner_adds_a_server_without_the_root_key_and_its_revocation_cuts_that
 }
 
 #[test]
-fn a_reader_with_over_a_thousand_connections_leaves_room_for_health_admins_and_other_readers() {
+fn a_reader_with_over_two_thousand_connections_leaves_room_for_health_admins_and_other_readers() {
     daemon::allow_many_files();
     let group = Group::new();
     group.run("credential issue reader billing");
     let greedy = tls_of(&group, "reader");
 
-    let calls = Vec::from_iter((0..1050).filter_map(|_| get(&group, &greedy, "/v1/health")));
+    let calls = Vec::from_iter((0..2100).filter_map(|_| get(&group, &greedy, "/v1/health")));
 
     let count = |wanted| calls.iter().filter(|(status, _)| *status == wanted).count();
-    assert_eq!(count(200), 256);
+    assert_eq!(count(200), 512);
     assert!(count(503) > 0);
     group.run("health --config wrenfield-group/servers/1/server.toml");
     group.run("rekey --server 1");
     let other = tls_of(&group, "credentials/billing.reader");
-    let others = Vec::from_iter((0..256).map(|_| get(&group, &other, "/v1/health").unwrap()));
+    let others = Vec::from_iter((0..512).map(|_| get(&group, &other, "/v1/health").unwrap()));
     assert!(others.iter().all(|(status, _)| *status == 200));
 }
 
