@@ -2,6 +2,7 @@
 //!
 //! They are shared by the server and its storage. Every `now` is a monotonic time.
 
+mod backlog_share;
 mod classifier;
 mod delay;
 mod query_gate;

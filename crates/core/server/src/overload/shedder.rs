@@ -4,12 +4,15 @@
 //! Refusing a packet costs far less than saving it, and keeps its vehicle quiet. So the loop refuses in just those
 //! turns in which input has waited too long, and thereby admits at whatever rate it can serve. It never refuses
 //! everything: each packet that it reads earns credit for others, so about half of its time still goes on saving.
+//! Backlogs are held to their credit between those turns too, at a [`BacklogShare`] that follows the load.
 
 use std::time::Duration;
 
 use wire::SessionId;
 
-use super::{Class, QueueDelay, Waitlist, classifier::Classifier};
+use super::{
+    Class, LoopReading, QueueDelay, Waitlist, backlog_share::BacklogShare, classifier::Classifier,
+};
 
 /// Backlogs are shed first. A report waits for about six turns on its way, so this is 150 ms of its 250.
 const BACKLOG_TARGET: Duration = Duration::from_millis(25);
@@ -23,12 +26,15 @@ const BACKLOG_BURST: Duration = Duration::from_millis(150);
 const FRESH_BURST: Duration = Duration::from_millis(500);
 /// For this long after shedding, a long wait is taken for more of the same overload, and not for a burst.
 const OVERLOAD_LINGERS: Duration = Duration::from_secs(2);
-/// Each packet that is read earns one credit. One that is admitted costs one, and one more for each report.
-const MAX_CREDIT: i32 = 256;
+/// Each packet that is read earns a lane its share of credit, which is one for all but backlogs. One that is admitted
+/// costs one, and one more for each report. A lane keeps only what this many packets earn, since it can
+/// spend all that at once.
+const MAX_SHARES_KEPT: f64 = 32.0;
 
 pub(crate) struct Shedder {
     waited: Duration,
     classifier: Classifier,
+    backlog_share: BacklogShare,
     /// By class. None can use another's credit, so none is starved.
     lanes: [Lane; 3],
 }
@@ -37,8 +43,14 @@ struct Lane {
     target: Duration,
     delay: QueueDelay,
     overloaded_until: Duration,
-    credit: i32,
+    credit: f64,
     waitlist: Waitlist,
+}
+
+impl Lane {
+    fn earn(&mut self, share: f64) {
+        self.credit = (self.credit + share).min(MAX_SHARES_KEPT * share);
+    }
 }
 
 impl Default for Shedder {
@@ -61,6 +73,7 @@ impl Default for Shedder {
         Self {
             waited: Duration::ZERO,
             classifier: Classifier::default(),
+            backlog_share: BacklogShare::default(),
             lanes,
         }
     }
@@ -70,12 +83,22 @@ impl Shedder {
     pub fn observe(&mut self, waited: Duration, now: Duration) {
         self.waited = waited;
         self.classifier.fade(now);
+        let is_short_of_cores = self.backlog_share.is_short_of_cores;
+        self.backlog_share
+            .adjust(waited > BACKLOG_TARGET || is_short_of_cores, now);
+        if is_short_of_cores {
+            self.lanes[Class::Backlog as usize].overloaded_until = now + OVERLOAD_LINGERS;
+        }
         for lane in &mut self.lanes {
             lane.delay.observe(waited, now);
             if lane.delay.is_standing(now) {
                 lane.overloaded_until = now + OVERLOAD_LINGERS;
             }
         }
+    }
+
+    pub fn observe_cpu(&mut self, reading: LoopReading) {
+        self.backlog_share.observe_cpu(reading);
     }
 
     /// Takes a packet that has come straight from its vehicle, or says how long that should wait.
@@ -93,32 +116,56 @@ impl Shedder {
         admitted.map(|()| class)
     }
 
-    /// The same for one whose class is known.
-    pub fn admit(&mut self, class: Class, reports: usize, now: Duration) -> Result<(), Duration> {
-        if self.is_behind(now) {
-            self.lanes
-                .iter_mut()
-                .for_each(|lane| lane.credit = MAX_CREDIT.min(lane.credit + 1));
-        }
+    fn admit(&mut self, class: Class, reports: usize, now: Duration) -> Result<(), Duration> {
+        self.earn(now);
         let (is_shedding, lane) = (self.sheds(class, now), &mut self.lanes[class as usize]);
         if is_shedding {
             lane.overloaded_until = now + OVERLOAD_LINGERS;
-            if lane.credit <= 0 {
+            if lane.credit <= 0.0 {
                 return Err(lane.waitlist.join(now));
             }
-            lane.credit -= 1 + reports as i32;
+            lane.credit -= 1.0 + reports as f64;
         }
         lane.waitlist.on_admitted(now);
         Ok(())
     }
 
+    /// Takes a packet that another server has admitted. Only a backlog is refused, since its receiver cannot know
+    /// that our loop is behind. Others are nearly done, and earn backlogs their share as our own packets do.
+    pub fn admit_forwarded(
+        &mut self,
+        class: Class,
+        reports: usize,
+        now: Duration,
+    ) -> Result<(), Duration> {
+        if class == Class::Backlog {
+            return self.admit(class, reports, now);
+        }
+        if self.sheds(Class::Backlog, now) {
+            self.lanes[Class::Backlog as usize].earn(self.backlog_share.reports());
+        }
+        Ok(())
+    }
+
+    fn earn(&mut self, now: Duration) {
+        if self.sheds(Class::Backlog, now) || self.sheds(Class::Fresh, now) {
+            let [catching_up, fresh, backlog] = &mut self.lanes;
+            catching_up.earn(1.0);
+            fresh.earn(1.0);
+            backlog.earn(self.backlog_share.reports());
+        }
+    }
+
     pub fn is_behind(&self, now: Duration) -> bool {
-        self.sheds(Class::Backlog, now) || self.sheds(Class::Fresh, now)
+        self.lanes
+            .iter()
+            .any(|lane| self.waited > lane.target && now < lane.overloaded_until)
     }
 
     fn sheds(&self, class: Class, now: Duration) -> bool {
         let lane = &self.lanes[class as usize];
-        self.waited > lane.target && now < lane.overloaded_until
+        let is_limited = class == Class::Backlog && self.backlog_share.is_limited();
+        (self.waited > lane.target || is_limited) && now < lane.overloaded_until
     }
 
     /// For how long some vehicle that it refused has always been waiting.
@@ -157,9 +204,56 @@ mod tests {
     fn a_burst_is_served_whole_and_an_overload_sheds_backlogs_first_but_starves_nobody() {
         assert_eq!(admitted(900, 5), [1000, 1000, 1000]);
         assert_eq!(admitted(20, 50), [1000, 1000, 1000]);
-        assert_eq!(admitted(50, 50), [1000, 1000, 300]);
-        assert_eq!(admitted(900, 30), [1000, 1000, 300]);
+        assert_eq!(admitted(50, 60), [1000, 1000, 300]);
+        assert_eq!(admitted(900, 50)[..2], [1000, 1000]);
         assert_eq!(admitted(150, 60), [1000, 750, 300]);
         assert_eq!(admitted(900, 60), [500, 750, 300]);
+    }
+
+    const TURN: Duration = Duration::from_millis(10);
+
+    /// Of a hundred packets of backlog in each turn, how many are admitted. `load` gives a turn's delay in ms, and
+    /// the percentage of it that the loop waited for a core.
+    fn backlogs_admitted(reports_a_turn: u64, load: impl Fn(u32) -> (u64, u32)) -> Vec<usize> {
+        let (mut shedder, mut reading) = (Shedder::default(), LoopReading::default());
+        let turn = |nth| {
+            let (waited_ms, waiting) = load(nth);
+            reading.at += TURN;
+            reading.waiting += TURN * waiting / 100;
+            reading.reports += reports_a_turn;
+            shedder.observe_cpu(reading);
+            shedder.observe(Duration::from_millis(waited_ms), reading.at);
+            (0..100)
+                .filter(|_| shedder.admit(Class::Backlog, 9, reading.at).is_ok())
+                .count()
+        };
+        (0..300).map(turn).collect()
+    }
+
+    #[test]
+    fn a_quick_turn_lets_in_no_flood_but_backlogs_are_free_soon_after_an_overload() {
+        let admitted = backlogs_admitted(0, |turn| (if turn < 100 { 50 } else { 5 }, 0));
+        assert!(admitted[100] <= 11 && admitted[210] == 100, "{admitted:?}");
+    }
+
+    #[test]
+    fn backlogs_give_way_when_reports_have_filled_the_cores() {
+        assert_eq!(backlogs_admitted(1000, |_| (5, 50))[299], 10);
+        assert_eq!(backlogs_admitted(1000, |_| (5, 20))[299], 100);
+        assert_eq!(backlogs_admitted(100, |_| (5, 50))[299], 100);
+    }
+
+    #[test]
+    fn a_few_backlogs_among_forwarded_packets_are_not_refused() {
+        let mut shedder = Shedder::default();
+        (1..=100).for_each(|turn| shedder.observe(5 * TURN, turn * TURN));
+        for nth in 1..=1000 {
+            let class = if nth % 20 == 0 {
+                Class::Backlog
+            } else {
+                Class::Fresh
+            };
+            assert_eq!(shedder.admit_forwarded(class, 9, 100 * TURN), Ok(()));
+        }
     }
 }

@@ -187,12 +187,14 @@ impl Server {
     /// Takes a fresh reading of all the CPU time that the calling thread has used, and of all that it has spent
     /// waiting for a core. Ten a second are enough.
     pub fn on_cpu_time(&mut self, now: Duration, cpu: Duration, waiting: Duration) {
-        self.requests.limits.observe(LoopReading {
+        let reading = LoopReading {
             at: now,
             running: cpu,
             waiting,
             reports: self.load.counters.reports_saved + self.load.reports_applied,
-        });
+        };
+        self.requests.limits.observe(reading);
+        self.load.shedder.observe_cpu(reading);
         self.slow.checks.used_cpu(cpu, now);
     }
 

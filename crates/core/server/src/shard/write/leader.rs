@@ -442,9 +442,8 @@ impl Leader {
         };
         if !fits || self.withheld_count >= MAX_WITHHELD {
             Err(self.admission.refuse(class, cx.now))
-        } else if class == Class::Backlog && requester.origin.server != cx.me {
-            // Its receiver cannot know that our loop is behind. A fresh report that has come this far is nearly done.
-            shedder.admit(class, reports, cx.now)
+        } else if requester.origin.server != cx.me {
+            shedder.admit_forwarded(class, reports, cx.now)
         } else {
             Ok(())
         }

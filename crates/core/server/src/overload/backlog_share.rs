@@ -1,0 +1,66 @@
+//! How much of a backlog may pass for each packet that an overloaded server reads.
+//!
+//! To refuse only in late turns is not enough. A turn that refuses is quick, so the next would admit all that it finds,
+//! and the work of that lands on later turns and on other servers. So the share falls while the loop is late or short
+//! of a core, and rises more slowly while it is neither, as TCP's window does. It settles where that is seldom so.
+
+use std::{mem, time::Duration};
+
+use super::LoopReading;
+
+/// In reports. At the least, backlogs still get about half of the loop's time.
+const MIN: f64 = 1.0;
+/// At this, nothing is held back.
+const MAX: f64 = 32.0;
+/// The share halves in about 100 ms, and doubles in about 300.
+const CUT_PER_S: f64 = 7.0;
+const RAISE_PER_S: f64 = 2.3;
+/// Of the loop's time, spent ready to run but without a core. Queries give way long before.
+const MAX_WAITING: f64 = 0.33;
+/// With fewer, something else has taken the cores, and to refuse backlogs would free none.
+const MIN_REPORTS_PER_S: f64 = 20_000.0;
+
+pub(super) struct BacklogShare {
+    reports: f64,
+    adjusted_at: Duration,
+    last: Option<LoopReading>,
+    pub is_short_of_cores: bool,
+}
+
+impl Default for BacklogShare {
+    fn default() -> Self {
+        Self {
+            reports: MAX,
+            adjusted_at: Duration::ZERO,
+            last: None,
+            is_short_of_cores: false,
+        }
+    }
+}
+
+impl BacklogShare {
+    pub fn observe_cpu(&mut self, reading: LoopReading) {
+        let last = self.last.replace(reading).unwrap_or(reading);
+        let span = reading.at.saturating_sub(last.at);
+        let reports = reading.reports.saturating_sub(last.reports) as f64;
+        self.is_short_of_cores = reading.waiting > last.waiting + span.mul_f64(MAX_WAITING)
+            && reports >= MIN_REPORTS_PER_S * span.as_secs_f64();
+    }
+
+    pub fn adjust(&mut self, is_late: bool, now: Duration) {
+        let span = now.saturating_sub(mem::replace(&mut self.adjusted_at, now));
+        self.reports = if is_late {
+            MIN.max(self.reports / (1.0 + CUT_PER_S * span.as_secs_f64()))
+        } else {
+            MAX.min(self.reports * (1.0 + RAISE_PER_S * span.as_secs_f64()))
+        };
+    }
+
+    pub fn reports(&self) -> f64 {
+        self.reports
+    }
+
+    pub fn is_limited(&self) -> bool {
+        self.reports < MAX
+    }
+}
