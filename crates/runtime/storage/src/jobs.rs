@@ -104,6 +104,10 @@ impl Jobs {
         lanes.insert(lane, VecDeque::from([job]));
         let (shared, lanes) = (self.shared.clone(), self.lanes.clone());
         lock(&self.threads).spawn("job", move || {
+            // A site's shards fill together, and their flushes can wait for a core far better than a report can.
+            if matches!(lane, Lane::Log(LogId::Shard(_))) {
+                host::thread::lower_priority();
+            }
             work(
                 &shared,
                 || next_in_lane(&lanes, lane),

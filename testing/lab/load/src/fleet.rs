@@ -125,6 +125,8 @@ impl<'a> Fleet<'a> {
         for worker in workers {
             let drained = || _ = busy.fetch_sub(1, Ordering::Relaxed);
             jobs.push(Box::new(move || {
+                // Real vehicles take no core from a server. If there are too few, the lag counts in every wait.
+                host::thread::lower_priority();
                 worker.run(zero, drained, || is_over.load(Ordering::Relaxed))
             }));
         }

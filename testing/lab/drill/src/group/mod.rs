@@ -379,12 +379,12 @@ fn start_router(
 
     let log = logs.join("router.log");
     File::create(&log)?;
-    Process::start(
-        scratch,
-        Command::new(program)
-            .arg("router")
-            .arg("--config")
-            .arg(file),
-        &log,
-    )
+    let mut command = Command::new(program);
+    command.arg("router").arg("--config").arg(file);
+    // It stands for the network, which takes no core from a server. It inherits the priority of the thread that starts it.
+    let start = || {
+        ::host::thread::lower_priority();
+        Process::start(scratch, &mut command, &log)
+    };
+    std::thread::scope(|scope| scope.spawn(start).join()).expect("a panic ends the drill")
 }
