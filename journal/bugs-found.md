@@ -335,6 +335,13 @@ counted only payloads, as did the window of pages on a link. With 36,000 reports
 besides its payload. The second flood then caused no election. Pinned by `any_page_of_a_long_chain_is_found_in_a_short_walk_and_shortcuts_go_with_their_flush`,
 `a_turn_gives_fewer_pages_if_they_hold_many_small_reports` and `the_larger_the_pages_the_fewer_are_asked_for_at_once`.
 
+**A reader of the feed could fill the leader's link in front of the log.** The window of pages left the feed out, since a reader asks for one page at a time. Nothing made it. In the simulation, on links of
+1 Gbit/s, 200 requests a second at each server took the reports' p99 to 2.3 s. The feed now has a window of its own, and the same run has 0.22 s in most seconds and 0.67 s in the worst. A window goes by the size of recent pages, so the first burst after small ones still gets through.
+Pinned by `a_reader_that_asks_for_many_pages_of_the_feed_at_once_does_not_hold_up_reports`.
+
 **An idle leader slept on queries, and then refused them for overload.** Those that did not fit in a turn's budget waited for whatever next woke the loop, which in a quiet group is the tick.
 Of a burst of 1,500, only 567 had been answered after 200 ms, and not all after a second. A turn that leaves reads now asks for the next at once.
 Pinned by `an_idle_leader_goes_straight_on_with_the_queries_that_did_not_fit_in_a_turn`.
+
+**Not mended: queries are refused without regard to who asks.** While one reader flooded, a second reader's occasional pages were refused 14 times in 25, and an admin's `POST .../revoke`, which looks the session up first,
+14 times in 35. The client library and the command line retry, so they are only delayed. A fair share would need the caller's identity at each place that refuses.

@@ -4,7 +4,9 @@ use std::time::Duration;
 
 use directory::{Archive, ServerId};
 use health::Reason;
-use wrenfield_simulation::{Calls, DiskFault, Effect, Fault, OnDisk, Queries, Shape, World};
+use wrenfield_simulation::{
+    Calls, DiskFault, Effect, Fault, OnDisk, Queries, Shape, SlowNet, World,
+};
 
 const VEHICLES: usize = 30;
 const SECOND: Duration = Duration::from_secs(1);
@@ -228,4 +230,43 @@ fn a_turn_gives_fewer_pages_if_they_hold_many_small_reports() {
         matches!(in_the_first_turn, Some(..=30)),
         "{in_the_first_turn:?}"
     );
+}
+
+/// A page waits on the leader's link in front of the log's entries.
+#[test]
+fn a_reader_that_asks_for_many_pages_of_the_feed_at_once_does_not_hold_up_reports() {
+    let shape = Shape {
+        flush_bytes: 32 << 20,
+        ..Shape::calm(5, 1, VEHICLES)
+    };
+    let mut world = World::new(1, shape);
+    world.run_until_whole(60 * SECOND);
+    world.is_reading = false;
+    world.push_reports(0, 4000);
+    world.run_until_acked(60 * SECOND);
+    let gigabit = SlowNet {
+        bytes_per_s: Some(125_000_000),
+        ..SlowNet::default()
+    };
+    for id in world.servers() {
+        world.inflict(Fault::SlowNet(id, gigabit));
+    }
+    world.is_reporting = true;
+    world.run_for(SECOND);
+
+    let began = world.now();
+    let from_the_start = server::Query::Feed {
+        cursor: server::Cursor::new(world.shard_of(0), Default::default()),
+        most_bytes: u32::MAX,
+    };
+    for _ in 0..200 {
+        for id in world.servers().repeat(4) {
+            world.command_once_at(id, server::Request::Query(from_the_start));
+        }
+        world.run_for(STEP);
+    }
+    world.run_until_acked(60 * SECOND);
+
+    let waits = world.p99_by_second(began);
+    assert!(waits.iter().all(|p99| *p99 < SECOND), "{waits:?}");
 }

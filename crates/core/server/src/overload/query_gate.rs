@@ -10,6 +10,8 @@ use super::BYTES_A_REPORT;
 /// Of the pages that one shard owes this server, for one kind of query. They share a link with the log, and this
 /// is about the most that they put ahead of an entry: 17 ms at 1 Gbit/s. At 45 ms a round trip it allows 46 MB/s.
 const WINDOW_BYTES: usize = 2 << 20;
+/// A page of the feed that is much larger has crossed no link, and so must not keep other readers out.
+const MAX_FEED_PAGE_BYTES: usize = 256 << 10;
 /// A run of refusals is over after this long without one.
 const REFUSALS_LINGER: Duration = Duration::from_secs(1);
 
@@ -48,7 +50,7 @@ impl QueryGate {
                 .iter()
                 .map(|it| BYTES_A_REPORT + it.payload.len())
                 .sum(),
-            // A reader of the feed has one page under way for each shard, and must not fall behind for a query.
+            Ok(Answer::Feed(page)) => page.reports.0.len().min(MAX_FEED_PAGE_BYTES),
             _ => 0,
         };
         lane.throttle.on_accepted();

@@ -123,7 +123,7 @@ impl Requests {
                 .then_some(())
                 .ok_or(Refusal::Unavailable(log));
         };
-        // The feed's readers limit themselves, by waiting for each page.
+        // The feed must not fall behind for other queries. Its readers wait for each page, and the gate bounds those.
         if self.open.len() >= MAX_OPEN / 2
             || kind != QueryKind::Feed && !self.limits.from_callers.admits(now)
             || !self.gate.opens(log, kind, now)
