@@ -345,3 +345,7 @@ Pinned by `an_idle_leader_goes_straight_on_with_the_queries_that_did_not_fit_in_
 
 **Not mended: queries are refused without regard to who asks.** While one reader flooded, a second reader's occasional pages were refused 14 times in 25, and an admin's `POST .../revoke`, which looks the session up first,
 14 times in 35. The client library and the command line retry, so they are only delayed. A fair share would need the caller's identity at each place that refuses.
+
+**Not found: why [a run of 24 seeds once had another hash](shape-of-the-server.md#how-we-know-that-nothing-changed).** A storm's tally now has a hash of every frame and its time, which `a_seed_replays_exactly`
+compares. It was the same in five runs of 24 seeds on a busy machine, and without the times, in three more and in two runs of 100. The real clock does still reach the simulation in two places: the ages of
+objects in `archive/sweep.rs`, and of files in `sweep_copies`. Neither should matter unless it steps.
