@@ -554,7 +554,7 @@ pub fn flush_job(flush: u64, pieces: Pieces) -> Job {
     let mut session_snapshot = [SESSION.0, flush * REPORTS_IN_A_FLUSH]
         .map(u64::to_le_bytes)
         .concat();
-    session_snapshot.resize(59, 0);
+    session_snapshot.resize(67, 0);
     let checkpoint = Checkpoint {
         session_snapshot: session_snapshot.into(),
         ..checkpoint(flush + 1, flush + 1)
