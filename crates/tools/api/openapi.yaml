@@ -316,9 +316,10 @@ paths:
           application/json:
             schema:
               type: [object, "null"]
-              required: [url, after_s]
+              required: [after_s]
               properties:
-                url: { type: string, examples: ["s3://lake/eu?region=eu-west-3", "file:///mnt/lake"] }
+                url: { type: [string, "null"], description: The store of the sites that name no region., examples: ["s3://lake/eu?region=eu-west-3", "file:///mnt/lake"] }
+                regions: { type: object, additionalProperties: { type: string }, description: The store of each named region. }
                 after_s: { type: integer, minimum: 1, description: History moves once it is this old. }
                 paused: { type: boolean, default: false, description: The store is read but not changed. }
       responses: *command
@@ -490,7 +491,7 @@ paths:
                   description: The member's site, if it is a new one.
                   type: [object, "null"]
                   required: [name, location]
-                  properties: { name: { type: string }, location: { type: array, items: { type: number }, minItems: 2, maxItems: 2 } }
+                  properties: { name: { type: string }, region: { type: [string, "null"] }, location: { type: array, items: { type: number }, minItems: 2, maxItems: 2 } }
       responses: *command
     delete:
       operationId: removeServer

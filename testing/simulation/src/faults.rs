@@ -273,7 +273,7 @@ impl World {
                 self.command(Request::Add {
                     id,
                     member: member(id, at),
-                    site: Some(site(at)),
+                    site: Some(site(at, &self.shape)),
                 });
             }
             Fault::RepeatBootstrap => self.operator.bootstrap.told.clear(),

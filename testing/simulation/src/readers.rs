@@ -143,7 +143,7 @@ impl World {
             _ if since_move != Some(asked.place.since_move) => return,
             Ok(page) => page,
             Err(refusal) if refusal.is_transient() => return,
-            Err(Refusal::ArchiveDamaged { .. }) if self.archive_url.is_some() => return,
+            Err(Refusal::ArchiveDamaged { .. }) if !self.archive_urls.is_empty() => return,
             Err(Refusal::Expired { .. }) if self.shape.retention.is_some() => {
                 return reader.start_again();
             }

@@ -202,14 +202,16 @@ fn part_named(key: &str) -> Option<(ShardId, Object)> {
 }
 
 impl World {
-    /// What is in the store that the group has last been given.
+    /// What is in the stores that the group has last been given.
     pub(crate) fn archived(&self) -> Vec<(ShardId, Object, Bytes)> {
-        let Some(url) = self.archive_url.clone() else {
-            return Vec::new();
-        };
+        let urls = self.archive_urls.iter();
+        urls.flat_map(|url| self.archived_at(url)).collect()
+    }
+
+    pub fn archived_at(&self, url: &str) -> Vec<(ShardId, Object, Bytes)> {
         let mut stores = self.stores.state();
         stores
-            .bucket((url, None))
+            .bucket((url.into(), None))
             .parts
             .values()
             .map(|it| (it.shard, it.object, it.bytes.clone()))
@@ -217,7 +219,7 @@ impl World {
     }
 
     pub fn set_archive(&mut self, archive: Archive) {
-        self.archive_url = Some(archive.url.clone());
+        self.archive_urls = archive.stores().map(|(_, url)| url.clone()).collect();
         self.command(Request::SetArchive(Some(archive)));
     }
 
@@ -268,7 +270,7 @@ impl World {
 
     /// The names of all that is in the shards' folders of the archive, whether history or not.
     pub fn names_in_archive(&self) -> Vec<String> {
-        let Some(url) = self.archive_url.clone() else {
+        let Some(url) = self.archive_urls.first().cloned() else {
             return Vec::new();
         };
         let listed = done(

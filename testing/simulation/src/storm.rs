@@ -195,6 +195,7 @@ fn random_shape(rng: &mut ChaCha8Rng, trace: Trace) -> Shape {
         &[2; 5],
     ];
     Shape {
+        regions: &[],
         periods_ms: Shape::MIXED_PERIODS_MS,
         servers_in_sites: pick(rng, &sites).to_vec(),
         vehicles: rng.random_range(4..=12),
@@ -584,7 +585,7 @@ impl<'a> Spell<'a> {
     }
 
     fn trouble_the_archive(&mut self) {
-        if self.world.archive_url.is_some() && self.rng.random_bool(0.2) {
+        if !self.world.archive_urls.is_empty() && self.rng.random_bool(0.2) {
             let mut faults = vec![StoreFault::Down, StoreFault::Garbles];
             faults.extend(
                 self.some_up(1..2)

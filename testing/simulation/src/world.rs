@@ -8,7 +8,7 @@ use std::{
     time::Duration,
 };
 
-use directory::{Addresses, Directory, Layout, LogId, Member, ServerId, Site, SiteId};
+use directory::{Addresses, Directory, Layout, LogId, Member, Region, ServerId, Site, SiteId};
 use keys::{GroupSecret, GroupTime, HandshakeSeed, Schedule, Seeds};
 use rand::{Rng, SeedableRng, seq::IteratorRandom};
 use rand_chacha::ChaCha8Rng;
@@ -45,6 +45,8 @@ const DAMAGE_REPORTED_WITHIN: Duration = Duration::from_secs(5);
 #[derive(Clone, Debug)]
 pub struct Shape {
     pub servers_in_sites: Vec<u16>,
+    /// Of the first sites, whether or not they have servers yet. The rest name none.
+    pub regions: &'static [&'static str],
     pub vehicles: usize,
     pub rekey_period: Duration,
     /// How often tickets get a new seed. They last for 28 of these.
@@ -90,6 +92,7 @@ impl Shape {
     pub fn calm(sites: usize, servers_a_site: u16, vehicles: usize) -> Self {
         Self {
             servers_in_sites: vec![servers_a_site; sites],
+            regions: &[],
             vehicles,
             rekey_period: Duration::from_secs(3600),
             seed_period: Duration::from_secs(3600),
@@ -137,7 +140,7 @@ pub struct World {
     pub(crate) disks_lost: usize,
     pub(crate) network: Network,
     pub(crate) stores: Stores,
-    pub(crate) archive_url: Option<String>,
+    pub(crate) archive_urls: Vec<String>,
     pub(crate) fleet: Vec<Van>,
     /// Each acknowledged report's vehicle, when it fell due, and how long it waited.
     pub(crate) waits: Vec<(usize, Duration, Duration)>,
@@ -153,10 +156,12 @@ pub struct World {
     pub(crate) verdicts: Verdicts,
 }
 
-pub(crate) fn site(id: SiteId) -> Site {
+pub(crate) fn site(id: SiteId, shape: &Shape) -> Site {
+    let region = shape.regions.get(usize::from(id.0) - 1);
     Site {
         name: format!("site-{id}"),
         location: [id.0.into(), 0.0],
+        region: Region(region.map(|&name| name.into())),
     }
 }
 
@@ -200,8 +205,11 @@ impl World {
             .iter()
             .map(|(&id, machine)| (id, member(id, machine.site)))
             .collect();
-        let layout = Layout::found(sites.map(|(id, _)| (id, site(id))).collect(), members)
-            .expect("it is big enough");
+        let layout = Layout::found(
+            sites.map(|(id, _)| (id, site(id, &shape))).collect(),
+            members,
+        )
+        .expect("it is big enough");
 
         let schedule = Schedule {
             founded: GroupTime(0) + FOUNDED,
@@ -279,7 +287,7 @@ impl World {
                 .expect("there is a temporary folder"),
             decoder: Decoder::default(),
             stores: Stores::new(seed),
-            archive_url: None,
+            archive_urls: Vec::new(),
             latest_directory: None,
             operator: Operator::default(),
             gone: BTreeSet::new(),

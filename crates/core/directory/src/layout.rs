@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use wire::{Prefix, ShardId};
 
 use crate::{
-    LogId, MAX_PER_SITE, Member, Phase, Placement, REPLICAS, ServerId, Shard, Site, SiteId,
+    LogId, MAX_PER_SITE, Member, Phase, Placement, REPLICAS, Region, ServerId, Shard, Site, SiteId,
 };
 
 /// What has committed is on three of a log's five replicas, so any three that are left have it.
@@ -45,6 +45,11 @@ pub enum LayoutError {
          so add servers or sites"
     )]
     TooSmall { usable: usize },
+    #[error(
+        "{region} would have only {usable} usable servers, counting at most {MAX_PER_SITE} a site, but its shards \
+         keep all {REPLICAS} copies inside it; the smallest region is 5 servers in 3 sites, so add servers or sites there"
+    )]
+    RegionTooSmall { region: Region, usable: usize },
     #[error("there is no server {0}; `wrenfield status` lists them")]
     UnknownServer(ServerId),
     #[error("there is no site {0}; describe it when adding its first server")]
@@ -86,14 +91,29 @@ impl Layout {
                 .ok_or(LayoutError::UnknownSite(member.site))?;
             by_site.entry(member.site).or_default().push(id);
         }
-        check_size(members.values())?;
+        let nowhere = Placement::found(SiteId(0), [ServerId(0); REPLICAS]);
+        let mut layout = Self {
+            sites,
+            members,
+            removed: BTreeSet::new(),
+            unsafe_recoveries: UnsafeRecoveries::default(),
+            control: nowhere,
+            shards: BTreeMap::new(),
+            last_serials: BTreeMap::new(),
+        };
+        if by_site.is_empty() {
+            return Err(LayoutError::TooSmall { usable: 0 });
+        }
+        for &site in by_site.keys() {
+            layout.check_room(layout.region_of(site), |_, _| true)?;
+        }
 
         // A site's k-th server shares its shards with the k-th servers of the sites around it. Each
         // server then replicates with only a few peers, and each frame carries several shards' entries.
         let place = |home: SiteId, column: usize| {
             let mut nearest: Vec<_> = by_site.iter().collect();
-            nearest
-                .sort_by_key(|(site, _)| (**site != home, sites[&home].remoteness(&sites[site])));
+            nearest.retain(|(site, _)| layout.may_hold(home, **site));
+            nearest.sort_by_key(|(site, _)| layout.remoteness(home, **site));
             let mut voters = (0..MAX_PER_SITE).flat_map(|round| {
                 let with_room = nearest
                     .iter()
@@ -119,15 +139,8 @@ impl Layout {
             .nth(by_site.len() / 2)
             .expect("the size was checked");
         let control = place(middle, by_site[&middle].len() - 1);
-        Ok(Self {
-            sites,
-            members,
-            removed: BTreeSet::new(),
-            unsafe_recoveries: UnsafeRecoveries::default(),
-            control,
-            shards,
-            last_serials: BTreeMap::new(),
-        })
+        (layout.control, layout.shards) = (control, shards);
+        Ok(layout)
     }
 
     pub fn placement(&self, log: LogId) -> Option<&Placement> {
@@ -227,14 +240,12 @@ impl Layout {
     }
 
     pub fn drain(&mut self, id: ServerId) -> Result<(), LayoutError> {
-        let staying = self
-            .servers()
-            .filter(|(other, member)| *other != id && !member.draining);
-        check_size(staying.map(|(_, member)| member))?;
-        self.members
-            .get_mut(&id)
-            .ok_or(LayoutError::UnknownServer(id))?
-            .draining = true;
+        let region = self.region_of_server(id);
+        let region = region.ok_or(LayoutError::UnknownServer(id))?;
+        if self.regions_in_use().contains(region) {
+            self.check_room(region, |other, member| other != id && !member.draining)?;
+        }
+        self.members.get_mut(&id).expect("it has a region").draining = true;
         Ok(())
     }
 
@@ -306,16 +317,5 @@ impl Layout {
                 .servers
                 .is_superset(&other.unsafe_recoveries.servers)
             && self.unsafe_recoveries.count >= other.unsafe_recoveries.count
-    }
-}
-
-fn check_size<'a>(members: impl Iterator<Item = &'a Member>) -> Result<(), LayoutError> {
-    let mut in_site = BTreeMap::<SiteId, usize>::new();
-    for member in members {
-        *in_site.entry(member.site).or_default() += 1;
-    }
-    match in_site.values().map(|&count| count.min(MAX_PER_SITE)).sum() {
-        usable @ ..REPLICAS => Err(LayoutError::TooSmall { usable }),
-        _ => Ok(()),
     }
 }

@@ -16,6 +16,7 @@ mod placement;
 mod planner;
 mod quota;
 mod recovery;
+mod region;
 mod retention;
 mod roots;
 mod shards;
@@ -41,6 +42,7 @@ pub use placement::{LogId, LogPosition, MAX_PER_SITE, Milestone, Placement, REPL
 pub use planner::{LEADER_WEIGHT, LoadHistory, LoadSample, Observed, Rate, ShardLoad};
 pub use quota::Quota;
 pub use recovery::{ReplicaStage, ReplicaState};
+pub use region::Region;
 pub use retention::Retention;
 pub use roots::Roots;
 pub use shards::{Phase, Shard};

@@ -4,6 +4,8 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
+use crate::Region;
+
 /// Numbered from 1, and never given to a second server.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct ServerId(pub u16);
@@ -18,6 +20,9 @@ pub struct Site {
     pub name: String,
     /// A point on a map, in any unit. It decides only which sites count as near each other.
     pub location: [f64; 2],
+    /// It never changes.
+    #[serde(default)]
+    pub region: Region,
 }
 
 impl Site {

@@ -134,6 +134,7 @@ impl Layout {
             let mut others = self
                 .servers()
                 .filter(|(id, _)| !voters.contains(id))
+                .filter(|(id, _)| self.region_of_server(*id) == self.region_of_server(voters[slot]))
                 .map(with);
             if self.removed.contains(&voters[slot])
                 && let Some(better) = others.find(|it| self.is_spread(it))

@@ -111,9 +111,12 @@ impl Layout {
             && shard.serial() / crate::split::SERIALS_A_SERIES >= series.into()
     }
 
-    /// The roots whose home is nearest to `site`. A vehicle based there is best enrolled under one of their prefixes.
+    /// The roots whose home is nearest to `site`, in its region if that has any. A vehicle based there is best enrolled under one of their prefixes.
     pub fn roots_near(&self, site: SiteId) -> Vec<ShardId> {
-        let remoteness = |root| self.remoteness(site, self.shards[&root].placement.home);
+        let remoteness = |root| {
+            let home = self.shards[&root].placement.home;
+            (!self.may_hold(home, site), self.remoteness(site, home))
+        };
         let least = self.roots().map(remoteness).min();
         let near = self.roots().filter(|&root| Some(remoteness(root)) == least);
         near.collect()

@@ -12,6 +12,7 @@ fn site(id: u16) -> Site {
     Site {
         name: id.to_string(),
         location: [id.into(), 0.0],
+        region: Default::default(),
     }
 }
 

@@ -99,6 +99,7 @@ pub enum Reason {
     CannotUseArchive,
     /// Fewer than five voters are live, recovered and caught up.
     VotersLagging,
+    /// Some region has no five servers on which its logs could be repaired.
     TooFewServers,
     Moving,
     /// It is ready to take over from its parent, and for a long time its parent has not closed.

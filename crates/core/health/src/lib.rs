@@ -14,7 +14,7 @@ mod servers;
 
 use std::{collections::BTreeSet, time::Duration};
 
-use directory::{LogId, REPLICAS, ServerId};
+use directory::{LogId, ServerId};
 pub use doubt::{Claim, Doubt, Reason, Standing, Subject};
 pub use logs::judge_log;
 pub use removal::{Objection, Removal, objections};
@@ -148,7 +148,7 @@ impl Verdict {
                 Reason::ClockWrong,
             ),
             (
-                status.layout.servers().count() >= REPLICAS,
+                status.layout.regions_without_room(|_| true).is_empty(),
                 Claim::Service,
                 Reason::TooFewServers,
             ),

@@ -16,7 +16,7 @@
 use std::path::{Path, PathBuf};
 
 use api::credentials::ROOT_FILE;
-use directory::{Directory, Identity, ServerId};
+use directory::{Directory, Identity, Region, ServerId};
 use wire::SessionId;
 
 use crate::{
@@ -159,18 +159,27 @@ impl Paths {
     }
 
     /// The credentials for the archive that the servers' folders here have, if any do.
-    pub fn archive_credentials(&self) -> Result<Option<String>, Error> {
+    pub fn archive_credentials(
+        &self,
+        plan: &Plan,
+        region: &Region,
+    ) -> Result<Option<String>, Error> {
         let file = self
-            .archive_credentials_files()?
+            .archive_credentials_files(plan, region)
             .into_iter()
             .find(|file| file.exists());
         file.map(|file| files::read(&file).map(|contents| contents.to_string()))
             .transpose()
     }
 
-    /// Gives every server's folder here these credentials, or takes them away.
-    pub fn set_archive_credentials(&self, contents: Option<&str>) -> Result<(), Error> {
-        self.archive_credentials_files()?
+    /// Gives the folder here of every server in `region` these credentials, or takes them away.
+    pub fn set_archive_credentials(
+        &self,
+        plan: &Plan,
+        region: &Region,
+        contents: Option<&str>,
+    ) -> Result<(), Error> {
+        self.archive_credentials_files(plan, region)
             .into_iter()
             .try_for_each(|file| match contents {
                 Some(contents) => files::write_secret(&file, contents),
@@ -182,28 +191,13 @@ impl Paths {
     }
 
     /// A folder that has been moved to its machine is left out.
-    fn archive_credentials_files(&self) -> Result<Vec<PathBuf>, Error> {
-        // A provisioner adds servers where the authority's plan is not.
-        if !self.authority().exists() {
-            let folders = self
-                .dir
-                .join("servers")
-                .read_dir()
-                .into_iter()
-                .flatten()
-                .flatten();
-            return Ok(folders
-                .map(|folder| folder.path().join(config::ARCHIVE_CREDENTIALS_FILE))
-                .collect());
-        }
-        let plan = self.read_plan()?;
-        let folders = plan
-            .in_service()
+    fn archive_credentials_files(&self, plan: &Plan, region: &Region) -> Vec<PathBuf> {
+        plan.in_service()
+            .filter(|(_, server)| plan.region_of(server) == Some(region))
             .map(|(id, _)| self.server_folder(id))
-            .filter(|folder| folder.exists());
-        Ok(folders
+            .filter(|folder| folder.exists())
             .map(|folder| folder.join(config::ARCHIVE_CREDENTIALS_FILE))
-            .collect())
+            .collect()
     }
 
     pub(crate) fn handshake_key(&self) -> PathBuf {

@@ -8,7 +8,7 @@ use std::{
 };
 
 use config::server::Listen;
-use directory::{Addresses, Member, ServerId, Site, SiteId};
+use directory::{Addresses, Member, Region, ServerId, Site, SiteId};
 use serde::{Deserialize, Serialize};
 
 use crate::{Error, files};
@@ -102,6 +102,11 @@ impl Plan {
         let site = self.numbered_sites().find(|(_, site)| site.name == name);
         site.map(|(id, _)| id)
             .ok_or_else(|| PlanError::UnknownSite(name.into()))
+    }
+
+    pub fn region_of(&self, server: &ServerPlan) -> Option<&Region> {
+        let site = self.sites.iter().find(|site| site.name == server.site);
+        site.map(|site| &site.region)
     }
 
     pub fn numbered_sites(&self) -> impl Iterator<Item = (SiteId, &Site)> {

@@ -118,7 +118,8 @@ impl Provisioner {
         plan.check()?;
         let (id, member) = plan.members()?.pop_last().expect("one was just added");
         self.write_server(id, &server)?;
-        if let Some(credentials) = self.paths.archive_credentials()? {
+        let region = plan.region_of(&server).expect("its site was found above");
+        if let Some(credentials) = self.paths.archive_credentials(&plan, region)? {
             files::write_secret(
                 &self
                     .paths

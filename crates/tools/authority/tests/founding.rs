@@ -15,6 +15,7 @@ fn site(number: u8) -> Site {
     Site {
         name: format!("s{number}"),
         location: [number.into(), 0.0],
+        region: Default::default(),
     }
 }
 

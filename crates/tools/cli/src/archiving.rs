@@ -1,11 +1,15 @@
 //! The procedures that change a group's archive. None of them may leave history where servers cannot read it.
 
-use std::{collections::BTreeMap, thread, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    thread,
+    time::Duration,
+};
 
 use anyhow::{Context, bail, ensure};
 use api::{ArchiveProbe, GroupStatus, ProbeStep, Progress};
 use archive::Location;
-use directory::{Archive, LogId, ServerId};
+use directory::{Archive, Layout, LogId, Region, ServerId};
 use health::{Role, Roles};
 
 use crate::{
@@ -32,27 +36,23 @@ pub fn parse_age(text: &str) -> anyhow::Result<Duration> {
 /// It asks before leaving a store for one that lacks some of its history.
 pub fn set(
     group: &mut Group,
+    region: &Region,
     location: &Location,
     after: Option<Duration>,
     consent: &Consent,
 ) -> anyhow::Result<()> {
-    let (url, present) = (
-        location.to_string(),
-        group.ask(api::Client::status)?.archive,
-    );
-    let after_s = after
-        .map(|after| after.as_secs())
-        .or(present.as_ref().map(|it| it.after_s));
-    let wanted = Some(Archive::new(
-        url.clone(),
-        after_s.unwrap_or(Archive::DEFAULT_AFTER_S),
-    ));
-    if present.as_ref().is_some_and(|present| present.url == url) {
+    let (url, status) = (location.to_string(), group.ask(api::Client::status)?);
+    let present = status.archive;
+    check_region(&status.layout, present.as_ref(), region, &url)?;
+    let mut wanted = Archive::with_store(present.as_ref(), region, url.clone());
+    wanted.after_s = after.map_or(wanted.after_s, |after| after.as_secs());
+    let wanted = Some(wanted);
+    if present.as_ref().and_then(|it| it.url_in(region)) == Some(&url) {
         // Objects that have gone from the present store are no reason to stop putting more in it.
-        probe(group, &url)?;
+        probe(group, region, &url)?;
         return change(group, &wanted);
     }
-    let lacking = objects_lacking(group, &url)?;
+    let lacking = objects_lacking(group, region, &url)?;
     if lacking > 0 {
         consent.ask(&format!(
             "That would strand history: {url} lacks {} of the present archive, whose reports could then not be read. \
@@ -62,12 +62,47 @@ pub fn set(
     }
     let strands_nothing_unasked = |group: &mut Group| {
         ensure!(
-            lacking > 0 || objects_lacking(group, &url)? == 0,
+            lacking > 0 || objects_lacking(group, region, &url)? == 0,
             "that would strand history which was archived a moment ago; run `wrenfield archive pause`, and copy again"
         );
         Ok(())
     };
     leave(group, present, strands_nothing_unasked, &wanted)
+}
+
+/// One store for two regions would be outside one of them.
+fn check_region(
+    layout: &Layout,
+    present: Option<&Archive>,
+    region: &Region,
+    url: &str,
+) -> anyhow::Result<()> {
+    let regions = BTreeSet::from_iter(layout.servers().map(|(_, it)| layout.region_of(it.site)));
+    ensure!(
+        regions.contains(region),
+        "no server is in {region}, and each region has its own store; say whose this is with --region: the group has {}",
+        text::list(&regions)
+    );
+    let mut stores = present.into_iter().flat_map(Archive::stores);
+    match stores.find(|(other, its)| other != region && *its == url) {
+        Some((other, _)) => {
+            bail!("that is the store of {other}; give {region} one inside its own borders")
+        }
+        None => Ok(()),
+    }
+}
+
+/// The store, or each region's.
+pub fn describe(archive: &Archive, layout: &Layout) -> String {
+    if let Some(url) = archive.url.as_ref().filter(|_| !layout.has_regions()) {
+        return url.clone();
+    }
+    let stores = archive.stores();
+    let stores = stores.map(|(region, url)| format!("{url} for {region}"));
+    let without = layout.regions_in_use().into_iter();
+    let without = without.filter(|region| archive.url_in(region).is_none());
+    let without = without.map(|region| format!("no store yet for {region}"));
+    format!("the archive ({})", text::list(stores.chain(without)))
 }
 
 /// Where history is, in a group that names no store. It may have forgotten one, which only the shards can tell.
@@ -182,9 +217,11 @@ fn await_leaders(group: &mut Group) -> anyhow::Result<BTreeMap<LogId, (ServerId,
 }
 
 /// Goes by each shard's leader, since other replicas may be behind.
-fn objects_lacking(group: &mut Group, url: &str) -> anyhow::Result<u64> {
-    let leaders = await_leaders(group)?;
-    let (lacking, mut objects) = (probe(group, url)?, 0);
+fn objects_lacking(group: &mut Group, region: &Region, url: &str) -> anyhow::Result<u64> {
+    let mut leaders = await_leaders(group)?;
+    let layout = group.ask(api::Client::directory)?.layout;
+    leaders.retain(|_, (leader, _)| layout.region_of_server(*leader) == Some(region));
+    let (lacking, mut objects) = (probe(group, region, url)?, 0);
     for (log, (leader, _)) in leaders {
         let checked = lacking
             .get(&leader)
@@ -198,9 +235,13 @@ fn objects_lacking(group: &mut Group, url: &str) -> anyhow::Result<u64> {
 
 type Lacking = Vec<(wire::ShardId, u64)>;
 
-/// Has every server write an object, and read the one that the next server wrote. Returns, for each
+/// Has every server of `region` write an object, and read the one that the next server wrote. Returns, for each
 /// server that is up, how many archived objects of each of its shards the store lacks.
-fn probe(group: &mut Group, url: &str) -> anyhow::Result<BTreeMap<ServerId, Lacking>> {
+fn probe(
+    group: &mut Group,
+    region: &Region,
+    url: &str,
+) -> anyhow::Result<BTreeMap<ServerId, Lacking>> {
     let layout = group.ask(api::Client::status)?.layout;
     let token = rand::random();
     let at_each = |steps: &[(ServerId, ProbeStep)]| {
@@ -228,7 +269,10 @@ fn probe(group: &mut Group, url: &str) -> anyhow::Result<BTreeMap<ServerId, Lack
     };
 
     let written = at_each(&Vec::from_iter(
-        layout.servers().map(|(id, _)| (id, ProbeStep::Write)),
+        layout
+            .servers()
+            .filter(|(_, it)| layout.region_of(it.site) == region)
+            .map(|(id, _)| (id, ProbeStep::Write)),
     ));
     let (down, written): (Vec<_>, Vec<_>) = written
         .into_iter()

@@ -52,6 +52,7 @@ pub enum Decision {
 impl Directory {
     pub fn founding() -> Self {
         let site = Site {
+            region: Default::default(),
             name: String::new(),
             location: [0.0; 2],
         };

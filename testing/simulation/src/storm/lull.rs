@@ -22,7 +22,7 @@ pub(super) fn run(world: &mut World, rng: &mut ChaCha8Rng) {
     let two = Vec::from_iter(servers.choose_multiple(rng, 2).copied());
     let mut cures = Vec::new();
     match rng.random_range(0..5) {
-        _ if world.archive_url.is_some() && rng.random_bool(0.7) => {
+        _ if !world.archive_urls.is_empty() && rng.random_bool(0.7) => {
             let faults = [
                 StoreFault::Down,
                 StoreFault::Denies(two[0]),

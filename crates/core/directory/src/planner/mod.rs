@@ -47,6 +47,7 @@ pub struct Observed {
 impl Layout {
     /// Begins splits, and gives logs better targets. Splits come first, since they copy nothing.
     pub fn plan(&mut self, observed: &Observed) {
+        self.rehome();
         let mut planner = Planner::new(self, observed);
         let (splits, moves) = (planner.plan_splits(), planner.plan_moves());
         for (parent, children) in splits {
@@ -86,7 +87,7 @@ struct Planner<'a> {
     observed: &'a Observed,
     /// The servers that may take replicas, by site.
     takers: BTreeMap<SiteId, Vec<ServerId>>,
-    /// Those sites, nearest to each site first. Sorting them for each slot would stall a large group's loop.
+    /// Those in each site's region, nearest to it first. Sorting them for each slot would stall a large group's loop.
     nearest: BTreeMap<SiteId, Vec<SiteId>>,
     /// The reports of each shard that takes any, or soon will. A parent's go to its children as soon as they
     /// are listed. It then weighs only what its history does, like the control group.
@@ -114,6 +115,7 @@ impl<'a> Planner<'a> {
         }
         let nearest_to = |&home: &SiteId| {
             let mut sites = Vec::from_iter(takers.keys().copied());
+            sites.retain(|&site| layout.may_hold(home, site));
             sites.sort_by_cached_key(|&site| layout.remoteness(home, site));
             (home, sites)
         };

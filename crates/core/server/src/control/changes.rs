@@ -32,11 +32,10 @@ pub(super) fn apply(change: &Change, leader: &mut Leader, cx: &Context) -> Resul
         Change::Quota(quota) => draft.quota = *quota,
         Change::Archive(archive) if has_archive(draft, archive.as_ref()) => {}
         Change::Archive(archive) => {
-            let url = archive.as_ref().map(|archive| &archive.url);
             if draft
                 .archive
                 .as_ref()
-                .is_some_and(|present| !present.paused && Some(&present.url) != url)
+                .is_some_and(|present| !present.paused && present.is_left_for(archive.as_ref()))
             {
                 return Err(Refusal::ArchiveNotPaused);
             }

@@ -250,7 +250,8 @@ pub fn routes() -> Vec<(&'static str, MethodRouter)> {
 }
 
 async fn set_archive(api: Api, Json(mut archive): Json<Option<directory::Archive>>) -> Reply {
-    if let Some(directory::Archive { url, .. }) = &mut archive {
+    let stores = archive.iter_mut();
+    for url in stores.flat_map(|it| it.url.iter_mut().chain(it.regions.values_mut())) {
         let location = url
             .parse::<archive::Location>()
             .map_err(|error| Failure::new(StatusCode::BAD_REQUEST, error))?;

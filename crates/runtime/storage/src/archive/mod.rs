@@ -132,31 +132,35 @@ pub fn spawn(shared: &Arc<Shared>, work: Work, job: impl FnOnce(&Shared) + Send 
     true
 }
 
-/// The store that this server's directory names. With `epoch`, only if it has those very settings.
+/// The store that this server's directory names for its region. With `epoch`, only if it has those very settings.
 pub fn connect(shared: &Shared, epoch: Option<u64>) -> Result<Arc<Connection>, Error> {
     let directory = shared.directory();
     let named = directory
         .as_ref()
         .and_then(|directory| Some((directory.group, directory.archive.as_ref()?)));
-    let (group, archive) = named
+    let (group, _) = named
         .filter(|(_, archive)| epoch.is_none_or(|epoch| epoch == archive.epoch))
         .ok_or_else(|| {
             Error::Invalid("it has yet to hear of the archive's latest settings".into())
         })?;
+    let url = directory
+        .as_ref()
+        .and_then(|it| it.store_of(shared.data_dir.server()))
+        .ok_or_else(|| Error::Invalid("its region has no archive".into()))?;
     let mut connection = lock(&shared.archive.connection);
     if shared.is_stopped() {
         return Err(Error::Unavailable("this server is stopping".into()));
     }
-    if let Some(former) = connection.take_if(|connection| connection.url != archive.url) {
+    if let Some(former) = connection.take_if(|connection| connection.url != *url) {
         former.store.close();
     }
     if let Some(connection) = &*connection {
         return Ok(connection.clone());
     }
-    let store = shared.archive.open(&archive.url)?;
+    let store = shared.archive.open(url)?;
     Ok(connection
         .insert(Arc::new(Connection {
-            url: archive.url.clone(),
+            url: url.clone(),
             group,
             store,
             cache: Mutex::new(Cache::new(CACHE_BYTES)),

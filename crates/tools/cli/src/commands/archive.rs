@@ -5,6 +5,7 @@ use std::{fs, time::Duration};
 use anyhow::Context;
 use archive::Location;
 use authority::Paths;
+use directory::Region;
 
 use crate::{
     archiving::{self, parse_age},
@@ -33,6 +34,9 @@ enum Verb {
     Set {
         /// A shared folder, or s3://BUCKET/PREFIX?endpoint=https://HOST:PORT&region=NAME
         url: String,
+        /// The region whose store this is, in a group that has regions. Only its servers use the store
+        #[arg(long, value_name = "NAME")]
+        region: Option<String>,
         /// Move history there once it is this old, such as 6h [default: as it is, or 1day]
         #[arg(long, value_name = "AGE", value_parser = parse_age)]
         after: Option<Duration>,
@@ -66,10 +70,11 @@ impl Archive {
             None => {}
             Some(Verb::Set {
                 url,
+                region,
                 after,
                 consent,
                 ..
-            }) => set(group, paths, url, *after, consent)?,
+            }) => set(group, paths, &Region(region.clone()), url, *after, consent)?,
             Some(Verb::Pause { .. }) => drop(archiving::pause(group)?),
             Some(Verb::Off { .. }) => archiving::turn_off(group)?,
         }
@@ -88,6 +93,7 @@ impl Archive {
 pub fn set(
     group: &mut Group,
     paths: &Paths,
+    region: &Region,
     url: &str,
     after: Option<Duration>,
     consent: &Consent,
@@ -102,11 +108,12 @@ pub fn set(
         _ => archive::credentials_in_environment().filter(|_| is_local),
     };
     let Some(credentials) = credentials else {
-        return archiving::set(group, &location, after, consent);
+        return archiving::set(group, region, &location, after, consent);
     };
-    let before = paths.archive_credentials()?;
-    paths.set_archive_credentials(Some(&credentials))?;
+    let plan = paths.read_plan()?;
+    let before = paths.archive_credentials(&plan, region)?;
+    paths.set_archive_credentials(&plan, region, Some(&credentials))?;
     // Wrong ones must not take the place of those that the present store accepts.
-    archiving::set(group, &location, after, consent)
-        .inspect_err(|_| drop(paths.set_archive_credentials(before.as_deref())))
+    archiving::set(group, region, &location, after, consent)
+        .inspect_err(|_| drop(paths.set_archive_credentials(&plan, region, before.as_deref())))
 }

@@ -1,19 +1,20 @@
 //! `add`, `drain` and `remove`: changing which servers are in a running group.
 
-use std::{path::PathBuf, time::Duration};
+use std::{collections::BTreeSet, path::PathBuf, time::Duration};
 
 use anyhow::{Context, anyhow, ensure};
 use api::credentials::REVOKED_FILE;
 use api::{Health, Progress, PublicDirectory};
 use authority::{Authority, Paths, Plan, Provisioner, ServerPlan};
 use daemon::Listen;
-use directory::{Addresses, Layout, LayoutError, LogId, Member, ServerId, Site};
+use directory::{Addresses, Layout, LayoutError, LogId, Member, Region, ServerId, Site};
 
 use crate::{
     consent::Consent,
     group::{Group, PROBE_TIMEOUT, Target, find_server, router_control},
     harm,
     local::{self, Pids},
+    text,
 };
 
 /// Time enough to get a request to a server, with no wait for its answer.
@@ -31,6 +32,9 @@ pub struct Add {
     /// Where that site is, if it is a new one
     #[arg(long, value_name = "X,Y", value_parser = several::<f64, 2>, allow_hyphen_values = true)]
     location: Option<[f64; 2]>,
+    /// The region of that new site. Its shards' copies and archive stay inside it
+    #[arg(long, value_name = "NAME", requires = "location")]
+    region: Option<String>,
     /// The three IP:PORT addresses that it binds [default, on one machine: the next free ones]
     #[arg(long, value_name = "VEHICLES,PEERS,API", value_parser = several::<std::net::SocketAddr, 3>)]
     listen: Option<[std::net::SocketAddr; 3]>,
@@ -130,7 +134,14 @@ impl Add {
         let new_site = self.location.map(|location| Site {
             name: site.clone(),
             location,
+            region: Region(self.region.clone()),
         });
+        let regions = BTreeSet::from_iter(plan.sites.iter().map(|it| &it.region));
+        ensure!(
+            new_site.is_none() || self.region.is_some() || regions.contains(&Region(None)),
+            "every site of this group names a region, so say which this one is in with --region; there is {}",
+            text::list(&regions)
+        );
         Ok((
             ServerPlan {
                 advertise,
@@ -262,10 +273,14 @@ impl Remove {
             api::Identity::Server(id)
         );
         // Repair needs the room that a drain would, so try one on a copy of the layout.
-        if let Err(LayoutError::TooSmall { usable }) = layout.drain(id) {
-            println!(
+        match layout.drain(id) {
+            Err(LayoutError::TooSmall { usable }) => println!(
                 "only {usable} usable servers are left, too few for repair: run `wrenfield add`"
-            );
+            ),
+            Err(LayoutError::RegionTooSmall { region, usable }) => println!(
+                "only {usable} usable servers are left in {region}, too few for repair: `wrenfield add` one there"
+            ),
+            _ => {}
         }
         println!("waiting for repair, which goes on if you Ctrl-C");
         group.finish(|server| server.remove(id))?;

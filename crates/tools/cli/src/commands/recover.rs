@@ -8,6 +8,7 @@ use authority::{Authority, Paths};
 use directory::{Layout, Member, ServerId, Statements};
 
 use crate::{
+    archiving,
     consent::Consent,
     group::{Group, PROBE_TIMEOUT, Target, find_server},
     text,
@@ -125,7 +126,7 @@ impl Recover {
         if let Some(archive) = &latest.archive {
             println!(
                 "the archive was {}, and is forgotten; if that is yours, run `wrenfield archive set`",
-                archive.url.escape_debug()
+                archiving::describe(archive, &latest.layout).escape_debug()
             );
         }
         println!(

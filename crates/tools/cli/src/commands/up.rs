@@ -130,7 +130,14 @@ impl Up {
         let mut group = Target::default().connect(paths)?;
         let is_new = group.ask(api::Client::directory)?.archive.is_none();
         let after = self.archive_after.or(is_new.then_some(DEMO_ARCHIVE_AFTER));
-        super::archive::set(&mut group, paths, url, after, &Default::default())
+        super::archive::set(
+            &mut group,
+            paths,
+            &directory::Region(None),
+            url,
+            after,
+            &Default::default(),
+        )
     }
 
     fn found_or_resume(&self, paths: &Paths) -> anyhow::Result<Authority> {

@@ -31,6 +31,7 @@ pub fn plan(sites: u16, servers_per_site: u16, rekey_period_s: f64) -> anyhow::R
         .map(|number| Site {
             name: number.to_string(),
             location: [number.into(), 0.0],
+            region: Default::default(),
         })
         .collect();
     let servers = sites

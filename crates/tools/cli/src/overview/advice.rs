@@ -118,8 +118,9 @@ impl Overview {
             }
             Reason::VotersLagging => {
                 let thin = format!("Working with fewer than 5 current copies: {logs}.");
-                return [self.about_servers(), vec![thin]].concat();
+                return [self.about_servers(), vec![thin], self.about_regions()].concat();
             }
+            Reason::TooFewServers if !self.cramped_regions.is_empty() => return self.about_regions(),
             Reason::TooFewServers => format!("Repair needs {REPLICAS} servers. Run `wrenfield add`."),
             Reason::Moving => {
                 let moving = format!("Not every replica is where it belongs yet: {logs}.");
@@ -184,6 +185,16 @@ impl Overview {
         known
             .filter_map(|server| server.advice(&repairing))
             .collect()
+    }
+
+    fn about_regions(&self) -> Vec<String> {
+        let about = |region| {
+            format!(
+                "The shards of {region} cannot be repaired: their copies stay inside it, and it lacks {REPLICAS} running \
+                 servers, counting at most 2 a site. Start its servers, or `wrenfield add` one there."
+            )
+        };
+        self.cramped_regions.iter().map(about).collect()
     }
 
     fn about_scrub(&self, id: ServerId, logs: &str) -> String {

@@ -8,11 +8,15 @@ use health::Reason;
 use serde::Serialize;
 
 use super::{Overview, Server};
-use crate::text;
+use crate::{archiving, text};
 
 #[derive(Serialize)]
 pub struct Archive {
-    url: String,
+    url: Option<String>,
+    regions: BTreeMap<String, String>,
+    /// Each region's store or lack of one, in words.
+    #[serde(skip)]
+    stores: String,
     after_s: u64,
     paused: bool,
     /// Some shard has acted on later settings than these, so the control group must have lost them.
@@ -36,6 +40,7 @@ impl Archive {
     pub(super) fn new(status: &GroupStatus, servers: &[Server]) -> Option<Self> {
         let directory::Archive {
             url,
+            regions,
             after_s,
             paused,
             epoch,
@@ -54,6 +59,8 @@ impl Archive {
         };
         Some(Self {
             url,
+            regions,
+            stores: archiving::describe(status.archive.as_ref()?, &status.layout),
             after_s,
             paused,
             is_outdated: shards().any(|(_, shard)| shard.epoch > epoch),
@@ -83,7 +90,7 @@ impl Archive {
 impl Overview {
     pub fn archive_line(&self) -> Option<String> {
         let archive @ Archive {
-            url,
+            stores,
             after_s,
             paused,
             bytes,
@@ -94,7 +101,7 @@ impl Overview {
             if *paused { "paused and " } else { "" },
         );
         Some(format!(
-            "{url} takes history after {after}, holds {}, and is {paused}{}",
+            "{stores} takes history after {after}, holds {}, and is {paused}{}",
             text::bytes(*bytes),
             archive.lag()
         ))

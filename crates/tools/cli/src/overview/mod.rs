@@ -51,6 +51,9 @@ pub struct Overview {
     control: Log,
     shards: Vec<Log>,
     archive: Option<archive::Archive>,
+    /// Those with too few running servers for repair.
+    #[serde(skip)]
+    cramped_regions: Vec<directory::Region>,
     router: Option<Router>,
 }
 
@@ -217,6 +220,7 @@ impl Overview {
                 .zip(status.time)
                 .map(|(until, now)| until.since(now).as_secs()),
             date_skew_ms,
+            cramped_regions: cramped_regions(&status),
             archive: archive::Archive::new(&status, &servers),
             servers,
             control: control
@@ -458,4 +462,16 @@ fn site_name(status: &GroupStatus, site: directory::SiteId) -> String {
         .sites
         .get(&site)
         .map_or_else(|| site.to_string(), |site| site.name.clone())
+}
+
+/// Without the control group, which hears from every server, each member is taken to be running.
+fn cramped_regions(status: &GroupStatus) -> Vec<directory::Region> {
+    let (layout, logs) = (&status.layout, &status.logs);
+    let control = logs.iter().find(|(log, _)| *log == LogId::Control);
+    let has_check_ins =
+        control.is_some_and(|(_, seen)| seen.as_ref().is_some_and(|it| it.is_leading()));
+    let mut regions =
+        layout.regions_without_room(|id| !has_check_ins || status.servers.contains_key(&id));
+    regions.retain(|_| layout.has_regions());
+    regions.into_iter().cloned().collect()
 }

@@ -28,7 +28,11 @@ fn stand_in(group: &Group) -> StandIn {
     let folder = TempDir::new().unwrap();
     group
         .paths
-        .set_archive_credentials(Some(S3Server::CREDENTIALS))
+        .set_archive_credentials(
+            &group.paths.read_plan().unwrap(),
+            &Default::default(),
+            Some(S3Server::CREDENTIALS),
+        )
         .unwrap();
     StandIn {
         server: S3Server::start(folder.path(), Ipv4Addr::LOCALHOST.into()).unwrap(),
@@ -181,7 +185,11 @@ fn while_the_store_is_silent_or_refuses_us_history_stays_local_and_old_reads_fai
     let refuse = || {
         group
             .paths
-            .set_archive_credentials(Some("AWS_ACCESS_KEY_ID=x\nAWS_SECRET_ACCESS_KEY=y\n"))
+            .set_archive_credentials(
+                &group.paths.read_plan().unwrap(),
+                &Default::default(),
+                Some("AWS_ACCESS_KEY_ID=x\nAWS_SECRET_ACCESS_KEY=y\n"),
+            )
             .unwrap()
     };
 
@@ -219,7 +227,11 @@ fn while_the_store_is_silent_or_refuses_us_history_stays_local_and_old_reads_fai
     // No server is restarted.
     group
         .paths
-        .set_archive_credentials(Some(S3Server::CREDENTIALS))
+        .set_archive_credentials(
+            &group.paths.read_plan().unwrap(),
+            &Default::default(),
+            Some(S3Server::CREDENTIALS),
+        )
         .unwrap();
     wait_until_archived(&group, &saved);
     assert!(group.query("lorry") == saved);
@@ -546,13 +558,21 @@ fn a_server_with_no_credentials_is_told_from_a_store_that_is_down() {
     // As on a machine that is in no cloud, but without asking the network for a role.
     group
         .paths
-        .set_archive_credentials(Some("AWS_METADATA_ENDPOINT=http://127.0.0.1:1"))
+        .set_archive_credentials(
+            &group.paths.read_plan().unwrap(),
+            &Default::default(),
+            Some("AWS_METADATA_ENDPOINT=http://127.0.0.1:1"),
+        )
         .unwrap();
     assert_mentions(&group.refuse(set), &["no credentials", "archive.env"]);
 
     group
         .paths
-        .set_archive_credentials(Some(S3Server::CREDENTIALS))
+        .set_archive_credentials(
+            &group.paths.read_plan().unwrap(),
+            &Default::default(),
+            Some(S3Server::CREDENTIALS),
+        )
         .unwrap();
     assert_mentions(&group.refuse(set), &["the store is unavailable"]);
 }

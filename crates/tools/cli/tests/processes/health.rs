@@ -229,7 +229,11 @@ fn a_store_that_lists_objects_but_will_not_give_them_is_noticed_and_nothing_is_a
     let (group, folder) = (Group::new(), TempDir::new().unwrap());
     group
         .paths
-        .set_archive_credentials(Some(S3Server::CREDENTIALS))
+        .set_archive_credentials(
+            &group.paths.read_plan().unwrap(),
+            &Default::default(),
+            Some(S3Server::CREDENTIALS),
+        )
         .unwrap();
     let store = S3Server::start(folder.path(), Ipv4Addr::LOCALHOST.into()).unwrap();
     group.run(&format!("archive set {} --after 1s", store.url()));

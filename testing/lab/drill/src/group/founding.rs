@@ -54,6 +54,7 @@ impl Founding<'_> {
         let in_a_row = |site: u16| Site {
             name: site.to_string(),
             location: [site.into(), 0.0],
+            region: Default::default(),
         };
         let plan = Plan {
             rekey_period_s: cluster.rekey_period.as_secs_f64(),

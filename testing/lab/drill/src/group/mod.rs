@@ -87,9 +87,11 @@ impl<'a> Group<'a> {
                 &scratch.dir().join("store"),
                 addresses.router().control.ip(),
             )?;
-            authority
-                .paths()
-                .set_archive_credentials(Some(S3Server::CREDENTIALS))?;
+            authority.paths().set_archive_credentials(
+                authority.plan(),
+                &Default::default(),
+                Some(S3Server::CREDENTIALS),
+            )?;
             Ok(store)
         };
         let store = workload.cluster.archive.then(start_store).transpose()?;

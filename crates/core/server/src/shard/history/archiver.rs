@@ -81,7 +81,8 @@ impl Archiver {
             view.manifest(),
         );
         // Our directory may also be older than the last leader's.
-        if archive.epoch != manifest.archive_epoch || archive.paused {
+        let has_store = view.directory.store_of(view.me).is_some();
+        if archive.epoch != manifest.archive_epoch || archive.paused || !has_store {
             (self.upload, self.obstacle) = (None, None);
             return (archive.epoch > manifest.archive_epoch)
                 .then_some(ManifestChange::ArchiveEpoch(archive.epoch));

@@ -43,6 +43,7 @@ impl History {
     pub fn archive_progress(&self, view: &View<'_>) -> ArchiveProgress {
         let (manifest, directory) = (view.manifest(), view.directory);
         let behind = || {
+            directory.store_of(view.me)?;
             let due = due_at(
                 manifest.next_to_archive()?,
                 directory.archive.as_ref()?,
