@@ -12,9 +12,9 @@ use super::LoopReading;
 const MIN: f64 = 1.0;
 /// At this, nothing is held back.
 const MAX: f64 = 32.0;
-/// The share halves in about 100 ms, and doubles in about 300.
+/// The share halves in about 100 ms, and doubles in about 150.
 const CUT_PER_S: f64 = 7.0;
-const RAISE_PER_S: f64 = 2.3;
+const RAISE_PER_S: f64 = 4.6;
 /// Of the loop's time, spent ready to run but without a core. Queries give way long before.
 const MAX_WAITING: f64 = 0.33;
 /// With fewer, something else has taken the cores, and to refuse backlogs would free none.
