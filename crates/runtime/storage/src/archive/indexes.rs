@@ -153,6 +153,29 @@ fn fetch(
             .copy_indexes()?
             .into(),
     };
+    keep(shared, folder, object, &copy)
+}
+
+/// From the part itself, while it is still on this disk. So the server that lookups of it go to has the copy from
+/// the moment that it is archived, and its peers need not ask the store.
+pub fn copy_from_disk(
+    shared: &Shared,
+    folder: &Folder,
+    object: Object,
+) -> Result<(), Box<dyn Error>> {
+    let part = Part::open(folder.source(object.id)?, folder.shard(), object.id)?;
+    if part.description().fingerprint != object.fingerprint {
+        return Err(segments::Error::Unavailable(object.id).into());
+    }
+    keep(shared, folder, object, &part.copy_indexes()?)
+}
+
+fn keep(
+    shared: &Shared,
+    folder: &Folder,
+    object: Object,
+    copy: &[u8],
+) -> Result<(), Box<dyn Error>> {
     if !shared.data_dir.has_room_for(copy.len() as u64) {
         return Err(segments::Error::NoRoom(copy.len() as u64).into());
     }

@@ -8,7 +8,7 @@ use server::{Done, Transfer, TransferStep, Transferred};
 use wire::ShardId;
 use xxhash_rust::xxh3::Xxh3;
 
-use super::{Connection, Work, connect, spawn};
+use super::{Connection, Work, connect, indexes, spawn};
 use crate::{lock, pieces::sources::Sources, shared::Shared};
 
 pub(super) const RECEIPT_SUFFIX: &str = ".receipt";
@@ -78,7 +78,11 @@ fn carry_out(shared: &Shared, transfer: Transfer) -> Result<Transferred, String>
         Ok(upload.finish().map(|()| checksum)?)
     };
     match uploaded.and_then(sign) {
-        Ok(checksum) => Ok(Transferred::Checksum(checksum)),
+        Ok(checksum) => {
+            // Otherwise it is fetched later, like any other.
+            let _ = indexes::copy_from_disk(shared, folder, object);
+            Ok(Transferred::Checksum(checksum))
+        }
         Err(Failed::There(error)) => Err(error.to_string()),
         Err(Failed::Here(error)) => {
             let why = error.to_string();

@@ -278,6 +278,30 @@ fn one_page_has_both_the_archived_reports_and_those_on_a_holders_disk() {
 }
 
 #[test]
+fn whoever_uploads_a_part_has_the_copy_of_its_indexes_before_it_is_archived() {
+    let (disk, lake) = (Disk::alone(), TempDir::new().unwrap());
+    disk.flush(0..1);
+    disk.use_archive(lake.path());
+    let id = part(0, 0);
+    let fingerprint = disk.description(id).unwrap().fingerprint;
+    let (object, mut attempts) = (directory::Object { id, fingerprint }, 0..);
+    let copy = disk.path(&format!("shards/0/indexes/{object}"));
+
+    // A server's first pass over its copies may come at any time, and deletes those that are not yet listed.
+    eventually(|| {
+        disk.storage().submit(Job::Transfer(server::Transfer {
+            id: attempts.next()?,
+            shard: SHARD,
+            object,
+            epoch: 0,
+            step: server::TransferStep::Upload { replace: false },
+        }));
+        disk.done_soon();
+        copy.with_extension("index").exists().then_some(())
+    });
+}
+
+#[test]
 fn a_bad_copy_of_an_index_changes_no_answer_and_is_replaced() {
     let mut archived = Archived::new(12);
     let copies = archived.copies();
