@@ -35,7 +35,7 @@ Only the last was built.
 | **Cut the rate of queries while the loop waits for a core or is busy** | |
 
 The kernel counts a thread's wait in `schedstat`. The rate falls by a tenth for each 100 ms in which the loop waited over 10% of the time or was 70% busy, and otherwise rises by 3%.
-Those thresholds come from arithmetic, and have not been tuned. The client now throttles itself too, as the first server already did, so most of an excess is never sent.
+Those thresholds came from arithmetic, and the first was [later raised](#why-the-rate-fell). The client now throttles itself too, as the first server already did, so most of an excess is never sent.
 
 ## What went wrong on the way
 
@@ -77,10 +77,52 @@ So `reading` meets its aims, and `reading-tenfold` leaves reports alone. Its rat
 **`reading-archive` meets neither aim.** Every 10 s, as often as history is archived, its answers fall to a tenth and the reports' p99 is 132 to 160 ms for a second.
 Answers then climb back at about the pace at which the limit rises. We have not profiled that second. Each newly archived part is in no cache, and lookups that want one row group each fetch it.
 
+## Why the rate fell
+
+We cut both workloads to a third: 5 servers, 333,333 vehicles and 13,333 queries a second, for 42 or 45 s. Both falls appeared there too.
+**Our guess about `reading-tenfold` was mostly wrong.** Lookups do get dearer, but when its answers had fallen to 4,500 a second, everything together used only 6 cores.
+
+| Cause | How we know | Remedy |
+|---|---|---|
+| The limit cut while the loop waited a tenth of the time, which reports do not notice | On this shared machine, loops wait about that long with few queries. See the thresholds below | Three tenths |
+| After a spike, the limit rose by only 3% a step | From its lowest floor, that takes 13 s | It regains a quarter of the way to the last sustained rate, as BIC TCP does |
+| A client had at most 200 reads under way at a server | Only by arithmetic: 15 × 200 reads of 110 ms are 27,000 a second, which is where the quiet run ended | 450, of the 512 that a server now allows |
+| A query that began in the archive took two pages, and visited the holder twice | By reading | The holder goes on to the archive, and gives one page |
+| Each lookup that missed the cache fetched its own half megabyte | A test of 100 lookups at once. Once history outgrew the cache of 64 MiB, the store and its client took 1.6 cores | They share a request, and the cache is 256 MiB |
+| A newly archived part had no copy of its indexes for half a second, so each lookup tried all five replicas | By reading | The uploader makes its copy from the disk |
+| Counting references to a page's 513 payloads, and parsing whole blocks of the session index twice | Each was about a seventh of the workers' samples | Offsets, and one parse that stops early |
+
+Uploads and compactions now also run at the workers' priority. We did not measure that alone. The drill's S3 server was not the limit: it now takes about 0.1 cores.
+
+The holder hands a lookup back to the leader if the store is slow or fails, or else a slow store would make holders seem silent. HTTP/2 would do away with the cap on connections.
+We did not try it, since the API's shares and timeouts all rest on one call to a connection.
+
+These are release builds on a tmpfs, one run each, while other work kept the load between about 30 and 190. All but the first two rows were confined to 12 cores, of which they got up to 9.5.
+Every answer was right. Rates are for the seconds from 20 on, when archiving has begun.
+
+| Build | Archive | Offered | Failed | Answers a second | Reports' p99 |
+|---|---|---|---|---|---|
+| Before | no | 13,333 | 36% | 7,200 falling to 4,400 | 55 ms |
+| Before | yes | 13,333 | 37% | 4,500 to 9,700 | 57 ms |
+| All but the uploader's copy, threshold 0.1 | yes | 13,333 | 34% | 12,500 falling to 2,200 | 74 ms |
+| The same, 0.3 | yes | 13,333 | 1.9% | 11,700 to 13,500 | 66 ms |
+| The same, 0.2 | yes | 30,000 | 50% | 6,400 to 17,300 | 62 ms |
+| The same, 0.3 | yes | 30,000 | 23% | 11,300 to 24,000 | 73 ms |
+| The same, 0.3 | yes | 1,333 | none | all | 73 ms |
+| Final | no | 13,333 | 0.3%, about the first second's shortfall | all | 54 ms |
+| Final | yes | 13,333 | 2.2%, about the first five seconds' | all | 64 ms |
+| Final | yes | 20,000 | 6% | 15,400 to 20,200 | 76 ms |
+| Final | yes | 30,000 | 22% | 16,300 to 25,400 | 67 ms |
+
+Offering more no longer gets less: from 30 s on, 20,000 offered gave a mean of 17,800 answers a second, and 30,000 gave 20,600. What remains of the fall with time is capacity,
+since a query for all of a history reads a page of every segment. Reports' p99 rises for one second in ten, when every shard flushes at once for the archive, and does so at the ordinary rate of
+queries too. So the fair comparison for `reading-archive` is with an archive and few queries. The machine was too noisy to settle it.
+
 ## What is left
 
-- Lookups that want the same row group should share one request, and a limit that was cut for a spike should return to its last good rate faster.
+- A lookup reads and checks a page of 60 kB in each segment, which is now most of its cost. Smaller pages would trade that against compression.
+- Readers that range over more than 256 MiB of archive at a server fetch half a megabyte for each miss. A cache on the disk would put that off.
+- A client that starts at full rate loses some queries in its first seconds, probably while it opens its connections.
 - The floor counts queries and not their cost, though one through the archive costs several times what a recent one does.
-- A lookup that needs the archive first searches the disks, and then queues again.
 - The window for pages is 2 MiB for each shard and kind of query, by the mean size of recent pages. On a link of a few Mbit/s that is still seconds.
 - The limits are by server and by shard, and not by caller, so one greedy reader costs the others their share.
