@@ -210,7 +210,10 @@ def on_the_api(stage):
         ("POST", "/v1/rekey/fresh", "{}"),
         ("POST", "/v1/servers/2/drain", "{}"),
         ("DELETE", "/v1/servers/2"),
-        *(("PUT", f"/v1/{path}", "{}") for path in ("retention", "redundancy", "quota", "autosplit", "archive")),
+        *(
+            ("PUT", f"/v1/{path}", "{}")
+            for path in ("retention", "redundancy", "quota", "autosplit", "archive")
+        ),
         ("PUT", f"{session}/key", "{}"),
         *(("POST", f"/v1/{path}", "{}") for path in ("vehicles", "bootstrap", "recover")),
         *(("POST", f"/v1/{path}", "{}") for path in ("compact", "archive/probe", "lost-history")),

@@ -4,9 +4,9 @@ Each check yields one (held, evidence) pair for every case that it examines.
 """
 
 from bisect import bisect_left
-from collections import defaultdict
+from collections import Counter, defaultdict
 from functools import cached_property
-from itertools import accumulate
+from itertools import accumulate, pairwise
 from math import inf
 from os.path import commonprefix
 
@@ -15,6 +15,7 @@ from record import (
     Abandoned,
     Answered,
     BlackedOut,
+    Calm,
     Disks,
     Fault,
     Fed,
@@ -25,9 +26,12 @@ from record import (
     Paused,
     Queried,
     Read,
+    Refused,
     Rekeyed,
+    Retained,
     Revoked,
     Sent,
+    Split,
     Tried,
     Verdict,
     Welcomed,
@@ -39,6 +43,12 @@ OLD_KEY_LIMIT_S = 10
 EVIDENCE_AGE_S, ARCHIVE_EVIDENCE_AGE_S = 8, 35
 FAULT_TAKES_S = 2  # from being noted to being in force
 ACK_TIMEOUT_S = 15  # several of a vehicle's longest waits between tries
+# From docs/health.md: for how long refusals go on before `status` names them.
+BUSY_NAMED_AFTER_S, REFUSED_QUERIES_NAMED_AFTER_S = 3, 10
+STATUS_LAG_S = 3  # for a server's word to reach the one that is asked, and a refusal to reach us
+STILL_AFTER_S = 2  # since `status` is right to say `healthy` as soon as they end
+LONGEST_BUSY_S = 3
+NORMAL_WAIT_S, NORMAL_SHARE = 1, 0.9  # not all, since the attacker withholds packets and vehicles reboot
 SHORT_ACK_BYTES, BARE_LONG_ACK_BYTES = 26, 29
 
 
@@ -169,6 +179,18 @@ class Checker:
                 problem = None
             yield not problem, (problem, read)
 
+    def retention(self):
+        """A query leaves out only reports that are older than retention allows."""
+        first_sent = {}
+        for packet in self.record[Sent] if any(read.expired for read in self.reads) else ():
+            for seq in range(packet.first, packet.first + len(packet.reports)):
+                first_sent.setdefault((packet.session, seq), packet.at)
+        for read in self.reads:
+            if read.expired:
+                age_s = read.at - first_sent.get((read.session, read.first - 1), inf)
+                is_old = any(kept.at < read.at and kept.age_s <= age_s for kept in self.record[Retained])
+                yield is_old, (f"left out a report that was at most {age_s:.1f} s old", read)
+
     def feed(self):
         """The feed printed each history once and in order."""
         for fed in self.record[Fed]:
@@ -223,6 +245,34 @@ class Checker:
             if self.is_binding(query.began, query.at):
                 yield query.answered, ("no answer after `healthy`", query)
 
+    def times_to_retry(self):
+        """Every Busy and every 503 says when to try again."""
+        for answer in self.record[Answered]:
+            if answer.ack.outcome == Outcome.BUSY:
+                longest_s = LONGEST_BUSY_S if answer.ack.says_overloaded() else inf
+                yield 0 < answer.ack.retry_s <= longest_s, ("no time to retry, or too long a one", answer)
+        for refused in self.record[Refused]:
+            is_exact = refused.overloaded is None or refused.overloaded.get("retry_after_ms", 0) > 0
+            yield is_exact and (refused.retry_after or "").isdigit(), ("no time to retry", refused)
+
+    def overload_is_named(self):
+        """`status` is not `healthy` while one server has been refusing work in every second for long."""
+        for verdict in self.verdicts_in_overload:
+            yield verdict.condition != "healthy", ("said while a server went on refusing work", verdict)
+
+    def waits_are_normal(self):
+        """Once it is calm, nearly every report is acknowledged at once, and queries are answered."""
+        for calm in self.record[Calm]:
+            prompt, counts = [], Counter()
+            for made in self.record[Made]:
+                counts[made.session] += 1
+                if calm.began < made.at < calm.at - NORMAL_WAIT_S:
+                    acked = self.acknowledged[made.session].before(made.at + NORMAL_WAIT_S)
+                    prompt.append(acked >= counts[made.session])
+            evidence = (f"{sum(prompt)} of {len(prompt)} reports were acknowledged promptly", calm)
+            yield sum(prompt) >= NORMAL_SHARE * len(prompt) > 0, evidence
+            yield not calm.unanswered_queries, ("queries went unanswered", calm)
+
     def is_binding(self, asked, until):
         """Whether nothing was done between the gathering of a verdict's evidence and that time."""
         return not any(
@@ -253,6 +303,26 @@ class Checker:
                 told = max([safe, *(a.ack.position.next for a in acks if loss.began < a.at < loss.at)])
                 at_risk.append((safe, told))
         return lacks_only_runs(reports, made, at_risk)
+
+    @cached_property
+    def verdicts_in_overload(self):
+        refusals = defaultdict(list)
+        for answer in self.record[Answered]:
+            if answer.ack.says_overloaded():
+                refusals[answer.by, BUSY_NAMED_AFTER_S].append(answer.at)
+        for refused in self.record[Refused]:
+            if refused.overloaded:
+                refusals[refused.by, REFUSED_QUERIES_NAMED_AFTER_S].append(refused.at)
+        spells = [(sorted(times), named_after_s) for (_, named_after_s), times in refusals.items()]
+        return [
+            verdict
+            for verdict in self.record[Verdict]
+            if verdict.routes_are_right
+            and any(
+                is_unbroken(times, verdict.began - named_after_s - STATUS_LAG_S, verdict.at + STILL_AFTER_S)
+                for times, named_after_s in spells
+            )
+        ]
 
     @cached_property
     def abandoned_shards(self):
@@ -292,7 +362,7 @@ class Checker:
 
     def blacked_out_at(self, ticket, epoch):
         grant = self.grants[ticket]
-        step, shard = (grant.series, epoch.step), shard_of(grant.session)
+        step, shard = (grant.series, epoch.step), self.bucket_of(grant.session)
         return next((at for at, begun in self.blackouts if step <= begun[shard]), inf)
 
     @cached_property
@@ -353,8 +423,16 @@ class Checker:
         begun = defaultdict(tuple)
         for at, session, *step in self.steps_seen:
             if at < moment:
-                begun[shard_of(session)] = max(begun[shard_of(session)], tuple(step))
+                begun[self.bucket_of(session)] = max(begun[self.bucket_of(session)], tuple(step))
         return begun
+
+    def bucket_of(self, session):
+        """The same for sessions that were always in one shard. Each shard counts its own steps."""
+        return shard_of(session), session % 2 ** self.depths[shard_of(session)]
+
+    @cached_property
+    def depths(self):
+        return defaultdict(int, sorted((split.root, split.depth) for split in self.record[Split]))
 
     @cached_property
     def steps_ended(self):
@@ -377,7 +455,8 @@ class Checker:
         rekeys = (
             rekey.at
             for rekey, begun in self.steps_ended
-            if (grant.series, epoch.step) <= begun[shard_of(grant.session)] or grant.series < rekey.series
+            if (grant.series, epoch.step) <= begun[self.bucket_of(grant.session)]
+            or grant.series < rekey.series
         )
         return min([self.period_ended_at(ticket, epoch), self.blacked_out_at(ticket, epoch), *rekeys])
 
@@ -440,6 +519,12 @@ def first_from(times, moment):
     return times[index] if index < len(times) else inf
 
 
+def is_unbroken(times, start, end):
+    """Whether every second from start to end holds one of the times."""
+    within = times[bisect_left(times, start) : bisect_left(times, end)]
+    return all(later - earlier < 1 for earlier, later in pairwise([start, *within, end]))
+
+
 def unseen_s(fault):
     """For how long `healthy` may still be said after a fault."""
     is_of_archive = fault.kind in ("archive outage", "damaged archive")
@@ -465,6 +550,8 @@ PROMISES = {
     "A session has one live ticket, through any failover": [Checker.fencing, Checker.generations_last],
     "Queries are current, in order and without gaps": [Checker.queries],
     "The feed gives each report once, in order": [Checker.feed],
+    "Retention takes only what is old": [Checker.retention],
+    "A split completes, whatever fails meanwhile": [tried("split")],
     "A revoked vehicle saves nothing more": [Checker.revocation],
     "Sizes are as stated, and no reply amplifies": [Checker.sizes, tried("sizes")],
     "Forged datagrams achieve nothing": [tried("forgery")],
@@ -485,6 +572,9 @@ PROMISES = {
     "...and that any two disks may be wiped at once": [tried("two disks")],
     "`status` names trouble, and exits as it says": [tried("health")],
     "What `safe-to` agrees to does no harm": [tried("safe-to")],
+    "A refusal says when to try again": [Checker.times_to_retry],
+    "`status` is not `healthy` while overload lasts": [Checker.overload_is_named],
+    "Waits are normal soon after overload ends": [Checker.waits_are_normal],
     "Service goes on, or comes back": [tried("service")],
 }
 

@@ -3,12 +3,13 @@
 from dataclasses import replace
 from itertools import pairwise
 
-from checker import ACK_TIMEOUT_S, OLD_KEY_LIMIT_S, Checker
+from checker import ACK_TIMEOUT_S, NORMAL_WAIT_S, OLD_KEY_LIMIT_S, Checker
 from group import shard_of
 from record import (
     Abandoned,
     Answered,
     BlackedOut,
+    Calm,
     Disks,
     Fault,
     Fed,
@@ -18,9 +19,12 @@ from record import (
     Made,
     Queried,
     Read,
+    Refused,
     Rekeyed,
+    Retained,
     Revoked,
     Sent,
+    Split,
     Verdict,
 )
 from wire import Outcome, Position
@@ -233,6 +237,75 @@ def an_ack_is_longer(record):
     return record.replacing(answer, answer._replace(size=answer.size + 1))
 
 
+def a_busy_gives_no_time(record):
+    answer = last(answer for answer in record[Answered] if answer.ack.says_overloaded())
+    return record.replacing(answer, answer._replace(ack=replace(answer.ack, retry_s=0)))
+
+
+def a_refused_query_gives_no_time(record):
+    refused = last(record[Refused])
+    return record.replacing(refused, refused._replace(retry_after=None))
+
+
+def healthy_is_said_during_overload(record):
+    verdict = last(Checker(record).verdicts_in_overload)
+    return record.replacing(verdict, verdict._replace(condition="healthy"))
+
+
+def a_queue_stands_after_overload(record):
+    calm = last(record[Calm])
+    late = [a._replace(at=a.at + NORMAL_WAIT_S) if a.at > calm.began else a for a in record[Answered]]
+    return record.with_only(Answered, late)
+
+
+def a_query_fails_after_overload(record):
+    calm = last(record[Calm])
+    return record.replacing(calm, calm._replace(unanswered_queries=1))
+
+
+def a_report_expires_early(record):
+    read = last(read for read in record[Read] if read.expired)
+    return record.replacing(read, read._replace(first=read.end))
+
+
+def reports_expire_unasked(record):
+    return record.replacing(last(record[Retained]))
+
+
+def a_split_history(record):
+    split = last(record[Split])
+    return split, last(h for h in record[History] if h.drained and shard_of(h.session) == split.root)
+
+
+def a_query_skips_what_the_parent_holds(record):
+    split, history = a_split_history(record)
+    read = last(read for read in record[Read] if read.session == history.session)
+    inherited = Checker(record).acknowledged[history.session].before(split.at)
+    if read.first >= inherited:
+        raise NothingToAlter
+    return record.replacing(read, read._replace(reports=read.reports[inherited - read.first :]))
+
+
+def the_feed_gives_a_child_before_its_parent(record):
+    split, history = a_split_history(record)
+    fed = last(fed for fed in record[Fed] if fed.session == history.session)
+    inherited = Checker(record).acknowledged[history.session].before(split.at)
+    if not 0 < inherited < len(fed.reports):
+        raise NothingToAlter
+    return record.replacing(fed, fed._replace(reports=fed.reports[inherited:] + fed.reports[:inherited]))
+
+
+def a_child_forgets_a_rekey(record):
+    """A vehicle's first packet is accepted again, long after a rekey."""
+    _, history = a_split_history(record)
+    rekey, checker = last(record[Rekeyed]), Checker(record)
+    saves = [a for a in record[Answered] if a.session == history.session and a.ack.saved_now]
+    first, answer = saves[0], last(a for a in saves if a.at > rekey.at + 2 * OLD_KEY_LIMIT_S)
+    sent = checker.copies[first.ticket, first.ack.answers.number][0]
+    replay = sent._replace(at=answer.at, to=["elsewhere"])
+    return record.replacing(sent, sent, replay).replacing(first, first, first._replace(by="elsewhere"))
+
+
 FORGERIES = {
     the_last_report_is_lost: Checker.saved,
     a_report_is_altered: Checker.saved,
@@ -260,6 +333,16 @@ FORGERIES = {
     the_feed_repeats_a_report: Checker.feed,
     a_revocation_returned_earlier: Checker.revocation,
     an_ack_is_longer: Checker.sizes,
+    a_report_expires_early: Checker.retention,
+    reports_expire_unasked: Checker.retention,
+    a_query_skips_what_the_parent_holds: Checker.queries,
+    the_feed_gives_a_child_before_its_parent: Checker.feed,
+    a_child_forgets_a_rekey: Checker.old_keys,
+    a_busy_gives_no_time: Checker.times_to_retry,
+    a_refused_query_gives_no_time: Checker.times_to_retry,
+    healthy_is_said_during_overload: Checker.overload_is_named,
+    a_queue_stands_after_overload: Checker.waits_are_normal,
+    a_query_fails_after_overload: Checker.waits_are_normal,
 }
 
 

@@ -1,4 +1,4 @@
-"""The audit's vehicles: two kinds that follow the rules, and three that break them on purpose."""
+"""The audit's vehicles: those that follow the rules, and those that break them on purpose."""
 
 import itertools
 import os
@@ -66,14 +66,17 @@ class Honest(Driver):
         if self.working and now >= self._report_due and len(self.vehicle.held) < self.MAX_HELD:
             self._report_due = now + random.expovariate(self.REPORTS_PER_S)
             report = os.urandom(random.choices(*zip(*self.WEIGHTS_BY_SIZE.items(), strict=True))[0])
-            self._record.add(Made(now, self.session, report))
-            self.vehicle.push(report)
+            self.make(report, now)
         datagrams = self.poll(now)
         if datagrams and self.working and now >= self._reboot_due:
             # Just after sending, so that the old generation's packet races the new one's opening.
             self._reboot_due = now + random.uniform(5, 40)
             self.vehicle = Vehicle(self.vehicle.credentials, self.vehicle.held, self.vehicle.position)
         return datagrams
+
+    def make(self, report, now):
+        self._record.add(Made(now, self.session, report))
+        self.vehicle.push(report)
 
 
 class BulkSender(Honest):
@@ -88,6 +91,26 @@ class FarBulkSender(BulkSender):
 
     REPORTS_PER_S = 30
     MAX_HELD = 8
+
+
+class Surger(Honest):
+    """One of a crowd that says little, until a scenario has it send full packets."""
+
+    REPORTS_PER_S = 0.5
+    BACKLOG, FRESH = [100] * 11, [1024]  # the sizes of the reports that fill a packet
+    BETWEEN_PACKETS_S = 0.25
+
+    def __init__(self, credentials, record):
+        super().__init__(credentials, record, reboots=False)
+        self.surge = []  # a scenario's thread sets this
+        self._surge_due = 0
+
+    def step(self, now):
+        if self.working and now >= self._surge_due and not self.vehicle.held:
+            self._surge_due = now + self.BETWEEN_PACKETS_S
+            for size in self.surge:
+                self.make(os.urandom(size), now)
+        return super().step(now)
 
 
 class Stubborn(Vehicle):
@@ -152,6 +175,27 @@ class Equivocator(Straggler):
 
     def packets(self, first):
         return [self.seal_next(first + ahead) for ahead in (1, 0, 0, 0, 0, 0, 1)]
+
+
+class Burster(Straggler):
+    """Sends a window of packets to one server whenever a scenario says, whatever it has been told."""
+
+    TIMEOUT_S = 4
+    BETWEEN_PACKETS_S = 0.5
+    WINDOW = 60  # within what a shard holds for their turn, and what a short ack can tell apart
+
+    def __init__(self, credentials, record):
+        super().__init__(credentials, record)
+        self.bursts_at = None  # a scenario's thread sets this to a host, and it is cleared once they are sent
+
+    def step(self, now):
+        datagrams = super().step(now)
+        if (host := self.bursts_at) and self.vehicle.is_open():
+            first = max(self.acknowledged, self.vehicle.position.next)
+            for seq in range(first, first + self.WINDOW):
+                self.link.send(self.seal_next(seq), [host])
+            self.bursts_at = None
+        return datagrams
 
 
 class Hoarder(Driver):

@@ -101,6 +101,12 @@ class Faults:
         for server in servers:
             server.dials.set(how, part_of_path)
 
+    def slow(self, what, each_s, *servers):
+        """Until they are mended, their "syncs", "flushes", "reads", "archive" or "datagrams" are slower."""
+        self._note(f"slow {what}", servers)
+        for server in servers:
+            server.dials.set(f"{what} lag", round(each_s * 1e6))
+
     def mend(self):
         for server in self._group.servers:
             if server.dials:

@@ -1,9 +1,12 @@
-"""A consumer of `wrenfield feed`, which follows the group through every fault."""
+"""Two readers of the feed: `wrenfield feed`, and one that keeps cursors of its own."""
 
 import base64
 import json
+import random
 import subprocess
 from collections import defaultdict
+
+from api import Connection
 
 
 class Feed:
@@ -23,7 +26,7 @@ class Feed:
         sessions = defaultdict(list)
         *whole_lines, _ = self._path.read_text().split("\n")
         for row in map(json.loads, whole_lines):
-            sessions[int(row["session"], 16)].append((row["seq"], base64.b64decode(row["payload"])))
+            keep(row, sessions)
         return sessions
 
     def _follow(self):
@@ -32,3 +35,34 @@ class Feed:
         with open(self._path, "w") as output:
             only_ours = ["grep", "--line-buffered", "--fixed-strings", self._patterns]
             self._filter = subprocess.Popen(only_ours, stdin=self._process.stdout, stdout=output)
+
+
+class Cursors:
+    """Reads over HTTPS, from any server and only when it is told to, so its cursors can grow old."""
+
+    def __init__(self, group, context):
+        self._connections = [Connection(server.host, context, 10) for server in group.servers]
+        self._cursors = None
+        self.sessions = defaultdict(list)
+
+    def advance(self, page_bytes=256 * 1024):
+        """Reads one page at each cursor, and says whether all have caught up."""
+        if self._cursors is None:
+            self._cursors = (self._get("/v1/feed") or {}).get("cursors")
+            return False
+        cursors, self._cursors, caught_up = self._cursors, [], True
+        for cursor in cursors:
+            page = self._get(f"/v1/feed/{cursor}?page_bytes={page_bytes}")
+            for row in page["reports"] if page else ():
+                keep(row, self.sessions)
+            self._cursors += page.get("children") or [page["next"]] if page else [cursor]
+            caught_up &= bool(page) and page["end_ms"] is not None and page["read_until_ms"] >= page["end_ms"]
+        return caught_up
+
+    def _get(self, path):
+        status, body = random.choice(self._connections).call("GET", path)
+        return json.loads(body) if status == 200 else None
+
+
+def keep(row, sessions):
+    sessions[int(row["session"], 16)].append((row["seq"], base64.b64decode(row["payload"])))

@@ -67,9 +67,7 @@ def archive(found, dice):
     """History moves to a folder within seconds. The folder then vanishes, and its objects come to harm."""
     stage, _ = with_a_past(found, dice, can_lose_power=True)
     faults, group = stage.faults, stage.group
-    lake, elsewhere = group.scratch / "lake", group.scratch / "elsewhere"
-    lake.mkdir()
-    stage.operate("archive", "set", lake, "--after", "5s")
+    lake, elsewhere = stage.archive_to_a_folder(), group.scratch / "elsewhere"
 
     def wait_for_more_in_it():
         before = wait_until("a status", group.status)["archive"]["bytes"]

@@ -6,6 +6,7 @@ import signal
 import subprocess
 import tempfile
 import time
+from contextlib import suppress
 from pathlib import Path
 
 import shim
@@ -142,9 +143,20 @@ class Server:
     def exited(self):
         return self.process is not None and self.process.poll() is not None
 
+    def time_run_by(self, thread_name):
+        """The nanoseconds for which its threads of that name have run."""
+        threads = Path(f"/proc/{self.process.pid}/task").iterdir()
+        named = (thread for thread in threads if name_of(thread) == thread_name)
+        return sum(int((thread / "schedstat").read_text().split()[0]) for thread in named)
+
     def _threads_stopped(self):
         try:
             threads = list(Path(f"/proc/{self.process.pid}/task").iterdir())
             return all((t / "stat").read_text().rpartition(") ")[2][0] == "T" for t in threads)
         except OSError:  # a thread ended as we looked
             return False
+
+
+def name_of(thread):
+    with suppress(OSError):  # it ended as we looked
+        return (thread / "comm").read_text().strip()

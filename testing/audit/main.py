@@ -31,6 +31,9 @@ def main():
     parser.add_argument("scenarios", nargs="*", help=f"some of {', '.join(SCENARIOS)} (default: all)")
     parser.add_argument("--seed", type=int, default=1, help="chooses the faults; timing still varies")
     parser.add_argument("--at-once", type=int, default=len(SCENARIOS), help="scenarios (default: all)")
+    parser.add_argument(
+        "--keep", action="store_true", help="keep the logs and records of those that pass too"
+    )
     options = parser.parse_args()
     names = options.scenarios or list(SCENARIOS)
     if unknown := set(names) - set(SCENARIOS):
@@ -54,7 +57,7 @@ def audit(name, options):
         errors.append(traceback.format_exc())
 
     result = examine(name, record, errors)
-    if result.evidence or result.errors or not all(result.forgeries.values()):
+    if options.keep or result.evidence or result.errors or not all(result.forgeries.values()):
         kept = options.failures / name
         shutil.rmtree(kept, ignore_errors=True)
         shutil.copytree(options.scratch / name / "logs", kept)

@@ -72,6 +72,16 @@ class Read(NamedTuple):
     limit: int | None
     reports: list[tuple[int, bytes]]
     end: int
+    expired: bool = False  # the reports that were asked for had, so `first` is the oldest that is kept
+
+
+class Refused(NamedTuple):
+    """A call to the API was answered with 503."""
+
+    at: float
+    by: str
+    retry_after: str | None  # the header
+    overloaded: dict | None  # what the body says, if that is the reason
 
 
 class History(NamedTuple):
@@ -84,7 +94,7 @@ class History(NamedTuple):
 
 
 class Fed(NamedTuple):
-    """All that one `wrenfield feed --follow` printed of a session, from before the first fault."""
+    """All that one reader of the feed was given of a session, from before the first fault."""
 
     at: float
     session: int
@@ -131,6 +141,14 @@ class Queried(NamedTuple):
     answered: bool
 
 
+class Calm(NamedTuple):
+    """No fault or overload was in force between these times, or had been for a while before."""
+
+    began: float
+    at: float
+    unanswered_queries: int
+
+
 class Rekeyed(NamedTuple):
     began: float
     at: float
@@ -140,6 +158,21 @@ class Rekeyed(NamedTuple):
 class Revoked(NamedTuple):
     at: float
     session: int
+
+
+class Split(NamedTuple):
+    """Some of a root's sessions are now told apart by this many of their lowest bits."""
+
+    at: float
+    root: int
+    depth: int
+
+
+class Retained(NamedTuple):
+    """From now on reports of this age may expire."""
+
+    at: float
+    age_s: float
 
 
 class Abandoned(NamedTuple):

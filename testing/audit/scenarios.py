@@ -14,7 +14,9 @@ from flushes import flushes
 from health import advice, safe_to
 from history import archive, coded, full
 from keys import PAST_THE_LIMIT_S, blackouts, roots, tickets
+from overload import bursts, flood, flood_archive, saturated, surge
 from pasts import failovers, former, restarts
+from splits import split_blackouts, split_failovers, split_history, split_keys, split_surge
 from stuck import all_hung, hung, squeezed
 from unsafe_recoveries import lost_coded, lost_cold, lost_fresh, lost_twice
 
@@ -276,6 +278,8 @@ SCENARIOS = {
     scenario.__name__: scenario
     for scenario in (
         # The longer ones first, for when not all are played at once.
+        *(split_failovers, split_blackouts, split_keys, split_history, split_surge),
+        *(surge, saturated, bursts, flood, flood_archive),
         *(roots, blackouts, tickets, hung, all_hung, squeezed, safe_to),
         *(flipped, truncated, deleted, running, moving, revived, revived_former, three_damaged),
         *(flushes, lost_twice, lost_cold, lost_fresh, lost_coded),

@@ -16,19 +16,29 @@ class Stage(Watch):
         self._watcher = Watcher(self)
         self._watcher.start()
 
-    def bound_backlogs(self):
+    def bound_backlogs(self, reports=200):
         """For long outages on purpose: a vehicle with one packet in flight would take minutes to catch up."""
         for bulk_sender in self.bulk_senders:
-            bulk_sender.MAX_HELD = 200
+            bulk_sender.MAX_HELD = reports
+
+    def archive_to_a_folder(self):
+        lake = self.group.scratch / "lake"
+        lake.mkdir()
+        self.operate("archive", "set", lake, "--after", "5s")
+        return lake
 
     def recover(self):
         """Ends every fault, and waits until the group may lose two more disks."""
-        self.faults.heal()
         self.faults.mend()
-        self.faults.resume(*(server for server in self.group.servers if server.frozen_at))
-        self.faults.start(*(server for server in self.group.servers if not server.process))
+        self.revive()
         self.group.wait_until_repaired()
         self.expect_progress("after a recovery")
+
+    def revive(self):
+        """Heals every cut and has every server run, and waits for nothing."""
+        self.faults.heal()
+        self.faults.resume(*(server for server in self.group.servers if server.frozen_at))
+        self.faults.start(*(server for server in self.group.servers if not server.process))
 
     def read_as_it_wakes(self, server, asleep_for):
         """Leaves a query for every session in a paused server's sockets, to be the first thing it sees."""

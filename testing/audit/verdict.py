@@ -8,7 +8,7 @@ from dataclasses import dataclass, field
 
 import doctor
 from checker import PROMISES, Checker, judge
-from record import Fault, Sent, Verdict
+from record import Answered, Fault, Refused, Sent, Verdict
 
 EVIDENCE_SHOWN, EVIDENCE_WIDTH = 3, 900
 
@@ -37,6 +37,8 @@ def examine(name, record, own_errors):
         ]
     result.done = Counter(fault.kind for fault in record[Fault])
     result.done.update(f"`{verdict.condition}` heard" for verdict in record[Verdict])
+    result.done["Busy heard"] = sum(answer.ack.says_overloaded() for answer in record[Answered])
+    result.done["query refused as excess"] = sum(bool(refused.overloaded) for refused in record[Refused])
     result.done["packet sprayed"] = sum(len(packet.to) > 1 for packet in record[Sent])
     result.done["old key tried at 9-12 s"] = sum(9 <= age_s <= 12 for age_s, _, _ in checker.late_packets)
     result.oldest_key_accepted_s = max((age_s for age_s, _, ack in checker.late_packets if ack), default=0)

@@ -4,11 +4,11 @@ import random
 import time
 
 from api import Connection, Reader, tls_context
-from drivers import BulkSender, Equivocator, Hoarder, Honest, Straggler
-from feed import Feed
+from drivers import BulkSender, Burster, Equivocator, Hoarder, Honest, Straggler, Surger
+from feed import Cursors, Feed
 from fleet import Fleet
 from group import asking, shard_of, wait_until
-from record import Abandoned, Fault, Fed, History, Rekeyed, Revoked, Tried
+from record import Abandoned, Fault, Fed, History, Rekeyed, Retained, Revoked, Tried
 
 MAX_READERS = 7
 
@@ -17,12 +17,22 @@ class Watch:
     bulk_sender_type = BulkSender
 
     def __init__(
-        self, group, record, honest=16, stragglers=4, equivocators=2, bulk_senders=0, hoarders=0, reboots=True
+        self,
+        group,
+        record,
+        honest=16,
+        stragglers=4,
+        equivocators=2,
+        bulk_senders=0,
+        hoarders=0,
+        surgers=0,
+        bursters=0,
+        reboots=True,
     ):
         self.group, self.record = group, record
         self.reader_tls = tls_context(group.dir / "reader", group.dir / "reader")
         self._enrolled = self._series = 0
-        # By session: reports that were read before an unsafe recovery named them as lost.
+        # By session: reports that were read before they expired, or an unsafe recovery named them as lost.
         self.lost_beginnings = {}
         self.honest = [Honest(self.enroll(), record, reboots) for _ in range(honest)]
         self.stragglers = [Straggler(self.enroll(), record) for _ in range(stragglers)]
@@ -32,11 +42,14 @@ class Watch:
             self.bulk_sender_type(self.enroll(group.sites[0]), record, reboots) for _ in range(bulk_senders)
         ]
         self.hoarders = [Hoarder(self.enroll(group.sites[0]), record) for _ in range(hoarders)]
-        self.honest += self.bulk_senders
-        self.drivers = self.honest + self.stragglers + equivocators + self.hoarders
+        self.surgers = [Surger(self.enroll(group.sites[0]), record) for _ in range(surgers)]
+        self.bursters = [Burster(self.enroll(), record) for _ in range(bursters)]
+        self.honest += self.bulk_senders + self.surgers
+        self.drivers = self.honest + self.stragglers + equivocators + self.hoarders + self.bursters
 
         group.wait_until_repaired()
         self._feed = Feed(group, [driver.session for driver in self.drivers])
+        self._cursors = []
         self._fleet = Fleet(group, self.drivers)
         self._readers = [
             Reader(Connection(server.host, self.reader_tls), self.drivers, record)
@@ -56,6 +69,16 @@ class Watch:
         for reader in self._readers:
             reader.connection = Connection(reader.connection.host, self.reader_tls)
         self._feed.start_over()
+
+    def ordinary(self):
+        """The vehicles that follow the rules, and are no part of a surge."""
+        return [driver for driver in self.honest if driver.working and driver not in self.surgers]
+
+    def leave_cursors(self, pages):
+        """Reads that many pages of each shard's feed now, and the rest at the end."""
+        self._cursors.append(cursors := Cursors(self.group, self.reader_tls))
+        for _ in range(1 + pages):
+            cursors.advance(page_bytes=20_000)  # so that some cursors lie within a flush
 
     def last_name(self):
         return f"van-{self._enrolled}"
@@ -117,6 +140,16 @@ class Watch:
         self._series += 1
         self.record.add(Rekeyed(self.record[Abandoned][-1].at, time.monotonic(), self._series))
 
+    def retain(self, age_s):
+        self.record.add(Retained(time.monotonic(), age_s))
+        self.operate("retain", f"{age_s}s", "--yes")
+
+    def end_retention(self):
+        """The feed has read all along, so it has the beginnings that queries no longer give."""
+        self.operate("retain", "forever")
+        time.sleep(5)  # for an expiry that was on its way
+        self.lost_beginnings = dict(self._feed.so_far())
+
     def skip_lost_history(self):
         self._feed.options = ["--skip-lost"]
         self._feed.start_over()
@@ -149,6 +182,10 @@ class Watch:
         self._record_feed()
         self._feed.start_over()  # the first read most reports from memory; this one reads them where they lie
         self._record_feed()
+        for cursors in self._cursors:
+            wait_until("old cursors to catch up", cursors.advance, every_s=0)
+            for driver in self.drivers:
+                self.record.add(Fed(time.monotonic(), driver.session, cursors.sessions[driver.session]))
 
     def read_whole_sessions(self, when):
         """Each from its first report, through a server that is running."""
