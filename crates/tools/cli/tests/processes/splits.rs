@@ -1,8 +1,11 @@
 //! `wrenfield split`, on real processes.
 
-use directory::Phase;
+use std::{collections::BTreeMap, fs, os::unix::fs::PermissionsExt};
 
-use crate::rig::{Group, wait_for};
+use directory::Phase;
+use serde_json::Value;
+
+use crate::rig::{Group, assert_mentions, wait_for, wait_until};
 
 #[test]
 fn a_shard_splits_twice_under_load_and_every_report_outlives_a_restart_of_the_group() {
@@ -52,4 +55,81 @@ fn a_split_of_a_shard_that_does_not_exist_says_so() {
             .refuse("split 10003")
             .contains("there is no shard 10003")
     );
+}
+
+/// Each session's sequence numbers, in the order in which `feed` printed them.
+fn fed(lines: &str) -> BTreeMap<String, Vec<u64>> {
+    let mut seqs = BTreeMap::<_, Vec<_>>::new();
+    for report in lines.lines().flat_map(serde_json::from_str::<Value>) {
+        let of_session = seqs.entry(report["session"].to_string()).or_default();
+        of_session.push(report["seq"].as_u64().unwrap());
+    }
+    seqs
+}
+
+#[test]
+fn every_way_of_reading_goes_through_splits_and_the_archive_until_reports_expire() {
+    let mut group = Group::with("--vehicles 0 --archive lake --archive-after 1s");
+    let mut vans = Vec::from_iter((0..12).map(|number| group.enroll(&format!("van-{number}"))));
+    let (session, router) = (vans[0].vehicle.session(), group.router());
+    let mut report = || (vans.iter_mut()).for_each(|van| (0..2).for_each(|_| van.report(router)));
+    let has = |lines: &str, seqs: std::ops::Range<u64>| {
+        let (fed, seqs) = (fed(lines), Vec::from_iter(seqs));
+        fed.len() == 12 && fed.values().all(|it| *it == seqs)
+    };
+    let since_last_run = |group: &Group| {
+        fs::write(group.path("sink"), "cat >> batch").unwrap();
+        fs::write(group.path("batch"), "").unwrap();
+        fs::set_permissions(group.path("sink"), PermissionsExt::from_mode(0o755)).unwrap();
+        group.run("feed --cursors cursors --exec ./sink");
+        fs::read_to_string(group.path("batch")).unwrap()
+    };
+
+    report();
+    let follower = group.start("feed --follow", "");
+    assert!(has(&since_last_run(&group), 0..2));
+    let mut shard = session.prefix().root();
+    for _ in 0..3 {
+        group.run(&format!("split {shard}"));
+        shard = wait_for("server 1 to hear of it", || {
+            let layout = group.api(1).directory().ok()?.layout;
+            layout.shard_of(session).filter(|&it| it != shard)
+        });
+        report();
+    }
+    wait_until("the follower", || has(&follower.stdout(), 0..8));
+    wait_until("every report to be archived", || {
+        let status = group.status();
+        let mut shards = status["shards"].as_array().unwrap().iter();
+        shards.all(|it| it["reports"] == 0 || it["archived_bytes"] != 0)
+    });
+
+    assert!(has(&since_last_run(&group), 2..8));
+    assert_eq!(since_last_run(&group), "");
+    assert!(has(&group.run("feed"), 0..8));
+    let of_its_root = fed(&group.run(&format!("feed --shards {}", session.prefix().root())));
+    assert_eq!(of_its_root[&format!("\"{session}\"")].len(), 8);
+    assert_mentions(&group.run("export all.parquet"), &["96 reports"]);
+    assert_eq!(group.query("van-0"), vans[0].reports);
+    assert_eq!(group.query("van-0 --last 5"), vans[0].reports[3..]);
+    group.wait_until_healthy();
+    let counts = ["96 reports from 12 sessions", "3 more closed by splits"];
+    assert_mentions(&group.run("status"), &counts);
+    for command in ["rekey", "compact", "archive pause", "safe-to stop 1 --wait"] {
+        group.run(command);
+    }
+
+    group.run("retain 1s --delete-older");
+    wait_until("every shard to expire", || {
+        let mut feed = group.start("feed", "");
+        // A reader that expiry overtakes is told so.
+        let is_whole = feed.wait().success();
+        assert!(is_whole || feed.stderr().contains("have expired unread"));
+        is_whole && feed.stdout().is_empty()
+    });
+    assert_eq!(group.query("van-0"), [] as [String; 0]);
+    drop(follower);
+    group.stop();
+    let inspect = |server| group.run(&format!("inspect wrenfield-group/servers/{server}/data"));
+    assert!((1..=6).any(|server| inspect(server).contains(&format!("{session}  shard {shard}"))));
 }
