@@ -82,6 +82,24 @@ pub enum ManifestChange {
     BadObject(Object, Option<ObjectFault>),
 }
 
+impl ManifestChange {
+    /// The flushes whose segments it may change, or whose pieces it may give to other servers.
+    pub fn touches(&self) -> Range<u64> {
+        match self {
+            Self::Target(_) => 0..u64::MAX,
+            Self::MarkDurable(id, _) | Self::Lose(id, _) | Self::Archived { id, .. } => {
+                id.flushes()
+            }
+            Self::Redundancy(_)
+            | Self::Degraded(_)
+            | Self::Compact(_)
+            | Self::CompactBefore(_)
+            | Self::ArchiveEpoch(_)
+            | Self::BadObject(..) => 0..0,
+        }
+    }
+}
+
 impl Segment {
     pub fn ends_at(&self) -> Milestone {
         Milestone {

@@ -108,8 +108,13 @@ impl Manifest {
             .partition_point(|segment| segment.archived.is_some())]
     }
 
+    /// The rest, which are on the servers' disks.
+    pub fn local(&self) -> &[Segment] {
+        &self.segments()[self.archived().len()..]
+    }
+
     pub fn next_to_archive(&self) -> Option<&Segment> {
-        self.segments().get(self.archived().len())
+        self.local().first()
     }
 
     /// Every object that the archive must hold, and its length.

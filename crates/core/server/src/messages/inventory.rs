@@ -1,6 +1,6 @@
 //! What a shard's replicas tell their leader of the history on their disks, and what it tells them to do about it.
 
-use std::ops::Range;
+use std::{collections::BTreeMap, ops::Range};
 
 use directory::{Description, Piece, PieceId, SegmentId, ServerId};
 use replication::Incarnation;
@@ -15,22 +15,34 @@ pub(crate) struct Inventory {
     /// Rises with each change of `state`, so that a late message is not taken for a new one.
     pub number: u64,
     pub state: ReplicaProgress,
-    /// In order. It is left out once the leader has this version, since after years it is long.
-    pub pieces: Option<Vec<(PieceId, Description)>>,
+    /// After years the list is long. So once the leader has some version, this has only what has changed since.
+    pub since: Option<u64>,
+    pub pieces: BTreeMap<PieceId, Description>,
+    /// Those that have gone since that version.
+    pub gone: Vec<PieceId>,
 }
 
 impl Inventory {
-    pub fn list(&self) -> &[(PieceId, Description)] {
-        self.pieces.as_deref().unwrap_or_default()
+    pub fn of(&self, segment: SegmentId) -> impl Iterator<Item = (Piece, Description)> {
+        let piece = Piece::PARTS[0];
+        let from_first = self.pieces.range(PieceId { segment, piece }..);
+        let held = from_first.take_while(move |(id, _)| id.segment == segment);
+        held.map(|(id, description)| (id.piece, *description))
     }
 
-    pub fn of(&self, segment: SegmentId) -> impl Iterator<Item = (Piece, Description)> {
-        let from_first =
-            &self.list()[self.list().partition_point(|(id, _)| id.segment < segment)..];
-        let held = from_first
-            .iter()
-            .take_while(move |(id, _)| id.segment == segment);
-        held.map(|(id, description)| (id.piece, *description))
+    /// Whether `later` has every change since this.
+    pub fn is_base_of(&self, later: &Self) -> bool {
+        self.incarnation == later.incarnation
+            && later.since.is_some_and(|since| since <= self.state.version)
+    }
+
+    /// Call only if this [is its base](Self::is_base_of).
+    pub fn update(&mut self, later: Self) {
+        (self.number, self.state) = (later.number, later.state);
+        self.pieces.extend(later.pieces);
+        for id in later.gone {
+            self.pieces.remove(&id);
+        }
     }
 }
 
@@ -66,16 +78,25 @@ pub(crate) struct InventoryReply {
 
 /// The flushes that the inventories to hand do not show to survive the loss of any two disks without their needless
 /// copies, in runs. For a leader that has heard from few servers, that is all of them.
-#[derive(Clone, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Unprotected(Vec<Range<u64>>);
 
 impl Unprotected {
     /// Call with the oldest first.
     pub fn add(&mut self, segment: SegmentId) {
+        self.add_run(segment.flushes());
+    }
+
+    fn add_run(&mut self, run: Range<u64>) {
         match self.0.last_mut() {
-            Some(last) if last.end == segment.first => last.end = segment.flushes().end,
-            _ => self.0.push(segment.flushes()),
+            Some(last) if last.end == run.start => last.end = run.end,
+            _ => self.0.push(run),
         }
+    }
+
+    /// Call with the oldest first.
+    pub fn append(&mut self, later: &Self) {
+        later.0.iter().for_each(|run| self.add_run(run.clone()));
     }
 
     pub fn overlaps(&self, segment: SegmentId) -> bool {

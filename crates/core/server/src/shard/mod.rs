@@ -140,12 +140,13 @@ impl Shard {
             let checkpoint = Checkpoint {
                 at: replica.checkpoint(),
                 flushes: segment.flushes().end,
-                state: self.state.encode(),
+                state: Bytes::new(),
                 session_snapshot: Bytes::new(),
             };
-            (self.memtable.flush(checkpoint), segment)
+            let flush = self.memtable.flush(checkpoint);
+            (flush.with_state(self.state.clone()), segment)
         });
-        self.history.on_applied(flush, effects.manifest_changes);
+        self.history.on_applied(flush, &effects.manifest_changes);
     }
 
     /// Returns whether those flushes were made from the present state, not from one since replaced.

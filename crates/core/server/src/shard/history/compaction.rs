@@ -9,7 +9,7 @@ use directory::{FLUSHES_IN_A_SEGMENT, Manifest, Segment, SegmentId};
 
 /// The oldest run of small segments that is long enough, or that an operator will not have wait.
 pub(super) fn due(manifest: &Manifest) -> Option<SegmentId> {
-    let runs = manifest.segments().split(|segment| !is_small(segment));
+    let runs = manifest.local().split(|segment| !is_small(segment));
     runs.filter_map(|run| {
         let first = run.first()?.id.first;
         let long_enough = run

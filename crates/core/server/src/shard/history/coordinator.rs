@@ -14,7 +14,7 @@ use replication::{Index, Replica};
 
 use super::{
     Message, Output, View, compaction,
-    plan::{Inventories, RepairPlan},
+    plan::{Inventories, Planner, RepairPlan},
 };
 use crate::{
     Census, HeardFrom,
@@ -40,6 +40,7 @@ pub(super) struct Coordinator {
     /// What each of those said of itself, at that time.
     heard_from: Vec<HeardFrom>,
     plan: RepairPlan,
+    planner: Planner,
     is_plan_stale: bool,
     /// Changes are judged against the applied manifest, so no more are proposed until these are applied.
     changes_in_flight: usize,
@@ -61,6 +62,7 @@ impl Coordinator {
             heard: Vec::new(),
             heard_from: Vec::new(),
             plan: RepairPlan::default(),
+            planner: Planner::default(),
             is_plan_stale: true,
             changes_in_flight: 0,
             settled: None,
@@ -71,7 +73,7 @@ impl Coordinator {
     pub fn on_inventory(
         &mut self,
         requester: Requester,
-        mut new: Inventory,
+        new: Inventory,
         replica: &Replica,
         now: Duration,
     ) {
@@ -85,25 +87,35 @@ impl Coordinator {
             } else if new.number <= old.number {
                 *at = if new.number == old.number { now } else { *at };
                 return;
-            } else if new.state.version == old.state.version {
-                new.pieces = old.pieces.take();
+            } else if old.is_base_of(&new) {
+                for id in new.pieces.keys().chain(&new.gone) {
+                    self.planner.touch(id.segment.flushes());
+                }
+                old.update(new);
+                (*at, self.is_plan_stale) = (now, true);
+                return;
             }
         }
         self.is_plan_stale = true;
         self.runs.insert(server, requester.origin.run);
-        match new.pieces {
-            Some(_) => drop(self.inventories.insert(server, (now, new))),
-            None => drop(self.inventories.remove(&server)),
+        self.planner.touch(0..u64::MAX);
+        match new.since {
+            None => drop(self.inventories.insert(server, (now, new))),
+            Some(_) => drop(self.inventories.remove(&server)),
         }
     }
 
-    /// Call for each entry that changes the manifest, with how many of our `changes` it holds.
-    pub fn applied(&mut self, changes: usize) {
-        (self.changes_in_flight, self.is_plan_stale) =
-            (self.changes_in_flight.saturating_sub(changes), true);
+    /// Call for each entry that changes the manifest, with those of our `changes` that it holds.
+    pub fn applied(&mut self, changes: &[ManifestChange]) {
+        self.changes_in_flight = self.changes_in_flight.saturating_sub(changes.len());
+        self.is_plan_stale = true;
+        for change in changes {
+            self.planner.touch(change.touches());
+        }
     }
 
-    /// Brings the repair plan up to date, and answers the inventories that have come.
+    /// Brings the repair plan up to date, and then answers the inventories that have come. That may take
+    /// several turns.
     pub fn update_plan(&mut self, view: &View<'_>, out: &mut Output) {
         let (manifest, replica) = (view.manifest(), view.replica);
         let inventories = self.inventories.iter().filter(|(server, (at, inventory))| {
@@ -121,11 +133,16 @@ impl Coordinator {
                 && view.now < *at + INVENTORY_TIMEOUT
                 && !layout.removed.contains(server)
         });
-        if mem::take(&mut self.is_plan_stale)
-            || !inventories.clone().map(|(id, _)| id).eq(&self.heard)
-        {
+        if self.is_plan_stale || !inventories.clone().map(|(id, _)| id).eq(&self.heard) {
             let inventories: Inventories =
                 inventories.map(|(server, (_, it))| (*server, it)).collect();
+            let voters = replica.status(view.now).voters;
+            let plan = self
+                .planner
+                .advance(manifest, &inventories, view.me, &voters);
+            self.is_plan_stale = plan.is_none();
+            let Some(plan) = plan else { return };
+            self.plan = plan;
             self.heard = inventories.keys().copied().collect();
             self.heard_from =
                 Vec::from_iter(inventories.iter().map(|(&server, inventory)| HeardFrom {
@@ -133,12 +150,6 @@ impl Coordinator {
                     run: self.runs[&server],
                     is_verified: inventory.state.is_verified,
                 }));
-            self.plan = RepairPlan::of(
-                manifest,
-                &inventories,
-                view.me,
-                &replica.status(view.now).voters,
-            );
         }
         for requester in mem::take(&mut self.unanswered) {
             let server = requester.origin.server;
@@ -340,13 +351,13 @@ impl Coordinator {
             .or_insert(manifest.compact_before);
         let is_tidy = |server: ServerId| {
             let inventory = self.inventory(server);
-            let is_garbage = |(id, _): &(_, _)| !manifest.keeps(server, *id);
+            let is_garbage = |id: &_| !manifest.keeps(server, *id);
             inventory.state.in_log.start >= before
                 && !inventory.state.is_deleting
                 && !inventory
-                    .list()
-                    .iter()
-                    .filter(|(id, _)| id.segment.last < before)
+                    .pieces
+                    .keys()
+                    .filter(|id| id.segment.last < before)
                     .any(is_garbage)
         };
         !self.is_plan_stale

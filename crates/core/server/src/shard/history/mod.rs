@@ -19,6 +19,8 @@
 //! A replica needs none of this in order to vote. It catches up from a checkpoint and the log, and its
 //! history follows as tasks.
 
+#[cfg(test)]
+mod age;
 mod archiver;
 mod bad_objects;
 mod compaction;
@@ -35,7 +37,8 @@ mod upload;
 use std::{mem, sync::Arc, time::Duration};
 
 use directory::{
-    Description, Layout, Manifest, Milestone, ObjectFault, PieceId, REPLICAS, SegmentId, ServerId,
+    Description, Layout, Manifest, ManifestChange, Milestone, ObjectFault, PieceId, REPLICAS,
+    SegmentId, ServerId,
 };
 use rand::Rng;
 use replication::Replica;
@@ -85,14 +88,18 @@ impl History {
     /// Pieces are on the disk and not in the log, so they stay when a peer's checkpoint replaces that.
     pub fn inherit_pieces(&mut self, from: Self) {
         self.local_pieces = from.local_pieces;
+        self.local_pieces.reconsider(0..u64::MAX);
     }
 
-    /// Call for each applied entry, with the flush that it ends and how many changes to the manifest it holds.
-    pub fn on_applied(&mut self, flush: Option<(Flush, SegmentId)>, manifest_changes: usize) {
+    /// Call for each applied entry, with the flush that it ends and the changes to the manifest that it holds.
+    pub fn on_applied(&mut self, flush: Option<(Flush, SegmentId)>, changes: &[ManifestChange]) {
+        for change in changes {
+            self.local_pieces.reconsider(change.touches());
+        }
         if let Some(leader) = &mut self.leader
-            && (flush.is_some() || manifest_changes > 0)
+            && (flush.is_some() || !changes.is_empty())
         {
-            leader.coordinator.applied(manifest_changes);
+            leader.coordinator.applied(changes);
         }
         if let Some((flush, segment)) = flush {
             self.flushes.push(flush, segment);
@@ -342,8 +349,7 @@ impl History {
     /// Whether `server`, which is no member, may hold history that is needed. Nobody knows who holds a segment
     /// that is not yet durable, so that counts until the last move is complete.
     pub fn relies_on(&mut self, server: ServerId, state: &State, replica: &Replica) -> bool {
-        let segments = state.manifest.segments().iter();
-        let may_hold_any = segments.filter(|it| it.archived.is_none()).any(|it| {
+        let may_hold_any = state.manifest.local().iter().any(|it| {
             it.durable
                 .is_none_or(|it| !it.holders.of(server).is_empty())
         });

@@ -146,12 +146,8 @@ impl Feed<'_> {
                 },
             );
         };
-        let last_flush = timeline.flush_at(GroupTime(until.0.saturating_sub(1)));
-        let in_one_segment = state
-            .manifest
-            .overlapping(first_flush..last_flush + 1)
-            .len()
-            <= 1;
+        let end_flush = timeline.flush_after(GroupTime(until.0.saturating_sub(1)));
+        let in_one_segment = state.manifest.overlapping(first_flush..end_flush).len() <= 1;
         if until <= cursor.from
             || !in_one_segment && self.end.is_some()
             || self.end.is_some_and(|end| until > end)
@@ -159,8 +155,8 @@ impl Feed<'_> {
             Err(Refusal::ForeignCursor)
         } else if until > timeline.end || !in_one_segment {
             Ok(Next::Later)
-        } else if last_flush < written {
-            Ok(on_disk(until, last_flush + 1))
+        } else if end_flush <= written {
+            Ok(on_disk(until, end_flush))
         } else if until.0 == cursor.from.0 + 1 {
             Ok(Next::Page(self.part_of_a_millisecond(cursor, most_bytes)))
         } else {

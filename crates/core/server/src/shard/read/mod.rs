@@ -363,7 +363,7 @@ impl Reads {
         // Or a parked vehicle would be looked for in every segment written since.
         let flushes_end = memtable
             .flushes_written()
-            .min(timeline.flush_at(session.heard_by()) + 1);
+            .min(timeline.flush_after(session.heard_by()));
         let kept = Kept {
             flushes: timeline.expired_flushes..flushes_end,
             since: timeline.starts,

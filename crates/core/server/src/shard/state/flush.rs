@@ -14,6 +14,7 @@ use keys::{ClockOffset, GroupTime};
 use wire::SessionId;
 
 use super::{
+    State,
     entry::{Record, Records},
     session::Session,
     session_snapshot,
@@ -29,8 +30,10 @@ pub(super) type PendingSnapshot = Arc<OnceLock<Bytes>>;
 #[derive(Clone)]
 pub struct Flush {
     pub entries: Vec<Bytes>,
-    /// As it will be, but for its session snapshot.
+    /// As it will be, but for its session snapshot and any `state`.
     pub checkpoint: Checkpoint,
+    /// It lists all of the shard's history, so it too is encoded away from the loop.
+    pub(super) state: Option<Arc<State>>,
     pub(super) before: PendingSnapshot,
     pub(super) after: PendingSnapshot,
 }
@@ -42,9 +45,15 @@ impl Flush {
         Self {
             entries,
             checkpoint,
+            state: None,
             before,
             after: PendingSnapshot::default(),
         }
+    }
+
+    pub(crate) fn with_state(self, state: State) -> Self {
+        let state = Some(Arc::new(state));
+        Self { state, ..self }
     }
 
     /// Shows `save` every report in order of key, and returns the finished checkpoint.
@@ -94,7 +103,9 @@ impl Flush {
             .after
             .get_or_init(|| new.into_flattened().into())
             .clone();
+        let state = self.state.as_ref().map(|it| it.encode());
         Ok(Checkpoint {
+            state: state.unwrap_or_else(|| self.checkpoint.state.clone()),
             session_snapshot,
             ..self.checkpoint.clone()
         })

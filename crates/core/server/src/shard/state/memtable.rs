@@ -155,6 +155,7 @@ impl Memtable {
         });
         self.opened = None;
         Flush {
+            state: None,
             entries: self.entries.range(start..).cloned().collect(),
             checkpoint,
             before,

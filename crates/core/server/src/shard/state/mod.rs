@@ -51,9 +51,9 @@ pub(crate) use self::{
 use crate::{Gap, encoding};
 
 /// It covers the session snapshot too.
-const CHECKPOINT_VERSION: u8 = 15;
+const CHECKPOINT_VERSION: u8 = 16;
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct State {
     pub stage: Stage,
     pub ledger: Ledger,
@@ -73,7 +73,7 @@ pub(crate) struct Effects {
     pub opened: bool,
     pub compact: bool,
     pub probe: bool,
-    pub manifest_changes: usize,
+    pub manifest_changes: Vec<ManifestChange>,
 }
 
 impl State {
@@ -122,7 +122,7 @@ impl State {
                 Command::Probe => effects.probe = true,
                 Command::Manifest(change) => {
                     Arc::make_mut(&mut self.manifest).apply(change);
-                    effects.manifest_changes += 1;
+                    effects.manifest_changes.push(change);
                 }
                 _ => {}
             }
@@ -141,6 +141,10 @@ impl State {
         let manifest = Arc::make_mut(&mut self.manifest);
         let segment = manifest.flush(at);
         manifest.expire(self.timeline.expired_flushes);
+        let old = manifest.flushes().checked_sub(timeline::EXACT_FLUSHES);
+        if let Some(old) = old.and_then(|flush| manifest.segment_of(flush)) {
+            self.timeline.join(old.id.flushes());
+        }
         segment
     }
 

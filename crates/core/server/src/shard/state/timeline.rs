@@ -2,20 +2,27 @@
 //!
 //! Times never fall along a shard's log, and no millisecond's reports are split between two flushes. So
 //! a span of time is a run of flushes, which the feed reads by and retention lets go of.
+//!
+//! Five years would leave 600,000 flushes. So the old ones of each segment are *joined*, and then count as one: they
+//! expire together, and nothing finer than their segment is ever needed to read them.
 
-use std::collections::VecDeque;
+use std::{collections::VecDeque, ops::Range};
 
 use keys::GroupTime;
 use serde::{Deserialize, Serialize};
 
+/// How many of the latest flushes are never joined: four weeks of a typical shard, and a year of a quiet one.
+pub(super) const EXACT_FLUSHES: u64 = 8192;
+
 /// An *end* is the millisecond after a report's.
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Timeline {
     pub expired_flushes: u64,
     /// The end of the last report that has expired.
     pub starts: GroupTime,
-    /// For each flush that is kept, the end of the last report in it or before it.
-    flush_ends: VecDeque<GroupTime>,
+    /// For each flush that is kept, or the last of those that are joined: its number, and the end of the last report
+    /// in it or before it.
+    flush_ends: VecDeque<(u64, GroupTime)>,
     /// The end of the last report of all.
     pub end: GroupTime,
 }
@@ -27,19 +34,38 @@ impl Timeline {
 
     /// Ends a flush, and lets go of the flushes whose reports all lie before `expire_before`.
     pub fn flush(&mut self, expire_before: GroupTime) {
-        self.flush_ends.push_back(self.end);
-        while let Some(end) = self.flush_ends.pop_front_if(|end| *end <= expire_before) {
-            self.starts = end;
-            self.expired_flushes += 1;
+        let flush = self.first_after(self.flush_ends.len());
+        self.flush_ends.push_back((flush, self.end));
+        while let Some((last, end)) = self
+            .flush_ends
+            .pop_front_if(|(_, end)| *end <= expire_before)
+        {
+            (self.starts, self.expired_flushes) = (end, last + 1);
         }
+    }
+
+    /// `flushes` must be those of one segment.
+    pub fn join(&mut self, flushes: Range<u64>) {
+        let (first, last) = (self.place_of(flushes.start), self.place_of(flushes.end - 1));
+        self.flush_ends.drain(first..last);
+    }
+
+    fn place_of(&self, flush: u64) -> usize {
+        self.flush_ends.partition_point(|(last, _)| *last < flush)
+    }
+
+    /// The first flush after those in this many places.
+    fn first_after(&self, places: usize) -> u64 {
+        let before = places.checked_sub(1).map(|place| self.flush_ends[place]);
+        before.map_or(self.expired_flushes, |(last, _)| last + 1)
     }
 
     /// Whether any report in a flush would go.
     pub fn would_expire(&self, expire_before: GroupTime) -> bool {
         self.flush_ends
             .iter()
-            .take_while(|end| **end <= expire_before)
-            .any(|end| *end > self.starts)
+            .take_while(|(_, end)| *end <= expire_before)
+            .any(|(_, end)| *end > self.starts)
     }
 
     pub fn has_expired_any(&self) -> bool {
@@ -52,26 +78,69 @@ impl Timeline {
 
     /// The earliest time that a report after the last flush may have.
     pub fn last_flush_end(&self) -> GroupTime {
-        self.flush_ends.back().copied().unwrap_or(self.starts)
+        self.flush_ends.back().map_or(self.starts, |(_, end)| *end)
     }
 
     /// The first flush that is kept and may hold a report from `time` on. It may be yet to be made.
     pub fn flush_at(&self, time: GroupTime) -> u64 {
-        self.expired_flushes + self.flush_ends.partition_point(|end| *end <= time) as u64
+        self.first_after(self.flush_ends.partition_point(|(_, end)| *end <= time))
+    }
+
+    /// The first flush that surely holds no report from `time` or earlier.
+    pub fn flush_after(&self, time: GroupTime) -> u64 {
+        let place = self.flush_ends.partition_point(|(_, end)| *end <= time);
+        let last = self.flush_ends.get(place).map(|(last, _)| *last);
+        last.unwrap_or_else(|| self.first_after(place)) + 1
     }
 
     /// No report that is kept in `flush`, or in a later one, is from before this.
     pub fn start_of(&self, flush: u64) -> GroupTime {
-        if flush > self.expired_flushes {
-            self.end_of(flush - 1)
-        } else {
-            self.starts
-        }
+        let before = self.place_of(flush).checked_sub(1);
+        before.map_or(self.starts, |place| self.flush_ends[place].1)
     }
 
+    /// No report in `flush` is from this time or later.
+    ///
     /// # Panics
-    /// If `flush` has expired, or is yet to be made.
+    /// If `flush` is yet to be made.
     pub fn end_of(&self, flush: u64) -> GroupTime {
-        self.flush_ends[(flush - self.expired_flushes) as usize]
+        self.flush_ends[self.place_of(flush)].1
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn joined_flushes_are_found_by_their_first_and_expire_with_their_last() {
+        let mut timeline = Timeline::default();
+        let mut flush = |time| {
+            timeline.add_reports(GroupTime(time));
+            timeline.flush(GroupTime(0));
+        };
+        [9, 19, 29, 39, 49, 59].into_iter().for_each(&mut flush);
+        timeline.join(1..4);
+        timeline.join(1..4);
+
+        let found = [9, 10, 39, 40, 60].map(|time| timeline.flush_at(GroupTime(time)));
+        assert_eq!(found, [0, 1, 1, 4, 6]);
+        // A server that has yet to hear of their compaction must still be asked for all of them.
+        let ends = [9, 10, 39, 40, 60].map(|time| timeline.flush_after(GroupTime(time)));
+        assert_eq!(ends, [1, 4, 4, 5, 7]);
+        let span = [
+            timeline.start_of(1),
+            timeline.end_of(3),
+            timeline.start_of(4),
+        ];
+        assert_eq!(span.map(|it| it.0), [10, 40, 40]);
+        for (before, expired_flushes, starts) in [(39, 1, 10), (40, 4, 40)] {
+            timeline.flush(GroupTime(before));
+            assert_eq!(
+                (timeline.expired_flushes, timeline.starts.0),
+                (expired_flushes, starts)
+            );
+        }
+        assert_eq!(timeline.flush_at(GroupTime(60)), 8);
     }
 }

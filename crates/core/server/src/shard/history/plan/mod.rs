@@ -1,6 +1,7 @@
 //! Compares a shard's manifest with what its servers say that they hold, and works out what to do.
 
 mod copies;
+mod planner;
 #[cfg(test)]
 mod tests;
 
@@ -12,6 +13,7 @@ use directory::{
 };
 
 use self::copies::Copies;
+pub(super) use self::planner::Planner;
 use crate::{
     Spread, Task, TaskKind,
     messages::{Inventory, Unprotected},
@@ -28,7 +30,7 @@ const MAX_SPREADS: usize = 32;
 
 pub(super) type Inventories<'a> = BTreeMap<ServerId, &'a Inventory>;
 
-#[derive(Default)]
+#[derive(Debug, Default, PartialEq)]
 pub(super) struct RepairPlan {
     pub durable_marks: Vec<ManifestChange>,
     /// Most urgent first.
@@ -50,22 +52,66 @@ pub(super) struct RepairPlan {
 }
 
 impl RepairPlan {
+    /// All at once, as a check on the [`Planner`].
+    #[cfg(test)]
     pub fn of(
         manifest: &Manifest,
         inventories: &Inventories<'_>,
         leader: ServerId,
         voters: &[ServerId],
     ) -> Self {
-        let (mut plan, first_local) = (Self::default(), manifest.next_to_archive().map(|it| it.id));
-        for segment in manifest.segments() {
+        Self::of_segments(manifest.segments(), manifest, inventories, leader, voters)
+            .finish(manifest, inventories)
+    }
+
+    /// The part of a plan that concerns `segments`.
+    fn of_segments(
+        segments: &[Segment],
+        manifest: &Manifest,
+        inventories: &Inventories<'_>,
+        leader: ServerId,
+        voters: &[ServerId],
+    ) -> Self {
+        let mut plan = Self::default();
+        for segment in segments {
             if let Some(wanted) = manifest.holders_wanted(segment) {
                 let copies = Copies::of(segment, wanted, inventories);
-                if first_local == Some(segment.id) {
-                    plan.first_local = copies.parts.map(|parts| (segment.id, parts));
-                }
                 plan.add_segment(&copies, wanted, manifest, leader, voters);
             }
         }
+        plan.keep_the_most_urgent();
+        plan
+    }
+
+    /// Adds the part that concerns the next segments.
+    fn append(&mut self, later: &Self) {
+        if self.durable_marks.len() < MAX_DURABLE_MARKS {
+            self.durable_marks.extend(&later.durable_marks);
+        }
+        for (server, tasks) in &later.tasks {
+            self.tasks.entry(*server).or_default().extend(tasks);
+        }
+        self.damaged += later.damaged;
+        self.least_spare = self.least_spare.into_iter().chain(later.least_spare).min();
+        self.unreadable.extend(&later.unreadable);
+        self.unprotected.append(&later.unprotected);
+        self.first_unfinished = self.first_unfinished.or(later.first_unfinished);
+        self.first_unmoved = self.first_unmoved.or(later.first_unmoved);
+        for spread in &later.spreads {
+            self.add_spread(spread.clone());
+        }
+    }
+
+    /// Call once it has every segment.
+    fn finish(self, manifest: &Manifest, inventories: &Inventories<'_>) -> Self {
+        let mut plan = self;
+        plan.first_local =
+            manifest
+                .next_to_archive()
+                .zip(manifest.target)
+                .and_then(|(segment, wanted)| {
+                    Some((segment.id, Copies::of(segment, wanted, inventories).parts?))
+                });
         if let Some((id, wanted)) = manifest.compacting.zip(manifest.target) {
             let output = Segment {
                 id,
@@ -76,12 +122,16 @@ impl RepairPlan {
             };
             plan.add_compaction(&Copies::of(&output, wanted, inventories), wanted, manifest);
         }
-        for tasks in plan.tasks.values_mut() {
+        plan.keep_the_most_urgent();
+        plan
+    }
+
+    fn keep_the_most_urgent(&mut self) {
+        for tasks in self.tasks.values_mut() {
             tasks.sort_by_key(|task| task.spare_disks);
             tasks.truncate(MAX_TASKS);
         }
-        plan.durable_marks.truncate(MAX_DURABLE_MARKS);
-        plan
+        self.durable_marks.truncate(MAX_DURABLE_MARKS);
     }
 
     /// Whether any segment that can be repaired would not survive the loss of two more disks.

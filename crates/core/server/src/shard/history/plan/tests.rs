@@ -20,18 +20,21 @@ fn parity_is_not_remade_to_fit_a_part_that_only_stands_in_for_an_absent_holders(
             fingerprint,
         })
     };
-    let inventory = |files: Vec<(Piece, u64)>| Inventory {
-        incarnation: Incarnation(1),
-        number: 1,
-        state: ReplicaProgress {
-            in_log: 1..1,
-            first_unwritten: 1,
-            ..ReplicaProgress::default()
-        },
-        pieces: Some(Vec::from_iter(files.into_iter().map(|(piece, build)| {
-            (PieceId { segment, piece }, piece.description(&parts(build)))
-        }))),
-    };
+    let inventory =
+        |files: Vec<(Piece, u64)>| Inventory {
+            incarnation: Incarnation(1),
+            number: 1,
+            state: ReplicaProgress {
+                in_log: 1..1,
+                first_unwritten: 1,
+                ..ReplicaProgress::default()
+            },
+            since: None,
+            gone: Vec::new(),
+            pieces: BTreeMap::from_iter(files.into_iter().map(|(piece, build)| {
+                (PieceId { segment, piece }, piece.description(&parts(build)))
+            })),
+        };
     // Each has its piece by build 0, and the first also has a whole copy, by build 1.
     let mut held = Vec::from_iter(Pieces::ALL.iter().map(|piece| inventory(vec![(piece, 0)])));
     held[0] = inventory(Piece::PARTS.map(|part| (part, 1)).into());
@@ -72,7 +75,9 @@ fn inventory(state: ReplicaProgress, pieces: impl IntoIterator<Item = PieceId>) 
         incarnation: Incarnation(1),
         number: 1,
         state,
-        pieces: Some(pieces),
+        since: None,
+        pieces,
+        gone: Vec::new(),
     }
 }
 
