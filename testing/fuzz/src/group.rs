@@ -147,7 +147,7 @@ impl Group {
             Request::Query(Query::find("van")),
             Request::Query(Query::Feed {
                 cursor: server::Cursor::new(SHARD, Default::default()),
-                most_bytes: 100,
+                max_bytes: 100,
             }),
             Request::Status,
             Request::Rekey { id: 1 },

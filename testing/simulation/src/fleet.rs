@@ -208,13 +208,13 @@ impl World {
     /// When each copy of a datagram arrives: usually one, but perhaps none or two.
     fn link_delays(&mut self) -> Vec<Duration> {
         let mishap = self.rng.random_bool(self.shape.datagram_mishaps);
-        let (copies, most_ms) = if mishap {
+        let (copies, max_ms) = if mishap {
             (self.rng.random_range(0..=2), 400)
         } else {
             (1, 30)
         };
         (0..copies)
-            .map(|_| ms(self.rng.random_range(20..=most_ms)))
+            .map(|_| ms(self.rng.random_range(20..=max_ms)))
             .collect()
     }
 

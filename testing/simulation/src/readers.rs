@@ -105,7 +105,7 @@ impl World {
     fn read_feed_of(&mut self, index: usize, shard: ShardId) {
         let place = self.readers[index].places[&shard];
         if self.event_queue.now >= self.readers[index].naps_until {
-            let most_bytes = *[1, 500, 4000, 4000, u32::MAX]
+            let max_bytes = *[1, 500, 4000, 4000, u32::MAX]
                 .choose(&mut self.rng)
                 .expect("some");
             let asked = Asked {
@@ -116,7 +116,7 @@ impl World {
             // As text, which is all that a real reader keeps.
             let cursor = place.cursor.to_string().parse().expect("it is a cursor");
             self.ask(
-                Request::Query(Query::Feed { cursor, most_bytes }),
+                Request::Query(Query::Feed { cursor, max_bytes }),
                 Purpose::Feed(asked),
             );
         }

@@ -283,8 +283,8 @@ impl<'a> Spell<'a> {
     }
 
     /// Short spans are as likely as long ones on a log scale, since races live in the short ones.
-    fn up_to(&mut self, most_ms: u64) -> Duration {
-        ms((most_ms as f64).powf(self.rng.random_range(0.4..1.0)) as u64)
+    fn up_to(&mut self, max_ms: u64) -> Duration {
+        ms((max_ms as f64).powf(self.rng.random_range(0.4..1.0)) as u64)
     }
 
     fn later(&mut self, delay: Duration, fault: Fault) {
@@ -600,8 +600,8 @@ impl<'a> Spell<'a> {
 
     /// Replays race their originals, and come back about when their keys should have died.
     fn attack(&mut self) {
-        for most_back in [2.0_f64, 3000.0] {
-            let back = most_back.powf(self.rng.random()) as usize - 1;
+        for max_back in [2.0_f64, 3000.0] {
+            let back = max_back.powf(self.rng.random()) as usize - 1;
             let delay = ms(self.rng.random_range(0..20_000));
             self.world.inflict_after(delay, Fault::Spray(back));
         }

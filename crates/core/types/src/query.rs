@@ -27,12 +27,12 @@ pub enum Query {
         /// All of the id below the shard's number, which a vehicle's name determines.
         within_shard: u64,
     },
-    /// One page of a shard's feed, of about `most_bytes`, or less: 256 KiB, or 1 MiB at the shard's leader.
+    /// One page of a shard's feed, of about `max_bytes`, or less: 256 KiB, or 1 MiB at the shard's leader.
     Feed {
         /// Where the page begins. It also names the shard.
         cursor: Cursor,
         /// The size to aim for.
-        most_bytes: u32,
+        max_bytes: u32,
     },
 }
 

@@ -267,7 +267,7 @@ fn lookup() -> Lookup {
         session: SESSION,
         seqs: 0..2,
         kept,
-        most_bytes: 100,
+        max_bytes: 100,
     }
 }
 

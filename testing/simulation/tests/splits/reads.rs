@@ -74,8 +74,8 @@ fn seqs(page: &Page) -> Vec<u64> {
 }
 
 fn feed(world: &mut World, cursor: Cursor) -> Result<FeedPage, Refusal> {
-    let most_bytes = u32::MAX;
-    match world.answer_to(Request::Query(Query::Feed { cursor, most_bytes }))? {
+    let max_bytes = u32::MAX;
+    match world.answer_to(Request::Query(Query::Feed { cursor, max_bytes }))? {
         Answer::Feed(page) => Ok(page),
         other => panic!("{other:?}"),
     }

@@ -182,12 +182,12 @@ pub enum TaskKind {
 
 #[derive(Clone, Serialize, Deserialize)]
 pub enum Lookup {
-    /// One session's reports, starting at `seqs.start`. Having read `most_bytes` it may stop.
+    /// One session's reports, starting at `seqs.start`. Having read `max_bytes` it may stop.
     Session {
         session: SessionId,
         seqs: Range<u64>,
         kept: Kept,
-        most_bytes: usize,
+        max_bytes: usize,
     },
     /// Every session's reports, for the feed.
     Scan(Scan),
@@ -208,7 +208,7 @@ pub struct Scan {
     pub positions: Range<GroupTime>,
     pub after: Option<ReportKey>,
     /// Having found this much, or having looked at very many reports, it stops.
-    pub most_bytes: usize,
+    pub max_bytes: usize,
 }
 
 impl Scan {

@@ -169,7 +169,7 @@ pub async fn feed_page(
         .map_err(|bad| Failure::new(StatusCode::BAD_REQUEST, bad))?;
     let request = Request::Query(Query::Feed {
         cursor,
-        most_bytes: page_bytes.unwrap_or(u32::MAX),
+        max_bytes: page_bytes.unwrap_or(u32::MAX),
     });
     let Answer::Feed(page) = caller
         .call(|responder| Call::Ask(request, responder))

@@ -228,7 +228,7 @@ impl Dispatcher {
     fn pass_on(&mut self, pending: Box<PendingLookup>, peer: ServerId) {
         let mut lookup = pending.lookup.clone();
         if let Lookup::Scan(scan) = &mut lookup {
-            scan.most_bytes = scan.most_bytes.min(MAX_PAGE_BYTES_ON_A_LINK);
+            scan.max_bytes = scan.max_bytes.min(MAX_PAGE_BYTES_ON_A_LINK);
         }
         let read = HistoryRead {
             shard: pending.shard,

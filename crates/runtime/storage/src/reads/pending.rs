@@ -209,12 +209,12 @@ impl PendingLookup {
                 session,
                 seqs,
                 kept,
-                most_bytes,
+                max_bytes,
             } => reader.session(
                 *session,
                 seqs.clone(),
                 kept.since,
-                *most_bytes,
+                *max_bytes,
                 &mut self.gathered,
             ),
             Lookup::Scan(scan) => reader

@@ -209,7 +209,7 @@ impl<'a> Reader<'a> {
         session: SessionId,
         seqs: Range<u64>,
         since: GroupTime,
-        most_bytes: usize,
+        max_bytes: usize,
         gathered: &mut Gathered,
     ) -> Result<Option<Found>, Error> {
         let Gathered {
@@ -283,7 +283,7 @@ impl<'a> Reader<'a> {
                         received,
                         payload: Bytes::copy_from_slice(payload),
                     });
-                    if next + 1 < seqs.end && *bytes < most_bytes {
+                    if next + 1 < seqs.end && *bytes < max_bytes {
                         return Ok(go_on);
                     }
                 }
@@ -334,7 +334,7 @@ impl<'a> Reader<'a> {
             }
             (*scanned, *scanned_last) = (*scanned + 1, Some(report.key()));
             Ok(
-                match batch.len() >= scan.most_bytes || *scanned == max_scanned {
+                match batch.len() >= scan.max_bytes || *scanned == max_scanned {
                     true => ControlFlow::Break(report.key()),
                     false => ControlFlow::Continue(()),
                 },

@@ -142,7 +142,7 @@ impl Archived {
                 session,
                 seqs: seqs.clone(),
                 kept,
-                most_bytes: usize::MAX,
+                max_bytes: usize::MAX,
             };
             self.disk.storage().submit(read_job(lookup));
             let Done::Read {
@@ -234,7 +234,7 @@ fn lookups_that_want_one_row_group_at_once_share_a_request() {
                 flushes: 0..8,
                 since: GroupTime(0),
             },
-            most_bytes: usize::MAX,
+            max_bytes: usize::MAX,
         }));
     }
     (0..100).for_each(|_| drop(disk.done()));

@@ -395,13 +395,13 @@ impl Disk {
         seqs: Range<u64>,
         flushes: Range<u64>,
         since: GroupTime,
-        most_bytes: usize,
+        max_bytes: usize,
     ) -> Option<Found> {
         let lookup = Lookup::Session {
             session: SESSION,
             seqs,
             kept: Kept { flushes, since },
-            most_bytes,
+            max_bytes,
         };
         self.storage().submit(read_job(lookup));
         let Done::Read { found, .. } = self.done() else {
@@ -411,12 +411,12 @@ impl Disk {
     }
 
     /// Returns how many reports came, having checked that they are the right ones.
-    pub fn read(&self, seqs: Range<u64>, most_bytes: usize) -> Option<u64> {
+    pub fn read(&self, seqs: Range<u64>, max_bytes: usize) -> Option<u64> {
         let found = self.look_up(
             seqs.clone(),
             0..seqs.end.div_ceil(REPORTS_IN_A_FLUSH),
             GroupTime(0),
-            most_bytes,
+            max_bytes,
         )?;
         let Found::Reports(reports) = found else {
             panic!("nothing has expired")

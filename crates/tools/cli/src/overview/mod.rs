@@ -440,8 +440,8 @@ impl Loss {
             return Some(Self::NotBegun);
         }
         let is_just_founded = replica.recovered && replica.term == 0;
-        let most_lost = lost(&replica.voters).max(lost(&replica.outgoing));
-        (most_lost > SPARE_REPLICAS && !is_just_founded).then_some(Self::Emptied)
+        let max_lost = lost(&replica.voters).max(lost(&replica.outgoing));
+        (max_lost > SPARE_REPLICAS && !is_just_founded).then_some(Self::Emptied)
     }
 }
 

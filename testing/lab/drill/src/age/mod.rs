@@ -301,7 +301,7 @@ impl Aged<'_> {
         start: Start,
         is_cold: bool,
     ) -> anyhow::Result<()> {
-        let (mut times, mut most_requests) = (Vec::new(), None);
+        let (mut times, mut max_requests) = (Vec::new(), None);
         let requests = || self.group.store.as_ref().map(|store| store.requests());
         for &session in sessions.take(QUERIES) {
             for server in self.servers.iter().filter(|_| is_cold) {
@@ -316,7 +316,7 @@ impl Aged<'_> {
             let (asked, requests_before) = (Instant::now(), requests());
             let reports = self.servers[4].api.page(session, query)?.reports;
             times.push(asked.elapsed());
-            most_requests = most_requests.max(
+            max_requests = max_requests.max(
                 requests()
                     .zip(requests_before)
                     .map(|(after, before)| after - before),
@@ -328,7 +328,7 @@ impl Aged<'_> {
                 "wrong answer for {what}"
             );
         }
-        let requests = most_requests
+        let requests = max_requests
             .map(|most| format!("; at most {most} requests to the store"))
             .unwrap_or_default();
         println!(

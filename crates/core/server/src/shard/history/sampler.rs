@@ -95,7 +95,7 @@ impl Sampler {
             flushes: segment.id.flushes(),
             positions: GroupTime(0)..GroupTime(u64::MAX),
             after: Some((SessionId(rng.random_range(first.0..=last.0)), 0)),
-            most_bytes: 1,
+            max_bytes: 1,
         };
         let (id, silent) = (rng.random(), silent.to_vec());
         let read = HistoryRead {

@@ -66,8 +66,8 @@ impl Window {
 }
 
 impl Feed<'_> {
-    /// A page ends with the first report, or millisecond of reports, that takes it to `most_bytes`.
-    pub fn after(&self, mut cursor: Cursor, most_bytes: usize) -> Result<Next, Refusal> {
+    /// A page ends with the first report, or millisecond of reports, that takes it to `max_bytes`.
+    pub fn after(&self, mut cursor: Cursor, max_bytes: usize) -> Result<Next, Refusal> {
         let Self {
             state, memtable, ..
         } = *self;
@@ -128,7 +128,7 @@ impl Feed<'_> {
                 flushes: first_flush..end_flush,
                 positions: cursor.from..until,
                 after,
-                most_bytes,
+                max_bytes,
             };
             Next::OnDisk(self.window(cursor, until), scan)
         };
@@ -142,7 +142,7 @@ impl Feed<'_> {
             return Ok(
                 match segment.map(|segment| segment.id.flushes().end.min(written)) {
                     Some(end_flush) => on_disk(timeline.end_of(end_flush - 1), end_flush),
-                    None => Next::Page(self.whole_milliseconds(cursor, most_bytes)),
+                    None => Next::Page(self.whole_milliseconds(cursor, max_bytes)),
                 },
             );
         };
@@ -158,7 +158,7 @@ impl Feed<'_> {
         } else if end_flush <= written {
             Ok(on_disk(until, end_flush))
         } else if until.0 == cursor.from.0 + 1 {
-            Ok(Next::Page(self.part_of_a_millisecond(cursor, most_bytes)))
+            Ok(Next::Page(self.part_of_a_millisecond(cursor, max_bytes)))
         } else {
             Ok(Next::Later)
         }
@@ -220,7 +220,7 @@ impl Feed<'_> {
         }
     }
 
-    fn whole_milliseconds(&self, cursor: Cursor, most_bytes: usize) -> FeedPage {
+    fn whole_milliseconds(&self, cursor: Cursor, max_bytes: usize) -> FeedPage {
         // Time 0 stands for the oldest report kept, so a reader left there would never be told of an expiry.
         let mut until = self.closed_before.max(cursor.from).max(GroupTime(1));
         let (mut reports, mut entry_bytes) = (Vec::new(), 0);
@@ -228,7 +228,7 @@ impl Feed<'_> {
         let mut open = (cursor.from, 0);
         for (time, entry) in self.memtable.entries_in(cursor.from..until) {
             if time > open.0 {
-                if reports.len().max(entry_bytes) >= most_bytes {
+                if reports.len().max(entry_bytes) >= max_bytes {
                     until = time;
                     break;
                 }
@@ -236,9 +236,9 @@ impl Feed<'_> {
             }
             entry_bytes += entry.len();
             reports_in(entry).for_each(|report| Batch::put(&report, &mut reports));
-            if reports.len() > 2 * most_bytes {
+            if reports.len() > 2 * max_bytes {
                 if open.1 == 0 {
-                    return self.part_of_a_millisecond(Cursor::new(cursor.shard, time), most_bytes);
+                    return self.part_of_a_millisecond(Cursor::new(cursor.shard, time), max_bytes);
                 }
                 reports.truncate(open.1);
                 until = time;
@@ -250,7 +250,7 @@ impl Feed<'_> {
 
     /// A flood of backlogs can put megabytes in one millisecond. The log's order within it will be lost
     /// at the next flush, so it is given in a segment's order.
-    fn part_of_a_millisecond(&self, cursor: Cursor, most_bytes: usize) -> FeedPage {
+    fn part_of_a_millisecond(&self, cursor: Cursor, max_bytes: usize) -> FeedPage {
         let until = GroupTime(cursor.from.0 + 1);
         let read = cursor.partly_read.map(|partly| partly.last);
         let all = self
@@ -263,7 +263,7 @@ impl Feed<'_> {
         let mut reports = Vec::new();
         let stopped_after = unread.iter().find_map(|report| {
             Batch::put(report, &mut reports);
-            (reports.len() >= most_bytes).then(|| report.key())
+            (reports.len() >= max_bytes).then(|| report.key())
         });
         self.window(cursor, until)
             .page(Batch(reports.into()), stopped_after)

@@ -286,14 +286,14 @@ impl Reads {
                     false => self.reply(read, Reply::Done, rpc),
                 }
             }
-            Query::Feed { cursor, most_bytes } => {
+            Query::Feed { cursor, max_bytes } => {
                 let is_local = read.requester.origin.server == cx.me;
                 let page_bytes = if is_local {
                     LOCAL_FEED_PAGE_BYTES
                 } else {
                     PAGE_BYTES
                 };
-                match feed.after(cursor, (most_bytes as usize).clamp(1, page_bytes)) {
+                match feed.after(cursor, (max_bytes as usize).clamp(1, page_bytes)) {
                     Ok(Next::Page(page)) => self.answer(read, Ok(Answer::Feed(page)), rpc),
                     Ok(Next::OnDisk(window, scan)) => {
                         self.look_up(Lookup::Scan(scan), read, OnDisk::Feed(window), cx, out)
@@ -372,7 +372,7 @@ impl Reads {
             session: id,
             seqs,
             kept,
-            most_bytes: PAGE_BYTES,
+            max_bytes: PAGE_BYTES,
         };
         self.look_up(lookup, read, on_disk, cx, out);
     }

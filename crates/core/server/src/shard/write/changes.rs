@@ -127,7 +127,7 @@ mod tests {
     fn a_session_is_as_its_latest_change_left_it_until_that_is_released() {
         let mut rng = rand_chacha::ChaCha8Rng::seed_from_u64(0);
         let (mut changes, mut expected) = (Changes::new(), VecDeque::new());
-        let mut most_buckets = 0;
+        let mut max_buckets = 0;
         for step in 0..20_000 {
             // Few enough that many come again, and many share a bucket.
             let id = SessionId(rng.random_range(0..600) * 8);
@@ -146,8 +146,8 @@ mod tests {
                 changes.release(count);
                 expected.drain(..count);
             }
-            most_buckets = most_buckets.max(changes.buckets.len());
+            max_buckets = max_buckets.max(changes.buckets.len());
         }
-        assert!(most_buckets >= 16 * changes.buckets.len());
+        assert!(max_buckets >= 16 * changes.buckets.len());
     }
 }
