@@ -20,7 +20,7 @@ use std::{mem, time::Duration};
 
 use replication::TICK;
 
-use crate::{context::Context, load::Load, receiver::Reach};
+use crate::{context::Context, load::Load, receiver::Destinations};
 
 /// From the start of an interval until leaders propose: time for the servers of a site to open and forward a batch.
 const PROPOSE_AFTER: Duration = Duration::from_millis(5);
@@ -113,9 +113,9 @@ impl BatchTimer {
     }
 
     /// Which of the reports that are `waiting` to forward now. They are taken to have gone.
-    pub fn forwards(&mut self, waiting: Reach, cx: &Context) -> Reach {
+    pub fn forwards(&mut self, waiting: Destinations, cx: &Context) -> Destinations {
         let now = cx.now;
-        let going = Reach {
+        let going = Destinations {
             near: waiting.near && now >= self.near_from,
             far: waiting.far && now >= self.far_from,
         };
@@ -157,7 +157,7 @@ impl BatchTimer {
     }
 
     /// When the next turn is due if nothing arrives, with these reports waiting.
-    pub fn next_turn(&self, waiting: Reach) -> Duration {
+    pub fn next_turn(&self, waiting: Destinations) -> Duration {
         let forwards = [
             waiting.near.then_some(self.near_from),
             waiting.far.then_some(self.far_from),
@@ -171,7 +171,7 @@ impl BatchTimer {
 
     /// Whatever arrives before this would only wait, or is better taken together with what follows it.
     /// Far reports have no time to spare for that.
-    pub fn rests_until(&self, waiting: Reach, now: Duration) -> Duration {
+    pub fn rests_until(&self, waiting: Destinations, now: Duration) -> Duration {
         let due = self.next_turn(waiting);
         match self.intervals.rests && now >= self.far_until {
             true if due <= now + PROPOSE_AFTER => due,

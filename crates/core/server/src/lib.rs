@@ -26,7 +26,7 @@
 //! | `server` | Owns all the others, takes each input to one of them, and ends the turn |
 //! | `batching` | Says when to forward, propose and write, so that reports travel in batches |
 //! | `ingress` | Gives the receiver its keys and nonces, and carries its batches to the shards |
-//! | `requests` | Carries out what the API asks, by calling the leaders that it concerns |
+//! | `requests` | Carries out what the HTTPS API asks, by calling the leaders that it concerns |
 //! | `health` | Decides whether routers should send vehicles here |
 //! | `raft_group` | Runs one replica: a Raft log and its state machine, which is a shard or the control group |
 //! | `slow` | Finds servers that are slow but not dead |

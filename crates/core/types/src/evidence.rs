@@ -68,7 +68,7 @@ pub enum ProbeRefusal {
 /// Where a shard's history is, by what its holders have said in the last seconds.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Census {
-    /// The holders whose reports this is made from.
+    /// The holders whose inventories this is made from.
     pub heard: Vec<HeardFrom>,
     /// The holders that have not reported, and whose pieces therefore do not count.
     pub silent: Vec<ServerId>,

@@ -163,12 +163,13 @@ impl<'p> Service<'p> {
         }
     }
 
-    /// Returns when the server wants its next. Throughout, the clock is read after the input that it
-    /// dates: a pause in between must not make that input look older than it is.
+    /// One pass of the event loop. Returns when the next is due.
+    /// Throughout, the clock is read after the input that it dates: a pause in between must not make that input
+    /// look older than it is.
     fn turn(&mut self) -> io::Result<Duration> {
         self.turns += 1;
-        self.hear_threads();
-        self.hear_peers();
+        self.drain_inbox();
+        self.receive_frames();
         let healthy = self.health == Some(Health::Healthy);
         let opener = self.server.opener(clock::now());
         self.process.vehicles.receive(healthy, opener, |opened| {
@@ -198,7 +199,7 @@ impl<'p> Service<'p> {
         Ok(due)
     }
 
-    fn hear_threads(&mut self) {
+    fn drain_inbox(&mut self) {
         let mut inputs = mem::take(&mut self.inputs);
         self.process.inbox.collect(&mut inputs);
         let now = clock::now();
@@ -277,7 +278,7 @@ impl<'p> Service<'p> {
         }
     }
 
-    fn hear_peers(&mut self) {
+    fn receive_frames(&mut self) {
         for _ in 0..MAX_PEER_ROUNDS {
             self.mesh
                 .receive(clock::now(), |from, frame| self.frames.push((from, frame)));

@@ -19,7 +19,7 @@ use crate::{
     context::Context,
     load::Load,
     messages::{Call, RequestBody, Verdict},
-    receiver::{Config, Now, Output, Reach, Receiver},
+    receiver::{Config, Destinations, Now, Output, Receiver},
     rpc::Rpc,
     shard::state::KeyStep,
 };
@@ -96,11 +96,17 @@ impl Ingress {
         self.receiver.nonces_left().is_some()
     }
 
-    pub fn waiting(&self) -> Reach {
+    pub fn waiting(&self) -> Destinations {
         self.receiver.waiting()
     }
 
-    pub fn forward(&mut self, going: Reach, cx: &Context, rpc: &mut Rpc, counters: &mut Counters) {
+    pub fn forward(
+        &mut self,
+        going: Destinations,
+        cx: &Context,
+        rpc: &mut Rpc,
+        counters: &mut Counters,
+    ) {
         for (shard, batch) in self.receiver.forward(cx.now, going) {
             request_verdicts(shard, batch, cx, rpc);
         }

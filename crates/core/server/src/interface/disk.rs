@@ -73,7 +73,8 @@ pub enum Job {
         segment: SegmentId,
         pieces: Pieces,
     },
-    /// Replaces the log's checkpoint, unless that has a higher index.
+    /// Replaces the log's checkpoint, unless that has a higher index. This is Raft's snapshot, so the entries under
+    /// it can then be dropped.
     SaveCheckpoint {
         log: LogId,
         checkpoint: Checkpoint,
@@ -93,6 +94,7 @@ pub enum Job {
         shard: ShardId,
         manifest: Arc<Manifest>,
     },
+    /// Makes the pieces that this server lacks, for a repair or a compaction.
     /// Replaces the shard's waiting tasks. Whoever wants one that fails asks for it again.
     Make {
         shard: ShardId,

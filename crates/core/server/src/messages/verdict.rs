@@ -71,10 +71,10 @@ pub(crate) struct Uncommitted;
 /// A leader decides on a `Verdict<Uncommitted>`. Only a `Verdict<Committed>` fits in a message or an ack.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Verdict<Proof = Committed> {
-    /// All up to `position` is committed. The packet's last `now` reports were new.
+    /// All up to `position` is committed. The packet's last `saved_now` reports were new.
     Saved {
         position: Position,
-        now: u8,
+        saved_now: u8,
         proof: Proof,
     },
     /// Reports between `next` and the packet's are missing.
@@ -106,9 +106,13 @@ pub(crate) enum Verdict<Proof = Committed> {
 impl Verdict<Uncommitted> {
     pub fn committed(self, proof: Committed) -> Verdict {
         match self {
-            Self::Saved { position, now, .. } => Verdict::Saved {
+            Self::Saved {
                 position,
-                now,
+                saved_now,
+                ..
+            } => Verdict::Saved {
+                position,
+                saved_now,
                 proof,
             },
             Self::Gap { next } => Verdict::Gap { next },

@@ -258,7 +258,7 @@ impl RaftGroup {
         self.apply_committed(cx, rpc, load, out);
         if let StateMachine::Shard(shard) = &mut self.machine {
             let jobs = out.jobs.len();
-            shard.keep_history(&self.replica, cx, rpc, out);
+            shard.end_history_turn(&self.replica, cx, rpc, out);
             shard.release(&self.replica, cx, rpc, &mut load.counters, out);
             self.note_writes(&out.jobs[jobs..], cx.now);
         }

@@ -23,9 +23,13 @@ pub(super) fn to_packet(
 ) {
     count(verdict, out.counters);
     let outcome = match verdict {
-        Verdict::Saved { position, now, .. } => Outcome::Saved {
+        Verdict::Saved {
             position,
-            saved_now: now,
+            saved_now,
+            ..
+        } => Outcome::Saved {
+            position,
+            saved_now,
         },
         Verdict::Gap { .. } => Outcome::Gap,
         Verdict::Busy { retry_ms } => Outcome::Busy {
@@ -63,7 +67,9 @@ pub(super) fn to_packet(
     let tells_time = match verdict {
         Verdict::Stale => true,
         // The long form is as long as a padded packet already, and a later ack will tell.
-        Verdict::Saved { now, .. } => !is_in_force && now == packet.reports && now > 0,
+        Verdict::Saved { saved_now, .. } => {
+            !is_in_force && saved_now == packet.reports && saved_now > 0
+        }
         _ => false,
     };
     let ack = Ack {
@@ -117,9 +123,9 @@ pub(super) fn to_hello(
 }
 
 fn count(verdict: Verdict, counters: &mut Counters) {
-    if let Verdict::Saved { now, .. } = verdict {
+    if let Verdict::Saved { saved_now, .. } = verdict {
         counters.acks += 1;
-        counters.reports_saved += u64::from(now);
+        counters.reports_saved += u64::from(saved_now);
     } else if let Some(reason) = verdict.refusal() {
         counters.count(reason);
     }

@@ -1,4 +1,4 @@
-//! The questions that wait for the batch interval, to go to each shard as one request.
+//! The packets and hellos that wait for the batch interval, to go to each shard as one request.
 
 use std::collections::BTreeMap;
 
@@ -11,9 +11,9 @@ use crate::{encoding, messages::Forwarded};
 /// There is no gain in batching more, so a request this long goes at once.
 const FULL_REQUEST_BYTES: usize = 256 << 10;
 
-/// Shards whose home is this server's site, and all others.
+/// Which shards' batches are meant: the `near` ones, whose home is this server's site, and all others.
 #[derive(Clone, Copy, Default)]
-pub(crate) struct Reach {
+pub(crate) struct Destinations {
     pub near: bool,
     pub far: bool,
 }
@@ -45,16 +45,16 @@ impl Forwards {
         closed.map(|(_, batch)| batch.bytes.into())
     }
 
-    pub fn waiting(&self) -> Reach {
+    pub fn waiting(&self) -> Destinations {
         let any = |is_near| self.0.values().any(|batch| batch.is_near == is_near);
-        Reach {
+        Destinations {
             near: any(true),
             far: any(false),
         }
     }
 
     /// Removes the batches that are to go now. Each comes with the id of its last packet.
-    pub fn take(&mut self, going: Reach) -> impl Iterator<Item = (ShardId, Bytes, u64)> {
+    pub fn take(&mut self, going: Destinations) -> impl Iterator<Item = (ShardId, Bytes, u64)> {
         let goes = move |_: &ShardId, batch: &mut Batch| {
             (if batch.is_near { going.near } else { going.far })
                 || batch.bytes.len() >= FULL_REQUEST_BYTES

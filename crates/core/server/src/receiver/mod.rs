@@ -15,8 +15,8 @@ mod unanswered;
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use bytes::Bytes;
+pub(crate) use forwards::Destinations;
 use forwards::Forwards;
-pub(crate) use forwards::Reach;
 use greeter::Greeter;
 pub use greeter::{Handshake, WorkedHandshake};
 pub(crate) use interface::{Config, Now, Output};
@@ -297,7 +297,7 @@ impl Receiver {
                     } => (
                         Verdict::Saved {
                             position,
-                            now: 0,
+                            saved_now: 0,
                             proof,
                         },
                         key_step,
@@ -331,7 +331,7 @@ impl Receiver {
         }
     }
 
-    pub fn waiting(&self) -> Reach {
+    pub fn waiting(&self) -> Destinations {
         self.forwards.waiting()
     }
 
@@ -339,7 +339,7 @@ impl Receiver {
     pub fn forward(
         &mut self,
         now: Duration,
-        going: Reach,
+        going: Destinations,
     ) -> impl Iterator<Item = (ShardId, Bytes)> {
         let unanswered = &mut self.unanswered;
         self.forwards
@@ -362,7 +362,7 @@ impl Receiver {
             let mut halves = Forwards::default();
             let waiting = Forwarded::all_in(&batch).filter(|it| self.pending.is_waiting(it.id()));
             waiting.for_each(|forwarded| halves.push(&forwarded, config));
-            for (shard, batch, last_id) in halves.take(Reach {
+            for (shard, batch, last_id) in halves.take(Destinations {
                 near: true,
                 far: true,
             }) {

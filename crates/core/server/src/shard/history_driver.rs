@@ -17,7 +17,7 @@ use crate::{
 
 impl Shard {
     /// Call at the end of every turn.
-    pub fn keep_history(
+    pub fn end_history_turn(
         &mut self,
         replica: &Replica,
         cx: &Context,

@@ -299,7 +299,7 @@ impl Shard {
             // More may yet be dated in the last entry's millisecond, unless our clock has left it
             // with nothing on its way. A later leader starts after it.
             let is_over =
-                leader.is_at_rest() && cx.stamp().is_some_and(|stamp| stamp.time() > *time);
+                leader.has_applied_all() && cx.stamp().is_some_and(|stamp| stamp.time() > *time);
             let feed = Feed {
                 state: &self.state,
                 memtable: &self.memtable,

@@ -16,7 +16,7 @@ use crate::{
 };
 
 impl Shard {
-    /// Gives the question back if this replica cannot answer it.
+    /// Gives the request back if this replica cannot answer it.
     pub fn on_peer_request(
         &mut self,
         requester: Requester,

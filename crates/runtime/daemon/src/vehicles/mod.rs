@@ -83,7 +83,7 @@ impl VehicleSocket {
     }
 
     /// Lets datagrams gather in the kernel `until` the server would take them, unless that time has
-    /// come or they arrive so fast that its buffer might overflow.
+    /// come or they arrive so fast that its buffer might overflow. It is interrupt coalescing, done by the loop.
     pub fn doze(
         &mut self,
         until: Duration,

@@ -21,7 +21,7 @@ use crate::{
     messages::{Inventory, InventoryReply, Requester},
 };
 
-/// Two reports in a row may be missed.
+/// Two inventories in a row may be missed.
 const INVENTORY_TIMEOUT: Duration = Duration::from_millis(2500);
 
 /// A voter that is further behind is not waited for, and every flush is written whole. That triples the writes

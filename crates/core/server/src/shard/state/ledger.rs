@@ -1,4 +1,5 @@
-//! What a shard remembers apart from its sessions.
+//! A shard's replicated metadata: its key step, its nonce grants, its target voters and the operator's commands
+//! that it has seen. Only a [`Command`] changes it.
 
 use std::collections::VecDeque;
 

@@ -351,9 +351,7 @@ impl Leader {
         requester: Requester,
         batch: &[u8],
         view: &LeaderView<'_>,
-
         cx: &Context,
-
         load: &mut Load,
     ) -> Option<ResponseBody> {
         self.update_admission(view);
@@ -377,7 +375,7 @@ impl Leader {
                     public_key,
                     by_root,
                     ..
-                } => Ok(self.greet(session, public_key, by_root, view)),
+                } => Ok(self.judge_hello(session, public_key, by_root, view)),
                 Forwarded::Packet { id, packet } => {
                     match self.judge_packet(requester, packet, view) {
                         Verdict::Gap { next }
@@ -450,7 +448,7 @@ impl Leader {
     }
 
     /// A hello only reads, so a replayed one changes nothing.
-    fn greet(
+    fn judge_hello(
         &self,
         id: SessionId,
         public_key: Fingerprint,
@@ -564,7 +562,7 @@ impl Leader {
         match already_saved {
             Some(_) => Verdict::Saved {
                 position: session.position,
-                now: new,
+                saved_now: new,
                 proof: Uncommitted,
             },
             None => Verdict::Gap { next },
@@ -579,7 +577,9 @@ impl Leader {
         view: &LeaderView<'_>,
     ) {
         let Verdict::Saved {
-            position, now: 1.., ..
+            position,
+            saved_now: 1..,
+            ..
         } = verdict
         else {
             return;
@@ -650,7 +650,7 @@ impl Leader {
     }
 
     /// Whether all that it has accepted has been applied.
-    pub fn is_at_rest(&self) -> bool {
+    pub fn has_applied_all(&self) -> bool {
         self.draft.is_empty() && !self.withheld.has_proposed()
     }
 
