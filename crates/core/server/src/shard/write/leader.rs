@@ -7,17 +7,21 @@
 //! One rule makes that safe: **nothing is told to anyone until everything accepted before it has
 //! committed**, that is, until it is on three servers in two sites. The compiler checks it: a
 //! [`Verdict::Saved`] cannot be sent without the proof that the [`CommitQueue`] gives.
+//!
+//! This file judges packets. A [`Leader`] also proposes entries and releases their answers (`commit`), ends
+//! keys (`key_changes`), and does what servers and operators ask (`calls`).
 
 use std::{mem, time::Duration};
 
-use directory::{Child, LogId};
-use keys::{ClockOffset, GroupTime, WallTime};
-use replication::{CommitQueue, Replica};
-use wire::{Fingerprint, MAX_REPORTS_PER_TICKET, SessionId, SignedHandshakeKey};
+use directory::Child;
+use keys::{GroupTime, WallTime};
+use replication::CommitQueue;
+use wire::{Fingerprint, MAX_REPORTS_PER_TICKET, SessionId};
 
 use super::{
     admission::{AdmissionControl, Headroom},
     changes::Changes,
+    commit::Withheld,
     epochs::{Epochs, Grace},
     meter::Meter,
     probes::Probes,
@@ -26,27 +30,23 @@ use super::{
     traffic::Traffic,
 };
 use crate::{
-    Counters, ProbeRefusal, Refusal,
+    ProbeRefusal,
     context::Context,
     load::Load,
-    messages::{Call, Forwarded, Packet, Reply, Requester, ResponseBody, Uncommitted, Verdict},
+    messages::{Forwarded, Packet, Requester, ResponseBody, Uncommitted, Verdict},
     overload::{Class, Shedder},
-    rpc::Rpc,
     shard::state::{
         Command, Index, Ledger, Stage, State,
         compression::Compression,
         entry::{Draft, Record},
-        retirement::Retirement,
         session::Session,
         session_snapshot,
         stage::Handover,
     },
-    time::{Era, Stamp},
 };
 
 /// Replays add no bytes to the log, so what waits for a commit needs a bound of its own.
 const MAX_WITHHELD: usize = 200_000;
-const FULL_ENTRY_BYTES: usize = 1 << 20;
 
 pub(crate) struct Leader {
     pub term: u64,
@@ -54,32 +54,24 @@ pub(crate) struct Leader {
     pub ledger: Ledger,
     pub stage: Stage,
     /// Likewise, for the sessions that are about to change.
-    changes: Changes,
-    grace: Grace,
+    pub(super) changes: Changes,
+    pub(super) grace: Grace,
     reorder: Reorder,
     pub refusals: Refusals,
     pub meter: Meter,
     pub traffic: Traffic,
     pub probes: Probes,
-    draft: Draft,
+    /// The log entry that will be proposed next.
+    pub(super) draft: Draft,
     /// The length of the draft, if it began with a probe.
-    lone_probe_bytes: Option<usize>,
+    pub(super) lone_probe_bytes: Option<usize>,
     pub admission: AdmissionControl,
-    compression: Compression,
+    pub(super) compression: Compression,
     /// A session has reported twice in one second, so its vehicle may be waiting for each ack to send more.
     saw_stop_and_wait: bool,
     /// What waits for the draft, and for each entry before it that has yet to commit.
-    withheld: CommitQueue<Withheld>,
-    withheld_count: usize,
-}
-
-#[derive(Default)]
-struct Withheld {
-    /// `None` if there was no entry to propose.
-    proposed_at: Option<Duration>,
-    /// How many of the leader's `changes` the entry makes.
-    changes: usize,
-    responses: Vec<(Requester, ResponseBody<Uncommitted>)>,
+    pub(super) withheld: CommitQueue<Withheld>,
+    pub(super) withheld_count: usize,
 }
 
 /// What a judgement depends on, besides the packet.
@@ -118,121 +110,12 @@ impl Leader {
         }
     }
 
-    pub fn epochs(&self, time: GroupTime, cx: &Context) -> Epochs {
-        Epochs::new(
-            &self.ledger,
-            self.grace.steps(cx.now),
-            &cx.directory().schedule,
-            time,
-        )
-    }
-
-    /// Comes before anything is drafted. The calendar takes the span that leads up to an era's first entry for
-    /// a blackout, so that entry must be dated in the new era, and must be the first that is.
-    pub fn follow_clock(&mut self, stamp: Stamp, date: WallTime, cx: &Context) {
-        let (offset_before, offset) = (
-            self.draft.offset(),
-            ClockOffset::between(stamp.time(), date),
-        );
-        self.draft.follow_clock(stamp.time(), offset);
-
-        let key = cx.directory().seeds.handshake_key();
-        let has_begun = self.ledger.era != Era::default();
-        if has_begun && stamp.era != self.ledger.era {
-            if cx.clock.has_counted_since(self.ledger.era) {
-                self.draft_command(Command::EnterEra(stamp.era));
-            } else {
-                self.end_keys(stamp, offset_before);
-            }
-        }
-        let are_too_old = self
-            .ledger
-            .retirement
-            .is_some_and(|it| it.cannot_wait(offset));
-        if !has_begun || are_too_old || !self.ledger.has_reached(key) {
-            self.end_tickets(key, stamp.era);
-        }
-    }
-
-    /// Nobody knows how long a blackout lasted, so any key may be past its 10 s. Vehicles have been told of no
-    /// step beyond the present one, so one more, with no grace, ends the keys of every period.
-    fn end_keys(&mut self, stamp: Stamp, offset_before: ClockOffset) {
-        let retirement = Retirement::begin(self.ledger.retirement, offset_before, stamp.time());
-        self.grace = Grace::default();
-        self.draft_command(Command::Retire {
-            era: stamp.era,
-            retirement: Some(retirement),
-        });
-    }
-
-    pub fn retire_tickets(&mut self, view: &LeaderView<'_>) {
-        if let Some(due) = self
-            .ledger
-            .retirement
-            .filter(|it| it.is_step_due(view.time))
-        {
-            self.grace.begin(view.now);
-            let (era, retirement) = (self.ledger.era, due.after_step(view.time));
-            self.command(Command::Retire { era, retirement }, view);
-        }
-    }
-
-    fn end_tickets(&mut self, key: &SignedHandshakeKey, era: Era) {
-        let series = Some(*key).filter(|key| !self.ledger.has_reached(key));
-        self.grace = Grace::default();
-        self.draft_command(Command::EndTickets { series, era });
-    }
-
-    /// After an unsafe recovery, skips every grant and every key that the lost entries could have got to.
-    pub fn allow_for_loss(&mut self, view: &LeaderView<'_>, cx: &Context) {
-        let count = cx.layout().unsafe_recoveries.count;
-        if count > self.ledger.unsafe_recoveries() {
-            self.end_tickets(cx.directory().latest_key(), self.ledger.era);
-            self.command(Command::UnsafeRecovery { count }, view);
-        }
-    }
-
-    /// Drafts what a call asks for. The reply, if there is to be one, must be withheld.
-    pub fn carry_out(&mut self, call: &Call, view: &LeaderView<'_>, cx: &Context) -> Option<Reply> {
-        match *call {
-            Call::GrantNonces => {
-                let grant = self.ledger.next_grant()?;
-                self.command(Command::GrantNonces, view);
-                return Some(Reply::Nonces { grant });
-            }
-            Call::Rekey { id } if self.ledger.rekeys.contains(&id) => {}
-            Call::Rekey { .. } if !self.ledger.may_rekey_in(view.epochs.period) => {
-                return Some(Reply::Answer(Err(Refusal::TooManyRekeys)));
-            }
-            Call::Rekey { id } => self.rekey(id, view, cx),
-            Call::ReachSeries(series) if cx.directory().seeds.series() >= series => {}
-            Call::Revoke { session } if self.stage.accepts(session) => self.revoke(session, view),
-            Call::ReplaceKey {
-                session,
-                public_key,
-            } if self.stage.accepts(session) => self.replace_key(session, public_key, view),
-            _ => return None,
-        }
-        Some(Reply::Done)
-    }
-
-    fn rekey(&mut self, id: u64, view: &LeaderView<'_>, cx: &Context) {
-        self.grace.begin(cx.now);
-        self.command(
-            Command::Rekey {
-                id,
-                period: view.epochs.period,
-            },
-            view,
-        );
-    }
-
     /// It takes [`LeaderView`] because those are made only after [`Self::follow_clock`].
     pub fn command(&mut self, command: Command, _: &LeaderView<'_>) {
         self.draft_command(command);
     }
 
-    fn draft_command(&mut self, command: Command) {
+    pub(super) fn draft_command(&mut self, command: Command) {
         self.ledger.apply(&command);
         self.stage.apply(&command);
         self.draft.push(&Record::Command(command));
@@ -285,64 +168,6 @@ impl Leader {
         self.command(Command::Probe, view);
         self.lone_probe_bytes = is_alone.then(|| self.draft.bytes());
         Ok(())
-    }
-
-    /// Notes all of `vehicles` or, if one is registered with another key, none. Nothing shows that a session
-    /// which connected before it was registered used this key, so for that only an admin's word will do.
-    pub fn register(
-        &mut self,
-        vehicles: &[(SessionId, Fingerprint)],
-        by_admin: bool,
-        view: &LeaderView<'_>,
-    ) -> Reply {
-        let is_taken = |&&(id, key): &&_| {
-            self.session(id, view)
-                .public_key
-                .is_some_and(|it| it != key)
-        };
-        if let Some(&(id, _)) = vehicles.iter().find(is_taken) {
-            return Reply::Answer(Err(Refusal::SessionTaken(id)));
-        }
-        for &(id, public_key) in vehicles {
-            let session = self.session(id, view);
-            if !session.is_a_vehicles() || by_admin && { session.public_key }.is_none() {
-                self.draft.push(&Record::Register {
-                    session: id,
-                    public_key,
-                });
-                self.change(
-                    id,
-                    Session {
-                        public_key: Some(public_key),
-                        ..session
-                    },
-                );
-            }
-        }
-        Reply::Done
-    }
-
-    /// A repeat changes nothing, so it neither fences off the new device nor undoes a later revocation.
-    fn replace_key(&mut self, id: SessionId, public_key: Fingerprint, view: &LeaderView<'_>) {
-        let mut session = self.session(id, view);
-        if { session.public_key } != Some(public_key) {
-            self.meter.forgive(id);
-            let record = Record::ReplaceKey {
-                session: id,
-                public_key,
-            };
-            session.apply(&record, view.time);
-            self.draft.push(&record);
-            self.change(id, session);
-        }
-    }
-
-    fn revoke(&mut self, id: SessionId, view: &LeaderView<'_>) {
-        let mut session = self.session(id, view);
-        if !mem::replace(&mut session.revoked, true) {
-            self.draft.push(&Record::Revoke { session: id });
-            self.change(id, session);
-        }
     }
 
     /// Judges one receiver's batch of packets and hellos. Returns the refusals that can be sent at once.
@@ -617,7 +442,7 @@ impl Leader {
         verdict
     }
 
-    fn session(&self, id: SessionId, view: &LeaderView<'_>) -> Session {
+    pub(super) fn session(&self, id: SessionId, view: &LeaderView<'_>) -> Session {
         let changing = self.changes.get(id).copied();
         changing
             .or_else(|| view.index.session(id))
@@ -630,86 +455,12 @@ impl Leader {
         |id| self.changes.get(id).map(|session| session.position)
     }
 
-    fn change(&mut self, id: SessionId, session: Session) {
+    pub(super) fn change(&mut self, id: SessionId, session: Session) {
         assert!(
             self.stage.accepts(id),
             "session {id} is not this shard's to change"
         );
         self.changes.push(id, session);
         self.withheld.next.changes += 1;
-    }
-
-    /// Tells `requester` once all that has been accepted so far has committed.
-    pub fn withhold(&mut self, requester: Requester, body: ResponseBody<Uncommitted>) {
-        self.withheld_count += body.count();
-        self.withheld.next.responses.push((requester, body));
-    }
-
-    pub fn has_draft(&self) -> bool {
-        !self.draft.is_empty() || !self.withheld.next.responses.is_empty()
-    }
-
-    /// Whether all that it has accepted has been applied.
-    pub fn has_applied_all(&self) -> bool {
-        self.draft.is_empty() && !self.withheld.has_proposed()
-    }
-
-    pub fn has_full_draft(&self) -> bool {
-        self.draft.bytes() >= FULL_ENTRY_BYTES
-    }
-
-    /// Proposes the draft. If the replica cannot take it just now, it stays for the next batch interval.
-    pub fn propose(&mut self, replica: &mut Replica, cx: &Context, counters: &mut Counters) {
-        if !self.draft.is_empty() {
-            let is_work = self.lone_probe_bytes != Some(self.draft.bytes());
-            let entry = self.compression.apply(self.draft.finish());
-            let Some(withheld) = self.withheld.propose(entry, replica) else {
-                return;
-            };
-            withheld.proposed_at = Some(cx.now);
-            counters.entries_proposed += u64::from(is_work);
-            self.lone_probe_bytes = None;
-            self.draft.clear();
-        } else if !self.withheld.next.responses.is_empty() {
-            self.withheld.propose_nothing();
-        }
-    }
-
-    /// Sends the responses whose entries have committed.
-    pub fn release(
-        &mut self,
-        replica: &Replica,
-        log: LogId,
-        cx: &Context,
-        rpc: &mut Rpc,
-        counters: &mut Counters,
-    ) {
-        while let Some((withheld, proof)) = self.withheld.pop_committed(replica) {
-            if let Some(proposed_at) = withheld.proposed_at {
-                counters
-                    .latencies
-                    .commit
-                    .record(cx.now.saturating_sub(proposed_at));
-            }
-            self.changes.release(withheld.changes);
-            for (requester, body) in withheld.responses {
-                self.withheld_count -= body.count();
-                rpc.respond(log, requester, body.committed(proof));
-            }
-        }
-    }
-
-    /// Our entries may or may not commit now. Either way the vehicles' retries will find out.
-    pub fn resign(self, log: LogId, rpc: &mut Rpc) {
-        let withheld = self.withheld.abandon();
-        for (requester, body) in withheld.flat_map(|withheld| withheld.responses) {
-            if let ResponseBody::Verdicts { verdicts, .. } = body {
-                rpc.respond_without_leader(
-                    log,
-                    requester,
-                    ResponseBody::no_leader(verdicts.into_iter().map(|(id, _)| id)),
-                );
-            }
-        }
     }
 }

@@ -1,11 +1,14 @@
 //! The write path, which runs only on a shard's leader: from a forwarded packet to a log entry and a verdict.
 //!
 //! Begin with `leader`. It checks the packet's key (`epochs`), its quota (`meter`), the load on the shard and its
-//! place in its session (`reorder`), and answers with a verdict once the entry has committed.
+//! place in its session (`reorder`), and answers with a verdict once the entry has committed (`commit`).
 
 pub mod admission;
+mod calls;
 mod changes;
+mod commit;
 pub mod epochs;
+mod key_changes;
 pub mod leader;
 mod meter;
 mod probes;

@@ -1,0 +1,98 @@
+//! What a leader writes for a server or an operator, and not for a vehicle: nonce grants, rekeys, registrations
+//! and revocations.
+
+use std::mem;
+
+use wire::{Fingerprint, SessionId};
+
+use super::leader::{Leader, LeaderView};
+use crate::{
+    Refusal,
+    context::Context,
+    messages::{Call, Reply},
+    shard::state::{Command, entry::Record, session::Session},
+};
+
+impl Leader {
+    /// Drafts what a call asks for. The reply, if there is to be one, must be withheld.
+    pub fn carry_out(&mut self, call: &Call, view: &LeaderView<'_>, cx: &Context) -> Option<Reply> {
+        match *call {
+            Call::GrantNonces => {
+                let grant = self.ledger.next_grant()?;
+                self.command(Command::GrantNonces, view);
+                return Some(Reply::Nonces { grant });
+            }
+            Call::Rekey { id } if self.ledger.rekeys.contains(&id) => {}
+            Call::Rekey { .. } if !self.ledger.may_rekey_in(view.epochs.period) => {
+                return Some(Reply::Answer(Err(Refusal::TooManyRekeys)));
+            }
+            Call::Rekey { id } => self.rekey(id, view, cx),
+            Call::ReachSeries(series) if cx.directory().seeds.series() >= series => {}
+            Call::Revoke { session } if self.stage.accepts(session) => self.revoke(session, view),
+            Call::ReplaceKey {
+                session,
+                public_key,
+            } if self.stage.accepts(session) => self.replace_key(session, public_key, view),
+            _ => return None,
+        }
+        Some(Reply::Done)
+    }
+
+    /// Notes all of `vehicles` or, if one is registered with another key, none. Nothing shows that a session
+    /// which connected before it was registered used this key, so for that only an admin's word will do.
+    pub fn register(
+        &mut self,
+        vehicles: &[(SessionId, Fingerprint)],
+        by_admin: bool,
+        view: &LeaderView<'_>,
+    ) -> Reply {
+        let is_taken = |&&(id, key): &&_| {
+            self.session(id, view)
+                .public_key
+                .is_some_and(|it| it != key)
+        };
+        if let Some(&(id, _)) = vehicles.iter().find(is_taken) {
+            return Reply::Answer(Err(Refusal::SessionTaken(id)));
+        }
+        for &(id, public_key) in vehicles {
+            let session = self.session(id, view);
+            if !session.is_a_vehicles() || by_admin && { session.public_key }.is_none() {
+                self.draft.push(&Record::Register {
+                    session: id,
+                    public_key,
+                });
+                self.change(
+                    id,
+                    Session {
+                        public_key: Some(public_key),
+                        ..session
+                    },
+                );
+            }
+        }
+        Reply::Done
+    }
+
+    /// A repeat changes nothing, so it neither fences off the new device nor undoes a later revocation.
+    fn replace_key(&mut self, id: SessionId, public_key: Fingerprint, view: &LeaderView<'_>) {
+        let mut session = self.session(id, view);
+        if { session.public_key } != Some(public_key) {
+            self.meter.forgive(id);
+            let record = Record::ReplaceKey {
+                session: id,
+                public_key,
+            };
+            session.apply(&record, view.time);
+            self.draft.push(&record);
+            self.change(id, session);
+        }
+    }
+
+    fn revoke(&mut self, id: SessionId, view: &LeaderView<'_>) {
+        let mut session = self.session(id, view);
+        if !mem::replace(&mut session.revoked, true) {
+            self.draft.push(&Record::Revoke { session: id });
+            self.change(id, session);
+        }
+    }
+}

@@ -1,0 +1,103 @@
+//! Group commit. All that a leader accepts in one batch interval goes into one entry, the *draft*. Its responses
+//! are *withheld* until that entry has committed, and then *released*.
+
+use std::time::Duration;
+
+use directory::LogId;
+use replication::Replica;
+
+use super::leader::Leader;
+use crate::{
+    Counters,
+    context::Context,
+    messages::{Requester, ResponseBody, Uncommitted},
+    rpc::Rpc,
+};
+
+const FULL_ENTRY_BYTES: usize = 1 << 20;
+
+/// What waits for one entry to commit.
+#[derive(Default)]
+pub(super) struct Withheld {
+    /// `None` if there was no entry to propose.
+    proposed_at: Option<Duration>,
+    /// How many of the leader's `changes` the entry makes.
+    pub changes: usize,
+    responses: Vec<(Requester, ResponseBody<Uncommitted>)>,
+}
+
+impl Leader {
+    /// Tells `requester` once all that has been accepted so far has committed.
+    pub fn withhold(&mut self, requester: Requester, body: ResponseBody<Uncommitted>) {
+        self.withheld_count += body.count();
+        self.withheld.next.responses.push((requester, body));
+    }
+
+    pub fn has_draft(&self) -> bool {
+        !self.draft.is_empty() || !self.withheld.next.responses.is_empty()
+    }
+
+    /// Whether all that it has accepted has been applied.
+    pub fn has_applied_all(&self) -> bool {
+        self.draft.is_empty() && !self.withheld.has_proposed()
+    }
+
+    pub fn has_full_draft(&self) -> bool {
+        self.draft.bytes() >= FULL_ENTRY_BYTES
+    }
+
+    /// Proposes the draft. If the replica cannot take it just now, it stays for the next batch interval.
+    pub fn propose(&mut self, replica: &mut Replica, cx: &Context, counters: &mut Counters) {
+        if !self.draft.is_empty() {
+            let is_work = self.lone_probe_bytes != Some(self.draft.bytes());
+            let entry = self.compression.apply(self.draft.finish());
+            let Some(withheld) = self.withheld.propose(entry, replica) else {
+                return;
+            };
+            withheld.proposed_at = Some(cx.now);
+            counters.entries_proposed += u64::from(is_work);
+            self.lone_probe_bytes = None;
+            self.draft.clear();
+        } else if !self.withheld.next.responses.is_empty() {
+            self.withheld.propose_nothing();
+        }
+    }
+
+    /// Sends the responses whose entries have committed.
+    pub fn release(
+        &mut self,
+        replica: &Replica,
+        log: LogId,
+        cx: &Context,
+        rpc: &mut Rpc,
+        counters: &mut Counters,
+    ) {
+        while let Some((withheld, proof)) = self.withheld.pop_committed(replica) {
+            if let Some(proposed_at) = withheld.proposed_at {
+                counters
+                    .latencies
+                    .commit
+                    .record(cx.now.saturating_sub(proposed_at));
+            }
+            self.changes.release(withheld.changes);
+            for (requester, body) in withheld.responses {
+                self.withheld_count -= body.count();
+                rpc.respond(log, requester, body.committed(proof));
+            }
+        }
+    }
+
+    /// Our entries may or may not commit now. Either way the vehicles' retries will find out.
+    pub fn resign(self, log: LogId, rpc: &mut Rpc) {
+        let withheld = self.withheld.abandon();
+        for (requester, body) in withheld.flat_map(|withheld| withheld.responses) {
+            if let ResponseBody::Verdicts { verdicts, .. } = body {
+                rpc.respond_without_leader(
+                    log,
+                    requester,
+                    ResponseBody::no_leader(verdicts.into_iter().map(|(id, _)| id)),
+                );
+            }
+        }
+    }
+}
