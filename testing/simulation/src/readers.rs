@@ -32,8 +32,9 @@ struct Place {
     cursor: Cursor,
     /// Worked out from the splits that it has come through, and not taken from a directory.
     bucket: Bucket,
-    /// Whether a page that it asked for as a new reader said that older reports had expired.
-    began_late: bool,
+    /// Whether its first page said that older reports had expired. `None` before that page, and after a parent's
+    /// that was only a pointer to its children. The cursor cannot tell us, since a faulty server may have made it.
+    began_late: Option<bool>,
     /// The reader's count of moves when it came here. An answer to an earlier request is ignored.
     since_move: u64,
 }
@@ -66,10 +67,10 @@ impl Reader {
         self.next.clear();
         (self.naps_until, self.last_refusal) = Default::default();
         let cursor = Cursor::new(self.prefix.root(), GroupTime(0));
-        self.move_to(cursor, Bucket::whole(self.prefix), false);
+        self.move_to(cursor, Bucket::whole(self.prefix), None);
     }
 
-    fn move_to(&mut self, cursor: Cursor, bucket: Bucket, began_late: bool) {
+    fn move_to(&mut self, cursor: Cursor, bucket: Bucket, began_late: Option<bool>) {
         self.moves += 1;
         let place = Place {
             cursor,
@@ -150,8 +151,11 @@ impl World {
             Err(Refusal::Lost { .. }) if has_abandoned => return,
             Err(refusal) => panic!("the feed refused {cursor}: {refusal}"),
         };
-        let began_late = asked.place.began_late
-            || cursor.from == GroupTime(0) && page.history_starts > WallTime(0);
+        let has_expired = page.history_starts > WallTime(0);
+        let began_late = asked.place.began_late.unwrap_or(has_expired);
+        let is_still_new = asked.place.began_late.is_none()
+            && !has_expired
+            && page.reports.iter().next().is_none();
         for found in page.reports.iter() {
             let (session, seq) = (found.session, found.seq);
             assert!(bucket.contains(session), "{session} came after {cursor}");
@@ -188,14 +192,14 @@ impl World {
             reader.places.remove(&cursor.shard);
             let halves = bucket.halves().expect("it has split");
             for (child, half) in children.into_iter().zip(halves) {
-                reader.move_to(child, half, began_late);
+                reader.move_to(child, half, (!is_still_new).then_some(began_late));
             }
             for child in children {
                 self.read_feed_of(asked.reader, child.shard);
             }
             return;
         }
-        reader.move_to(page.next, bucket, began_late);
+        reader.move_to(page.next, bucket, Some(began_late));
         if page.next != cursor && !has_caught_up {
             self.read_feed_of(asked.reader, cursor.shard);
         }

@@ -5,7 +5,7 @@
 
 use std::{collections::BTreeMap, mem, time::Duration};
 
-use directory::{LogId, REPLICAS, SPARE_REPLICAS, ServerId};
+use directory::{LogId, Phase, REPLICAS, SPARE_REPLICAS, ServerId};
 use health::{Claim, Condition, Outside, Reason, Removal, Role, Roles, Standing, Verdict};
 use rand::{Rng, seq::IteratorRandom};
 use server::{GroupStatus, Request, Start};
@@ -175,8 +175,10 @@ impl World {
         );
         let roles = Roles::of_group(status);
         for (log, _) in &status.logs {
-            // It holds nothing, and is dropped if it cannot start.
-            if roles.of(*log) == Role::Pending {
+            // It holds nothing, and is dropped if it cannot start. `roles` is under test, so it alone excuses nobody.
+            if roles.of(*log) == Role::Pending
+                && matches!(*log, LogId::Shard(id) if status.layout.phase(id) == Some(Phase::Pending))
+            {
                 continue;
             }
             let count = recovered.iter().filter(|it| *it == log).count();

@@ -79,7 +79,21 @@ fn assert_heals(world: &mut World) {
 
 #[test]
 fn a_shard_splits_three_times_over_with_a_short_pause_and_no_handshake() {
-    let mut world = reporting(1, shape(5, 1));
+    split_three_times_with_a_short_pause(shape(5, 1));
+}
+
+/// The pause is seen only by reports that fall due in it, so these come often enough to meet its start.
+#[test]
+fn the_pause_is_as_short_for_vehicles_that_report_ten_times_a_second() {
+    split_three_times_with_a_short_pause(Shape {
+        periods_ms: &[100],
+        flush_bytes: 16 << 10,
+        ..Shape::calm(5, 1, 30)
+    });
+}
+
+fn split_three_times_with_a_short_pause(shape: Shape) {
+    let mut world = reporting(1, shape);
     let (hellos, began) = (world.hellos_sent(), world.now());
     for depth in 1..=3 {
         let parent = world.shard_of(0);
