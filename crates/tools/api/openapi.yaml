@@ -520,6 +520,24 @@ paths:
       parameters: [{ name: shard, in: path, required: true, schema: { type: integer, minimum: 0 } }]
       responses: *command
 
+  /v1/sites/{site}/shard:
+    put:
+      operationId: addRoot
+      summary: Start the log of a shard for a new site's vehicles
+      description: It serves nothing until the root key has confirmed its prefix, and is dropped if that is not claimed within a minute. `wrenfield add` does all of this.
+      parameters:
+        - { name: site, in: path, required: true, schema: { type: integer } }
+      responses: *command
+
+  /v1/prefixes:
+    post:
+      operationId: claimPrefix
+      summary: Record the root key's signed claim of a prefix for such a log, or its confirmation
+      requestBody:
+        required: true
+        content: { application/json: { schema: { type: object } } }
+      responses: *command
+
   /v1/unsafe-recovery:
     post:
       operationId: unsafeRecovery

@@ -30,6 +30,25 @@ pub(crate) struct Van {
     pub wakes_at: Option<Duration>,
 }
 
+impl Van {
+    pub fn new(credentials: wire::Credentials, period: Duration) -> Self {
+        Self {
+            vehicle: Vehicle::new(credentials, MemoryOutbox::new(usize::MAX)),
+            period,
+            due: 0,
+            route: None,
+            offline_until: Duration::ZERO,
+            welcomed_at: Default::default(),
+            wakes_at: None,
+        }
+    }
+
+    /// The `nth` vehicle's session id, without its prefix. The top bits spread vehicles over the parts of a segment.
+    pub fn within_shard(nth: usize) -> u64 {
+        (nth as u64 % 8 * 3 % 8) << 45 | nth as u64
+    }
+}
+
 impl World {
     pub(crate) fn report_due(&mut self, index: usize) {
         if self.is_reporting {

@@ -19,6 +19,7 @@ mod fleet;
 mod holdings;
 mod machine;
 mod network;
+mod new_sites;
 mod operator;
 mod promises;
 mod readers;

@@ -181,6 +181,15 @@ impl World {
     /// Asks any server once, and runs until it answers.
     pub fn answer_to(&mut self, request: Request) -> Result<Answer, Refusal> {
         self.ask(request, Purpose::Test);
+        self.await_answer()
+    }
+
+    pub fn answer_at(&mut self, server: ServerId, request: Request) -> Result<Answer, Refusal> {
+        self.ask_at(server, request, Purpose::Test);
+        self.await_answer()
+    }
+
+    fn await_answer(&mut self) -> Result<Answer, Refusal> {
         let until = self.now() + Duration::from_secs(10);
         while self.operator.answer.is_none() && self.now() < until {
             self.run_for(ms(1));

@@ -24,6 +24,7 @@ impl World {
             removed: self.gone.clone(),
             ..self.founding.layout.clone()
         };
+        layout.follow_claims(&self.directory().signed.prefixes);
         let replicas = |id| Some((id, self.machines[&id].running()?.server.replicas()));
         let replicas: BTreeMap<_, _> = self.servers().into_iter().filter_map(replicas).collect();
         let secret = self.fresh_series();

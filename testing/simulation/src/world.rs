@@ -14,7 +14,7 @@ use rand::{Rng, SeedableRng, seq::IteratorRandom};
 use rand_chacha::ChaCha8Rng;
 use server::{Counters, Health, Request, Start};
 use tempfile::TempDir;
-use vehicle::{MemoryOutbox, Outbox, Vehicle};
+use vehicle::Outbox;
 use wire::{RootKey, Secret, SessionId};
 
 use crate::{
@@ -223,8 +223,7 @@ impl World {
             &mut rng,
         );
         let enroll = |nth: usize| {
-            // Its top bits spread the vehicles over the parts of a segment.
-            let within_shard = (nth as u64 % 8 * 3 % 8) << 45 | nth as u64;
+            let within_shard = Van::within_shard(nth);
             let session = SessionId::new(
                 layout
                     .roots()
@@ -237,17 +236,8 @@ impl World {
             );
             let credentials =
                 root.enroll(session, Secret::random(&mut rng), *seeds.handshake_key());
-            let vehicle = Vehicle::new(credentials, MemoryOutbox::new(usize::MAX));
             let period = ms(shape.periods_ms[nth % shape.periods_ms.len()]);
-            Van {
-                vehicle,
-                period,
-                due: 0,
-                route: None,
-                offline_until: Duration::ZERO,
-                welcomed_at: Default::default(),
-                wakes_at: None,
-            }
+            Van::new(credentials, period)
         };
         let fleet: Vec<Van> = (0..shape.vehicles).map(enroll).collect();
         let readers = fleet

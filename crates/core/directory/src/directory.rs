@@ -4,7 +4,7 @@ use std::cmp::Ordering;
 
 use keys::{GroupTime, Schedule, Seeds};
 use serde::{Deserialize, Serialize};
-use wire::{Issuer, RootPublic, SignedHandshakeKey};
+use wire::{Issuer, RootPublic, ShardId, SignedHandshakeKey};
 
 use crate::{
     Archive, Autosplit, Layout, Quota, RedundancySetting, Retention, Roots, Statements,
@@ -39,7 +39,7 @@ pub struct Directory {
 }
 
 impl Directory {
-    pub const FORMAT: u32 = 16;
+    pub const FORMAT: u32 = 17;
     /// A server holds about this much in memory for each of its replicas.
     pub const USUAL_FLUSH_BYTES: usize = 32 << 20;
 
@@ -64,6 +64,11 @@ impl Directory {
     /// The series of the seeds or, just after a fresh rekey, the one that they are about to move to.
     pub fn latest_series(&self) -> u16 {
         self.signed.series()
+    }
+
+    /// Whether `root` was added, and dropped before it could serve.
+    pub fn has_dropped_root(&self, root: ShardId) -> bool {
+        self.layout.has_dropped_root(root, &self.signed.prefixes)
     }
 
     /// The handshake key of that series.
@@ -101,6 +106,7 @@ impl Directory {
                 layout,
                 ..other.clone()
             };
+            merged.layout.follow_claims(&merged.signed.prefixes);
             merged.keep_to_the_key_in_use();
         }
         merged
@@ -134,6 +140,7 @@ impl Directory {
         self.layout
             .removed
             .extend(&self.layout.unsafe_recoveries.servers);
+        self.layout.follow_claims(&self.signed.prefixes);
         self.keep_to_the_key_in_use();
     }
 

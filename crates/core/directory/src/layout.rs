@@ -23,7 +23,9 @@ pub struct Layout {
     pub unsafe_recoveries: UnsafeRecoveries,
     pub control: Placement,
     pub shards: BTreeMap<ShardId, Shard>,
-    /// The last that a child has had under each prefix. Dropped children leave `shards`, and their ids must not return.
+    /// How many roots the group was founded with. Later ones need the root key's word.
+    pub founding_prefixes: u16,
+    /// The last that a shard has had under each prefix. Dropped shards leave `shards`, and their ids must not return.
     pub last_serials: BTreeMap<Prefix, u64>,
 }
 
@@ -66,6 +68,17 @@ pub enum LayoutError {
     NothingLeft(LogId),
     #[error("this group has had the most unsafe recoveries that it can count; found a new one")]
     TooManyUnsafeRecoveries,
+    #[error(
+        "a new shard needs {REPLICAS} running servers with free disk space in {0}, counting at most {MAX_PER_SITE} a site; \
+         start them, or add more"
+    )]
+    NoPlaceForShard(Region),
+    #[error("every prefix has been used, so new sites must share the shards that there are")]
+    NoPrefixLeft,
+    #[error(
+        "shard {0} has been dropped, or its prefix is claimed for another; repeat the command in a minute"
+    )]
+    RootGone(ShardId),
     #[error("there is no shard {0}; `wrenfield status` lists them")]
     UnknownShard(ShardId),
     #[error("shard {0} has yet to open, and can split only after that")]
@@ -99,6 +112,7 @@ impl Layout {
             unsafe_recoveries: UnsafeRecoveries::default(),
             control: nowhere,
             shards: BTreeMap::new(),
+            founding_prefixes: 0,
             last_serials: BTreeMap::new(),
         };
         if by_site.is_empty() {
@@ -140,6 +154,7 @@ impl Layout {
             .expect("the size was checked");
         let control = place(middle, by_site[&middle].len() - 1);
         (layout.control, layout.shards) = (control, shards);
+        layout.founding_prefixes = layout.shards.len() as u16;
         Ok(layout)
     }
 

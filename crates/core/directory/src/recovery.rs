@@ -44,13 +44,21 @@ impl ReplicaState {
 }
 
 impl Layout {
-    /// Takes a layout whose servers are right and whose placements are the founding ones, and puts each log
+    /// Takes a layout whose servers are right and whose placements are the founding ones or the claimed ones, and puts each log
     /// where its replicas say that it is. `series` is the one that the recovery begins. Returns what the root must sign.
     pub fn place_as_found(
         &mut self,
         replicas: &BTreeMap<ServerId, Vec<ReplicaState>>,
         series: u16,
     ) -> Recovery {
+        // A root that was still being added is forgotten, but its replicas must not meet another of its name.
+        for state in replicas.values().flatten() {
+            if let LogId::Shard(root) = state.log
+                && self.is_added_root(root)
+            {
+                self.last_serials.entry(root.prefix()).or_default();
+            }
+        }
         self.split_as_found(replicas, series);
         let logs: Vec<_> = self.placements().map(|(log, _)| log).collect();
         for log in logs {

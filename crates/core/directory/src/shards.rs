@@ -20,18 +20,18 @@ pub struct Shard {
     pub phase: Phase,
     /// While it is `Pending`: the incarnations of the five replicas that begin its log, once all have been offered.
     pub bootstrap: Option<[u64; REPLICAS]>,
-    /// From `Ready` on: the random number with which a child's log begins. A forged directory could start a second
+    /// From `Ready` on: the random number with which the log of a child or an added root begins. A forged directory could start a second
     /// log under the same id, but its parent would give that one no sessions.
     pub log_number: u64,
 }
 
-/// How far a shard has got, as far as the control group has heard. A root begins at `Open`.
+/// How far a shard has got, as far as the control group has heard. A founding root begins at `Open`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Phase {
     /// Its log is being started. It never moves, and may yet be dropped.
     Pending,
-    /// Its log runs, and its parent is to close. There is no way back.
+    /// Its log runs. A child's parent is to close, and there is no way back. A root awaits the root key's word.
     Ready,
     /// It has its sessions, and takes their reports.
     Open,
@@ -59,9 +59,12 @@ impl Layout {
         self.shards.keys().copied()
     }
 
-    /// One for each prefix, open or closed.
+    /// One for each prefix, open or closed. A root that is still being added has no sessions, and is left out.
     pub fn roots(&self) -> impl Iterator<Item = ShardId> {
-        self.shard_ids().take_while(|shard| shard.is_root())
+        let roots = self.shards.iter().take_while(|(id, _)| id.is_root());
+        roots
+            .filter(|(_, it)| it.phase >= Phase::Open)
+            .map(|(&id, _)| id)
     }
 
     /// The shards to which [`Self::shard_of`] leads. Between them they have each session once.
@@ -70,7 +73,10 @@ impl Layout {
         let is_closed = |id| self.phase(id) == Some(Phase::Closed);
         self.shards
             .iter()
-            .filter(move |(_, it)| it.phase != Phase::Closed && it.parent.is_none_or(is_closed))
+            .filter(move |(_, it)| match it.parent {
+                Some(parent) => it.phase != Phase::Closed && is_closed(parent),
+                None => it.phase == Phase::Open,
+            })
             .map(|(&id, _)| id)
     }
 
@@ -90,7 +96,10 @@ impl Layout {
         has_closed: impl Fn(ShardId) -> bool,
     ) -> Option<ShardId> {
         let mut id = session.prefix().root();
-        let mut shard = self.shards.get(&id).filter(|_| id.is_root())?;
+        let mut shard = self
+            .shards
+            .get(&id)
+            .filter(|it| id.is_root() && it.phase >= Phase::Open)?;
         while let Some(children) = shard.children
             && (shard.phase == Phase::Closed || has_closed(id))
         {

@@ -8,7 +8,7 @@ use std::{cmp::Ordering, collections::BTreeSet};
 use serde::{Deserialize, Serialize};
 use wire::{KeyId, RootKey, RootPublic, ShardId, Signature, SignedHandshakeKey};
 
-use crate::{CredentialList, Identity, Roots, UnsafeRecoveries};
+use crate::{CredentialList, Identity, PrefixClaims, Roots, UnsafeRecoveries};
 
 pub trait Statement: Serialize {
     /// Keeps a statement of one kind from passing for another.
@@ -67,6 +67,7 @@ pub struct Statements {
     pub unsafe_recoveries: Option<Signed<UnsafeRecoveries>>,
     pub recovery: Option<Signed<Recovery>>,
     pub credentials: CredentialList,
+    pub prefixes: PrefixClaims,
 }
 
 impl Statements {
@@ -132,6 +133,7 @@ impl Statements {
             self.recovery.clone_from(&other.recovery);
         }
         self.credentials.merge(&other.credentials);
+        self.prefixes.merge(&other.prefixes);
     }
 
     /// Whether they are all from one of `roots`, or from a later root that their rollovers lead to.
@@ -157,6 +159,7 @@ impl Statements {
                 || self.unsafe_recoveries.iter().all(|it| it.is_from(group, root)))
             && (self.recovery == known.recovery || self.recovery.iter().all(|it| it.is_from(group, root)))
             && self.credentials.is_from(group, root, &known.credentials)
+            && self.prefixes.are_from(group, root, &known.prefixes)
             // A stolen root must not be able to reach into its successor's time.
             && self.recovered_in() <= self.series()
             && self.credentials.iter().all(|it| !matches!(it.holder, Identity::Root(its) if its >= number))

@@ -110,15 +110,14 @@ impl Layout {
             .iter()
             .filter(|(_, it)| it.phase == Phase::Pending)
         {
-            children
-                .entry(shard.parent.expect("a root is never pending"))
-                .or_default()
-                .push(id);
+            if let Some(parent) = shard.parent {
+                children.entry(parent).or_default().push(id);
+            }
         }
         children
     }
 
-    /// The point of no return, for a pending child whose log has this number.
+    /// The point of no return, for a pending shard whose log has this number.
     pub fn make_ready(&mut self, child: ShardId, log_number: u64) {
         let child = self.shards.get_mut(&child).expect("it is pending");
         (child.phase, child.bootstrap, child.log_number) = (Phase::Ready, None, log_number);
@@ -168,9 +167,8 @@ impl Layout {
         let Some(shard) = self.shards.get_mut(&child) else {
             return;
         };
-        if shard.phase == Phase::Ready {
+        if let (Phase::Ready, Some(parent)) = (shard.phase, shard.parent) {
             shard.phase = Phase::Open;
-            let parent = shard.parent.expect("a root is never only ready");
             self.shards.get_mut(&parent).expect("it is listed").phase = Phase::Closed;
         }
     }
@@ -181,7 +179,7 @@ impl Layout {
         let Some(shard) = self
             .shards
             .get(&parent)
-            .filter(|it| it.phase >= Phase::Ready)
+            .filter(|it| it.phase >= Phase::Open || it.phase == Phase::Ready && !parent.is_root())
         else {
             return;
         };
@@ -222,7 +220,8 @@ impl Layout {
                 None => {
                     id.is_root()
                         && shard.bucket == Bucket::whole(id.prefix())
-                        && shard.phase >= Phase::Open
+                        && (shard.phase >= Phase::Open || self.is_added_root(id))
+                        && (self.last_serials.contains_key(&id.prefix()) || !self.is_added_root(id))
                 }
                 Some(parent) => {
                     let siblings = self.shards.get(&parent).and_then(|it| it.children);

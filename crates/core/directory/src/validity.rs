@@ -54,11 +54,13 @@ impl Directory {
                 it.successor,
                 it.schedule,
                 it.flush_bytes,
+                it.layout.founding_prefixes,
             )
         };
         let initial_voters = |layout: &Layout| {
             let roots = layout
                 .roots()
+                .filter(|&root| !layout.is_added_root(root))
                 .map(|root| (root, layout.shards[&root].placement.initial_voters));
             (layout.control.initial_voters, Vec::from_iter(roots))
         };

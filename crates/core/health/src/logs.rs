@@ -73,6 +73,8 @@ fn has_its_place_in_a_split(role: Role, seen: &LogStatus) -> Shown {
         (Role::Ready, Some(ShardStage::Importing { for_ms }), _) if for_ms > MAX_SPLIT_MS => {
             Err(Reason::SplitStuck)
         }
+        // An added root that awaits the root key has no vehicles, and holds up nothing.
+        (Role::Ready, Some(ShardStage::Open), _) => Ok(()),
         (Role::Ready, ..) => Err(Reason::Splitting),
         // It must still commit, to repair its history and let it expire, and a root to grant nonces.
         (Role::Closed, _, Some(evidence)) if evidence.probe_refusal.is_none() => {

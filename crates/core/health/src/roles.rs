@@ -13,9 +13,9 @@ use crate::Claim;
 #[serde(rename_all = "snake_case")]
 pub enum Role {
     Control,
-    /// A child whose log is being started. It holds nothing, and if that fails it is dropped.
+    /// A shard whose log is being started. It holds nothing, and if that fails it is dropped.
     Pending,
-    /// A child whose parent still takes the reports.
+    /// A child whose parent still takes the reports, or an added root that awaits the root key.
     Ready,
     /// It takes its sessions' reports, or its parent has closed and nobody else will.
     Open,

@@ -4,8 +4,8 @@ use std::{collections::BTreeSet, time::Duration};
 
 use bytes::Bytes;
 use directory::{
-    CredentialList, Layout, LayoutError, LogId, Member, Recovery, ServerId, Signed, Site,
-    Statements, UnsafeRecoveries,
+    CredentialList, Layout, LayoutError, LogId, Member, PrefixClaim, Recovery, ServerId, Signed,
+    Site, SiteId, Statements, UnsafeRecoveries,
 };
 use keys::SeriesSecret;
 use keys::{GroupTime, WallTime};
@@ -116,6 +116,13 @@ pub enum Request {
         /// `None` if the group already has a server there.
         site: Option<Site>,
     },
+    /// Starts the log of a root for a new site's vehicles. It serves only once its claim has been confirmed.
+    AddRoot {
+        /// Its home.
+        site: SiteId,
+    },
+    /// Records the root key's claim of a prefix for that log, or its confirmation.
+    ClaimPrefix(Signed<PrefixClaim>),
     /// Moves a server's replicas elsewhere.
     Drain {
         /// The server to empty.

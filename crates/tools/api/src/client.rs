@@ -3,7 +3,7 @@
 use std::{io, iter, num::NonZeroU64, sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use directory::{CredentialList, Member, ServerId, Site};
+use directory::{CredentialList, Member, PrefixClaim, ServerId, Signed, Site, SiteId};
 use keys::GroupTime;
 use reqwest::{Method, RequestBuilder, StatusCode, header::ACCEPT};
 use serde::de::{DeserializeOwned, Error as _};
@@ -431,6 +431,16 @@ impl Client {
     /// Splits a shard in two. It is done once both are open. If the split is dropped, a repeat begins another.
     pub fn split(&self, shard: ShardId) -> Result<Progress, Error> {
         self.call(self.request(Method::POST, &format!("shards/{shard}/split")))
+    }
+
+    /// Starts the log of a root shard for a new site. It serves only once its prefix has been confirmed.
+    pub fn add_root(&self, site: SiteId) -> Result<Progress, Error> {
+        self.call(self.request(Method::PUT, &format!("sites/{site}/shard")))
+    }
+
+    /// Records the root key's claim of a prefix, or its confirmation.
+    pub fn claim_prefix(&self, claim: &Signed<PrefixClaim>) -> Result<Progress, Error> {
+        self.call(self.request(Method::POST, "prefixes").json(claim))
     }
 
     /// Moves a server's replicas elsewhere.

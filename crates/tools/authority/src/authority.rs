@@ -8,7 +8,9 @@ use std::{
 };
 
 use api::{Identity, Registration, credentials::GROUP_SECRET_FILE};
-use directory::{Directory, Layout, LayoutError, Roots, Signed, SiteId, Statement, Statements};
+use directory::{
+    Directory, Layout, LayoutError, PrefixClaim, Roots, Signed, SiteId, Statement, Statements,
+};
 use keys::{GroupTime, Schedule, Seeds, SeriesSecret};
 use rand::Rng;
 use wire::{Credentials, KeyId, PublicKey, Secret, SignedHandshakeKey};
@@ -16,7 +18,7 @@ use zeroize::Zeroizing;
 
 use crate::{
     Applicant, Batch, Bootstrap, Enroller, Error, Name, Paths, Plan, Provisioner, files,
-    ledger::Ledger, root::Root,
+    ledger::Ledger, prefixes, root::Root,
 };
 
 pub struct Authority {
@@ -27,6 +29,7 @@ pub struct Authority {
     /// What simulated vehicles' keys are derived from. It outlasts a rollover, as they must.
     simulation_secret: Secret,
     handshake_key: SignedHandshakeKey,
+    pub(crate) prefixes: Vec<PrefixClaim>,
 }
 
 impl Authority {
@@ -120,6 +123,7 @@ impl Authority {
             return Err(Error::NotTheRoot(paths.root_key()));
         }
         let simulation_secret = files::read_json(&paths.simulation_secret())?;
+        let prefixes = prefixes::read(&paths)?;
         let servers = Provisioner {
             paths,
             folder,
@@ -133,6 +137,7 @@ impl Authority {
             servers,
             simulation_secret,
             handshake_key,
+            prefixes,
         })
     }
 
@@ -227,21 +232,11 @@ impl Authority {
     }
 
     pub fn enroller(&self) -> Enroller {
-        // Shards keep their homes for life, so only the sites can be newer than the founding file.
-        let sites = self
-            .servers
-            .plan
-            .numbered_sites()
-            .map(|(id, site)| (id, site.clone()))
-            .collect();
         Enroller::of_root(
             &self.root,
             self.simulation_secret.clone(),
             self.handshake_key,
-            &Layout {
-                sites,
-                ..self.servers.founding.layout.clone()
-            },
+            &self.layout(),
         )
     }
 

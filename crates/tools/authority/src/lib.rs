@@ -16,6 +16,7 @@ mod ledger;
 mod name;
 mod paths;
 mod plan;
+mod prefixes;
 mod provisioner;
 mod rollover;
 mod root;

@@ -50,6 +50,10 @@ impl Provisioner {
         &self.plan
     }
 
+    pub fn founding_layout(&self) -> &Layout {
+        &self.founding.layout
+    }
+
     /// Lists the sites and servers that someone else has added, so that their ids are not given again.
     pub fn catch_up(&mut self, layout: &Layout) -> Result<(), Error> {
         let (_lock, mut plan) = self.lock_plan()?;

@@ -54,7 +54,7 @@ impl Authority {
 
     /// What this root says in the place of all that the group has been `seen` to hold, and the records of
     /// credentials that it leaves out. Those are unknown here, so they may be a thief's. Revocations are
-    /// kept, since they are made without the root key. So are unsafe recoveries, since none can be taken back.
+    /// kept, since they are made without the root key. So are unsafe recoveries and claims to prefixes, since none can be taken back.
     pub fn sign_again(&self, seen: &[Statements]) -> Result<(Statements, Vec<Credential>), Error> {
         let mut theirs = Statements::default();
         seen.iter()
@@ -76,7 +76,13 @@ impl Authority {
             }
         }
         self.note_credentials(&revocations.into())?;
+        let mut prefixes = self.prefixes();
+        theirs
+            .prefixes
+            .iter()
+            .for_each(|&claim| prefixes.insert(self.sign(claim)));
         let statements = Statements {
+            prefixes,
             rollovers: self.rollovers.clone(),
             series: None,
             unsafe_recoveries: theirs.unsafe_recoveries.map(|it| self.sign(it.value)),

@@ -10,6 +10,7 @@ mod group;
 mod harm;
 mod local;
 mod logging;
+mod new_sites;
 mod overview;
 mod page;
 mod readers;

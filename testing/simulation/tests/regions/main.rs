@@ -1,5 +1,7 @@
 //! A group grows and shrinks by whole sites, and each shard's copies and archive stay in its region meanwhile.
 
+mod new_sites;
+
 use std::time::Duration;
 
 use directory::{Archive, LayoutError, LogId, Region, ServerId, SiteId};

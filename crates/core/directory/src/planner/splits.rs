@@ -8,7 +8,7 @@ use std::cmp::Reverse;
 use wire::ShardId;
 
 use super::{Observed, Place, Planner, ShardLoad};
-use crate::{Layout, LayoutError, LogId, Phase, REPLICAS, ServerId, SiteId};
+use crate::{Layout, LayoutError, LogId, Phase, PrefixClaims, REPLICAS, ServerId, SiteId};
 
 /// A shard is hot at 7/4 of its share. That is under 2, so that a site's second server is enough to split its one shard,
 /// and over 3/2, so that two shards do for three servers. Followers fill the gaps between leaders.
@@ -26,6 +26,25 @@ impl Layout {
         let place = Place::from(placement.ok_or(LayoutError::UnknownShard(parent))?);
         let children = Planner::new(self, observed).place_children(parent);
         self.begin_planned_split(parent, children.unwrap_or([place; 2]), observed.series)
+    }
+
+    /// Lists a root for the vehicles of `site`, on the best servers for it, unless one has been added already.
+    pub fn add_root(
+        &mut self,
+        site: SiteId,
+        claims: &PrefixClaims,
+        observed: &Observed,
+    ) -> Result<(), LayoutError> {
+        self.sites
+            .get(&site)
+            .ok_or(LayoutError::UnknownSite(site))?;
+        if self.root_added_for(site, claims).is_some() {
+            return Ok(());
+        }
+        let place = Planner::new(self, observed).place_new(site);
+        let place =
+            place.ok_or_else(|| LayoutError::NoPlaceForShard(self.region_of(site).clone()))?;
+        self.list_root(site, place.target, claims)
     }
 
     pub(super) fn begin_planned_split(
@@ -50,7 +69,10 @@ impl Planner<'_> {
     pub(super) fn plan_splits(&mut self) -> Vec<(ShardId, [Place; 2])> {
         let (layout, observed) = (self.layout, self.observed);
         let takers = self.takers.values().flatten().count();
-        let unopened = layout.shards.values().filter(|it| it.phase < Phase::Open);
+        let unopened = layout
+            .shards
+            .values()
+            .filter(|it| it.phase < Phase::Open && it.parent.is_some());
         let room = (1 + takers / SERVERS_A_SPLIT)
             .saturating_sub(unopened.count().div_ceil(2))
             .min((MAX_OPEN_SHARDS_A_SERVER * takers).saturating_sub(self.rates.len()));

@@ -1,6 +1,9 @@
 //! What each of an operator's changes does to the directory, and how to tell that it has taken effect.
 
-use directory::{Archive, Directory, LogId, Phase, RedundancySetting, Retention};
+use directory::{
+    Archive, Directory, Invalid, LayoutError, LogId, Phase, PrefixClaim, RedundancySetting,
+    Retention, Signed,
+};
 
 use super::leader::Leader;
 use crate::{Refusal, context::Context, messages::Change};
@@ -17,6 +20,12 @@ pub(super) fn apply(change: &Change, leader: &mut Leader, cx: &Context) -> Resul
             let observed = leader.observe(cx);
             leader.draft.layout.split(*shard, &observed)?
         }
+        Change::AddRoot(site) => {
+            let observed = leader.observe(cx);
+            let Directory { layout, signed, .. } = &mut leader.draft;
+            layout.add_root(*site, &signed.prefixes, &observed)?
+        }
+        Change::ClaimPrefix(claim) => claim_prefix(claim, draft)?,
         Change::Autosplit(settings) => draft.autosplit = *settings,
         // Gossip brings these.
         Change::UnsafeRecovery(_) | Change::FreshRekey | Change::Credentials(_) => {}
@@ -46,11 +55,37 @@ pub(super) fn apply(change: &Change, leader: &mut Leader, cx: &Context) -> Resul
     Ok(())
 }
 
+/// A claim is taken only for a root that is still listed, and from then on that root is never dropped.
+fn claim_prefix(signed: &Signed<PrefixClaim>, draft: &mut Directory) -> Result<(), Refusal> {
+    let (claim, root) = (&signed.value, signed.value.prefix.root());
+    if !signed.is_from(draft.group, &draft.roots().current()) {
+        return Err(Invalid::Forged.into());
+    }
+    let is_listed = draft
+        .layout
+        .claim_for(root)
+        .is_some_and(|it| it.log_number == claim.log_number);
+    if !claim.is_confirmed && (!is_listed || draft.signed.prefixes.has_rival_of(claim)) {
+        return Err(LayoutError::RootGone(root).into());
+    }
+    draft.signed.prefixes.insert(signed.clone());
+    draft.layout.follow_claims(&draft.signed.prefixes);
+    Ok(())
+}
+
 /// The logs that have yet to carry out `change`.
 pub(crate) fn outstanding(change: &Change, committed: &Directory) -> Vec<LogId> {
     let layout = &committed.layout;
     match change {
         Change::Add { id, .. } if layout.members.contains_key(id) => Vec::new(),
+        Change::AddRoot(site)
+            if let Some(root) = layout.root_added_for(*site, &committed.signed.prefixes) =>
+        {
+            Vec::from_iter((layout.phase(root) < Some(Phase::Ready)).then_some(LogId::Shard(root)))
+        }
+        Change::ClaimPrefix(claim) if committed.signed.prefixes.contains(&claim.value) => {
+            Vec::new()
+        }
         Change::Drain(id) if layout.members.get(id).is_some_and(|member| member.draining) => {
             layout.logs_held_by(*id).collect()
         }

@@ -89,7 +89,7 @@ impl Leader {
     }
 
     pub fn tick(&mut self, cx: &Context, rpc: &mut Rpc) {
-        self.splits.tick(&mut self.draft.layout, cx.now);
+        self.splits.tick(&mut self.draft, cx.now);
         if cx.now < self.next_plan {
             return;
         }

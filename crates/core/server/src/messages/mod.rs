@@ -13,7 +13,8 @@ use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use directory::{
-    CredentialList, Directory, DiskLevel, LogId, LogPosition, Member, Placement, ServerId, Site,
+    CredentialList, Directory, DiskLevel, LogId, LogPosition, Member, Placement, PrefixClaim,
+    ServerId, Signed, Site, SiteId,
 };
 use keys::SeriesSecret;
 use replication::Committed;
@@ -130,6 +131,8 @@ pub(crate) enum RequestBody {
         call: Call,
         /// How long the caller will wait, for a read.
         time_left: Option<Duration>,
+        /// For a call that must reach every session: how many roots the caller knew of as it chose whom to call.
+        roots: Option<u16>,
     },
 }
 
@@ -230,6 +233,8 @@ pub(crate) enum Change {
         member: Member,
         site: Option<Site>,
     },
+    AddRoot(SiteId),
+    ClaimPrefix(Signed<PrefixClaim>),
     Drain(ServerId),
     Remove(ServerId),
     UnsafeRecovery(BTreeSet<ServerId>),

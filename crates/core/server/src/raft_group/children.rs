@@ -1,4 +1,4 @@
-//! The replica of a child, before its split is certain: how its log begins, and when it may be thrown away.
+//! The replica of a child or an added root, before it is certain to open: how its log begins, and when it may be thrown away.
 
 use std::time::Duration;
 
@@ -41,11 +41,15 @@ impl RaftGroup {
     }
 
     /// A dropped child may never have had a leader to ask. So the directory's word is taken, but only for a replica
-    /// that knows of no `Open`, and so has nothing that was ever acknowledged.
+    /// that knows of no `Open`, or of no claim to its prefix, and so has nothing that was ever acknowledged.
     pub(super) fn is_dropped(&self, cx: &Context) -> bool {
         let series = cx.directory().latest_series();
-        matches!(self.log, LogId::Shard(shard) if cx.layout().has_dropped(shard, series))
-            && matches!(self.stage(), ReplicaStage::Unopened { .. })
+        let LogId::Shard(shard) = self.log else {
+            return false;
+        };
+        cx.directory().has_dropped_root(shard)
+            || cx.layout().has_dropped(shard, series)
+                && matches!(self.stage(), ReplicaStage::Unopened { .. })
     }
 
     pub(super) fn stage(&self) -> ReplicaStage {

@@ -1,6 +1,7 @@
 //! Carries out operators' and readers' requests by calling the logs that they concern, again and
 //! again until each has replied or time is up. A shard that has split replies with its children, which must then
 //! reply too. So however stale this server's directory is, the shards that have replied cover every session.
+//! A shard that knows of a root which the caller does not refuses the call, and the next try includes that root.
 //!
 //! This is where a read enters the group, so it is where excess is cheapest to refuse, and where retries are limited.
 
@@ -57,6 +58,8 @@ struct Open {
     call: Call,
     /// For a query: the first log called, against whose share of the gate it counts.
     lane: Option<(LogId, QueryKind)>,
+    /// See [`RequestBody::Call`].
+    roots: Option<u16>,
     unanswered: BTreeSet<LogId>,
     answered: BTreeSet<LogId>,
     /// For reports that lie before a split.
@@ -100,6 +103,9 @@ impl Requests {
         let mut open = Open {
             request,
             lane: unanswered.first().copied().zip(call.query_kind()),
+            roots: call
+                .is_for_every_prefix()
+                .then(|| cx.layout().roots().count() as u16),
             call,
             unanswered,
             answered: BTreeSet::new(),
@@ -302,6 +308,18 @@ impl Requests {
 }
 
 impl Call {
+    fn is_for_every_prefix(&self) -> bool {
+        matches!(
+            self,
+            Self::Rekey { .. }
+                | Self::ReachSeries(_)
+                | Self::Flush
+                | Self::Compact { .. }
+                | Self::MarkHistoryLost
+                | Self::Query(Query::Find { .. })
+        )
+    }
+
     fn query_kind(&self) -> Option<QueryKind> {
         match self {
             Self::Query(query) => Some(query.kind()),
@@ -348,6 +366,7 @@ impl Open {
                     id,
                     call: self.call.clone(),
                     time_left,
+                    roots: self.roots,
                 },
             );
         }

@@ -24,7 +24,13 @@ pub(super) fn plan(
         redirects
             .shard_of(session, layout)
             .map(LogId::Shard)
-            .ok_or(Refusal::NoSuchShard(session))
+            .ok_or_else(|| match session.prefix().root() {
+                // This server may not have heard that it has opened.
+                root if layout.shards.contains_key(&root) => {
+                    Refusal::Unavailable(LogId::Shard(root))
+                }
+                _ => Refusal::NoSuchShard(session),
+            })
     };
     let to_shard = |session, call| log_of(session).map(|log| (call, [log].into()));
     // If any of them has closed since, its reply adds its children.
@@ -117,6 +123,8 @@ pub(super) fn plan(
             to_control(Change::Credentials(list))
         }
         Request::Add { id, member, site } => to_control(Change::Add { id, member, site }),
+        Request::AddRoot { site } => to_control(Change::AddRoot(site)),
+        Request::ClaimPrefix(claim) => to_control(Change::ClaimPrefix(claim)),
         Request::Retain { age_s } => to_control(Change::Retain { age_s }),
         Request::SetArchive(archive) => to_control(Change::Archive(archive)),
         Request::SetRedundancy(scheme) => to_control(Change::Redundancy(scheme)),

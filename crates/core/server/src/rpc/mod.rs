@@ -64,6 +64,7 @@ impl Rpc {
             id,
             call,
             time_left: None,
+            roots: None,
         };
         self.request(cx, log, body);
     }

@@ -121,8 +121,12 @@ impl Server {
                 .raft_groups
                 .iter()
                 .filter(|(_, raft_group)| self.cx.holds_lease(&raft_group.replica))
-                // A child has no time to go on from until it opens.
-                .filter(|(_, raft_group)| !raft_group.shard().is_some_and(Shard::is_importing));
+                // A new shard has no time to go on from until it opens.
+                .filter(|(_, raft_group)| {
+                    !raft_group
+                        .shard()
+                        .is_some_and(|it| it.is_importing() || it.is_unconfirmed(&self.cx))
+                });
             let led = Vec::from_iter(led.map(|(&log, _)| log));
             self.cx
                 .clock

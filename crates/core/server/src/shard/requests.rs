@@ -1,5 +1,6 @@
 //! Takes each request that reaches a shard's leader to its write path, its history or its reads.
 
+use directory::LogId;
 use replication::Replica;
 
 use super::{
@@ -8,7 +9,7 @@ use super::{
     state::{Command, Stage},
 };
 use crate::{
-    HistoryRead, Query,
+    HistoryRead, Query, Refusal,
     context::Context,
     load::Load,
     messages::{Call, Reply, RequestBody, Requester, ResponseBody},
@@ -27,11 +28,25 @@ impl Shard {
         load: &mut Load,
     ) -> Result<(), RequestBody> {
         let (shard, log) = (self.id, self.log());
+        if self.is_unconfirmed(cx) && !is_about_history(&body) {
+            return Err(body);
+        }
         // With fewer than three voters, a leader is there only to repair the shard.
         let Some((leader, view)) = self.as_leader(replica, cx).filter(|_| !replica.is_short())
         else {
             return Err(body);
         };
+        if let RequestBody::Call {
+            id,
+            roots: Some(known),
+            ..
+        } = body
+            && let Some(missed) = cx.layout().roots().nth(known.into())
+        {
+            let refusal = Refusal::Unavailable(LogId::Shard(missed));
+            rpc.reply(log, requester, id, Reply::Answer(Err(refusal)));
+            return Ok(());
+        }
         match (view.state.stage, leader.stage.children()) {
             (Stage::Importing, _) if !is_about_history(&body) => return Err(body),
             (_, Some(children)) if let Some(id) = id_to_redirect(&body) => {
@@ -49,6 +64,7 @@ impl Shard {
                 id,
                 call,
                 time_left,
+                ..
             } => (id, call, time_left),
             RequestBody::Verdicts(batch) => {
                 if let Some(refusals) = leader.judge(requester, &batch, &view, cx, load) {
@@ -152,7 +168,7 @@ impl Shard {
     }
 }
 
-/// A child answers these even before it opens, so that it can be repaired and moved.
+/// A shard answers these even before it opens, so that it can be repaired and moved.
 fn is_about_history(body: &RequestBody) -> bool {
     let RequestBody::Call { call, .. } = body else {
         return false;

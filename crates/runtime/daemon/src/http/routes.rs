@@ -228,6 +228,14 @@ pub fn routes() -> Vec<(&'static str, MethodRouter)> {
                 .delete(async |api, Path(id)| ask(api, Request::CancelDrain { id }).await),
         ),
         (
+            "/v1/sites/{site}/shard",
+            put(async |api, Path(site)| ask(api, Request::AddRoot { site }).await),
+        ),
+        (
+            "/v1/prefixes",
+            post(async |api, Json(claim)| ask(api, Request::ClaimPrefix(claim)).await),
+        ),
+        (
             "/v1/unsafe-recovery",
             post(
                 async |api,

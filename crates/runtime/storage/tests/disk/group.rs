@@ -636,6 +636,7 @@ pub fn directory(version: u64) -> Directory {
         layout: Layout {
             unsafe_recoveries: Default::default(),
             sites: Default::default(),
+            founding_prefixes: 1,
             members: Default::default(),
             removed: Default::default(),
             control: placement.clone(),

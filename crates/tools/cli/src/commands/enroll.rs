@@ -1,16 +1,16 @@
 //! `enroll`: gives a vehicle, or a whole fleet, its session and its credentials.
 
 use std::{
-    collections::BTreeMap,
+    collections::BTreeSet,
     fs::File,
     io::Write,
     path::{Path, PathBuf},
 };
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail, ensure};
 use api::Registration;
 use authority::{Applicant, Authority, Batch, Delegate, Name, Paths, PlanError};
-use directory::{Site, SiteId};
+use directory::{Layout, SiteId};
 use hex::FromHex;
 use indicatif::{ProgressBar, ProgressStyle};
 use serde::Deserialize;
@@ -36,7 +36,7 @@ pub struct Enroll {
     /// What to call the vehicle. A name has one session for life
     #[arg(required_unless_present = "csv")]
     name: Option<Name>,
-    /// The site that it usually reaches; its reports are kept near there [default: the first]
+    /// The site that it usually reaches; its reports are kept near there [default, without regions: the first]
     #[arg(long, value_name = "SITE")]
     home: Option<String>,
     /// Certify this X25519 key, so that the private one never leaves the vehicle
@@ -81,11 +81,8 @@ impl Enroll {
             delegate.check(&directory)?;
             let _known_there = group.ask(|server| server.publish(delegate.record()))?;
             self.check_name_is_free(&mut group)?;
-            let enrolled = self.enroll(
-                paths,
-                delegate.begin_batch(&directory)?,
-                &directory.layout.sites,
-            )?;
+            let enrolled =
+                self.enroll(paths, delegate.begin_batch(&directory)?, &directory.layout)?;
             return register(&mut group, enrolled)
                 .context("they cannot report until they are registered; run `wrenfield register`");
         }
@@ -97,12 +94,7 @@ impl Enroll {
         {
             self.check_name_is_free(&mut group)?;
         }
-        let sites = authority
-            .plan()
-            .numbered_sites()
-            .map(|(id, site)| (id, site.clone()))
-            .collect();
-        let enrolled = self.enroll(paths, authority.begin_batch()?, &sites)?;
+        let enrolled = self.enroll(paths, authority.begin_batch()?, &authority.layout())?;
         register_if_reachable(&self.target, paths, enrolled)
     }
 
@@ -159,14 +151,15 @@ impl Enroll {
         &self,
         paths: &Paths,
         batch: Batch,
-        sites: &Sites,
+        layout: &Layout,
     ) -> anyhow::Result<Vec<Registration>> {
-        let home = self
-            .home
-            .as_ref()
-            .map_or(Ok(SiteId(1)), |home| site_id(sites, home))?;
+        let mut homes = Homes {
+            layout,
+            usual: self.home.as_deref(),
+            checked: BTreeSet::new(),
+        };
         if let (Some(csv), Some(out)) = (&self.csv, &self.out) {
-            return enroll_fleet(batch, sites, csv, home, out).context("nobody was enrolled");
+            return enroll_fleet(batch, &mut homes, csv, out).context("nobody was enrolled");
         }
         let (name, public_key) = (
             self.name.as_ref().expect("it is required without --csv"),
@@ -176,7 +169,7 @@ impl Enroll {
             paths,
             Applicant {
                 name: name.clone(),
-                home,
+                home: homes.find(None)?,
                 public_key,
             },
         )?;
@@ -191,19 +184,58 @@ impl Enroll {
     }
 }
 
-type Sites = BTreeMap<SiteId, Site>;
+/// Finds vehicles' home sites. A session is for life, so no vehicle goes to a far shard in silence.
+struct Homes<'a> {
+    layout: &'a Layout,
+    usual: Option<&'a str>,
+    checked: BTreeSet<SiteId>,
+}
 
-fn site_id(sites: &Sites, name: &str) -> Result<SiteId, PlanError> {
-    let site = sites.iter().find(|(_, site)| site.name == name);
-    site.map(|(&id, _)| id)
-        .ok_or_else(|| PlanError::UnknownSite(name.into()))
+impl Homes<'_> {
+    fn find(&mut self, name: Option<&str>) -> anyhow::Result<SiteId> {
+        let site = match name.or(self.usual) {
+            Some(name) => {
+                let site = self.layout.sites.iter().find(|(_, it)| it.name == name);
+                *site.ok_or_else(|| PlanError::UnknownSite(name.into()))?.0
+            }
+            None if self.layout.has_regions() => {
+                bail!(
+                    "this group has regions, and a vehicle's reports stay in its home's for life; name that site with --home"
+                )
+            }
+            None => SiteId(1),
+        };
+        if self.checked.insert(site) {
+            self.check(site)?;
+        }
+        Ok(site)
+    }
+
+    fn check(&self, site: SiteId) -> anyhow::Result<()> {
+        const NEXT_STEP: &str = "`wrenfield add --resume SERVER`, with the root key and any server of that site, gives \
+             it one, or brings the records here up to date";
+        let (layout, nearest) = (self.layout, self.layout.roots_near(site));
+        let nearest = layout.shards[&nearest[0]].placement.home;
+        let [name, other] = [site, nearest].map(|id| &layout.sites[&id].name);
+        ensure!(
+            layout.may_hold(nearest, site),
+            "no shard is known in {}, so the reports of a vehicle from {name} would leave it. Once it has 5 servers \
+             in 3 sites, {NEXT_STEP}",
+            layout.region_of(site)
+        );
+        if nearest != site {
+            eprintln!(
+                "warning: no shard is known in site {name}, so its vehicles go to one in {other}; {NEXT_STEP}"
+            );
+        }
+        Ok(())
+    }
 }
 
 fn enroll_fleet(
     mut batch: Batch,
-    sites: &Sites,
+    homes: &mut Homes,
     csv: &Path,
-    usual_home: SiteId,
     out: &Path,
 ) -> anyhow::Result<Vec<Registration>> {
     ensure!(
@@ -211,7 +243,7 @@ fn enroll_fleet(
         "{} exists, and may be the only copy of some keys; choose another --out",
         out.display()
     );
-    let applicants = read_csv(sites, csv, usual_home).with_context(|| csv.display().to_string())?;
+    let applicants = read_csv(homes, csv).with_context(|| csv.display().to_string())?;
     let mut draft = AtomicFile::of(out)?;
 
     let style =
@@ -238,13 +270,11 @@ fn enroll_fleet(
     Ok(registrations)
 }
 
-fn read_csv(sites: &Sites, csv: &Path, usual_home: SiteId) -> anyhow::Result<Vec<Applicant>> {
-    let applicant = |row: Row| {
+fn read_csv(homes: &mut Homes, csv: &Path) -> anyhow::Result<Vec<Applicant>> {
+    let mut applicant = |row: Row| {
         anyhow::Ok(Applicant {
             name: row.name.parse()?,
-            home: row
-                .home
-                .map_or(Ok(usual_home), |home| site_id(sites, &home))?,
+            home: homes.find(row.home.as_deref())?,
             public_key: row.public_key.as_deref().map(public_key).transpose()?,
         })
     };

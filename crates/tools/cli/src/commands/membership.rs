@@ -7,14 +7,14 @@ use api::credentials::REVOKED_FILE;
 use api::{Health, Progress, PublicDirectory};
 use authority::{Authority, Paths, Plan, Provisioner, ServerPlan};
 use daemon::Listen;
-use directory::{Addresses, Layout, LayoutError, LogId, Member, Region, ServerId, Site};
+use directory::{Addresses, Layout, LayoutError, LogId, Member, REPLICAS, Region, ServerId, Site};
 
 use crate::{
     consent::Consent,
     group::{Group, PROBE_TIMEOUT, Target, find_server, router_control},
     harm,
     local::{self, Pids},
-    text,
+    new_sites, text,
 };
 
 /// Time enough to get a request to a server, with no wait for its answer.
@@ -24,6 +24,7 @@ const FAREWELL: Duration = Duration::from_secs(1);
 ///
 /// It writes the new server's folder, and waits for the group to admit it. Under `wrenfield up` the
 /// server is started for you; otherwise copy the folder to its machine and run `wrenfield server`.
+/// With the root key, a new site also gets a shard of its own, for the vehicles that are enrolled there.
 #[derive(clap::Args)]
 pub struct Add {
     /// The name of its site
@@ -41,7 +42,7 @@ pub struct Add {
     /// Where others reach it, if not where it listens
     #[arg(long, value_name = "VEHICLES,PEERS,API", value_parser = several::<String, 3>)]
     advertise: Option<[String; 3]>,
-    /// Finish adding this server, whose folder an interrupted `add` has already written
+    /// Finish adding this server, whose folder an earlier `add` has written, and give its site a shard
     #[arg(long, value_name = "SERVER", conflicts_with_all = ["site", "location", "listen", "advertise"])]
     resume: Option<String>,
     /// Certify it with this delegated key, from `wrenfield credential issue provisioner`, and not the root's
@@ -102,6 +103,74 @@ impl Add {
             Ok(router.add_server(authority::routed(member)?)?)
         });
         println!("added server {id} ({})", member.name);
+        self.add_shards(paths, &mut group, id, authority.founding_layout())
+    }
+
+    /// The server that completes a region brings shards to all of its sites.
+    fn add_shards(
+        &self,
+        paths: &Paths,
+        group: &mut Group,
+        id: ServerId,
+        founding: &Layout,
+    ) -> anyhow::Result<()> {
+        let PublicDirectory {
+            layout,
+            signed,
+            archive,
+            ..
+        } = group.ask(api::Client::directory)?;
+        let region = layout
+            .region_of_server(id)
+            .ok_or(LayoutError::UnknownServer(id))?;
+        if archive.is_some_and(|it| it.url_in(region).is_none()) {
+            println!(
+                "{region} has no archive, so its history stays on its servers until `wrenfield archive set --region`"
+            );
+        }
+        if let Err(LayoutError::RegionTooSmall { usable, .. }) =
+            layout.check_room(region, |_, it| !it.draining)
+        {
+            println!(
+                "{region} has {usable} of the {REPLICAS} servers that a shard needs, counting at most 2 a site. Until you \
+                 add the rest it gets no shard and no vehicle can be enrolled there, though its servers receive for any"
+            );
+            return Ok(());
+        }
+        let sites = new_sites::without_a_shard(founding, &layout, &signed.prefixes, region);
+        let names = text::list(sites.iter().map(|site| &layout.sites[site].name));
+        if self.provisioner.is_some() {
+            if !sites.is_empty() {
+                println!(
+                    "{names} has no shard of its own until `wrenfield add --resume {id}` is run with the root key"
+                );
+            }
+            return Ok(());
+        }
+        let mut authority = Authority::open(paths.dir())?;
+        authority.note_prefixes(&authority.verified(&signed).prefixes)?;
+        for site in sites {
+            let (name, is_starting) = (&layout.sites[&site].name, Pids::read(paths).is_some());
+            match new_sites::add_shard(&mut authority, group, site, is_starting) {
+                Ok(claim) => println!(
+                    "site {name} has a shard of its own, {}",
+                    claim.prefix.root()
+                ),
+                // The server may be one of the five, and has only just been given its folder.
+                Err(error) if !is_starting && self.resume.is_none() => {
+                    println!(
+                        "{names} has no shard of its own yet: {error:#}. Then run `wrenfield add --resume {id}`"
+                    );
+                    break;
+                }
+                Err(error) => {
+                    let next = format!(
+                        "site {name} has no shard yet (`wrenfield add --resume {id}` tries again)"
+                    );
+                    return Err(error.context(next));
+                }
+            }
+        }
         Ok(())
     }
 

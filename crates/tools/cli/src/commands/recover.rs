@@ -62,6 +62,8 @@ impl Recover {
             .for_each(|it| signed.merge(&authority.verified(&it.signed)));
 
         let mut layout = list_servers(&authority, &group, &seen)?;
+        signed.prefixes.merge(&authority.prefixes());
+        layout.follow_claims(&signed.prefixes);
         layout.removed.extend(signed.unsafe_recoveries().servers);
         let unexplained: BTreeSet<_> = (seen.iter().flat_map(|it| &it.layout.removed))
             .filter(|id| layout.members.contains_key(id) && !layout.removed.contains(id))

@@ -7,7 +7,7 @@ use std::{
 
 use api::{Health, Scrub};
 use directory::{LogId, REPLICAS, ServerId};
-use health::{Reason, Subject};
+use health::{Reason, Role, Subject};
 use storage::{CopyProgress, ReplicaStatus};
 
 use super::{Log, Loss, Overview, Server};
@@ -19,6 +19,13 @@ impl Overview {
         let mut advice =
             Vec::from_iter(reasons.into_iter().flat_map(|reason| self.explain(reason)));
         advice.extend(self.about_forecasts());
+        let unopened = self
+            .shards
+            .iter()
+            .filter(|it| it.role == Role::Ready && it.parent.is_none());
+        advice.extend(unopened.map(|it| {
+            format!("A new site's shard awaits the root key: {}. Unless `add` is running, finish it with `wrenfield add --resume`.", it.id)
+        }));
         advice.extend(self.about_unlisted_replicas());
         let mut said = BTreeSet::new();
         advice.retain(|line| said.insert(line.clone()));

@@ -31,6 +31,7 @@ mod narrow_path;
 mod operators;
 mod outages;
 mod quota;
+mod regions;
 mod restarts;
 mod rig;
 mod roots;

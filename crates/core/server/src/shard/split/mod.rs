@@ -13,7 +13,7 @@ mod import;
 
 use std::time::Duration;
 
-use directory::{LogId, Phase, REPLICAS, ReplicaStage};
+use directory::{LogId, Phase, PrefixClaim, REPLICAS, ReplicaStage};
 use rand::Rng;
 use replication::Replica;
 
@@ -43,6 +43,14 @@ impl Shard {
         self.state.stage == Stage::Importing
     }
 
+    /// Whether it is an added root, and the root key has not given its prefix to this very log.
+    pub fn is_unconfirmed(&self, cx: &Context) -> bool {
+        let is_ours = |claim: &PrefixClaim| Some(claim.log_number) == self.state.ledger.log_number;
+        let claims = &cx.directory().signed.prefixes;
+        cx.layout().is_added_root(self.id)
+            && !claims.confirmed(self.id.prefix()).is_some_and(is_ours)
+    }
+
     pub fn replica_stage(&self, replica: &Replica) -> ReplicaStage {
         self.state.replica_stage(replica.unapplied_proposals())
     }
@@ -59,8 +67,10 @@ impl Shard {
         if self.as_leader(replica, cx).is_none() {
             return;
         }
-        if self.is_importing() {
+        if self.is_importing() || cx.layout().is_added_root(self.id) {
             self.name_log(replica, cx);
+        }
+        if self.is_importing() {
             self.ask_for_pages(replica, cx, rpc);
         }
         self.split.export.forget_if_idle(cx.now);
@@ -80,7 +90,12 @@ impl Shard {
             .as_ref()
             .is_some_and(|it| it.ledger.log_number.is_none())
         {
-            let number = self.rng.random();
+            // An unsafe recovery may have lost a root's first entry, and is the root key's order to go on.
+            let claim = cx
+                .layout()
+                .claim_for(self.id)
+                .filter(|_| replica.is_short());
+            let number = claim.map_or_else(|| self.rng.random(), |it| it.log_number);
             if let Some((leader, view)) = self.as_leader(replica, cx) {
                 leader.command(Command::NameLog(number), &view);
             }
@@ -91,12 +106,14 @@ impl Shard {
     fn unrecorded_progress(&self, replica: &Replica, cx: &Context) -> Option<SplitProgress> {
         let (phase, log_number) = (cx.layout().phase(self.id)?, self.state.ledger.log_number);
         match (self.state.stage, phase) {
-            (Stage::Importing, Phase::Pending) if is_whole(replica, cx) => {
+            (_, Phase::Pending)
+                if (self.is_importing() || self.id.is_root()) && is_whole(replica, cx) =>
+            {
                 Some(SplitProgress::Running {
                     log_number: log_number?,
                 })
             }
-            (Stage::Open { .. }, Phase::Ready) => Some(SplitProgress::Open),
+            (Stage::Open { .. }, Phase::Ready) if !self.id.is_root() => Some(SplitProgress::Open),
             (Stage::Closed { children, .. }, _) if !cx.layout().shows_closed(self.id, children) => {
                 Some(SplitProgress::Closed(children))
             }

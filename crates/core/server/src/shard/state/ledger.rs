@@ -47,7 +47,7 @@ pub(crate) struct Ledger {
     pub configuration: Option<TargetConfiguration>,
     /// Each flush lets go of the flushes whose reports all lie before this.
     pub expire_before: GroupTime,
-    /// A child's. See [`directory::Shard::log_number`].
+    /// Of a child or an added root. See [`directory::Shard::log_number`].
     pub log_number: Option<u64>,
 }
 
@@ -99,7 +99,7 @@ pub(crate) enum Command {
         era: Era,
         retirement: Option<Retirement>,
     },
-    /// A child's first command.
+    /// The first command of a child or an added root.
     NameLog(u64),
     /// An import begins, of sessions whose reports lie before this. If it has to begin again, they stay.
     Import {

@@ -1,0 +1,118 @@
+//! Gives each new site a shard of its own. `directory`'s `prefixes` says why it takes these steps.
+//!
+//! Each step starts from what the group shows, so the command can be interrupted and repeated.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    thread,
+    time::{Duration, Instant},
+};
+
+use anyhow::{Context, ensure};
+use api::{Client, Refusal};
+use authority::Authority;
+use directory::{Layout, LayoutError, PrefixClaim, PrefixClaims, Region, SiteId};
+
+use crate::group::{Group, PROBE_TIMEOUT};
+
+/// A log starts in a second or two, and news of a claim reaches every server in about as long.
+const STEP_TIMEOUT: Duration = Duration::from_secs(30);
+const RETRY_AFTER: Duration = Duration::from_millis(100);
+
+/// The sites of `region` that have servers, and for which neither the founding nor a confirmed claim has made a root.
+pub fn without_a_shard(
+    founding: &Layout,
+    layout: &Layout,
+    claims: &PrefixClaims,
+    region: &Region,
+) -> BTreeSet<SiteId> {
+    let staying = layout.servers().filter(|(_, it)| !it.draining);
+    let mut sites = BTreeSet::from_iter(staying.map(|(_, it)| it.site));
+    sites.retain(|&site| {
+        layout.region_of(site) == region
+            && !founding.members.values().any(|it| it.site == site)
+            && !claims.iter().any(|it| it.is_confirmed && it.home == site)
+    });
+    sites
+}
+
+/// With `is_starting`, servers that are not running yet are waited for.
+pub fn add_shard(
+    authority: &mut Authority,
+    group: &mut Group,
+    site: SiteId,
+    is_starting: bool,
+) -> anyhow::Result<PrefixClaim> {
+    let claim = repeat("its log did not start", || {
+        let started = group.ask(|server| match server.add_root(site) {
+            Err(api::Error::Refused(Refusal::Layout(LayoutError::NoPlaceForShard(_))))
+                if is_starting =>
+            {
+                Ok(None)
+            }
+            progress => progress?.is_done().then(|| server.directory()).transpose(),
+        })?;
+        Ok(started.and_then(|it| {
+            let root = it.layout.root_added_for(site, &it.signed.prefixes)?;
+            it.layout.claim_for(root)
+        }))
+    })?;
+    ensure!(
+        claim.home == site,
+        "the group offered a shard of another site"
+    );
+    let confirmed = publish(authority, group, claim)?;
+    // Waiting for this to spread too means that few servers will have to be told of it by a refusal.
+    publish(authority, group, confirmed)?;
+    let signed = authority.sign(confirmed);
+    authority.note_prefixes(&[signed].into_iter().collect())?;
+    Ok(confirmed)
+}
+
+/// Signs `claim`, waits until enough servers hold it, and returns the confirmation that this allows.
+fn publish(
+    authority: &Authority,
+    group: &mut Group,
+    claim: PrefixClaim,
+) -> anyhow::Result<PrefixClaim> {
+    let signed = authority.sign(claim);
+    repeat("the control group did not record it", || {
+        let progress = group.ask(|server| server.claim_prefix(&signed))?;
+        Ok(progress.is_done().then_some(()))
+    })?;
+    // The record here may be old, and one server may be lying, so each server that any of them names is counted.
+    let mut servers = authority.plan().members_in_service()?;
+    repeat(
+        "it needs over two thirds of the servers to be running",
+        || {
+            let answers = group.at_each(&servers, |it| {
+                Client::directory(&it.with_timeout(PROBE_TIMEOUT))
+            });
+            let answers = Vec::from_iter(answers.into_values().flatten());
+            let (asked, layouts) = (servers.len(), answers.iter().map(|it| &it.layout));
+            let named = layouts
+                .flat_map(Layout::servers)
+                .map(|(id, it)| (id, it.clone()));
+            servers = BTreeMap::from_iter(named.chain(servers.clone()));
+            // Only servers that the root key has certified can answer, and a lie of theirs is no worse unsigned.
+            let seen = answers.into_iter().map(|it| it.signed.prefixes);
+            let seen = Vec::from_iter(seen.filter(|it| !claim.is_confirmed || it.contains(&claim)));
+            Ok(claim
+                .confirm(&seen, servers.len())
+                .filter(|_| asked == servers.len()))
+        },
+    )
+}
+
+fn repeat<T>(
+    or_else: &'static str,
+    mut step: impl FnMut() -> anyhow::Result<Option<T>>,
+) -> anyhow::Result<T> {
+    let deadline = Instant::now() + STEP_TIMEOUT;
+    loop {
+        match step()? {
+            None if Instant::now() < deadline => thread::sleep(RETRY_AFTER),
+            outcome => return outcome.context(or_else),
+        }
+    }
+}

@@ -1,0 +1,103 @@
+//! New sites get shards of their own, and regions keep their reports.
+
+use std::fs;
+
+use serde_json::Value;
+
+use crate::rig::{Group, Shell, assert_mentions, wait_until};
+
+/// The voters of the shard with this id.
+fn voters(status: &Value, shard: u64) -> Vec<u64> {
+    let mut shards = status["shards"].as_array().unwrap().iter();
+    let shard = shards.find(|it| it["id"]["shard"] == shard).unwrap();
+    let voters = shard["voters"].as_array().unwrap().iter();
+    voters.map(|it| it.as_u64().unwrap()).collect()
+}
+
+#[test]
+fn a_group_grows_a_second_region_which_keeps_its_own_reports_and_archive() {
+    let group = Group::with("--vehicles 0");
+    let said = group.run("add --site nyc --location 4,0 --region us");
+    assert_mentions(&said, &["region us has 1 of the 5 servers"]);
+    assert_mentions(&group.refuse("enroll cab --home nyc"), &["would leave it"]);
+    assert_mentions(&group.refuse("enroll cab"), &["--home"]);
+    group.run("add --site nyc");
+    group.run("add --site boston --location 5,0 --region us");
+    group.run("add --site boston");
+    let said = group.run("add --site miami --location 6,0 --region us");
+    assert_mentions(
+        &said,
+        &["site nyc has a shard of its own, 6", "site miami has"],
+    );
+
+    assert_mentions(&group.run("enroll cab --home nyc"), &["under shard 6"]);
+    let mut cab = group.van("cab");
+    // Any server anywhere receives for it.
+    cab.report(group.server(1));
+    let status = group.wait_until_healthy();
+    assert_eq!(voters(&status, 6), [7, 8, 9, 10, 11]);
+    assert_eq!(voters(&status, 5).into_iter().find(|&id| id > 6), None);
+
+    let [near, far] = ["here", "there"].map(|name| group.path(name));
+    group.run(&format!("archive set {} --after 1s", near.display()));
+    assert_mentions(&group.run("archive"), &["no store yet for region us"]);
+    let shared = format!("archive set {} --region us", near.display());
+    assert_mentions(&group.refuse(&shared), &["inside its own borders"]);
+    group.run(&format!("archive set {} --region us", far.display()));
+    let has_shard = |store| {
+        let mut groups = fs::read_dir(store).unwrap().flatten();
+        groups.any(|it| it.path().join("shard-6").exists())
+    };
+    wait_until("its report to be archived", || has_shard(&far));
+    assert!(!has_shard(&near));
+
+    assert_mentions(&group.refuse("drain 11"), &["region us would have only 4"]);
+    group.kill(11);
+    wait_until("status to say why nothing is repaired", || {
+        group
+            .run("status")
+            .contains("The shards of region us cannot be repaired")
+    });
+    cab.report(group.server(2));
+    assert_eq!(group.query("cab"), cab.acknowledged());
+}
+
+#[test]
+fn a_new_sites_shard_outlasts_a_recovery_an_old_authority_and_the_site_itself() {
+    let group = Group::with("--vehicles 0");
+    group.run("credential issue enroller depot");
+    group.run("add --site north --location 2,1");
+    let by_delegate =
+        "enroll van --home north --credentials wrenfield-group/credentials/depot.enroller";
+    assert_mentions(&group.run(by_delegate), &["under shard 6"]);
+    let mut van = group.van("van");
+    van.report(group.router());
+
+    // As if the authority's folder had been restored from before the shard was made.
+    fs::remove_file(group.path("wrenfield-group/authority/prefixes.json")).unwrap();
+    let mut far = group.start("enroll far --home north", "");
+    far.succeeds();
+    assert_mentions(&far.stderr(), &["no shard is known in site north"]);
+    assert!(!group.run("add --resume 7").contains("shard of its own"));
+    assert_mentions(&group.run("enroll near --home north"), &["under shard 6"]);
+
+    group.run("recover");
+    van.report(group.router());
+    group.run("remove 7");
+    van.report(group.router());
+    assert!(!voters(&group.wait_until_healthy(), 6).contains(&7));
+    assert_eq!(group.query("van"), van.acknowledged());
+}
+
+#[test]
+fn a_plan_with_a_region_too_small_for_its_shards_is_refused() {
+    let shell = Shell::new();
+    let plan = shell
+        .run("init --example")
+        .replacen("# region = ", "region = ", 1);
+    fs::write(shell.path("plan.toml"), plan).unwrap();
+    assert_mentions(
+        &shell.refuse("init plan.toml"),
+        &["region eu would have only 2"],
+    );
+}

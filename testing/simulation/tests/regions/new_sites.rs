@@ -1,0 +1,235 @@
+//! A site that is added gets a root of its own. The world checks every nonce, so a prefix with two logs would fail.
+
+use directory::{Phase, Placement, PrefixClaim, PrefixClaims};
+use server::Answer;
+use wire::ShardId;
+use wrenfield_simulation::OnDisk;
+
+use super::*;
+
+/// A root can be added for a site that has had one since the founding, which spares these tests more servers.
+const SITE: SiteId = SiteId(1);
+
+fn one_region(seed: u64) -> World {
+    reporting(seed, &[2, 2, 2, 2, 2], &[])
+}
+
+fn enroll(world: &mut World, root: ShardId) -> usize {
+    world.enroll(root, Duration::from_millis(200))
+}
+
+fn assert_is_served(world: &mut World, vehicle: usize) {
+    let acked = world.acked(vehicle);
+    world.run_until(seconds(20), |world| {
+        (world.acked(vehicle) < acked + 5).then(|| "the new site's vehicle gets no acks".into())
+    });
+}
+
+fn black_out(world: &mut World) {
+    for id in world.servers() {
+        world.inflict(Fault::CutPower(id));
+        world.inflict_after(seconds(1), Fault::Restart(id, OnDisk::Kept));
+    }
+}
+
+/// One that holds neither `root` nor the control group.
+fn outsider(world: &World, root: ShardId) -> ServerId {
+    let holders = [LogId::Shard(root), LogId::Control]
+        .map(|log| world.holders(log))
+        .concat();
+    let mut servers = world.servers().into_iter().rev();
+    servers.find(|id| !holders.contains(id)).unwrap()
+}
+
+#[test]
+fn a_new_region_gets_a_root_that_serves_it_while_the_old_one_is_down_and_can_split() {
+    let mut world = reporting(1, &[2, 2, 1], &["eu", "eu", "eu", "us", "us", "us"]);
+    let eu = world.servers();
+    for site in [4, 4, 5, 5] {
+        world.inflict(Fault::Add(SiteId(site)));
+    }
+    world.run_until_whole(TIMEOUT);
+    let refusal = world.answer_to(Request::AddRoot { site: SiteId(4) }).err();
+    assert_eq!(
+        refusal,
+        Some(LayoutError::NoPlaceForShard(region("us")).into())
+    );
+
+    world.inflict(Fault::Add(SiteId(6)));
+    world.run_until_whole(TIMEOUT);
+    let root = world.add_root(SiteId(4));
+    assert_eq!(world.directory().layout.roots_near(SiteId(5)), [root]);
+    let vehicle = enroll(&mut world, root);
+    assert_is_served(&mut world, vehicle);
+
+    // A server that restarts needs new nonces, and only the new root can grant them.
+    let us = Vec::from_iter(world.servers().into_iter().filter(|id| !eu.contains(id)));
+    eu.iter().for_each(|&id| world.inflict(Fault::Kill(id)));
+    for &id in &us {
+        world.inflict(Fault::Kill(id));
+        world.inflict(Fault::Restart(id, OnDisk::Kept));
+        world.run_for(seconds(4));
+    }
+    assert_is_served(&mut world, vehicle);
+    eu.iter()
+        .for_each(|&id| world.inflict(Fault::Restart(id, OnDisk::Kept)));
+    world.split(root);
+    assert_heals(&mut world);
+}
+
+#[test]
+fn a_root_is_added_through_a_blackout_at_any_step() {
+    for step in 0..4 {
+        let mut world = one_region(10 + step);
+        let black_out_at = |world: &mut World, now| {
+            if now == step {
+                black_out(world);
+            }
+        };
+        world.command(Request::AddRoot { site: SITE });
+        while world.directory().layout.added_roots().next().is_none() {
+            world.run_for(Duration::from_millis(1));
+        }
+        black_out_at(&mut world, 0);
+        let claim = world.start_root(SITE);
+        black_out_at(&mut world, 1);
+        let confirmed = world.publish_claim(claim);
+        black_out_at(&mut world, 2);
+        world.publish_claim(confirmed);
+        let vehicle = enroll(&mut world, claim.prefix.root());
+        black_out_at(&mut world, 3);
+        assert_is_served(&mut world, vehicle);
+        assert_heals(&mut world);
+    }
+}
+
+#[test]
+fn a_root_that_is_never_claimed_holds_up_no_rekey_and_is_dropped_and_its_prefix_never_returns() {
+    let mut world = one_region(2);
+    let claim = world.start_root(SITE);
+    let root = claim.prefix.root();
+    world.inflict(Fault::Rekey);
+    world.run_until_whole(seconds(10));
+    world.run_for(seconds(65));
+    assert_eq!(world.directory().layout.phase(root), None);
+    assert!(!world.shards_on_disks().contains(&root));
+    let late = world.answer_to(Request::ClaimPrefix(world.sign_claim(claim)));
+    assert_eq!(late.err(), Some(LayoutError::RootGone(root).into()));
+    assert!(world.add_root(SITE) > root);
+}
+
+#[test]
+fn a_root_serves_only_once_its_claim_is_confirmed_whatever_a_thief_lists() {
+    let mut world = one_region(3);
+    let claim = world.start_root(SITE);
+    let root = claim.prefix.root();
+    let confirmed = world.publish_claim(claim);
+    world.steal(outsider(&world, root), |directory| {
+        directory.version += 1000;
+        directory.layout.shards.get_mut(&root).unwrap().phase = Phase::Open;
+    });
+    world.run_for(seconds(3));
+    let vehicle = enroll(&mut world, root);
+    world.run_for(seconds(8));
+    assert_eq!(world.directory().layout.phase(root), Some(Phase::Open));
+    assert_eq!(world.acked(vehicle), 0);
+
+    world.publish_claim(confirmed);
+    assert_is_served(&mut world, vehicle);
+}
+
+#[test]
+fn a_thief_cannot_begin_a_second_log_for_a_prefix_or_hide_the_root_and_recovery_keeps_it() {
+    for is_hidden in [false, true] {
+        let mut world = one_region(4);
+        let root = world.add_root(SITE);
+        let vehicle = enroll(&mut world, root);
+        assert_is_served(&mut world, vehicle);
+        let (thief, holders) = (outsider(&world, root), world.holders(LogId::Shard(root)));
+        let others = Vec::from_iter(
+            world
+                .servers()
+                .into_iter()
+                .filter(|id| !holders.contains(id)),
+        );
+        world.steal(thief, |directory| {
+            (directory.version, directory.signed.prefixes) =
+                (directory.version + 1000, Default::default());
+            let shard = directory.layout.shards.get_mut(&root).unwrap();
+            let target = others.try_into().unwrap();
+            shard.phase = Phase::Pending;
+            shard.placement = Placement {
+                initial_voters: target,
+                target,
+                holders: target.into(),
+                ..shard.placement
+            };
+            if is_hidden {
+                directory.layout.shards.remove(&root);
+            }
+        });
+        world.run_for(seconds(8));
+        assert_is_served(&mut world, vehicle);
+        world.recover();
+        assert_heals(&mut world);
+        assert_is_served(&mut world, vehicle);
+    }
+}
+
+#[test]
+fn an_added_root_goes_on_after_an_unsafe_recovery() {
+    let mut world = one_region(5);
+    let root = world.add_root(SITE);
+    let vehicle = enroll(&mut world, root);
+    assert_is_served(&mut world, vehicle);
+    world.is_reporting = false;
+    world.run_until_acked(seconds(10));
+    world.run_for(seconds(2));
+    let lost = world.holders(LogId::Shard(root))[..3].to_vec();
+    lost.iter()
+        .for_each(|&id| world.inflict(Fault::Abandon(id)));
+    world.run_for(seconds(3));
+    world.inflict(Fault::UnsafeRecovery(lost));
+    world.run_for(seconds(10));
+    world.is_reporting = true;
+    assert_is_served(&mut world, vehicle);
+}
+
+#[test]
+fn a_server_that_has_not_heard_of_a_root_cannot_finish_a_rekey() {
+    let mut world = one_region(6);
+    let stale = ServerId(10);
+    world.inflict(Fault::Kill(stale));
+    world.run_for(seconds(5));
+    let root = world.add_root(SITE);
+    let vehicle = enroll(&mut world, root);
+    assert_is_served(&mut world, vehicle);
+
+    world.inflict(Fault::Restart(stale, OnDisk::Kept));
+    while world.health_of(stale).is_none() {
+        world.run_for(Duration::from_micros(100));
+    }
+    let answer = world.answer_at(stale, Request::Rekey { id: 1 });
+    assert_eq!(answer.err(), Some(Refusal::Unavailable(LogId::Shard(root))));
+    world.run_for(seconds(2));
+    let answer = world.answer_at(stale, Request::Rekey { id: 1 });
+    assert!(matches!(answer, Ok(Answer::WaitingFor(logs)) if logs.is_empty()));
+}
+
+#[test]
+fn an_old_copy_of_the_authority_cannot_confirm_a_prefix_for_a_second_log() {
+    let mut world = one_region(7);
+    let first = world.start_root(SITE);
+    let second = PrefixClaim {
+        log_number: !first.log_number,
+        ..first
+    };
+    let holding = |claims: &[PrefixClaim], servers| {
+        vec![PrefixClaims::from_iter(claims.iter().map(|&it| world.sign_claim(it))); servers]
+    };
+    assert_eq!(first.confirm(&holding(&[first], 6), 9), None);
+    assert!(first.confirm(&holding(&[first], 7), 9).is_some());
+    // Two servers never heard of the first, and four more lie.
+    let seen = [holding(&[second], 6), holding(&[first, second], 1)].concat();
+    assert_eq!(second.confirm(&seen, 9), None);
+}
