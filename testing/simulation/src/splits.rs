@@ -48,16 +48,25 @@ impl World {
         self.directory().layout.shards.get(&shard)?.children
     }
 
+    /// Whether `server` is running, and has applied the shard's `Close`.
+    pub fn has_closed_on(&self, server: ServerId, shard: ShardId) -> bool {
+        let mut replicas = self.machines[&server]
+            .running()
+            .into_iter()
+            .flat_map(|it| it.server.replicas());
+        replicas
+            .any(|it| it.log == LogId::Shard(shard) && matches!(it.stage, ReplicaStage::Closed(_)))
+    }
+
     pub fn step_of(&self, parent: ShardId) -> Option<SplitStep> {
         let layout = &self.directory().layout;
         let children = self.children_of(parent)?.map(|id| &layout.shards[&id]);
-        let processes = self.machines.values().flat_map(|it| it.running());
-        let mut replicas = processes.flat_map(|it| it.server.replicas());
         Some(match children[0].phase.min(children[1].phase) {
             Phase::Open | Phase::Closed => SplitStep::Done,
-            _ if replicas.any(|it| {
-                it.log == LogId::Shard(parent) && matches!(it.stage, ReplicaStage::Closed(_))
-            }) =>
+            _ if self
+                .machines
+                .keys()
+                .any(|&id| self.has_closed_on(id, parent)) =>
             {
                 SplitStep::Closed
             }

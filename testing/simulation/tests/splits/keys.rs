@@ -49,8 +49,10 @@ fn a_vehicle_that_is_revoked_at_any_step_saves_nothing_more() {
 fn a_blackout_between_close_and_open_ends_the_keys_from_before_it() {
     let mut world = reporting(1, shape(5, 1));
     let parent = busiest(&world);
-    world.inflict(Fault::Rekey);
-    world.run_until_whole(TIMEOUT);
+    for _ in 0..3 {
+        world.inflict(Fault::Rekey);
+        world.run_until_whole(TIMEOUT);
+    }
     let step = |world: &World| {
         let epochs = world
             .servers()

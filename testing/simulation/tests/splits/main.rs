@@ -9,6 +9,7 @@ mod status;
 use std::time::Duration;
 
 use directory::{LogId, Phase, ServerId};
+use server::Request;
 use wire::ShardId;
 use wrenfield_simulation::{Fault, OnDisk, Shape, SplitStep, World};
 
@@ -61,6 +62,27 @@ fn cut_off(world: &mut World, from: &[ServerId], lasts: Duration) {
     world.inflict_after(lasts, Fault::Heal);
 }
 
+/// The leader of `log` and two more of its holders, of which none of `spared` has more than two.
+fn three_of(world: &World, log: ShardId, spared: &[LogId]) -> Option<Vec<ServerId>> {
+    let (holders, leader) = (
+        world.holders(LogId::Shard(log)),
+        world.leader_of(LogId::Shard(log))?,
+    );
+    let is_spared =
+        |log: &LogId, three: &[ServerId]| !three.iter().all(|id| world.holders(*log).contains(id));
+    let chosen = |mask: u32| {
+        Vec::from_iter(
+            (0..5)
+                .filter(|nth| mask >> nth & 1 == 1)
+                .map(|nth| holders[nth]),
+        )
+    };
+    let mut threes = (0..32)
+        .map(chosen)
+        .filter(|it| it.len() == 3 && it.contains(&leader));
+    threes.find(|three| spared.iter().all(|log| is_spared(log, three)))
+}
+
 fn black_out(world: &mut World, lasts: Duration) {
     for id in world.servers() {
         world.inflict(Fault::CutPower(id));
@@ -108,6 +130,28 @@ fn split_three_times_with_a_short_pause(shape: Shape) {
     assert!(longest < Duration::from_millis(250), "{longest:?}");
     assert_eq!(world.hellos_sent(), hellos);
     assert_heals(&mut world);
+}
+
+#[test]
+fn a_split_copies_no_history_and_moves_none() {
+    let mut world = reporting(7, shape(5, 3));
+    world.run_for(seconds(10));
+    world.is_reporting = false;
+    world.run_until_acked(TIMEOUT);
+    world.command(Request::Compact { id: 1 });
+    world.run_until_whole(TIMEOUT);
+    world.run_for(seconds(10));
+    let pieces =
+        |world: &World| Vec::from_iter(world.servers().iter().map(|&id| world.pieces_on(id)));
+    let (parent, reports, before) = (busiest(&world), world.reports_on_disks(), pieces(&world));
+    assert!(before.concat().iter().any(|(shard, _)| *shard == parent));
+
+    split_until(&mut world, parent, SplitStep::Done);
+    assert_heals(&mut world);
+    assert_eq!(world.reports_on_disks(), reports);
+    for (now, before) in pieces(&world).iter().zip(before) {
+        assert!(before.iter().all(|piece| now.contains(piece)));
+    }
 }
 
 #[test]
@@ -170,6 +214,29 @@ fn a_split_that_cannot_start_is_dropped_and_leaves_nothing_behind_and_its_ids_ne
 
     split_until(&mut world, parent, SplitStep::Done);
     assert!(world.children_of(parent).unwrap()[0] > dropped[1]);
+    assert_heals(&mut world);
+}
+
+#[test]
+fn a_parent_goes_on_taking_reports_while_a_ready_child_has_no_quorum() {
+    let mut world = reporting(6, shape(5, 3));
+    let parent = world.shard_of(0);
+    split_until(&mut world, parent, SplitStep::Ready);
+    let children = world.children_of(parent).unwrap();
+    let three = children
+        .into_iter()
+        .find_map(|child| three_of(&world, child, &[LogId::Shard(parent)]))
+        .unwrap();
+    three.iter().for_each(|&id| world.inflict(Fault::Pause(id)));
+    world.run_for(seconds(5));
+    let acked = world.acked(0);
+    world.run_for(seconds(5));
+    assert!(world.acked(0) > acked);
+    assert_eq!(world.step_of(parent), Some(SplitStep::Ready));
+
+    three
+        .iter()
+        .for_each(|&id| world.inflict(Fault::Resume(id)));
     assert_heals(&mut world);
 }
 

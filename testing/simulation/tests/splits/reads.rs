@@ -82,7 +82,7 @@ fn feed(world: &mut World, cursor: Cursor) -> Result<FeedPage, Refusal> {
 }
 
 /// The first vehicle's reports, from `cursor` until every shard that it leads to has been read to its end.
-fn fed_from(world: &mut World, cursor: Cursor) -> Result<Vec<u64>, Refusal> {
+pub fn fed_from(world: &mut World, cursor: Cursor) -> Result<Vec<u64>, Refusal> {
     let (session, mut cursors, mut seqs) = (world.session_of(0), vec![cursor], Vec::new());
     while let Some(cursor) = cursors.pop() {
         let page = feed(world, cursor)?;

@@ -1,9 +1,21 @@
 //! A split meets the two events that rewrite what was committed: an unsafe recovery, and the cure for a theft.
 
+use ::keys::GroupTime;
 use directory::{Directory, Redundancy, SiteId};
-use server::Request;
+use server::{Answer, Cursor, Query, Refusal, Start};
 
 use super::*;
+
+/// Coded history would not survive the loss of three disks, and nor would what those three alone acknowledged.
+fn quiet_with_five_copies(seed: u64, shape: Shape) -> World {
+    let mut world = reporting(seed, shape);
+    world.command(Request::SetRedundancy(Redundancy::FiveCopies));
+    world.is_reporting = false;
+    world.run_until_acked(TIMEOUT);
+    world.run_for(seconds(5));
+    world.run_until_whole(TIMEOUT);
+    world
+}
 
 fn lose(world: &mut World, lost: &[ServerId]) {
     lost.iter()
@@ -20,14 +32,7 @@ fn three_of_five_servers_may_be_lost_at_any_step_with_all_that_they_did_since() 
     for (seed, step) in (0..).zip(SplitStep::ALL) {
         for first_lost in [1, 3] {
             println!("{step:?}, from server {first_lost}");
-            let mut world = reporting(seed, shape(5, 1));
-            // Coded history does not survive the loss of three disks.
-            world.command(Request::SetRedundancy(Redundancy::FiveCopies));
-            // Whatever the three acknowledged alone would be gone, and the audit would say so.
-            world.is_reporting = false;
-            world.run_until_acked(TIMEOUT);
-            world.run_for(seconds(5));
-            world.run_until_whole(TIMEOUT);
+            let mut world = quiet_with_five_copies(seed, shape(5, 1));
             let (parent, lost) = (
                 busiest(&world),
                 [0, 1, 2].map(|nth| ServerId(first_lost + nth)),
@@ -41,6 +46,96 @@ fn three_of_five_servers_may_be_lost_at_any_step_with_all_that_they_did_since() 
             assert_eq!(world.step_of(parent), Some(SplitStep::Done));
         }
     }
+}
+
+/// Two of the parent's voters hear nothing after `Ready`. Returns a child that can do without the other three, and those.
+fn ready_with_two_cut_off(world: &mut World, parent: ShardId) -> (ShardId, Vec<ServerId>) {
+    split_until(world, parent, SplitStep::Ready);
+    let sparing = |child| {
+        Some((
+            child,
+            three_of(world, parent, &[LogId::Shard(child), LogId::Control])?,
+        ))
+    };
+    let (spared, lost) = world
+        .children_of(parent)
+        .unwrap()
+        .into_iter()
+        .find_map(sparing)
+        .unwrap();
+    let mut kept = world.holders(LogId::Shard(parent));
+    kept.retain(|id| !lost.contains(id));
+    world.inflict(Fault::Partition {
+        from: kept,
+        to: lost.clone(),
+        lasts: seconds(600),
+        one_way: false,
+        stalls: false,
+    });
+    (spared, lost)
+}
+
+/// The audit reads the feed, which would never go on to the children of a parent that had stayed open. One
+/// child is on its parent's servers, and loses its `Open` too, so the two children open from different `Close` entries.
+#[test]
+fn a_parent_that_loses_its_close_closes_again_and_a_child_elsewhere_keeps_all_that_it_saved() {
+    let mut world = quiet_with_five_copies(1, shape(5, 3));
+    let parent = busiest(&world);
+    let (spared, lost) = ready_with_two_cut_off(&mut world, parent);
+    assert!(world.run_until_step(parent, SplitStep::Done, TIMEOUT));
+    let vehicle = (0..VEHICLES).find(|&it| world.shard_of(it) == spared);
+    world.push_reports(vehicle.unwrap(), 5);
+    world.run_until_acked(TIMEOUT);
+    assert!(
+        world
+            .servers()
+            .into_iter()
+            .all(|id| lost.contains(&id) || !world.has_closed_on(id, parent))
+    );
+
+    lose(&mut world, &lost);
+    world.is_reporting = true;
+    assert_heals(&mut world);
+    assert!(
+        world
+            .holders(LogId::Shard(parent))
+            .into_iter()
+            .all(|id| world.has_closed_on(id, parent))
+    );
+}
+
+#[test]
+fn reports_that_a_parent_loses_after_its_child_has_counted_them_leave_no_silent_gap() {
+    let mut world = quiet_with_five_copies(1, shape(5, 3));
+    let parent = busiest(&world);
+    let (spared, lost) = ready_with_two_cut_off(&mut world, parent);
+    let bucket = world.directory().layout.shards[&spared].bucket;
+    let mut vehicles = 0..VEHICLES;
+    let vehicle = vehicles
+        .find(|&it| bucket.contains(world.session_of(it)))
+        .unwrap();
+    let (session, kept) = (world.session_of(vehicle), world.acked(vehicle));
+    world.push_reports(vehicle, 1);
+    assert!(world.run_until_step(parent, SplitStep::Done, TIMEOUT));
+    world.push_reports(vehicle, 1);
+    world.run_until_acked(TIMEOUT);
+
+    world.is_reading = false;
+    lose(&mut world, &lost);
+    world.run_until_whole(TIMEOUT);
+    let mut query = |from| {
+        let (start, limit) = (Start::From(from), 10);
+        world.answer_to(Request::Query(Query::Reports {
+            session,
+            start,
+            limit,
+        }))
+    };
+    let (gone, later) = (query(kept), query(kept + 1));
+    assert!(matches!(gone, Err(Refusal::Lost { .. })), "{gone:?}");
+    assert!(matches!(later, Ok(Answer::Reports(page)) if page.reports.len() == 1));
+    let fed = reads::fed_from(&mut world, Cursor::new(parent, GroupTime(0)));
+    assert!(matches!(fed, Err(Refusal::Lost { .. })), "{fed:?}");
 }
 
 const THIEF: ServerId = ServerId(10);
@@ -123,4 +218,35 @@ fn recover_may_come_at_any_step() {
         world.command(Request::Split { shard });
         assert_heals(&mut world);
     }
+}
+
+/// The world objects to any nonce that it has seen before.
+#[test]
+fn a_closed_root_skips_the_nonces_that_only_its_lost_servers_knew_to_be_granted() {
+    let mut world = quiet_with_five_copies(1, shape(5, 1));
+    for root in Vec::from_iter(world.directory().layout.roots()) {
+        world.split(root);
+    }
+    assert_heals(&mut world);
+    let lost = [1, 2, 3].map(ServerId);
+    cut_off(&mut world, &[4, 5].map(ServerId), seconds(12));
+    world.run_for(seconds(3));
+    (1..=3).for_each(|site| world.inflict(Fault::Add(SiteId(site))));
+    world.run_for(seconds(3));
+    // Each new server seals an "already saved" from its range.
+    world.inflict(Fault::Spray(0));
+    world.run_for(seconds(1));
+    lost.iter()
+        .for_each(|&id| world.inflict(Fault::CutPower(id)));
+    world.run_for(seconds(10));
+
+    world.inflict(Fault::UnsafeRecovery(lost.into()));
+    world.is_reporting = true;
+    assert_heals(&mut world);
+    for id in world.servers() {
+        world.inflict(Fault::Restart(id, OnDisk::Kept));
+        world.run_until_whole(TIMEOUT);
+        world.inflict(Fault::Spray(0));
+    }
+    assert_heals(&mut world);
 }

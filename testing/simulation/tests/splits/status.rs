@@ -1,7 +1,7 @@
 //! What `status` and `safe-to` say of each step of a split.
 
 use health::{Condition, Reason, Removal, Subject, Verdict};
-use server::{GroupStatus, LogStatus, Request, ShardStage};
+use server::{GroupStatus, LogStatus, ShardStage};
 
 use super::{
     reads::{VEHICLES, report, running, split_three_times},

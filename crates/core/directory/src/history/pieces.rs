@@ -302,6 +302,25 @@ mod tests {
         assert_eq!(next, SessionId::new(wire::Prefix(10), 0));
     }
 
+    /// Each parity file is as large as the largest part.
+    #[test]
+    fn history_takes_under_1_8_copies_however_often_its_shard_has_split() {
+        let prefix = wire::Prefix(9);
+        let names = (0..100_000).map(|nth| format!("van-{nth}"));
+        let sessions = Vec::from_iter(names.map(|name| SessionId::of_name(prefix, &name)));
+        let mut buckets = vec![crate::Bucket::whole(prefix)];
+        for _ in 0..6 {
+            buckets = buckets.iter().flat_map(|it| it.halves().unwrap()).collect();
+            for bucket in &buckets {
+                let mut parts = [0; PARTS];
+                let own = sessions.iter().filter(|it| bucket.contains(**it));
+                own.for_each(|it| parts[Piece::of(*it).index()] += 1);
+                let (all, largest) = (parts.iter().sum::<u32>(), parts.iter().max().unwrap());
+                assert!(10 * (all + 2 * largest) < 18 * all, "{bucket}: {parts:?}");
+            }
+        }
+    }
+
     #[test]
     fn a_new_voter_takes_the_place_of_the_one_that_left_however_they_are_listed() {
         let before = Holders::among([1, 2, 3, 4, 5].map(ServerId), Redundancy::Coded, None);
