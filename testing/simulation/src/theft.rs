@@ -1,8 +1,8 @@
 //! A thief who runs a stolen server with a directory of their own, and the operator who undoes it.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::time::Duration;
 
-use directory::{Directory, Layout, ServerId, Signed};
+use directory::{Directory, Layout, ReplicaReports, ServerId, Signed};
 use server::Request;
 
 use crate::World;
@@ -20,15 +20,25 @@ impl World {
 
     /// As `wrenfield recover` does, in a group that has only its initial voters, and all of them running.
     pub fn recover(&mut self) {
+        let replicas = self.replica_reports();
+        self.recover_from([&replicas; 2]);
+    }
+
+    /// What every running server would answer at this moment.
+    pub fn replica_reports(&self) -> ReplicaReports {
+        let replicas = |id| Some((id, self.machines[&id].running()?.server.replicas()));
+        self.servers().into_iter().filter_map(replicas).collect()
+    }
+
+    /// The rest of `recover`, which got these two rounds of answers some time ago.
+    pub fn recover_from(&mut self, rounds: [&ReplicaReports; 2]) {
         let mut layout = Layout {
             removed: self.gone.clone(),
             ..self.founding.layout.clone()
         };
         layout.follow_claims(&self.directory().signed.prefixes);
-        let replicas = |id| Some((id, self.machines[&id].running()?.server.replicas()));
-        let replicas: BTreeMap<_, _> = self.servers().into_iter().filter_map(replicas).collect();
         let secret = self.fresh_series();
-        let recovery = layout.place_as_found(&replicas, secret.series());
+        let recovery = layout.place_as_found(rounds, &self.directory().signed, secret.series());
         let recovery = Signed::new(recovery, self.founding.group, &self.root);
         let request = Request::Recover {
             secret,

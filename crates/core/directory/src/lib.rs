@@ -43,7 +43,7 @@ pub use placement::{LogId, LogPosition, MAX_PER_SITE, Milestone, Placement, REPL
 pub use planner::{LEADER_WEIGHT, LoadHistory, LoadSample, Observed, Rate, ShardLoad};
 pub use prefixes::{PrefixClaim, PrefixClaims};
 pub use quota::Quota;
-pub use recovery::{ReplicaStage, ReplicaState};
+pub use recovery::{ReplicaReports, ReplicaStage, ReplicaState};
 pub use region::Region;
 pub use retention::Retention;
 pub use roots::Roots;

@@ -10,9 +10,12 @@ use serde::{Deserialize, Serialize};
 use wire::ShardId;
 
 use crate::{
-    Child, Directory, Layout, LogId, LogPosition, Phase, Placement, REPLICAS, Recovery, ServerId,
-    Shard,
+    Child, Directory, Layout, LogId, LogPosition, Phase, Placement, REPLICAS, Recovery,
+    SPARE_REPLICAS, ServerId, Statements,
 };
+
+/// What each server said of its replicas, when all were asked. They answer at different moments.
+pub type ReplicaReports = BTreeMap<ServerId, Vec<ReplicaState>>;
 
 /// What one replica has applied of its log.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -46,9 +49,12 @@ impl ReplicaState {
 impl Layout {
     /// Takes a layout whose servers are right and whose placements are the founding ones or the claimed ones, and puts each log
     /// where its replicas say that it is. `series` is the one that the recovery begins. Returns what the root must sign.
+    ///
+    /// Every answer in `earlier` must have come before any server was asked for `replicas`.
     pub fn place_as_found(
         &mut self,
-        replicas: &BTreeMap<ServerId, Vec<ReplicaState>>,
+        [earlier, replicas]: [&ReplicaReports; 2],
+        signed: &Statements,
         series: u16,
     ) -> Recovery {
         // A root that was still being added is forgotten, but its replicas must not meet another of its name.
@@ -82,30 +88,56 @@ impl Layout {
             placement.revision = Directory::first_revision_of(series);
             *self.placement_mut(log).expect("it was listed above") = placement;
         }
-        let honest = replicas.iter().filter(|(id, _)| !self.removed.contains(id));
-        let states = Vec::from_iter(honest.flat_map(|(_, states)| states));
-        let abandoned = self.replace_false_children(&states, series);
+        let mut abandoned = self.false_children([earlier, replicas], signed);
+        self.replace_children(&abandoned, series);
+        // A parent that has replaced one may yet lose that entry, and must then be able to replace it again.
+        let before = signed.recovery.iter().flat_map(|it| &it.value.abandoned);
+        abandoned.extend(before.filter(|id| !self.shards.contains_key(id)));
         Recovery { series, abandoned }
     }
 
-    /// A thief can have a shard close to a child that does not exist, whose sessions then have no shard at all. A
-    /// child that has not opened, and is on too few servers ever to do so, gives its place to a new one.
-    fn replace_false_children(
-        &mut self,
-        states: &[&ReplicaState],
-        series: u16,
+    /// A thief can have a shard close to a child that does not exist, whose sessions then have no shard at all.
+    /// These are the children that have not opened, and are on too few servers ever to do so.
+    ///
+    /// One round of answers cannot show that: a whole split may pass between its first answer and its last. But a real
+    /// child's log is on five servers before its parent closes, so a round that begins after the `Close` finds it.
+    fn false_children(
+        &self,
+        rounds: [&ReplicaReports; 2],
+        signed: &Statements,
     ) -> BTreeSet<ShardId> {
-        let is_false = |&(&id, child): &(&ShardId, &Shard)| {
-            let replicas = || states.iter().filter(|it| it.log == LogId::Shard(id));
-            let waiting = ReplicaStage::Unopened {
-                log_number: Some(child.log_number),
-            };
-            !id.is_root()
-                && !replicas().any(|it| it.has_opened())
-                && replicas().filter(|it| it.stage == waiting).count() <= REPLICAS / 2
-        };
-        let abandoned = BTreeSet::from_iter(self.shards.iter().filter(is_false).map(|(&id, _)| id));
-        for &old in &abandoned {
+        let (mut stages, mut named) = (BTreeMap::<_, Vec<_>>::new(), BTreeSet::new());
+        for (round, reports) in rounds.into_iter().enumerate() {
+            for (server, states) in reports.iter().filter(|(id, _)| !self.removed.contains(id)) {
+                for state in states {
+                    stages.entry(state.log).or_default().push((server, state));
+                    if let (0, ReplicaStage::Closed(children)) = (round, state.stage) {
+                        named.extend(children.map(|child| child.id));
+                    }
+                }
+            }
+        }
+        let children = self.shards.iter().filter(|(id, _)| !id.is_root());
+        let are_false = children.filter(|&(&id, child)| {
+            let replicas = || stages.get(&LogId::Shard(id)).into_iter().flatten();
+            let log_number = Some(child.log_number);
+            let waiting =
+                replicas().filter(|(_, it)| it.stage == ReplicaStage::Unopened { log_number });
+            let waiting = BTreeSet::from_iter(waiting.map(|(server, _)| server)).len();
+            let target = child.placement.target.iter();
+            // Those may have opened it and acknowledged reports, and only an unsafe recovery may give them up.
+            let has_lost_a_quorum =
+                target.filter(|id| self.removed.contains(id)).count() > SPARE_REPLICAS;
+            let may_open = waiting > REPLICAS / 2 || waiting > 0 && has_lost_a_quorum;
+            !replicas().any(|(_, it)| it.has_opened())
+                && (signed.has_abandoned(id) || named.contains(&id) && !may_open)
+        });
+        are_false.map(|(&id, _)| id).collect()
+    }
+
+    /// Gives the place of each to a new, pending child.
+    fn replace_children(&mut self, abandoned: &BTreeSet<ShardId>, series: u16) {
+        for &old in abandoned {
             let (Some(id), Some(mut child)) =
                 (self.unused_id(old, 1, series), self.shards.remove(&old))
             else {
@@ -131,7 +163,6 @@ impl Layout {
             self.last_serials.insert(id.prefix(), id.serial());
             self.shards.insert(id, child);
         }
-        abandoned
     }
 
     /// Replaces each of `voters` that has been removed, if any other server keeps them spread over sites.
@@ -155,7 +186,7 @@ impl Layout {
     }
 
     /// Grows each root's tree by the `Close` entries that have committed. A split that had not got so far is forgotten.
-    fn split_as_found(&mut self, replicas: &BTreeMap<ServerId, Vec<ReplicaState>>, series: u16) {
+    fn split_as_found(&mut self, replicas: &ReplicaReports, series: u16) {
         let honest = replicas.iter().filter(|(id, _)| !self.removed.contains(id));
         let mut closed = BTreeMap::<_, [Child; 2]>::new();
         for state in honest.flat_map(|(_, states)| states) {

@@ -44,7 +44,7 @@ fn encode<T: Statement>(value: &T, group: u64) -> Vec<u8> {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Recovery {
     pub series: u16,
-    /// Children that can never open. Only on the root's word may a parent that has closed name another in its place.
+    /// Children that can never open, with those of earlier recoveries. Only on the root's word may a parent that has closed name another in its place.
     pub abandoned: BTreeSet<ShardId>,
 }
 

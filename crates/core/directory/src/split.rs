@@ -173,8 +173,8 @@ impl Layout {
         }
     }
 
-    /// `parent`'s log says that it has closed to `children`, which overrules any others that are listed. They differ
-    /// only if the control group has lost entries, or the layout has been rebuilt.
+    /// `parent`'s log says that it has closed to `children`, which overrules any others that have not opened. They
+    /// differ only if the control group has lost entries, or the layout has been rebuilt.
     pub fn note_closed(&mut self, parent: ShardId, children: [Child; 2], series: u16) {
         let Some(shard) = self
             .shards
@@ -194,16 +194,24 @@ impl Layout {
                         .get(&child.id)
                         .is_none_or(|it| it.parent == Some(parent))
             };
-            let has_opened = |id: &ShardId| self.phase(*id) >= Some(Phase::Open);
+            let opened = listed.into_iter().flatten().enumerate();
+            let opened = opened.filter(|(_, id)| self.phase(*id) >= Some(Phase::Open));
+            let opened = Vec::from_iter(opened.map(|(half, id)| (half, self.shards[&id].clone())));
+            let unseats = |(half, _): &(usize, Shard)| {
+                listed.is_some_and(|it| it[*half] != children[*half].id)
+            };
             if shard.bucket.halves().is_none()
                 || children[0].id == children[1].id
                 || !children.iter().all(is_listable)
-                || listed.iter().flatten().any(has_opened)
+                || opened.iter().any(unseats)
             {
                 return;
             }
             self.drop_children(parent);
             self.list_children(parent, children, Phase::Ready);
+            // `recover` replaces one child at a time, and its sibling may have moved or split since it opened.
+            let kept = opened.into_iter().map(|(half, it)| (children[half].id, it));
+            self.shards.extend(kept);
         }
         self.note_open(parent);
         self.shards.get_mut(&parent).expect("it is listed").phase = Phase::Closed;

@@ -138,7 +138,8 @@ impl State {
         let replicas = Vec::from_iter(self.logs.iter().enumerate().map(replica));
         let replicas = BTreeMap::from(VOTERS.map(|id| (id, replicas.clone())));
         let mut layout = Layout::clone(&self.directories[0].layout);
-        let recovery = layout.place_as_found(&replicas, self.series.into());
+        let recovery =
+            layout.place_as_found([&replicas; 2], &Default::default(), self.series.into());
         for log in &mut self.logs {
             log.is_abandoned = recovery.abandoned.contains(&log.id);
         }

@@ -220,6 +220,100 @@ fn recover_may_come_at_any_step() {
     }
 }
 
+/// One of the parent's servers is slow to answer, and a whole split passes meanwhile. So one round of answers has the
+/// `Close`, and no sign of a child that is by then saving reports.
+#[test]
+fn recover_keeps_a_child_that_opened_between_one_servers_answer_and_anothers() {
+    for slow_round in 0..2 {
+        let mut world = reporting(1, shape(5, 3));
+        let (parent, before) = (busiest(&world), world.replica_reports());
+        split_until(&mut world, parent, SplitStep::Done);
+        world.run_for(seconds(2));
+        let (children, after) = (world.children_of(parent), world.replica_reports());
+        let mut straddling = before.clone();
+        let holders = world.holders(LogId::Shard(parent));
+        let holds_both = |id| {
+            let mut children = children.into_iter().flatten();
+            children.all(|it| world.holders(LogId::Shard(it)).contains(id))
+        };
+        let slow = *holders.iter().find(|id| !holds_both(*id)).unwrap();
+        straddling.insert(slow, after[&slow].clone());
+
+        world.recover_from([[&straddling, &after], [&before, &straddling]][slow_round]);
+        assert_heals(&mut world);
+        assert_eq!(world.children_of(parent), children);
+    }
+}
+
+/// The three may have opened it and acknowledged reports, for all that the other two know.
+#[test]
+fn recover_leaves_a_child_that_has_lost_three_servers_to_an_unsafe_recovery() {
+    let mut world = quiet_with_five_copies(1, shape(5, 3));
+    let parent = busiest(&world);
+    split_until(&mut world, parent, SplitStep::Closed);
+    let children = world.children_of(parent).unwrap();
+    let spared = [LogId::Shard(parent), LogId::Control];
+    let three = |child| Some((child, three_of(&world, child, &spared)?));
+    let (child, lost) = children.into_iter().find_map(three).unwrap();
+    lost.iter()
+        .for_each(|&id| world.inflict(Fault::Abandon(id)));
+    world.run_for(seconds(5));
+
+    world.recover();
+    world.is_reporting = true;
+    world.run_for(seconds(20));
+    assert_eq!(world.children_of(parent), Some(children));
+    assert_eq!(world.directory().layout.phase(child), Some(Phase::Ready));
+
+    world.forget_commands();
+    world.inflict(Fault::UnsafeRecovery(lost));
+    assert_heals(&mut world);
+    assert_eq!(world.children_of(parent), Some(children));
+}
+
+/// A thief has the parent close to one false child, and a real one that then splits. The second `recover` has its answers before the
+/// first one's replacement has started, or after it has opened, and arrives once that is saving reports.
+#[test]
+fn a_second_recover_may_overlap_the_replacement_that_the_first_began() {
+    for is_asked_early in [true, false] {
+        let mut world = reporting(6, shape(5, 3));
+        // A reader that had been given a false child's cursor would be told to start again.
+        world.is_reading = false;
+        let parent = world.shard_of(0);
+        split_until(&mut world, parent, SplitStep::Ready);
+        world.forget_commands();
+        let stoppable = |child| Some((child, three_of(&world, child, &[LogId::Shard(parent)])?));
+        let mut children = world.children_of(parent).unwrap().into_iter();
+        let (false_child, three) = children.find_map(stoppable).unwrap();
+        cut_off(&mut world, &three, seconds(5));
+        steal(&mut world, |directory| {
+            let shards = &mut directory.layout.shards;
+            shards.get_mut(&false_child).unwrap().log_number = 666;
+            shards.get_mut(&parent).unwrap().phase = Phase::Closed;
+        });
+
+        let mut children = world.children_of(parent).unwrap().into_iter();
+        let sibling = children.find(|it| *it != false_child).unwrap();
+        // The control group's next leader goes on from the thief's directory.
+        let leader = world.leader_of(LogId::Control).unwrap();
+        world.inflict(Fault::Restart(leader, OnDisk::Kept));
+        split_until(&mut world, sibling, SplitStep::Done);
+        world.forget_commands();
+
+        let early = world.replica_reports();
+        world.recover();
+        assert_heals(&mut world);
+        let (children, late) = (world.children_of(parent), world.replica_reports());
+        assert!(!children.unwrap().contains(&false_child));
+
+        world.recover_from([if is_asked_early { &early } else { &late }; 2]);
+        assert_heals(&mut world);
+        assert_eq!(world.children_of(parent), children);
+        assert_eq!(world.step_of(parent), Some(SplitStep::Done));
+        assert!(world.directory().signed.has_abandoned(false_child));
+    }
+}
+
 /// The world objects to any nonce that it has seen before.
 #[test]
 fn a_closed_root_skips_the_nonces_that_only_its_lost_servers_knew_to_be_granted() {

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use anyhow::{Context, ensure};
 use api::PublicDirectory;
 use authority::{Authority, Paths};
-use directory::{Layout, Member, ServerId, Statements};
+use directory::{Layout, LogId, Member, ReplicaReports, ServerId, Statements};
 
 use crate::{
     archiving,
@@ -85,19 +85,16 @@ impl Recover {
             .servers()
             .map(|(id, member)| (id, member.clone()))
             .collect();
-        let mut replicas = BTreeMap::new();
-        for (id, answer) in group.at_each(&servers, |server| {
-            server.with_timeout(PROBE_TIMEOUT).replicas()
-        }) {
-            // A silent one could be all that knows where some log has got to.
-            let answer = answer.with_context(|| {
-                format!("server {id} must answer: start it, or name it as stolen")
-            })?;
-            replicas.insert(id, answer.replicas);
-        }
+        let earlier = ask_for_replicas(&group, &servers)?;
+        let replicas = ask_for_replicas(&group, &servers)?;
         let secret = authority.fresh_series(signed.key_id())?;
         let series = secret.series();
-        let recovery = layout.place_as_found(&replicas, series);
+        let recovery = layout.place_as_found([&earlier, &replicas], &signed, series);
+        let replaced = recovery
+            .abandoned
+            .iter()
+            .filter(|id| !signed.has_abandoned(**id));
+        let replaced = Vec::from_iter(replaced.copied().map(LogId::Shard));
         layout
             .members
             .iter()
@@ -122,6 +119,12 @@ impl Recover {
         println!(
             "recovered: the group secret and every seed are new (series {series}), and vehicles are handshaking again"
         );
+        if !replaced.is_empty() {
+            println!(
+                "replaced {}, to which a parent had closed, but which too few servers hold ever to open",
+                text::logs(&replaced)
+            );
+        }
         if latest.retention.is_some() {
             println!("retention is now off; `wrenfield retain` sets it again");
         }
@@ -176,6 +179,22 @@ impl Recover {
             text::logs(&stopped)
         ))
     }
+}
+
+fn ask_for_replicas(
+    group: &Group,
+    servers: &BTreeMap<ServerId, Member>,
+) -> anyhow::Result<ReplicaReports> {
+    let answers = group.at_each(servers, |server| {
+        server.with_timeout(PROBE_TIMEOUT).replicas()
+    });
+    let reports = answers.into_iter().map(|(id, answer)| {
+        // A silent one could be all that knows where some log has got to.
+        let answer = answer
+            .with_context(|| format!("server {id} must answer: start it, or name it as stolen"))?;
+        Ok((id, answer.replicas))
+    });
+    reports.collect()
 }
 
 /// The founding layout, with the servers on record here, and any other that can prove that it is one: a
