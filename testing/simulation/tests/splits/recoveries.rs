@@ -1,7 +1,7 @@
 //! A split meets the two events that rewrite what was committed: an unsafe recovery, and the cure for a theft.
 
 use ::keys::GroupTime;
-use directory::{Directory, Redundancy, SiteId};
+use directory::{Directory, Redundancy, ReplicaStage, SiteId};
 use server::{Answer, Cursor, Query, Refusal, Start};
 
 use super::*;
@@ -312,6 +312,36 @@ fn a_second_recover_may_overlap_the_replacement_that_the_first_began() {
         assert_eq!(world.step_of(parent), Some(SplitStep::Done));
         assert!(world.directory().signed.has_abandoned(false_child));
     }
+}
+
+/// A thief's directory stands in for one that is stale, since it stays so for as long as the test needs.
+#[test]
+fn a_replica_takes_no_checkpoint_that_has_open_until_it_knows_that_its_shard_is_ready() {
+    let mut world = reporting(1, shape(5, 2));
+    let parent = world.shard_of(0);
+    split_until(&mut world, parent, SplitStep::Done);
+    world.run_for(seconds(20));
+    let (children, log) = (
+        world.children_of(parent).unwrap(),
+        LogId::Shard(world.shard_of(0)),
+    );
+    steal(&mut world, |directory| {
+        let layout = &mut directory.layout;
+        for child in children {
+            layout.shards.get_mut(&child).unwrap().phase = Phase::Pending;
+        }
+        layout.control.settled_at.generation = u32::MAX;
+    });
+    let is_follower = |id: &ServerId| *id != THIEF && Some(*id) != world.leader_of(log);
+    let wiped = world.holders(log).into_iter().find(is_follower).unwrap();
+    world.inflict(Fault::Restart(wiped, OnDisk::Empty));
+    world.run_for(seconds(15));
+    let mut states = world.replica_reports().remove(&wiped).unwrap();
+    states.retain(|it| it.log == log);
+    assert_eq!(states[0].stage, ReplicaStage::Unopened { log_number: None });
+
+    world.recover();
+    assert_heals(&mut world);
 }
 
 /// The world objects to any nonce that it has seen before.

@@ -71,6 +71,9 @@ impl RaftGroup {
         self.fetch = Fetch::Idle;
         if checkpoint.at.index > self.replica.applied()
             && !self.replica.is_of_a_fork(&checkpoint.at)
+            && !self
+                .shard()
+                .is_some_and(|it| it.is_too_soon_for(&checkpoint, cx))
         {
             let jobs = out.jobs.len();
             if let StateMachine::Shard(shard) = &mut self.machine {

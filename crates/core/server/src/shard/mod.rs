@@ -171,7 +171,7 @@ impl Shard {
         // Only entries cost memory. Heartbeats are still answered, since they confirm queries.
         message.has_entries() && self.is_behind_with_flushes(cx)
             || positions.any(|it| cx.clock.is_above_ceiling(it))
-            || self.is_too_soon_for(message, cx)
+            || self.is_too_soon_to_open(cx) && message.proposals().any(state::opens)
     }
 
     pub fn unflushed_bytes(&self) -> u64 {

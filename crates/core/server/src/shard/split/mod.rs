@@ -20,9 +20,10 @@ use replication::Replica;
 use self::{export::Export, import::Import};
 use super::{
     Shard,
-    state::{self, Command, Stage},
+    state::{Command, Stage, State},
 };
 use crate::{
+    Checkpoint,
     context::Context,
     messages::{Call, SplitProgress},
     rpc::Rpc,
@@ -57,10 +58,13 @@ impl Shard {
 
     /// Whoever has a child's `Open` must also know that it is `Ready`. Otherwise one unsafe recovery could lose both
     /// that and the parent's `Close`, and leave the parent and the child open side by side.
-    pub(super) fn is_too_soon_for(&self, message: &replication::Message, cx: &Context) -> bool {
-        self.is_importing()
-            && cx.layout().phase(self.id) < Some(Phase::Ready)
-            && message.proposals().any(state::opens)
+    pub(super) fn is_too_soon_to_open(&self, cx: &Context) -> bool {
+        self.is_importing() && cx.layout().phase(self.id) < Some(Phase::Ready)
+    }
+
+    /// A peer's checkpoint can bring `Open` as well as an entry can.
+    pub fn is_too_soon_for(&self, checkpoint: &Checkpoint, cx: &Context) -> bool {
+        self.is_too_soon_to_open(cx) && State::at(checkpoint).stage != Stage::Importing
     }
 
     pub(super) fn tick_split(&mut self, replica: &Replica, cx: &Context, rpc: &mut Rpc) {
