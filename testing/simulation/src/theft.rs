@@ -9,7 +9,7 @@ use crate::World;
 
 impl World {
     /// Starts `stolen` on an empty disk, with the group's present directory as `lie` leaves it. The operator
-    /// asks it nothing from now on.
+    /// asks it nothing from now on. It is given the first series' secret, so steal before any fresh rekey.
     pub fn steal(&mut self, stolen: ServerId, lie: impl FnOnce(&mut Directory)) {
         let mut directory = self.directory().clone();
         lie(&mut directory);

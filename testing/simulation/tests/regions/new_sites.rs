@@ -118,6 +118,50 @@ fn a_root_that_is_never_claimed_holds_up_no_rekey_and_is_dropped_and_its_prefix_
     assert!(world.add_root(SITE) > root);
 }
 
+/// Returns the root, and one of its servers, which is stopped before the log can begin.
+fn list_a_root_that_cannot_begin(world: &mut World) -> (ShardId, ServerId) {
+    world.command(Request::AddRoot { site: SITE });
+    while world.directory().layout.added_roots().next().is_none() {
+        world.run_for(Duration::from_millis(1));
+    }
+    world.forget_commands();
+    let (root, _) = world.directory().layout.added_roots().next().unwrap();
+    let absent = *world.holders(LogId::Shard(root)).last().unwrap();
+    world.inflict(Fault::Kill(absent));
+    (root, absent)
+}
+
+#[test]
+fn a_root_whose_log_never_begins_holds_up_no_rekey() {
+    let mut world = one_region(8);
+    let (root, absent) = list_a_root_that_cannot_begin(&mut world);
+    world.inflict(Fault::Rekey);
+    world.inflict(Fault::FreshRekey);
+    world.run_until(seconds(10), |world| {
+        (!world.has_done_all_commands()).then(|| "a rekey waits".into())
+    });
+    assert_eq!(world.directory().layout.phase(root), Some(Phase::Pending));
+    world.inflict(Fault::Restart(absent, OnDisk::Kept));
+    assert_heals(&mut world);
+}
+
+/// Rekeys would wait for that one, and `recover` is itself a rekey.
+#[test]
+fn recover_forgets_a_root_whose_log_never_began_and_that_a_thief_calls_open() {
+    let mut world = one_region(8);
+    let (root, absent) = list_a_root_that_cannot_begin(&mut world);
+    world.steal(outsider(&world, root), |directory| {
+        directory.version += 1000;
+        directory.layout.shards.get_mut(&root).unwrap().phase = Phase::Open;
+    });
+    world.inflict(Fault::Restart(absent, OnDisk::Kept));
+    world.run_for(seconds(5));
+    assert_eq!(world.directory().layout.phase(root), Some(Phase::Open));
+    world.recover();
+    assert_heals(&mut world);
+    assert_eq!(world.directory().layout.phase(root), None);
+}
+
 #[test]
 fn a_root_serves_only_once_its_claim_is_confirmed_whatever_a_thief_lists() {
     let mut world = one_region(3);
