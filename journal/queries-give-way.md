@@ -85,7 +85,7 @@ We cut both workloads to a third: 5 servers, 333,333 vehicles and 13,333 queries
 | Cause | How we know | Remedy |
 |---|---|---|
 | The limit cut while the loop waited a tenth of the time, which reports do not notice | On this shared machine, loops wait about that long with few queries. See the thresholds below | Three tenths |
-| After a spike, the limit rose by only 3% a step | From its lowest floor, that takes 13 s | It regains a quarter of the way to the last sustained rate, as BIC TCP does |
+| After a spike, the limit rose by only 3% a step | From its lowest floor, that takes 13 s | It regained a quarter of the way to the last sustained rate, as BIC TCP does. [That has since been replaced](#a-test-that-was-loosened) |
 | A client had at most 200 reads under way at a server | Only by arithmetic: 15 × 200 reads of 110 ms are 27,000 a second, which is where the quiet run ended | 450, of the 512 that a server now allows |
 | A query that began in the archive took two pages, and visited the holder twice | By reading | The holder goes on to the archive, and gives one page |
 | Each lookup that missed the cache fetched its own half megabyte | A test of 100 lookups at once. Once history outgrew the cache of 64 MiB, the store and its client took 1.6 cores | They share a request, and the cache is 256 MiB |
@@ -117,6 +117,12 @@ Every answer was right. Rates are for the seconds from 20 on, when archiving has
 Offering more no longer gets less: from 30 s on, 20,000 offered gave a mean of 17,800 answers a second, and 30,000 gave 20,600. What remains of the fall with time is capacity,
 since a query for all of a history reads a page of every segment. Reports' p99 rises for one second in ten, when every shard flushes at once for the archive, and does so at the ordinary rate of
 queries too. So the fair comparison for `reading-archive` is with an archive and few queries. The machine was too noisy to settle it.
+
+## A test that was loosened
+
+The lower floor made the rate slower to return, and `ecee0e9` gave the simulation's test 11 s for that in place of 3. That was the wrong thing to change, and a second
+reader found it. Remembering the last sustained rate got it to 6 s, since a long overload wears that memory away. The rate now rises in proportion to the loop's
+headroom, from 3% a step to 25%. That needs no memory, and the test has its 3 s back. The table above was measured before this change.
 
 ## What is left
 

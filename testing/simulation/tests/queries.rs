@@ -89,8 +89,7 @@ fn queries_give_way_to_reports_on_servers_with_no_time_to_spare() {
         world.take_queries().answered
     };
 
-    // From a tenth of the floor, the rate takes 6 s to come back.
-    let rates = [(false, 100), (true, 250), (false, 400)].map(&mut answered_a_second);
+    let rates = [(false, 100), (true, 250), (false, 200)].map(&mut answered_a_second);
 
     let [before, busy, after] = rates;
     assert!(

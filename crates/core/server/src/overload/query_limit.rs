@@ -17,14 +17,12 @@ const SATURATED_FLOOR: f64 = 0.1;
 /// A shorter stall, as for a flush, cuts nothing.
 const BURST: Duration = Duration::from_millis(300);
 const MIN_SPAN: Duration = Duration::from_millis(100);
-/// For each such span. So the rate halves in 0.7 s, and doubles in 2.3 s.
+/// For each such span. So the rate halves in 0.7 s.
 const CUT: f64 = 0.9;
-const RAISE: f64 = 1.03;
-/// After a spike it climbs faster, by this share of the way back to the rate that was last sustained, as BIC TCP
-/// does. That rate is trusted less with each cut, in case it is the machine that has changed.
-const REGAIN: f64 = 0.25;
+/// It rises by more the further the loop is from those limits, so it doubles in 2.3 s near them and in 0.3 s on an
+/// idle server. A spike therefore costs queries little more than its own length.
+const MIN_RAISE: f64 = 1.03;
 const MAX_RAISE: f64 = 1.25;
-const DOUBT: f64 = 0.97;
 /// Far more than a loop could take.
 const MAX_PER_S: f64 = 1e6;
 /// Queries may come this far ahead of their rate.
@@ -54,7 +52,6 @@ pub(crate) struct QueryLimits {
 pub(crate) struct Rate {
     floor_per_s: f64,
     per_s: f64,
-    sustained_per_s: f64,
     tokens: f64,
     filled_at: Duration,
     /// Since the last reading, and a moving average up to it.
@@ -83,9 +80,12 @@ impl QueryLimits {
         self.last = Some(reading);
         let waiting = reading.waiting.saturating_sub(last.waiting);
         let busy = reading.running.saturating_sub(last.running) + waiting;
-        let is_short = waiting > span.mul_f64(MAX_WAITING) || busy > span.mul_f64(MAX_BUSY);
+        let used = f64::max(
+            waiting.div_duration_f64(span) / MAX_WAITING,
+            busy.div_duration_f64(span) / MAX_BUSY,
+        );
         // With no reports, there is nothing to make way for.
-        let has_spare = !is_short || reading.reports == last.reports;
+        let has_spare = used <= 1.0 || reading.reports == last.reports;
         if has_spare {
             self.last_spare_at = reading.at;
         }
@@ -97,7 +97,7 @@ impl QueryLimits {
         for rate in [&mut self.from_callers, &mut self.from_peers] {
             rate.measure(span);
             if has_spare {
-                rate.raise();
+                rate.raise((1.0 - used).max(0.0));
             } else if rate.is_binding() || reading.at >= self.last_spare_at + BURST {
                 rate.cut(share);
             }
@@ -110,7 +110,6 @@ impl Rate {
         Self {
             floor_per_s,
             per_s: MAX_PER_S,
-            sustained_per_s: 0.0,
             tokens: floor_per_s,
             filled_at: Duration::ZERO,
             admitted: 0,
@@ -132,16 +131,14 @@ impl Rate {
         self.admitted_per_s = self.admitted_per_s.midpoint(per_s);
     }
 
-    fn raise(&mut self) {
-        let regained = self.per_s + (self.sustained_per_s - self.per_s) * REGAIN;
-        self.per_s = MAX_PER_S.min(regained.clamp(self.per_s * RAISE, self.per_s * MAX_RAISE));
-        self.sustained_per_s = self.sustained_per_s.max(self.admitted_per_s);
+    fn raise(&mut self, headroom: f64) {
+        let factor = MIN_RAISE + (MAX_RAISE - MIN_RAISE) * headroom;
+        self.per_s = MAX_PER_S.min(self.per_s * factor);
     }
 
     fn cut(&mut self, share_of_floor: f64) {
         let taken_per_s = self.per_s.min(self.admitted_per_s);
         self.per_s = (taken_per_s * CUT).max(self.floor_per_s * share_of_floor);
-        self.sustained_per_s *= DOUBT;
     }
 
     fn is_binding(&self) -> bool {
