@@ -143,8 +143,8 @@ impl Group {
                 start,
                 limit: 10,
             }),
-            Request::Query(Query::Summary { session }),
-            Request::Query(Query::find("van")),
+            Request::Query(Query::Summary { session, by_admin: false }),
+            Request::Query(Query::find("van", true)),
             Request::Query(Query::Feed {
                 cursor: server::Cursor::new(SHARD, Default::default()),
                 max_bytes: 100,

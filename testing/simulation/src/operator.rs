@@ -95,6 +95,10 @@ impl World {
         self.ask_at(server, request, Purpose::Command(0));
     }
 
+    pub fn calls_unanswered(&self) -> usize {
+        self.operator.asked.len()
+    }
+
     pub(crate) fn operate(&mut self) {
         self.bootstrap();
         let now = self.event_queue.now;

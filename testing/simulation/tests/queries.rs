@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use directory::{Archive, ServerId};
 use health::Reason;
+use server::{Query, Request};
 use wrenfield_simulation::{
     Calls, DiskFault, Effect, Fault, OnDisk, Queries, Shape, SlowNet, World,
 };
@@ -26,7 +27,7 @@ fn with_history(seed: u64) -> World {
     world.run_until_whole(60 * SECOND);
     (0..VEHICLES).for_each(|vehicle| world.push_reports(vehicle, 100));
     world.run_until_acked(60 * SECOND);
-    world.command(server::Request::Flush);
+    world.command(Request::Flush);
     world.run_for(10 * SECOND);
     world
         .servers()
@@ -96,6 +97,47 @@ fn queries_give_way_to_reports_on_servers_with_no_time_to_spare() {
         before > 3900 && (200..400).contains(&busy) && after > 3900,
         "{rates:?}"
     );
+}
+
+#[test]
+fn an_admin_can_look_a_vehicle_up_while_readers_are_being_refused() {
+    let mut world = World::new(1, Shape::calm(5, 1, VEHICLES));
+    world.run_until_whole(60 * SECOND);
+    let servers = world.servers().into_iter();
+    servers.for_each(|id| world.inflict(Fault::Busy(id, true)));
+    let session = world.session_of(0);
+    let mut answered = |(by_admin, steps)| {
+        let is_answered = |_: &usize| {
+            world.run_for(STEP);
+            (0..VEHICLES).for_each(|vehicle| world.push_reports(vehicle, 1));
+            (0..200).for_each(|_| world.query_old_reports());
+            let query = Query::Summary { session, by_admin };
+            world.answer_to(Request::Query(query)).is_ok()
+        };
+        (0..steps).filter(is_answered).count()
+    };
+
+    let [_, readers, admins] = [(false, 200), (false, 20), (true, 20)].map(&mut answered);
+
+    assert!(readers < 10 && admins == 20, "{readers}, {admins}");
+}
+
+#[test]
+fn a_crowd_that_asks_for_status_shares_a_few_rounds_of_calls() {
+    let mut world = World::new(1, Shape::calm(5, 1, VEHICLES));
+    world.run_until_whole(60 * SECOND);
+    world.is_reading = false;
+    let mut bytes_sent_for = |callers| {
+        let before = world.count(|it| it.frame_bytes_sent);
+        (0..callers).for_each(|_| world.command_once_at(ServerId(1), Request::Status));
+        world.run_for(SECOND);
+        assert_eq!(world.calls_unanswered(), 0);
+        world.count(|it| it.frame_bytes_sent) - before
+    };
+
+    let [few, crowd] = [5, 500].map(&mut bytes_sent_for);
+
+    assert!(crowd < 2 * few, "{few}, {crowd}");
 }
 
 #[test]

@@ -5,7 +5,7 @@ use wire::{Prefix, SessionId};
 
 use crate::Cursor;
 
-/// Each is linearizable, and each is refused in an overload.
+/// Each is linearizable, and each may be refused in an overload.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub enum Query {
     /// One page of a session's reports, of at most `limit` and about 256 KiB.
@@ -21,11 +21,15 @@ pub enum Query {
     Summary {
         /// The session to describe.
         session: SessionId,
+        /// Whether it is of [`QueryKind::Admin`].
+        by_admin: bool,
     },
     /// The session whose id ends in these bits, in whichever shard it is.
     Find {
         /// All of the id below the shard's number, which a vehicle's name determines.
         within_shard: u64,
+        /// Whether it is of [`QueryKind::Admin`].
+        by_admin: bool,
     },
     /// One page of a shard's feed, of about `max_bytes`, or less: 256 KiB, or 1 MiB at the shard's leader.
     Feed {
@@ -56,21 +60,32 @@ pub enum QueryKind {
     Older,
     /// A page of a shard's feed.
     Feed,
+    /// An admin's summary or search. Revoking a vehicle begins with one.
+    Admin,
+}
+
+impl QueryKind {
+    /// Whether it counts against the rate of queries that reports leave a server time for. Readers must not be
+    /// able to hold up the feed or an operator, and the callers of those wait for each answer.
+    pub fn is_rate_limited(self) -> bool {
+        !matches!(self, Self::Feed | Self::Admin)
+    }
 }
 
 impl Query {
     /// A name gives all of a session's id but its shard. Enrolment keeps those bits unique.
-    pub fn find(name: &str) -> Self {
+    pub fn find(name: &str, by_admin: bool) -> Self {
         Self::Find {
             within_shard: SessionId::of_name(Prefix(0), name).0,
+            by_admin,
         }
     }
 
     /// The session that it is about, when it is put to a shard of `prefix`.
     pub fn session(&self, prefix: Prefix) -> Option<SessionId> {
         match *self {
-            Self::Reports { session, .. } | Self::Summary { session } => Some(session),
-            Self::Find { within_shard } => Some(SessionId::new(prefix, within_shard)),
+            Self::Reports { session, .. } | Self::Summary { session, .. } => Some(session),
+            Self::Find { within_shard, .. } => Some(SessionId::new(prefix, within_shard)),
             Self::Feed { .. } => None,
         }
     }
@@ -78,6 +93,9 @@ impl Query {
     /// Which kind it is throttled with.
     pub fn kind(&self) -> QueryKind {
         match self {
+            Self::Summary { by_admin: true, .. } | Self::Find { by_admin: true, .. } => {
+                QueryKind::Admin
+            }
             Self::Summary { .. } | Self::Find { .. } => QueryKind::Session,
             Self::Reports {
                 start: Start::Last(_),

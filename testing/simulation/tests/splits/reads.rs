@@ -158,7 +158,10 @@ fn whatever_is_asked_of_a_shard_that_has_just_closed_is_done_by_its_children() {
     assert!(is_done(answer) && children.iter().all(|it| it.last_rekey == Some(7)));
 
     let within_shard = session.0;
-    let (answer, _) = overtaken(Request::Query(Query::Find { within_shard }));
+    let (answer, _) = overtaken(Request::Query(Query::Find {
+        within_shard,
+        by_admin: false,
+    }));
     assert!(matches!(answer, Answer::Found(Some(it)) if it == session));
 
     // They differ in the bit by which the third split divides sessions.
@@ -170,10 +173,16 @@ fn whatever_is_asked_of_a_shard_that_has_just_closed_is_done_by_its_children() {
     ));
 
     assert!(is_done(overtaken(Request::Revoke { session }).0));
-    let (answer, _) = overtaken(Request::Query(Query::Summary { session }));
+    let (answer, _) = overtaken(Request::Query(Query::Summary {
+        session,
+        by_admin: false,
+    }));
     assert!(matches!(answer, Answer::Summary(Some(it)) if it.revoked && it.reports == 3));
     for session in strangers {
-        let answer = world.answer_to(Request::Query(Query::Summary { session }));
+        let answer = world.answer_to(Request::Query(Query::Summary {
+            session,
+            by_admin: false,
+        }));
         assert!(matches!(answer, Ok(Answer::Summary(Some(_)))), "{answer:?}");
     }
 }

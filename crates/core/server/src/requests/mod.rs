@@ -38,6 +38,8 @@ const GIVE_UP_AFTER: Duration = HistoryRead::MAX_TIME_LEFT;
 const GIVE_UP_ON_STATUS_AFTER: Duration = Duration::from_millis(1300);
 /// More are refused at once. Reads may take only half, so that an operator can always be heard.
 const MAX_OPEN: usize = 8192;
+/// Status calls every log, and any reader may ask for it. So callers beyond this many wait, and share the next round.
+const MAX_STATUS_ROUNDS: usize = 4;
 
 #[derive(Default)]
 pub(crate) struct Requests {
@@ -47,6 +49,9 @@ pub(crate) struct Requests {
     /// For reads. Each log has its own, so that one that is down leaves the others theirs.
     retries: BTreeMap<LogId, RetryBudget>,
     gate: QueryGate,
+    /// Those that no round has begun for. They cannot join one that has, whose replies may be older than their calls.
+    awaiting_status: Vec<RequestId>,
+    status_rounds: usize,
     pub limits: QueryLimits,
     /// Since the counters last took them.
     queries: u64,
@@ -66,7 +71,8 @@ struct Open {
     trail: Option<Box<Trail>>,
     retry_at: Duration,
     give_up_at: Duration,
-    /// What a request for status has gathered.
+    /// For status: the other callers that share the answer, and what has been gathered.
+    sharers: Vec<RequestId>,
     logs: BTreeMap<LogId, LogStatus>,
     servers: BTreeMap<ServerId, ServerStatus>,
 }
@@ -112,6 +118,7 @@ impl Requests {
             trail: None,
             retry_at,
             give_up_at,
+            sharers: Vec::new(),
             logs: BTreeMap::new(),
             servers: BTreeMap::new(),
         };
@@ -129,9 +136,13 @@ impl Requests {
                 .then_some(())
                 .ok_or(Refusal::Unavailable(log));
         };
-        // The feed must not fall behind for other queries. Its readers wait for each page, and the gate bounds those.
-        if self.open.len() >= MAX_OPEN / 2
-            || kind != QueryKind::Feed && !self.limits.from_callers.admits(now)
+        let max_open = if kind == QueryKind::Admin {
+            MAX_OPEN
+        } else {
+            MAX_OPEN / 2
+        };
+        if self.open.len() >= max_open
+            || kind.is_rate_limited() && !self.limits.from_callers.admits(now)
             || !self.gate.opens(log, kind, now)
         {
             return Err(Refusal::OVERLOADED);
@@ -141,15 +152,25 @@ impl Requests {
         Ok(())
     }
 
+    pub fn queue_for_status(&mut self, request: RequestId) {
+        self.awaiting_status.push(request);
+    }
+
+    pub fn may_begin_status(&self) -> bool {
+        !self.awaiting_status.is_empty() && self.status_rounds < MAX_STATUS_ROUNDS
+    }
+
     /// The answer has this server's `own` status, which is fresher than the control group's copy.
     pub fn begin_status(
         &mut self,
-        request: RequestId,
         own: ServerStatus,
         cx: &mut Context,
         rpc: &mut Rpc,
         out: &mut Outbox,
     ) {
+        let Some(request) = self.awaiting_status.pop() else {
+            return;
+        };
         self.begin(request, Request::Status, Duration::MAX, cx, rpc, out);
         if let Some(open) = self
             .open
@@ -157,6 +178,8 @@ impl Requests {
             .filter(|open| open.request == request)
         {
             open.servers.insert(cx.me, own);
+            open.sharers = mem::take(&mut self.awaiting_status);
+            self.status_rounds += 1;
         }
     }
 
@@ -243,13 +266,17 @@ impl Requests {
 
     fn close(
         &mut self,
-        open: Open,
+        mut open: Open,
         answer: Option<Result<Answer, Refusal>>,
         cx: &Context,
         out: &mut Outbox,
     ) {
         let (request, lane) = (open.request, open.lane);
+        let sharers = mem::take(&mut open.sharers);
+        self.status_rounds -= usize::from(matches!(open.call, Call::Status));
         let answer = answer.unwrap_or_else(|| open.conclude(cx));
+        out.answers
+            .extend(sharers.into_iter().map(|sharer| (sharer, answer.clone())));
         if let Some((log, kind)) = lane {
             self.gate.close(log, kind, &answer);
         }

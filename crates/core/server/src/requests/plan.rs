@@ -42,10 +42,10 @@ pub(super) fn plan(
     let to_control = |change| Ok((Call::Change(Box::new(change)), [LogId::Control].into()));
     match request {
         Request::Query(query) => match query {
-            Query::Reports { session, .. } | Query::Summary { session } => {
+            Query::Reports { session, .. } | Query::Summary { session, .. } => {
                 to_shard(session, Call::Query(query))
             }
-            Query::Find { within_shard } => {
+            Query::Find { within_shard, .. } => {
                 let session_in = |root: ShardId| SessionId::new(root.prefix(), within_shard);
                 let logs = layout.roots().map(|root| log_of(session_in(root)));
                 Ok((Call::Query(query), logs.collect::<Result<_, _>>()?))

@@ -8,8 +8,7 @@ use keys::NonceRange;
 
 use super::Server;
 use crate::{
-    Dropped, Found, HistoryRead, Job, Lookup, Outbox, QueryKind, ReadMessage, ReadReply,
-    ReadRequest, Refusal,
+    Dropped, Found, HistoryRead, Job, Lookup, Outbox, ReadMessage, ReadReply, ReadRequest, Refusal,
     messages::{
         Call, Message, PeerRequest, PeerResponse, Relayed, Reply, RequestBody, Requester,
         ResponseBody,
@@ -186,7 +185,7 @@ impl Server {
             call: Call::Query(query),
             ..
         } = body
-            && query.kind() != QueryKind::Feed
+            && query.kind().is_rate_limited()
             && self
                 .raft_groups
                 .get(&log)

@@ -174,13 +174,20 @@ impl Server {
                 out.answers.push((id, self.bootstrap(&initial_voters)))
             }
             Request::Status => {
-                self.requests
-                    .begin_status(id, self.status(), &mut self.cx, &mut self.rpc, out)
+                self.requests.queue_for_status(id);
+                self.gather_status(out);
             }
             request => {
                 self.requests
                     .begin(id, request, time_left, &mut self.cx, &mut self.rpc, out)
             }
+        }
+    }
+
+    fn gather_status(&mut self, out: &mut Outbox) {
+        if self.requests.may_begin_status() {
+            self.requests
+                .begin_status(self.status(), &mut self.cx, &mut self.rpc, out);
         }
     }
 

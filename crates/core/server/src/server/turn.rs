@@ -155,6 +155,7 @@ impl Server {
             out,
         );
         self.requests.tick(&self.cx, &mut self.rpc, out);
+        self.gather_status(out);
         let oldest_write = self
             .raft_groups
             .values()

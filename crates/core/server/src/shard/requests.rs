@@ -141,7 +141,7 @@ impl Shard {
             }
         };
         let last_refusal = match wanted {
-            Wanted::Query(Query::Summary { session }) => leader.refusals.last(session),
+            Wanted::Query(Query::Summary { session, .. }) => leader.refusals.last(session),
             _ => None,
         };
         let deadline = cx.now

@@ -134,6 +134,10 @@ impl Caller {
         }
     }
 
+    pub fn is_admin(&self) -> bool {
+        matches!(self.holder.identity, Identity::Admin(_))
+    }
+
     pub async fn call<T>(&self, make: impl FnOnce(Responder<T>) -> Call) -> Result<T, Unavailable> {
         let _permit = self
             .permits

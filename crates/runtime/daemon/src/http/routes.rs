@@ -111,8 +111,9 @@ pub fn routes() -> Vec<(&'static str, MethodRouter)> {
         ),
         (
             "/v1/sessions/{session}",
-            get(async |api, Session(session)| {
-                ask(api, Request::Query(Query::Summary { session })).await
+            get(async |api: Api, Session(session)| {
+                let by_admin = api.is_admin();
+                ask(api, Request::Query(Query::Summary { session, by_admin })).await
             }),
         ),
         (
@@ -131,8 +132,9 @@ pub fn routes() -> Vec<(&'static str, MethodRouter)> {
         ("/v1/archive/probe", post(probe_archive)),
         (
             "/v1/vehicles/{name}",
-            get(async |api, Path::<String>(name)| {
-                ask(api, Request::Query(Query::find(&name))).await
+            get(async |api: Api, Path::<String>(name)| {
+                let query = Query::find(&name, api.is_admin());
+                ask(api, Request::Query(query)).await
             }),
         ),
         (
@@ -347,7 +349,7 @@ async fn register(api: Api, Json(vehicles): Json<Vec<Registration>>) -> Reply {
     let vehicles = vehicles
         .iter()
         .map(|it| (it.session, Fingerprint::of(it.session, it.public_key)));
-    let by_admin = matches!(api.holder.identity, Identity::Admin(_));
+    let by_admin = api.is_admin();
     ask(
         api,
         Request::Register {
@@ -363,10 +365,7 @@ async fn replace_key(
     Session(session): Session,
     Json(public): Json<wire::PublicKey>,
 ) -> Reply {
-    let look_up = |responder| Call::Ask(Request::Query(Query::Summary { session }), responder);
-    if matches!(api.call(look_up).await??, Answer::Summary(None)) {
-        return Err(Refusal::UnknownSession(session).into());
-    }
+    ensure_known(&api, session).await?;
     ask(
         api,
         Request::ReplaceKey {
@@ -383,11 +382,22 @@ async fn revoke(
     Parameters(query): Parameters<RevokeQuery>,
 ) -> Reply {
     // A shard never forgets a session, so nothing can come between this check and the revocation.
-    let look_up = |responder| Call::Ask(Request::Query(Query::Summary { session }), responder);
-    if !query.unregistered && matches!(api.call(look_up).await??, Answer::Summary(None)) {
-        return Err(Refusal::UnknownSession(session).into());
+    if !query.unregistered {
+        ensure_known(&api, session).await?;
     }
     ask(api, Request::Revoke { session }).await
+}
+
+async fn ensure_known(caller: &Caller, session: SessionId) -> Result<(), Failure> {
+    let by_admin = caller.is_admin();
+    let request = Request::Query(Query::Summary { session, by_admin });
+    match caller
+        .call(|responder| Call::Ask(request, responder))
+        .await??
+    {
+        Answer::Summary(None) => Err(Refusal::UnknownSession(session).into()),
+        _ => Ok(()),
+    }
 }
 
 async fn ask(Extension(caller): Api, request: Request) -> Reply {

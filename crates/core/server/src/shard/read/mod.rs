@@ -270,13 +270,13 @@ impl Reads {
                 let seqs = lineage::page_of(start, limit, end);
                 self.serve_reports(read, (session, seqs), index, feed, cx, rpc, out);
             }
-            Query::Summary { session: id } => {
+            Query::Summary { session: id, .. } => {
                 let summary = index
                     .session(id)
                     .map(|session| session.summary(read.last_refusal, &feed.state.calendar));
                 self.answer(read, Ok(Answer::Summary(summary)), rpc);
             }
-            Query::Find { within_shard } => {
+            Query::Find { within_shard, .. } => {
                 let id = SessionId::new(self.shard.prefix(), within_shard);
                 match index
                     .session(id)
