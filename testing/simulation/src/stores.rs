@@ -13,7 +13,8 @@ use futures_util::{FutureExt, TryStreamExt};
 use object_store::{ObjectStore, ObjectStoreExt, memory::InMemory, path::Path as Key};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use server::Request;
+use server::{Backup, Request};
+use storage::backups;
 use wire::ShardId;
 
 use crate::{World, event_queue::ms};
@@ -216,6 +217,29 @@ impl World {
             .values()
             .map(|it| (it.shard, it.object, it.bytes.clone()))
             .collect()
+    }
+
+    /// As a program beside the group sees it: at once, and whatever the servers' troubles.
+    pub fn store_at(&self, url: &str) -> Store {
+        let (stores, url) = (self.stores.clone(), url.to_owned());
+        Store::in_memory(move || {
+            let mut state = stores.state();
+            let bucket = state.bucket((url.clone(), None));
+            bucket.may_have_changed = true;
+            Ok(bucket.objects.clone())
+        })
+    }
+
+    /// Each shard's latest, from whichever region's store has it.
+    pub fn backups(&self) -> BTreeMap<ShardId, Backup> {
+        let group = self.founding.group;
+        let mut all = BTreeMap::new();
+        for store in self.archive_urls.iter().map(|url| self.store_at(url)) {
+            for shard in backups::latest(&store, group).unwrap().into_keys() {
+                all.insert(shard, backups::read(&store, group, shard).unwrap().unwrap());
+            }
+        }
+        all
     }
 
     pub fn set_archive(&mut self, archive: Archive) {

@@ -35,6 +35,7 @@
 //! | `shard::write` | The leader accepts or refuses each packet, and drafts the next entry |
 //! | `shard::read` | The leader answers queries and the feed |
 //! | `shard::history` | Flushes, compaction, repair and the archive |
+//! | `shard::backups` | The leader keeps the shard's latest checkpoint in the archive |
 //! | `shard::trial` | Times the probes and sample reads by which a shard shows that it works |
 //! | `outbox` | All that a turn asks of the sockets and the disk |
 //! | `receiver` | Decrypts packets and encrypts acks, knowing nothing of any session |

@@ -194,6 +194,8 @@ pub struct ArchiveProgress {
     pub damaged: Vec<String>,
     /// The path of one that the store would not give, and has not given since.
     pub refused: Option<String>,
+    /// The date of the last backup that its present leader has made.
+    pub backed_up: Option<keys::WallTime>,
 }
 
 /// How safe a shard's history is. Only a leader knows of anything to repair.

@@ -197,18 +197,32 @@ impl Store {
 
     /// Reads the whole object in one request, and returns its XXH3. `pace` is told of each piece.
     pub fn checksum(&self, name: &str, mut pace: impl FnMut(u64)) -> Result<u64, Error> {
+        let mut checksum = Xxh3::new();
+        self.stream(name, |piece| {
+            checksum.update(piece);
+            pace(piece.len() as u64);
+        })?;
+        Ok(checksum.digest())
+    }
+
+    /// For an object that fits in memory, and that nobody is in a hurry for.
+    pub fn read_whole(&self, name: &str) -> Result<Vec<u8>, Error> {
+        let mut bytes = Vec::new();
+        self.stream(name, |piece| bytes.extend_from_slice(piece))?;
+        Ok(bytes)
+    }
+
+    fn stream(&self, name: &str, mut take: impl FnMut(&[u8])) -> Result<(), Error> {
         let mut body = self
             .request(TRANSFER_TIMEOUT, self.objects()?.get(&name.into()))?
             .into_stream();
-        let mut checksum = Xxh3::new();
         while let Some(piece) = self.wait_for(TRANSFER_TIMEOUT, body.try_next())? {
-            checksum.update(&piece);
             self.counts
                 .bytes_read
                 .fetch_add(piece.len() as u64, Relaxed);
-            pace(piece.len() as u64);
+            take(&piece);
         }
-        Ok(checksum.digest())
+        Ok(())
     }
 
     /// The object appears whole or not at all, and replaces any of the same name.
@@ -235,6 +249,13 @@ impl Store {
             .requests
             .fetch_add(1 + listed.len() as u64 / LIST_PAGE_OBJECTS, Relaxed);
         Ok(listed)
+    }
+
+    /// The names of the folders at the top of the store.
+    pub fn folders(&self) -> Result<Vec<String>, Error> {
+        let objects = self.objects()?;
+        let found = self.request(TRANSFER_TIMEOUT, objects.list_with_delimiter(None))?;
+        Ok(found.common_prefixes.iter().map(Key::to_string).collect())
     }
 
     pub fn delete(&self, name: &str) -> Result<(), Error> {

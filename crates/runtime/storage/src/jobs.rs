@@ -88,6 +88,7 @@ impl Jobs {
             Job::Transfer(transfer) => archive::transfer(shared, transfer),
             Job::Sweep(sweep) => archive::sweep(shared, sweep),
             Job::Sample(sample) => archive::sample(shared, sample),
+            Job::BackUp { epoch, backup } => archive::back_up(shared, epoch, *backup),
             Job::SaveDirectory(_) => self.queue(Lane::Directory, job),
         }
     }
@@ -237,6 +238,7 @@ fn carry_out(
         | Job::Make { .. }
         | Job::Transfer(_)
         | Job::Sweep(_)
+        | Job::BackUp { .. }
         | Job::Sample(_) => {
             unreachable!("they are begun when they are submitted")
         }

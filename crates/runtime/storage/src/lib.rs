@@ -15,6 +15,7 @@
 //!
 //! | Module | What it is for |
 //! |---|---|
+//! | `backups` | Reads the shards' backups in the archive, for the sweep and for other programs |
 //! | `copy` | Asks peers' disks for checkpoints and pieces, and answers them |
 //! | `scrub` | Reads everything back, to find damage while it can be repaired |
 //! | `pacing` | Keeps background work out of the log's way |
@@ -41,6 +42,7 @@
 //! it would after a restart on an old disk. A disk that will not write is a [`Failure`].
 
 mod archive;
+pub mod backups;
 mod copy;
 mod disk;
 mod error;

@@ -117,6 +117,12 @@ impl Manifest {
         self.local().first()
     }
 
+    /// The first flush that has neither expired nor been archived.
+    pub fn first_local(&self) -> u64 {
+        self.next_to_archive()
+            .map_or(self.flushes(), |next| next.id.first)
+    }
+
     /// Every object that the archive must hold, and its length.
     pub fn objects(&self) -> impl Iterator<Item = (Object, u64)> {
         self.archived().iter().flat_map(Segment::objects)

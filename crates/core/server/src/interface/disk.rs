@@ -12,8 +12,8 @@ use serde::{Deserialize, Serialize};
 use wire::{SessionId, ShardId};
 
 use crate::{
-    Batch, Checkpoint, Flush, HistoryRead, ReadMessage, Report, ReportKey, Sample, Sweep,
-    SweptAsOf, Transfer, Transferred,
+    Backup, Batch, Checkpoint, Flush, HistoryRead, Rank, ReadMessage, Report, ReportKey, Sample,
+    Sweep, SweptAsOf, Transfer, Transferred,
 };
 
 /// What a starting server found on its disk. Any part may be old or missing.
@@ -115,10 +115,15 @@ pub enum Job {
         from: ServerId,
         message: ReadMessage,
     },
-    /// These three wait for the archive, so nothing may wait for them. They are dropped if the last is unfinished.
+    /// These four wait for the archive, so nothing may wait for them. They are dropped if the last is unfinished.
     Transfer(Transfer),
     Sweep(Sweep),
     Sample(Sample),
+    /// `epoch` is that of the archive's settings.
+    BackUp {
+        epoch: u64,
+        backup: Box<Backup<Flush>>,
+    },
     /// Replaces the saved directory. If several wait, only the last matters.
     SaveDirectory(SavedDirectory),
 }
@@ -282,6 +287,13 @@ pub enum Done {
         intact: Vec<Object>,
         /// Why some garbage is still there.
         undeleted: Option<String>,
+        /// Garbage that was left because the shard's backup still names it, or a hold does.
+        held: Vec<Object>,
+    },
+    BackedUp {
+        shard: ShardId,
+        rank: Rank,
+        outcome: Result<(), String>,
     },
     Sampled {
         shard: ShardId,

@@ -1,11 +1,13 @@
 //! What passes between a [`Server`](crate::Server) and whatever runs it: the daemon, or the simulation.
 
 mod archive;
+mod backup;
 mod disk;
 mod reads;
 mod replies;
 
 pub use archive::{Sample, Sweep, SweptAsOf, Transfer, TransferStep, Transferred};
+pub use backup::{Backup, GroupRecord, Rank};
 pub use disk::{
     Done, Found, Job, Kept, LogBatch, LogChange, Lookup, Proofs, Saved, SavedDirectory,
     SavedReplica, Scan, Task, TaskKind,

@@ -28,6 +28,7 @@ impl Server {
             | Done::Pieces { shard, .. }
             | Done::Transferred { shard, .. }
             | Done::Swept { shard, .. }
+            | Done::BackedUp { shard, .. }
             | Done::Sampled { shard, .. } => LogId::Shard(shard),
             Done::Listed {
                 seconds_left,

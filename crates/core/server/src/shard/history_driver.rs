@@ -50,6 +50,11 @@ impl Shard {
         self.history
             .tick(&self.reads.silent, &view, &mut self.rng, &mut output);
         out.jobs.extend(self.carry_out(output, replica, cx, rpc));
+        if may_propose {
+            let applied = (&self.state, &self.memtable);
+            out.jobs
+                .extend(self.backups.tick(self.id, applied, replica, cx));
+        }
     }
 
     pub fn on_inventory_reply(

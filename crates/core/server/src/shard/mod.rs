@@ -1,15 +1,17 @@
-//! One replica of a shard. This file joins its parts. Three of them use only `state`, and `split` works through them.
+//! One replica of a shard. This file joins its parts. Four of them use only `state`, and `split` works through them.
 //!
 //! | Module | What it does |
 //! |---|---|
 //! | `write` | The leader accepts or refuses each packet, and drafts the log's next entry |
 //! | `state` | Every replica applies committed entries to its memtable, its sessions and its manifest |
 //! | `history` | Each flush of the memtable becomes a durable segment, which is compacted, repaired and archived |
+//! | `backups` | The leader keeps the latest checkpoint in the archive |
 //! | `read` | The leader answers queries and the feed |
 //! | `split` | A parent closes, and its two children take over its sessions |
 //!
 //! Requests from other servers come in through `requests`, and the passing of time through `tick`.
 
+mod backups;
 mod history;
 mod history_driver;
 mod membership;
@@ -24,6 +26,7 @@ mod write;
 
 use std::{sync::Arc, time::Duration};
 
+use backups::Backups;
 use bytes::Bytes;
 use directory::{LogId, ManifestChange};
 pub(crate) use history::History;
@@ -57,6 +60,7 @@ pub(crate) struct Shard {
     index: Option<Index>,
     leader: Option<Leader>,
     split: Split,
+    backups: Backups,
     pub history: History,
     pub reads: Reads,
     /// As of the last tick. Only a leader has any.
@@ -85,6 +89,7 @@ impl Shard {
             index: None,
             leader: None,
             split: Split::default(),
+            backups: Backups::new(cx.now),
             history: History::new(id, cx.me),
             reads: Reads::new(id, rng),
             low_disk: LowDiskPolicy::default(),
@@ -130,6 +135,9 @@ impl Shard {
         let segment = is_flushing.then(|| self.state.flush(replica.milestone()));
         if let Some(leader) = self.leader.as_mut().filter(|_| effects.probe) {
             leader.probes.on_applied();
+        }
+        if effects.back_up {
+            self.backups.on_requested();
         }
         if effects.compact {
             let manifest = Arc::make_mut(&mut self.state.manifest);
@@ -192,6 +200,7 @@ impl Shard {
                 self.history.on_read(id, found.as_ref());
                 self.reads.read_from_disk(id, found, &self.state, cx, rpc);
             }
+            Done::BackedUp { rank, outcome, .. } => self.backups.on_done(rank, outcome, cx.now),
             done => self.history.on_done(done, cx.now),
         }
     }
@@ -215,6 +224,7 @@ impl Shard {
             }
             self.reads.abandon();
             self.split = Split::default();
+            self.backups = Backups::new(cx.now);
             self.leader = term.map(|term| Leader::new(term, &self.state, cx));
             let view = history_driver::history_view(&self.state, &self.memtable, replica, cx);
             self.history.follow_role(&view);

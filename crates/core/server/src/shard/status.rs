@@ -10,7 +10,7 @@ use super::{
     state::{self, Index, Stage},
     write::epochs::Epochs,
 };
-use crate::{LogStatus, ShardEvidence, ShardStage, context::Context};
+use crate::{ArchiveProgress, LogStatus, ShardEvidence, ShardStage, context::Context};
 
 impl Shard {
     pub fn describe(&self, status: &mut LogStatus, replica: &Replica, cx: &Context) {
@@ -32,7 +32,12 @@ impl Shard {
         status.reports = self.state.reports;
         status.last_rekey = ledger.rekeys.back().copied();
         let view = history_view(&self.state, &self.memtable, replica, cx);
-        status.archive = self.history.archive_progress(&view);
+        let archive = self.history.archive_progress(&view);
+        status.archive = ArchiveProgress {
+            obstacle: archive.obstacle.or(self.backups.obstacle.clone()),
+            backed_up: self.backups.date(),
+            ..archive
+        };
         status.history = self.history.status(&view);
         status.evidence = self.evidence(&view);
     }

@@ -3,6 +3,7 @@
 //! A query's requests to the store hold no thread. Every other call is made on a thread of its own, which no flush
 //! or repair shares. So a store that is slow or silent delays only what needs it.
 
+mod back_up;
 pub mod indexes;
 mod inspect;
 mod object;
@@ -19,6 +20,7 @@ use types::ArchiveStatus;
 use wire::ShardId;
 
 pub use self::{
+    back_up::back_up,
     inspect::{ArchiveInspection, ArchiveListing},
     probe::probe,
     sample::sample,
@@ -66,6 +68,7 @@ pub enum Work {
     Transfer(ShardId, directory::Piece),
     Sweep(ShardId),
     Sample(ShardId),
+    BackUp(ShardId),
 }
 
 impl Default for ArchiveClient {
@@ -113,7 +116,7 @@ impl ArchiveClient {
 pub fn spawn(shared: &Arc<Shared>, work: Work, job: impl FnOnce(&Shared) + Send + 'static) -> bool {
     let limit = match work {
         Work::Probe => MAX_PROBES,
-        Work::Transfer(..) | Work::Sweep(_) | Work::Sample(_) => 1,
+        Work::Transfer(..) | Work::Sweep(_) | Work::Sample(_) | Work::BackUp(_) => 1,
     };
     let (mut threads, mut running) = (lock(&shared.archive.threads), lock(&shared.archive.running));
     let count = running.entry(work).or_default();

@@ -15,7 +15,7 @@ use super::{
     Work, connect, spawn,
     transfer::{RECEIPT_SUFFIX, receipted_by},
 };
-use crate::shared::Shared;
+use crate::{backups, shared::Shared};
 
 /// No transfer takes this long, so what it leaves behind is then of no use.
 const ABANDONED_AFTER: Duration = Duration::from_secs(3600);
@@ -72,9 +72,7 @@ fn carry_out(shared: &Shared, sweep: &Sweep) -> Result<Done, Error> {
             .directory()
             .is_none_or(|it| it.layout.unsafe_recoveries.count > 0);
     // An upload that a new leader or a compaction has overtaken is never read back, and so leaves its receipt.
-    let first_local = manifest
-        .next_to_archive()
-        .map_or(manifest.flushes(), |next| next.id.first);
+    let first_local = manifest.first_local();
     let is_spent =
         |name: &str| receipted_by(name).is_some_and(|object| object.id.segment.last < first_local);
     let is_garbage = |found: &&Listed| match Object::from_name(&found.name) {
@@ -94,11 +92,15 @@ fn carry_out(shared: &Shared, sweep: &Sweep) -> Result<Done, Error> {
             .err()
             .map(|error| format!("{path} is no longer needed, and cannot be deleted: {error}"))
     };
-    let undeleted = listed
+    let mut garbage = Vec::from_iter(listed.iter().filter(is_garbage).map(|it| &it.name));
+    let mut held = Vec::from_iter(garbage.iter().filter_map(|name| Object::from_name(name)));
+    retain_needed(&mut held, &connection.store, group, *shard)?;
+    held.sort_unstable();
+    garbage
+        .retain(|name| Object::from_name(name).is_none_or(|it| held.binary_search(&it).is_err()));
+    let undeleted = garbage
         .iter()
-        .filter(is_garbage)
-        .map(|found| format!("{folder}/{}", found.name))
-        .find_map(delete);
+        .find_map(|name| delete(format!("{folder}/{name}")));
     connection.store.delete_unfinished_uploads(&folder, late);
     let intact = to_read
         .iter()
@@ -111,7 +113,30 @@ fn carry_out(shared: &Shared, sweep: &Sweep) -> Result<Done, Error> {
         damaged,
         intact,
         undeleted,
+        held,
     })
+}
+
+/// Leaves in `garbage` only what is held, or what the latest backup or one that is still on its way may name.
+/// [`backups::hold`] relies on the order of the two reads.
+fn retain_needed(
+    garbage: &mut Vec<Object>,
+    store: &Store,
+    group: u64,
+    shard: ShardId,
+) -> Result<(), Error> {
+    if garbage.is_empty() {
+        return Ok(());
+    }
+    let backup = backups::read(store, group, shard)?.and_then(|it| it.manifest());
+    let held = backups::held(store, group, shard)?;
+    garbage.retain(|&object| {
+        let may_name = |it: &Arc<Manifest>| {
+            it.checksum_of(object).is_some() || object.id.segment.last >= it.first_local()
+        };
+        held.contains(&object) || backup.as_ref().is_some_and(may_name)
+    });
+    Ok(())
 }
 
 /// Records `generation` in the store, and says whether no later one is there.

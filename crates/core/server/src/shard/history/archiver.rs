@@ -230,12 +230,14 @@ impl Archiver {
         damaged: Vec<Object>,
         intact: &[Object],
         undeleted: Option<String>,
+        held: &[Object],
     ) {
         self.bad_objects.on_swept(damaged, intact);
-        // One that was begun earlier knew nothing of what has expired since.
+        // One that was begun earlier knew nothing of what has expired since. One that had to leave garbage
+        // is repeated as if it had failed.
         self.last_sweep
             .iter_mut()
-            .filter(|last| last.as_of == as_of)
+            .filter(|last| last.as_of == as_of && held.is_empty())
             .for_each(|last| last.unanswered = 0);
         self.undeleted = undeleted;
     }

@@ -117,10 +117,13 @@ impl History {
                     damaged,
                     intact,
                     undeleted,
+                    held,
                     ..
                 },
                 Some(leader),
-            ) => leader.archiver.on_swept(as_of, damaged, &intact, undeleted),
+            ) => leader
+                .archiver
+                .on_swept(as_of, damaged, &intact, undeleted, &held),
             (Done::Sampled { object, fault, .. }, Some(leader)) => {
                 leader.archiver.bad_objects.note(object, fault);
                 leader.sampler.on_sampled(object, fault);

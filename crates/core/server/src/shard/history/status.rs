@@ -66,6 +66,7 @@ impl History {
                 .map(|object| object.path(directory.group, self.shard))
                 .collect(),
             refused: refused.map(|(object, _)| object.path(directory.group, self.shard)),
+            ..ArchiveProgress::default()
         }
     }
 

@@ -112,6 +112,8 @@ pub(crate) enum Command {
         children: [Child; 2],
         close_id: u64,
     },
+    /// This entry changes something that a restore must not lose, such as whether a vehicle is revoked.
+    BackUp,
 }
 
 impl Ledger {
@@ -120,6 +122,12 @@ impl Ledger {
             series: self.series.map_or(0, |key| key.series),
             step: self.step,
         }
+    }
+
+    /// Rises with each series, even if a group that was restored has forgotten how many there were.
+    pub fn series_rank(&self) -> (u8, u32) {
+        self.series
+            .map_or((0, 0), |key| (key.id().root_number(), key.date))
     }
 
     /// Whether the shard is already in the series of `key`, or in a later one that the root really did begin.
@@ -207,6 +215,7 @@ impl Ledger {
             Command::Flush
             | Command::Manifest(_)
             | Command::Probe
+            | Command::BackUp
             | Command::Import { .. }
             | Command::Close { .. } => {}
             Command::ResizeFlushes { extra_eighths } => {

@@ -163,6 +163,17 @@ impl Memtable {
         }
     }
 
+    /// What would complete `checkpoint` with the sessions as they are now. It ends no flush.
+    pub fn as_if_flushed(&self, checkpoint: Checkpoint) -> Flush {
+        Flush {
+            state: None,
+            entries: self.entries.iter().cloned().collect(),
+            checkpoint,
+            before: self.session_snapshot.clone(),
+            after: PendingSnapshot::default(),
+        }
+    }
+
     /// About what the flushes of the entries here will write.
     pub fn unflushed_bytes(&self) -> u64 {
         (self.pushed.bytes - self.released.bytes - self.entries.len() * ENTRY_OVERHEAD_BYTES) as u64

@@ -73,6 +73,7 @@ pub(crate) struct Effects {
     pub opened: bool,
     pub compact: bool,
     pub probe: bool,
+    pub back_up: bool,
     pub manifest_changes: Vec<ManifestChange>,
 }
 
@@ -120,6 +121,7 @@ impl State {
                     self.inherited_until = self.inherited_until.max(reports_until)
                 }
                 Command::Probe => effects.probe = true,
+                Command::BackUp => effects.back_up = true,
                 Command::Manifest(change) => {
                     Arc::make_mut(&mut self.manifest).apply(change);
                     effects.manifest_changes.push(change);

@@ -54,6 +54,7 @@ impl Leader {
         if let Some(&(id, _)) = vehicles.iter().find(is_taken) {
             return Reply::Answer(Err(Refusal::SessionTaken(id)));
         }
+        let drafted = self.draft.bytes();
         for &(id, public_key) in vehicles {
             let session = self.session(id, view);
             if !session.is_a_vehicles() || by_admin && { session.public_key }.is_none() {
@@ -70,6 +71,9 @@ impl Leader {
                 );
             }
         }
+        if self.draft.bytes() > drafted {
+            self.back_up_soon();
+        }
         Reply::Done
     }
 
@@ -85,6 +89,7 @@ impl Leader {
             session.apply(&record, view.time);
             self.draft.push(&record);
             self.change(id, session);
+            self.back_up_soon();
         }
     }
 
@@ -93,6 +98,7 @@ impl Leader {
         if !mem::replace(&mut session.revoked, true) {
             self.draft.push(&Record::Revoke { session: id });
             self.change(id, session);
+            self.back_up_soon();
         }
     }
 }

@@ -115,6 +115,11 @@ impl Leader {
         self.draft_command(command);
     }
 
+    /// Has the shard backed up once the draft has committed.
+    pub fn back_up_soon(&mut self) {
+        self.draft_command(Command::BackUp);
+    }
+
     pub(super) fn draft_command(&mut self, command: Command) {
         self.ledger.apply(&command);
         self.stage.apply(&command);

@@ -1,0 +1,131 @@
+//! A shard's *backup*: the checkpoint that its leader keeps in the archive.
+//!
+//! The archive's objects are only reports. This says which of them count, and what the shard knows of each session.
+//! With it, a process that has nothing but the store can keep a table of the archive, or found a group again.
+
+use std::{fmt, sync::Arc};
+
+use directory::{
+    Archive, Autosplit, Directory, Layout, LogPosition, Manifest, Quota, RedundancySetting,
+    Retention, Statements,
+};
+use keys::{Schedule, WallTime};
+use serde::{Deserialize, Serialize};
+use wire::{KeyId, RootPublic, ShardId};
+
+use crate::{Checkpoint, Flush, manifest_at};
+
+/// Until the disk has made it, its checkpoint is a [`Flush`].
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Backup<C = Checkpoint> {
+    pub shard: ShardId,
+    pub rank: Rank,
+    /// Of the last entry that it covers.
+    pub date: WallTime,
+    pub group: GroupRecord,
+    /// Its sessions are as of that entry, though only the reports of archived segments are in the store.
+    pub checkpoint: C,
+}
+
+/// Orders a shard's backups, as [`LogPosition`] orders its logs. A log that is taken back, as by an unsafe recovery,
+/// begins a new series of keys, so that comes first.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Rank {
+    /// The root and the date of the series' handshake key, or zeros in a group's first series.
+    pub series: (u8, u32),
+    pub position: LogPosition,
+}
+
+/// The directory, without its seeds, which would be of no use to a restore and of some to a thief.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct GroupRecord {
+    pub id: u64,
+    pub root: RootPublic,
+    pub successor: RootPublic,
+    pub version: u64,
+    pub layout: Layout,
+    pub schedule: Schedule,
+    /// Of the latest series.
+    pub key: KeyId,
+    pub signed: Statements,
+    pub flush_bytes: usize,
+    pub retention: Option<Retention>,
+    pub quota: Quota,
+    pub autosplit: Autosplit,
+    pub redundancy: RedundancySetting,
+    pub archive: Option<Archive>,
+}
+
+impl Backup {
+    /// `None` if the checkpoint is of a version that this build does not know.
+    pub fn manifest(&self) -> Option<Arc<Manifest>> {
+        manifest_at(&self.checkpoint)
+    }
+}
+
+impl Backup<Flush> {
+    /// Brings every session up to date, which is a pass over the memtable. It is not for the loop.
+    pub fn make(self) -> Backup {
+        let Ok(checkpoint) = self
+            .checkpoint
+            .make(|_| Ok::<_, std::convert::Infallible>(()));
+        Backup {
+            shard: self.shard,
+            rank: self.rank,
+            date: self.date,
+            group: self.group,
+            checkpoint,
+        }
+    }
+}
+
+impl GroupRecord {
+    pub fn of(directory: &Directory) -> Self {
+        Self {
+            id: directory.group,
+            root: directory.root,
+            successor: directory.successor,
+            version: directory.version,
+            layout: directory.layout.clone(),
+            schedule: directory.schedule,
+            key: directory.latest_key().id(),
+            signed: directory.signed.clone(),
+            flush_bytes: directory.flush_bytes,
+            retention: directory.retention,
+            quota: directory.quota,
+            autosplit: directory.autosplit,
+            redundancy: directory.redundancy,
+            archive: directory.archive.clone(),
+        }
+    }
+}
+
+impl Rank {
+    /// `None` for a name that no backup has.
+    pub fn from_name(name: &str) -> Option<Self> {
+        let [root, date, generation, term, index] = Vec::from_iter(name.split('-'))[..] else {
+            return None;
+        };
+        let rank = Self {
+            series: (root.parse().ok()?, date.parse().ok()?),
+            position: LogPosition {
+                generation: generation.parse().ok()?,
+                term: term.parse().ok()?,
+                index: index.parse().ok()?,
+            },
+        };
+        (rank.to_string() == name).then_some(rank)
+    }
+}
+
+/// The backup's name in the store.
+impl fmt::Display for Rank {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let ((root, date), at) = (self.series, self.position);
+        write!(
+            f,
+            "{root}-{date}-{}-{}-{}",
+            at.generation, at.term, at.index
+        )
+    }
+}

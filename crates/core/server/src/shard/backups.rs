@@ -1,0 +1,169 @@
+//! When a leader puts a new [backup](crate::Backup) of its shard in the archive.
+//!
+//! Nothing waits for one but the deletion of archived objects. While the store fails, the last backup grows older.
+
+use std::{sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use directory::{Archive, Directory, Manifest};
+use keys::WallTime;
+use replication::Replica;
+use wire::ShardId;
+
+use super::state::{Memtable, Stage, State};
+use crate::{Backup, Checkpoint, GroupRecord, Job, Rank, context::Context};
+
+/// Routine backups are as far apart as the archive's age, within these.
+const MIN_INTERVAL: Duration = Duration::from_secs(5);
+const MAX_INTERVAL: Duration = Duration::from_secs(3600);
+/// A new leader has more urgent work, and so may many others on its server.
+const FIRST_AFTER: Duration = Duration::from_secs(2);
+/// After each backup comes a rest of nine times what it took, within these. So a fleet's registration, which asks
+/// for one backup after another, costs little.
+const MIN_REST: Duration = Duration::from_millis(500);
+const MAX_REST: Duration = Duration::from_secs(10);
+/// The disk drops a job while it has another for the same shard, as it may from an earlier term.
+const ANSWER_TIMEOUT: Duration = Duration::from_secs(300);
+
+/// None of it outlives the leader's term, so each leader begins with a backup.
+pub(super) struct Backups {
+    /// What the store is known to have.
+    last: Option<Taken>,
+    under_way: Option<Taken>,
+    /// How many [`BackUp`](super::state::Command::BackUp) commands have been applied.
+    requests: u64,
+    not_before: Duration,
+    /// Why the last attempt failed.
+    pub obstacle: Option<String>,
+}
+
+/// What a backup covers.
+struct Taken {
+    rank: Rank,
+    began: Duration,
+    date: WallTime,
+    requests: u64,
+    stage: Stage,
+    manifest: Arc<Manifest>,
+    directory: Arc<Directory>,
+}
+
+impl Backups {
+    pub fn new(now: Duration) -> Self {
+        Self {
+            last: None,
+            under_way: None,
+            requests: 0,
+            not_before: now + FIRST_AFTER,
+            obstacle: None,
+        }
+    }
+
+    pub fn on_requested(&mut self) {
+        self.requests += 1;
+    }
+
+    /// The date of the latest backup that this leader has made.
+    pub fn date(&self) -> Option<WallTime> {
+        self.last.as_ref().map(|it| it.date)
+    }
+
+    /// Whether the store has all that has been applied, apart from reports.
+    pub fn is_current(&mut self, state: &State, directory: &Arc<Directory>) -> bool {
+        let Some(last) = &mut self.last else {
+            return false;
+        };
+        // These are long, so each is compared only once for each change.
+        if !Arc::ptr_eq(&last.manifest, &state.manifest) {
+            let (old, new) = (&last.manifest, &state.manifest);
+            if (old.first_local(), old.archived()) != (new.first_local(), new.archived()) {
+                return false;
+            }
+            last.manifest = state.manifest.clone();
+        }
+        if !Arc::ptr_eq(&last.directory, directory) {
+            if !is_restored_alike(&last.directory, directory) {
+                return false;
+            }
+            last.directory = directory.clone();
+        }
+        (last.requests, last.stage) == (self.requests, state.stage)
+            && last.rank.series == state.ledger.series_rank()
+    }
+
+    /// Call only while the leader may propose.
+    pub fn tick(
+        &mut self,
+        shard: ShardId,
+        (state, memtable): (&State, &Memtable),
+        replica: &Replica,
+        cx: &Context,
+    ) -> Option<Job> {
+        let directory = cx.directory();
+        let Some(archive) = archive_for(cx) else {
+            self.obstacle = None;
+            return None;
+        };
+        self.under_way
+            .take_if(|it| cx.now >= it.began + ANSWER_TIMEOUT);
+        if self.under_way.is_some() || cx.now < self.not_before || state.stage == Stage::Importing {
+            return None;
+        }
+        let interval = archive.after().clamp(MIN_INTERVAL, MAX_INTERVAL);
+        let is_recent = |last: &Taken| cx.now < last.began + interval;
+        if self.last.as_ref().is_some_and(is_recent) && self.is_current(state, directory) {
+            self.obstacle = None;
+            return None;
+        }
+        let taken = self.under_way.insert(Taken {
+            rank: Rank {
+                series: state.ledger.series_rank(),
+                position: replica.position(),
+            },
+            began: cx.now,
+            date: state.calendar.date_of(state.time),
+            requests: self.requests,
+            stage: state.stage,
+            manifest: state.manifest.clone(),
+            directory: directory.clone(),
+        });
+        let checkpoint = memtable.as_if_flushed(Checkpoint {
+            at: replica.checkpoint(),
+            flushes: state.manifest.flushes(),
+            state: Bytes::new(),
+            session_snapshot: Bytes::new(),
+        });
+        let backup = Box::new(Backup {
+            shard,
+            rank: taken.rank,
+            date: taken.date,
+            group: GroupRecord::of(directory),
+            checkpoint: checkpoint.with_state(state.clone()),
+        });
+        let epoch = archive.epoch;
+        Some(Job::BackUp { epoch, backup })
+    }
+
+    pub fn on_done(&mut self, rank: Rank, outcome: Result<(), String>, now: Duration) {
+        let Some(taken) = self.under_way.take_if(|it| it.rank == rank) else {
+            return;
+        };
+        self.not_before = now + ((now - taken.began) * 9).clamp(MIN_REST, MAX_REST);
+        self.obstacle = outcome.err();
+        if self.obstacle.is_none() {
+            self.last = Some(taken);
+        }
+    }
+}
+
+/// The settings under which this server may write to its store.
+fn archive_for(cx: &Context) -> Option<&Archive> {
+    cx.directory().store_of(cx.me)?;
+    cx.directory().archive.as_ref().filter(|it| !it.paused)
+}
+
+/// Whether a restore would take the same from both. It places the shards afresh.
+fn is_restored_alike(a: &Directory, b: &Directory) -> bool {
+    let age = |it: &Directory| it.retention.map(|it| it.age_s);
+    (&a.signed, &a.archive, age(a), a.quota) == (&b.signed, &b.archive, age(b), b.quota)
+}

@@ -1,0 +1,119 @@
+//! The shards' [backups](Backup) in a store, and the *holds* by which another process keeps objects from the sweep.
+//!
+//! ```text
+//! group-5f0c…/backups/12/0-0-3-7-90210    shard 12's latest backup, named by its rank
+//! group-5f0c…/holds/12/objects            the names of its objects that must not be deleted yet
+//! ```
+//!
+//! These functions need only the store, so they serve other programs too.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::{Duration, SystemTime},
+};
+
+use archive::{Error, Store};
+use directory::Object;
+use server::{Backup, Rank};
+use wire::ShardId;
+
+use crate::disk::checksummed;
+
+/// A hold that nobody has renewed for this long lapses, so that it cannot keep erased reports for ever.
+pub const HOLD_LASTS: Duration = Duration::from_secs(7 * 24 * 3600);
+const HOLD: &str = "objects";
+/// A backup may be replaced between its listing and its reading.
+const MAX_READS: usize = 5;
+
+/// The groups that have used this store.
+pub fn groups(store: &Store) -> Result<Vec<u64>, Error> {
+    let id = |name: &String| u64::from_str_radix(name.strip_prefix("group-")?, 16).ok();
+    Ok(store.folders()?.iter().filter_map(id).collect())
+}
+
+/// The rank of each shard's latest backup. It takes one listing, so it is the way to learn what has changed.
+pub fn latest(store: &Store, group: u64) -> Result<BTreeMap<ShardId, Rank>, Error> {
+    let listed = store.list(&format!("group-{group:016x}/backups"))?;
+    let found = BTreeSet::from_iter(listed.iter().filter_map(|it| {
+        let (shard, name) = it.name.split_once('/')?;
+        Some((ShardId(shard.parse().ok()?), Rank::from_name(name)?))
+    }));
+    Ok(found.into_iter().collect())
+}
+
+/// The rank of one shard's.
+pub fn latest_of(store: &Store, group: u64, shard: ShardId) -> Result<Option<Rank>, Error> {
+    Ok(ranks(store, group, shard)?.pop_last())
+}
+
+/// A shard's latest backup. One that is damaged is an error, since an earlier one may lack a revocation.
+pub fn read(store: &Store, group: u64, shard: ShardId) -> Result<Option<Backup>, Error> {
+    for _ in 0..MAX_READS {
+        let Some(rank) = latest_of(store, group, shard)? else {
+            return Ok(None);
+        };
+        let path = path(group, shard, rank);
+        let bytes = match store.read_whole(&path) {
+            Err(Error::Missing(_)) => continue,
+            read => read?,
+        };
+        let unreadable = |why: String| Error::Invalid(format!("{path} cannot be read: {why}"));
+        let backup: Backup =
+            checksummed::decode(&bytes).map_err(|why| unreadable(why.to_string()))?;
+        if (backup.group.id, backup.shard, backup.rank) != (group, shard, rank) {
+            return Err(unreadable("it belongs under another name".into()));
+        } else if backup.manifest().is_none() {
+            return Err(unreadable("another version of wrenfield wrote it".into()));
+        }
+        return Ok(Some(backup));
+    }
+    Err(Error::Unavailable(format!(
+        "it lists a backup of shard {shard} that it does not have"
+    )))
+}
+
+/// Keeps exactly these of a shard's objects from being deleted, for [`HOLD_LASTS`].
+///
+/// The sweep reads the latest backup first and the hold second. So an object is safe once it is held, and a backup
+/// that names it has been seen to be the latest *after* that.
+pub fn hold(
+    store: &Store,
+    group: u64,
+    shard: ShardId,
+    objects: &BTreeSet<Object>,
+) -> Result<(), Error> {
+    let mut upload = store.upload(&format!("{}/{HOLD}", holds(group, shard)));
+    for object in objects {
+        upload.write(format!("{object}\n").as_bytes())?;
+    }
+    upload.finish()
+}
+
+/// The objects that are held.
+pub fn held(store: &Store, group: u64, shard: ShardId) -> Result<BTreeSet<Object>, Error> {
+    let (folder, lapsed) = (holds(group, shard), SystemTime::now() - HOLD_LASTS);
+    let listed = store.list(&folder)?;
+    if !listed
+        .iter()
+        .any(|it| it.name == HOLD && it.modified > lapsed)
+    {
+        return Ok(BTreeSet::new());
+    }
+    let names = store.read_whole(&format!("{folder}/{HOLD}"))?;
+    let names = String::from_utf8_lossy(&names);
+    Ok(names.lines().filter_map(Object::from_name).collect())
+}
+
+pub(crate) fn ranks(store: &Store, group: u64, shard: ShardId) -> Result<BTreeSet<Rank>, Error> {
+    let listed = store.list(&format!("group-{group:016x}/backups/{shard}"))?;
+    let ranks = listed.iter().filter_map(|it| Rank::from_name(&it.name));
+    Ok(ranks.collect())
+}
+
+pub(crate) fn path(group: u64, shard: ShardId, rank: Rank) -> String {
+    format!("group-{group:016x}/backups/{shard}/{rank}")
+}
+
+fn holds(group: u64, shard: ShardId) -> String {
+    format!("group-{group:016x}/holds/{shard}")
+}

@@ -1,0 +1,86 @@
+//! Each leader keeps its shard's checkpoint in the archive, and the sweep leaves what that or a hold names.
+
+use std::{collections::BTreeSet, time::Duration};
+
+use directory::Archive;
+use server::Request;
+use storage::backups;
+use wrenfield_simulation::{Fault, OnDisk, Shape, World};
+
+const fn seconds(seconds: u64) -> Duration {
+    Duration::from_secs(seconds)
+}
+
+fn archiving(seed: u64) -> World {
+    let shape = Shape {
+        flush_bytes: 16 << 10,
+        ..Shape::calm(3, 2, 8)
+    };
+    let mut world = World::new(seed, shape);
+    world.run_until_whole(seconds(10));
+    world.set_archive(Archive::new("lake".into(), 3));
+    world.is_reporting = true;
+    world
+}
+
+#[test]
+fn a_backup_never_names_an_object_that_has_been_deleted() {
+    let mut world = archiving(1);
+    world.retain(seconds(25));
+    let (mut ever, mut named) = (BTreeSet::new(), BTreeSet::new());
+    for round in 0..900 {
+        world.run_for(Duration::from_millis(100));
+        if round % 100 == 99 {
+            let server = world.servers()[round / 100 % 6];
+            world.inflict(Fault::Restart(server, OnDisk::Kept));
+        }
+        let there = world.archived_at("lake").into_iter();
+        let there = BTreeSet::from_iter(there.map(|(shard, object, _)| (shard, object)));
+        named.clear();
+        for (shard, backup) in world.backups() {
+            named.extend(backup.manifest().unwrap().objects().map(|it| (shard, it.0)));
+        }
+        assert!(named.is_subset(&there), "in round {round}");
+        ever.append(&mut named.clone());
+    }
+    assert!(!named.is_empty() && ever.len() > 2 * named.len());
+}
+
+#[test]
+fn a_revocation_is_backed_up_long_before_the_next_routine_backup() {
+    let mut world = archiving(2);
+    world.set_archive(Archive::new("lake".into(), 86_400));
+    world.run_for(seconds(40));
+    let (session, shard) = (world.session_of(2), world.shard_of(2));
+    let saved = |world: &World| {
+        let backup = world.backups().remove(&shard).unwrap();
+        let mut positions = server::positions_at(&backup.checkpoint);
+        positions.find(|it| it.0 == session).map(|it| it.1.next)
+    };
+    assert!(saved(&world) < Some(world.acked(2)));
+
+    world.command(Request::Revoke { session });
+    world.run_for(seconds(20));
+
+    assert_eq!(saved(&world), Some(world.acked(2)));
+}
+
+#[test]
+fn an_object_that_is_held_outlasts_its_reports_and_goes_when_it_is_let_go() {
+    let mut world = archiving(3);
+    world.run_for(seconds(30));
+    world.is_reporting = false;
+    let (store, group) = (world.store_at("lake"), world.directory().group);
+    let (shard, object, _) = world.archived_at("lake").remove(0);
+    backups::hold(&store, group, shard, &[object].into()).unwrap();
+
+    world.retain(seconds(5));
+    world.run_for(seconds(90));
+    let left = world.archived_at("lake").into_iter();
+    assert_eq!(Vec::from_iter(left.map(|it| it.1)), [object]);
+
+    backups::hold(&store, group, shard, &[].into()).unwrap();
+    world.run_until(seconds(60), |world| {
+        (!world.archived_at("lake").is_empty()).then(|| "it is still there".into())
+    });
+}
