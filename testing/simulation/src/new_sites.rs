@@ -3,14 +3,76 @@
 use std::time::Duration;
 
 use directory::{PrefixClaim, Signed, SiteId};
+use rand::{Rng, seq::IteratorRandom};
 use server::Request;
 use wire::{Secret, SessionId, ShardId};
 
-use crate::{World, fleet::Van, readers::Reader};
+use crate::{World, event_queue::ms, fleet::Van, operator::Purpose, readers::Reader};
 
 const TIMEOUT: Duration = Duration::from_secs(90);
 
+/// How far the operator has got with one site.
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum NewSite {
+    Starting,
+    Publishing(PrefixClaim),
+}
+
 impl World {
+    /// The operator goes through the steps while the world runs, and then enrols a vehicle there.
+    pub fn want_root(&mut self, site: SiteId) {
+        self.trace(format_args!("site {site} is to have a root"));
+        self.operator.new_sites.insert(site, NewSite::Starting);
+    }
+
+    pub(crate) fn advance_new_sites(&mut self) {
+        for (site, step) in std::mem::take(&mut self.operator.new_sites) {
+            let next = match step {
+                // The command is interrupted, and repeated from a copy of the authority that knows nothing of it.
+                _ if self.rng.random_bool(0.01) => Some(NewSite::Starting),
+                NewSite::Starting => self.ask_for_root(site),
+                NewSite::Publishing(claim) => self.ask_to_publish(claim),
+            };
+            self.operator.new_sites.extend(next.map(|it| (site, it)));
+        }
+    }
+
+    fn ask_for_root(&mut self, site: SiteId) -> Option<NewSite> {
+        let mut servers = self.servers().into_iter();
+        servers.find(|id| self.machines[id].site == site)?;
+        self.ask(Request::AddRoot { site }, Purpose::Command(0));
+        // Any server may be the one that is asked, however old its directory.
+        let running = self.machines.values().flat_map(|it| it.running());
+        let claim = running.choose(&mut self.rng).and_then(|it| {
+            let (layout, signed) = (&it.server.directory().layout, &it.server.directory().signed);
+            layout.claim_for(layout.root_added_for(site, &signed.prefixes)?)
+        });
+        Some(claim.map_or(NewSite::Starting, NewSite::Publishing))
+    }
+
+    fn ask_to_publish(&mut self, claim: PrefixClaim) -> Option<NewSite> {
+        let root = claim.prefix.root();
+        let request = Request::ClaimPrefix(self.sign_claim(claim));
+        self.ask(request, Purpose::Command(0));
+        match self.confirmation_of(claim) {
+            Some(_) if claim.is_confirmed => {
+                self.trace(format_args!("root {root} is confirmed"));
+                self.enroll(root, ms(500));
+                None
+            }
+            None if self.directory().has_dropped_root(root) => Some(NewSite::Starting),
+            confirmed => Some(NewSite::Publishing(confirmed.unwrap_or(claim))),
+        }
+    }
+
+    fn confirmation_of(&self, claim: PrefixClaim) -> Option<PrefixClaim> {
+        let servers = self.servers();
+        let running = servers.iter().flat_map(|id| self.machines[id].running());
+        let seen = running.map(|it| it.server.directory().signed.prefixes.clone());
+        let seen = Vec::from_iter(seen.filter(|it| !claim.is_confirmed || it.contains(&claim)));
+        claim.confirm(&seen, servers.len())
+    }
+
     /// Returns the new root, once it has been confirmed.
     pub fn add_root(&mut self, site: SiteId) -> ShardId {
         let claim = self.start_root(site);
@@ -36,18 +98,11 @@ impl World {
     /// Signs `claim`, runs until enough servers hold it, and returns its confirmation.
     pub fn publish_claim(&mut self, claim: PrefixClaim) -> PrefixClaim {
         self.command(Request::ClaimPrefix(self.sign_claim(claim)));
-        let confirmed = |world: &Self| {
-            let running = world.machines.values().flat_map(|it| it.running());
-            let seen = running.map(|it| it.server.directory().signed.prefixes.clone());
-            let seen = Vec::from_iter(seen.filter(|it| it.contains(&claim)));
-            claim.confirm(&seen, world.servers().len())
-        };
         self.run_until(TIMEOUT, |world| {
-            confirmed(world)
-                .is_none()
-                .then(|| "too few servers hold the claim".into())
+            let is_held = world.confirmation_of(claim).is_some();
+            (!is_held).then(|| "too few servers hold the claim".into())
         });
-        confirmed(self).expect("enough hold it")
+        self.confirmation_of(claim).expect("enough hold it")
     }
 
     pub fn sign_claim(&self, claim: PrefixClaim) -> Signed<PrefixClaim> {

@@ -6,7 +6,7 @@ use std::{
     time::Duration,
 };
 
-use directory::{LayoutError, ServerId};
+use directory::{LayoutError, ServerId, SiteId};
 use rand::{Rng, seq::IteratorRandom};
 use server::{Answer, GroupStatus, Query, Refusal, Request, RequestId, Start};
 use wire::SessionId;
@@ -16,6 +16,7 @@ use crate::{
     bootstrap::Bootstrap,
     event_queue::{Event, ms},
     machine::Input,
+    new_sites::NewSite,
     readers,
 };
 
@@ -31,6 +32,7 @@ pub(crate) struct Operator {
     rekeys_issued: u64,
     pub bootstrap: Bootstrap,
     pub commands: BTreeMap<u64, Command>,
+    pub new_sites: BTreeMap<SiteId, NewSite>,
     pub status: Option<Box<GroupStatus>>,
     /// How far each session has been read from its start, while an audit is on.
     pub audited: BTreeMap<SessionId, u64>,
@@ -101,6 +103,7 @@ impl World {
 
     pub(crate) fn operate(&mut self) {
         self.bootstrap();
+        self.advance_new_sites();
         let now = self.event_queue.now;
         let due = self
             .operator

@@ -1,14 +1,15 @@
 //! One run from one seed: a random group, two spells of overlapping faults, and healing after each.
 //! In one run of four, a long history of membership takes the first spell's place. A lull with a single fault ends each.
-//! In one of three, shards split all the while.
+//! In one of three, shards split all the while. In two of seven, sites come and go, and half of those have two regions.
 //!
 //! The faults stay within what the promises assume: at most two disks lost before the group is whole
-//! again, and always five members, counting two a site. `docs/limits.md` lists all that is left out.
+//! again, and always five members in a region, counting two a site. `docs/limits.md` lists all that is left out.
 
 mod ambush;
 mod damage;
 mod generations;
 mod lull;
+mod sites;
 mod splits;
 
 use std::{
@@ -46,6 +47,8 @@ pub struct Tally {
     pub former_voters: u64,
     /// Those that were completed.
     pub splits: u64,
+    /// Of new sites, and confirmed.
+    pub roots_added: u64,
     pub reports: u64,
     pub queries: u64,
     pub reports_fed: u64,
@@ -71,6 +74,7 @@ pub fn storms(seeds: Range<u64>, trace: Trace) -> (Tally, BTreeMap<u64, String>)
                 total.faults += tally.faults;
                 total.former_voters += tally.former_voters;
                 total.splits += tally.splits;
+                total.roots_added += tally.roots_added;
                 total.reports += tally.reports;
                 total.queries += tally.queries;
                 total.reports_fed += tally.reports_fed;
@@ -100,17 +104,22 @@ pub fn storm(seed: u64, trace: Trace) -> Tally {
     // Most runs keep everything, so that nothing excuses a report that has gone.
     let retention =
         (seed % 4 == 3).then(|| Duration::from_secs([3, 10, 30][(seed / 4 % 3) as usize]));
-    let shape = Shape {
+    let mut shape = Shape {
         retention,
         ..random_shape(&mut rng, trace)
     };
+    let (has_new_sites, has_regions) = (seed % 7 >= 5, seed % 7 == 6);
+    if has_regions {
+        shape.regions = sites::first_region(shape.servers_in_sites.len());
+    }
     let mut world = World::new(seed, shape.clone());
     world.trace(format_args!("{shape:?}"));
     if seed % 5 == 2 {
-        world.set_archive(Archive::new(
-            "lake".into(),
-            [1, 4, 15][(seed / 5 % 3) as usize],
-        ));
+        let mut archive = Archive::new("lake".into(), [1, 4, 15][(seed / 5 % 3) as usize]);
+        if has_regions {
+            archive.regions.insert("eu".into(), "eu-lake".into());
+        }
+        world.set_archive(archive);
     }
     world.is_reporting = true;
     world.check_verdicts();
@@ -136,6 +145,9 @@ pub fn storm(seed: u64, trace: Trace) -> Tally {
             let kind = *kinds.choose(&mut spell.rng).expect("some");
             if has_splits && spell.rng.random_bool(0.3) {
                 spell.split();
+            }
+            if has_new_sites && spell.rng.random_bool(0.15) {
+                spell.add_or_retire_a_site();
             }
             kind(&mut spell);
             spell.attack();
@@ -170,6 +182,10 @@ pub fn storm(seed: u64, trace: Trace) -> Tally {
     let layout = &world.directory().layout;
     Tally {
         splits: (layout.open_shards().count() - layout.roots().count()) as u64,
+        roots_added: layout
+            .roots()
+            .filter(|&it| layout.is_added_root(it))
+            .count() as u64,
         reports,
         queries: world.operator.queries_answered,
         reports_fed: world.operator.reports_fed,
@@ -522,25 +538,24 @@ impl<'a> Spell<'a> {
         if self.leaving.contains(&id) {
             return None;
         }
-        let mut in_site = BTreeMap::<_, usize>::new();
-        for other in self
-            .world
-            .servers()
-            .into_iter()
-            .filter(|other| *other != id && !self.leaving.contains(other))
-        {
-            *in_site.entry(self.world.machines[&other].site).or_default() += 1;
-        }
-        if in_site
-            .values()
-            .map(|&servers| servers.min(2))
-            .sum::<usize>()
-            < 5
-        {
+        if !self.can_do_without(id) {
             self.add();
             return None;
         }
         Some(id)
+    }
+
+    fn can_do_without(&self, id: ServerId) -> bool {
+        let site_of = |id| self.world.machines[&id].site;
+        let region_of = |id| self.world.region_of(site_of(id));
+        let mut in_site = BTreeMap::<_, usize>::new();
+        for other in self.world.servers() {
+            if other != id && !self.leaving.contains(&other) && region_of(other) == region_of(id) {
+                *in_site.entry(site_of(other)).or_default() += 1;
+            }
+        }
+        let usable: usize = in_site.values().map(|&servers| servers.min(2)).sum();
+        !self.leaving.contains(&id) && usable >= 5
     }
 
     /// Dead for good, or stolen and still running.

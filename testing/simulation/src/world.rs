@@ -15,7 +15,7 @@ use rand_chacha::ChaCha8Rng;
 use server::{Counters, Health, Request, Start};
 use tempfile::TempDir;
 use vehicle::Outbox;
-use wire::{RootKey, Secret, SessionId};
+use wire::{RootKey, Secret, SessionId, ShardId};
 
 use crate::{
     daemon::Inbox,
@@ -422,6 +422,9 @@ impl World {
                 if let Some(command) = world.operator.commands.values().next() {
                     return Some(format!("{command:?} is unfinished"));
                 }
+                if let Some((site, step)) = world.operator.new_sites.first_key_value() {
+                    return Some(format!("site {site} has no root yet: {step:?}"));
+                }
                 if let Some(id) = world
                     .servers()
                     .into_iter()
@@ -467,8 +470,31 @@ impl World {
             .layout
             .roots()
             .for_each(|shard| self.check_copies(shard));
+        self.check_borders();
         self.audit_queries();
         self.audit_feed();
+    }
+
+    /// Checks that no shard is outside the region that its root began in, by the disks as well as by the directory.
+    pub fn check_borders(&self) {
+        let layout = &self.directory().layout;
+        for id in self.servers() {
+            let mut shards = self.machines[&id].disk.state().image.shards();
+            let is_held = |it: &ShardId| self.holders(LogId::Shard(*it)).contains(&id);
+            shards.extend(layout.shard_ids().filter(is_held));
+            for shard in shards {
+                if let Some(root) = layout.shards.get(&shard.prefix().root()) {
+                    let first = &self.machines[&root.placement.initial_voters[0]];
+                    let [is, should_be] =
+                        [&self.machines[&id], first].map(|it| self.region_of(it.site));
+                    assert_eq!(is, should_be, "server {id} has shard {shard}");
+                }
+            }
+        }
+    }
+
+    pub(crate) fn region_of(&self, id: SiteId) -> Region {
+        site(id, &self.shape).region
     }
 
     pub fn audit_queries(&mut self) {

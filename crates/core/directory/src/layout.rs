@@ -73,6 +73,8 @@ pub enum LayoutError {
          start them, or add more"
     )]
     NoPlaceForShard(Region),
+    #[error("site {0} has no servers, so it gets no shard; add one there first")]
+    EmptySite(SiteId),
     #[error("every prefix has been used, so new sites must share the shards that there are")]
     NoPrefixLeft,
     #[error(

@@ -43,6 +43,10 @@ impl Spell<'_> {
             .flatten()
             .chain([parent]);
         let logs = Vec::from_iter(shards.map(LogId::Shard).chain([LogId::Control]));
+        self.stop_the_leader_of_one(&logs);
+    }
+
+    pub(super) fn stop_the_leader_of_one(&mut self, logs: &[LogId]) {
         let leader = self.world.leader_of(*logs.choose(self.rng).expect("some"));
         let up = self.some_up(99..100);
         if let Some(id) = leader.filter(|id| up.contains(id)) {

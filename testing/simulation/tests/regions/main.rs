@@ -45,26 +45,10 @@ fn two_regions(seed: u64) -> World {
     )
 }
 
-/// It goes by what is on the disks, as well as by the directory.
-fn assert_no_copy_is_abroad(world: &World) {
-    let layout = &world.directory().layout;
-    for shard in layout.shard_ids() {
-        let home = layout.shards[&shard.prefix().root()].placement.home;
-        let mut holders = world.holders(LogId::Shard(shard));
-        let has_pieces = |id: &ServerId| world.pieces_on(*id).iter().any(|(of, _)| *of == shard);
-        holders.extend(world.servers().into_iter().filter(has_pieces));
-        for id in holders {
-            let (is, should_be) = (layout.region_of_server(id), layout.region_of(home));
-            assert_eq!(is, Some(should_be), "server {id} has shard {shard}");
-        }
-    }
-}
-
 fn assert_heals(world: &mut World) {
     world.run_until_whole(TIMEOUT);
     world.run_for(seconds(1));
     world.run_until_acked(seconds(15));
-    assert_no_copy_is_abroad(world);
     world.assume_repaired();
     world.audit();
 }
@@ -75,7 +59,7 @@ fn a_shard_that_loses_a_server_waits_for_one_in_its_own_region() {
     world.inflict(Fault::Abandon(ServerId(5)));
     world.inflict(Fault::Remove(ServerId(5)));
     world.run_for(seconds(15));
-    assert_no_copy_is_abroad(&world);
+    world.check_borders();
     world.run_until_acked(seconds(5));
     let layout = world.status().layout;
     assert_eq!(layout.regions_without_room(|_| true), [&region("eu")]);
@@ -142,4 +126,43 @@ fn a_whole_site_retires_and_its_vehicles_shards_find_a_home_in_their_region() {
     assert_heals(&mut world);
     assert!(orphans.iter().all(|it| homed_at(&world, 3).contains(it)));
     assert_eq!(world.hellos_sent(), hellos);
+}
+
+#[test]
+fn a_region_that_has_grown_and_split_shrinks_to_five_servers_and_loses_its_first_site() {
+    let regions = &["eu", "eu", "eu", "us", "us", "us", "us"];
+    let mut world = reporting(5, &[2, 2, 1], regions);
+    for site in [4, 4, 5, 5, 6, 6, 7] {
+        world.inflict(Fault::Add(SiteId(site)));
+    }
+    world.run_until_whole(TIMEOUT);
+    let root = world.add_root(SiteId(4));
+    let vehicles = [(); 8].map(|()| world.enroll(root, Duration::from_millis(100)));
+    for _ in 0..2 {
+        world.run_for(seconds(4));
+        let parent = world.shard_of(vehicles[0]);
+        world.split(parent);
+        assert!(world.run_until_step(parent, SplitStep::Done, TIMEOUT));
+    }
+
+    // A third split is under way as the site begins to leave.
+    let (parent, hellos) = (world.shard_of(vehicles[1]), world.hellos_sent());
+    world.split(parent);
+    assert!(world.run_until_step(parent, SplitStep::Listed, TIMEOUT));
+    for id in [6, 7] {
+        world.inflict(Fault::Retire(ServerId(id)));
+    }
+    assert_heals(&mut world);
+    let layout = &world.directory().layout;
+    let family = layout.shard_ids().filter(|it| it.prefix() == root.prefix());
+    let family = Vec::from_iter(family);
+    assert_eq!(family.len(), 7);
+    for shard in family {
+        let holders = world.holders(LogId::Shard(shard));
+        assert_eq!(holders, [8, 9, 10, 11, 12].map(ServerId));
+        assert_ne!(layout.shards[&shard].placement.home, SiteId(4));
+    }
+    assert_eq!(world.hellos_sent(), hellos);
+    let refusal = world.answer_to(Request::AddRoot { site: SiteId(4) }).err();
+    assert_eq!(refusal, Some(LayoutError::EmptySite(SiteId(4)).into()));
 }

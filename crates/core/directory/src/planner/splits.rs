@@ -35,9 +35,10 @@ impl Layout {
         claims: &PrefixClaims,
         observed: &Observed,
     ) -> Result<(), LayoutError> {
-        self.sites
-            .get(&site)
-            .ok_or(LayoutError::UnknownSite(site))?;
+        // Its root would at once be given another home, and each repeat of the request would spend a prefix.
+        if !self.servers().any(|(_, it)| it.site == site) {
+            return Err(LayoutError::EmptySite(site));
+        }
         if self.root_added_for(site, claims).is_some() {
             return Ok(());
         }
