@@ -436,6 +436,14 @@ paths:
         - { name: unregistered, in: query, description: Revoke it even so., schema: { type: boolean } }
       responses: *command
 
+  /v1/blocked-names/{name}:
+    put:
+      operationId: blockName
+      summary: Have the shard of every site that is added from now on revoke this name
+      description: "`wrenfield revoke --unregistered` calls this, and revokes the name's session under each present prefix."
+      parameters: [{ name: name, in: path, required: true, schema: { type: string } }]
+      responses: *command
+
   /v1/flush:
     post:
       operationId: flush

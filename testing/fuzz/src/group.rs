@@ -88,6 +88,7 @@ pub static FOUNDING: LazyLock<Founding> = LazyLock::new(|| {
         retention: None,
         quota: Default::default(),
         autosplit: Default::default(),
+        blocked_names: Default::default(),
         archive: None,
         redundancy: Default::default(),
     };

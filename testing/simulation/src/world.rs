@@ -261,6 +261,7 @@ impl World {
                 retention: None,
                 quota: Default::default(),
                 autosplit: Default::default(),
+                blocked_names: Default::default(),
                 archive: None,
                 redundancy: Default::default(),
             },

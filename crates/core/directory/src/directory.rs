@@ -7,8 +7,8 @@ use serde::{Deserialize, Serialize};
 use wire::{Issuer, RootPublic, ShardId, SignedHandshakeKey};
 
 use crate::{
-    Archive, Autosplit, Layout, Quota, RedundancySetting, Retention, Roots, Statements,
-    validity::VERSION_BITS,
+    Archive, Autosplit, BlockedNames, Layout, Quota, RedundancySetting, Retention, Roots,
+    Statements, validity::VERSION_BITS,
 };
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -33,13 +33,14 @@ pub struct Directory {
     pub retention: Option<Retention>,
     pub quota: Quota,
     pub autosplit: Autosplit,
+    pub blocked_names: BlockedNames,
     pub redundancy: RedundancySetting,
     /// `None` keeps all history on the servers' own disks.
     pub archive: Option<Archive>,
 }
 
 impl Directory {
-    pub const FORMAT: u32 = 17;
+    pub const FORMAT: u32 = 18;
     /// A server holds about this much in memory for each of its replicas.
     pub const USUAL_FLUSH_BYTES: usize = 32 << 20;
 

@@ -75,6 +75,11 @@ pub enum LayoutError {
     NoPlaceForShard(Region),
     #[error("site {0} has no servers, so it gets no shard; add one there first")]
     EmptySite(SiteId),
+    #[error(
+        "{} names are blocked already, so sites that are added later will not know of this one",
+        crate::BlockedNames::MAX
+    )]
+    TooManyBlockedNames,
     #[error("every prefix has been used, so new sites must share the shards that there are")]
     NoPrefixLeft,
     #[error(

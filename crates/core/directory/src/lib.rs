@@ -5,6 +5,7 @@
 
 mod archive;
 mod autosplit;
+mod blocked_names;
 mod bucket;
 mod credentials;
 mod directory;
@@ -28,6 +29,7 @@ mod validity;
 
 pub use archive::Archive;
 pub use autosplit::Autosplit;
+pub use blocked_names::BlockedNames;
 pub use bucket::Bucket;
 pub use credentials::{Credential, CredentialList, VerifyingKey};
 pub use directory::Directory;

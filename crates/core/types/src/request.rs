@@ -116,6 +116,11 @@ pub enum Request {
         /// `None` if the group already has a server there.
         site: Option<Site>,
     },
+    /// Has every root that is added from now on revoke a name.
+    BlockName {
+        /// The session id that the name gives under prefix 0.
+        within_prefix: u64,
+    },
     /// Starts the log of a root for a new site's vehicles. It serves only once its claim has been confirmed.
     AddRoot {
         /// Its home.

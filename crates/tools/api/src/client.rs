@@ -433,6 +433,11 @@ impl Client {
         self.call(self.request(Method::POST, &format!("shards/{shard}/split")))
     }
 
+    /// Has the shard of every site that is added from now on revoke this name.
+    pub fn block_name(&self, name: &str) -> Result<Progress, Error> {
+        self.call(self.request(Method::PUT, &format!("blocked-names/{name}")))
+    }
+
     /// Starts the log of a root shard for a new site. It serves only once its prefix has been confirmed.
     pub fn add_root(&self, site: SiteId) -> Result<Progress, Error> {
         self.call(self.request(Method::PUT, &format!("sites/{site}/shard")))

@@ -325,6 +325,7 @@ fn first_directory(series: &SeriesSecret, layout: Layout, rekey_period_s: f64) -
         retention: None,
         quota: Default::default(),
         autosplit: Default::default(),
+        blocked_names: Default::default(),
         archive: None,
         redundancy: Default::default(),
     }

@@ -26,6 +26,11 @@ pub(super) fn apply(change: &Change, leader: &mut Leader, cx: &Context) -> Resul
             layout.add_root(*site, &signed.prefixes, &observed)?
         }
         Change::ClaimPrefix(claim) => claim_prefix(claim, draft)?,
+        Change::BlockName(name) => {
+            if !draft.blocked_names.insert(*name) {
+                return Err(LayoutError::TooManyBlockedNames.into());
+            }
+        }
         Change::Autosplit(settings) => draft.autosplit = *settings,
         // Gossip brings these.
         Change::UnsafeRecovery(_) | Change::FreshRekey | Change::Credentials(_) => {}
@@ -118,6 +123,7 @@ pub(crate) fn outstanding(change: &Change, committed: &Directory) -> Vec<LogId> 
         Change::Retain { age_s } if retained_s(committed) == *age_s => Vec::new(),
         Change::Archive(archive) if has_archive(committed, archive.as_ref()) => Vec::new(),
         Change::Redundancy(scheme) if committed.redundancy.scheme == *scheme => Vec::new(),
+        Change::BlockName(name) if committed.blocked_names.contains(*name) => Vec::new(),
         Change::Autosplit(settings) if committed.autosplit == *settings => Vec::new(),
         Change::Quota(quota) if committed.quota == *quota => Vec::new(),
         Change::Credentials(list) if committed.signed.credentials.includes(list) => Vec::new(),

@@ -233,6 +233,7 @@ pub(crate) enum Change {
         member: Member,
         site: Option<Site>,
     },
+    BlockName(u64),
     AddRoot(SiteId),
     ClaimPrefix(Signed<PrefixClaim>),
     Drain(ServerId),

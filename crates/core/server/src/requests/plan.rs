@@ -110,7 +110,7 @@ pub(super) fn plan(
                 directory.layout.unsafe_recoveries = directory.signed.unsafe_recoveries();
                 (directory.version, directory.retention, directory.quota) =
                     (version, None, Default::default());
-                directory.autosplit = Default::default();
+                (directory.autosplit, directory.blocked_names) = Default::default();
                 // A thief may have named a store of their own. `status` asks for the real one.
                 directory.archive = None;
             })
@@ -123,6 +123,7 @@ pub(super) fn plan(
             to_control(Change::Credentials(list))
         }
         Request::Add { id, member, site } => to_control(Change::Add { id, member, site }),
+        Request::BlockName { within_prefix } => to_control(Change::BlockName(within_prefix)),
         Request::AddRoot { site } => to_control(Change::AddRoot(site)),
         Request::ClaimPrefix(claim) => to_control(Change::ClaimPrefix(claim)),
         Request::Retain { age_s } => to_control(Change::Retain { age_s }),

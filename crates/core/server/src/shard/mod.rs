@@ -267,6 +267,7 @@ impl Shard {
             headroom,
             out_of_space: self.low_disk.refuses_reports,
         };
+        leader.revoke_blocked_names(self.id.prefix(), &view, cx);
         if let Some((children, close_id)) = close {
             leader.close(children, close_id, &view);
         }

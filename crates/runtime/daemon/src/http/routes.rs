@@ -230,6 +230,13 @@ pub fn routes() -> Vec<(&'static str, MethodRouter)> {
                 .delete(async |api, Path(id)| ask(api, Request::CancelDrain { id }).await),
         ),
         (
+            "/v1/blocked-names/{name}",
+            put(async |api, Path::<String>(name)| {
+                let within_prefix = wire::SessionId::of_name(wire::Prefix(0), &name).0;
+                ask(api, Request::BlockName { within_prefix }).await
+            }),
+        ),
+        (
             "/v1/sites/{site}/shard",
             put(async |api, Path(site)| ask(api, Request::AddRoot { site }).await),
         ),

@@ -654,6 +654,7 @@ pub fn directory(version: u64) -> Directory {
         retention: None,
         quota: Default::default(),
         autosplit: Default::default(),
+        blocked_names: Default::default(),
         archive: None,
         redundancy: Default::default(),
     }

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use anyhow::ensure;
+use anyhow::{Context, ensure};
 use api::FreshRekey;
 use authority::{Authority, Name, Paths};
 use directory::{Layout, ServerId, Statements};
@@ -133,17 +133,26 @@ impl Revoke {
             "{}. To block the name even so, repeat this with --unregistered",
             unknown_vehicle(name)
         );
-        // A name gives all of a session's id but its prefix.
-        for shard in group.ask(api::Client::directory)?.layout.roots() {
-            group.finish(|server| {
-                server.revoke_unregistered(SessionId::of_name(shard.prefix(), name.as_str()))
-            })?;
-        }
+        // The first needs no control group. The second is for a root that opened just before the name was listed.
+        revoke_under_every_prefix(&mut group, name)?;
+        group
+            .finish(|server| server.block_name(name.as_str()))
+            .context("it is blocked in every present shard, but not yet in those of sites that are added later")?;
+        revoke_under_every_prefix(&mut group, name)?;
         println!(
             "blocked the name {name}: the group knows no such vehicle, and will save no report of one"
         );
         Ok(())
     }
+}
+
+/// A name gives all of a session's id but its prefix.
+fn revoke_under_every_prefix(group: &mut Group, name: &Name) -> anyhow::Result<()> {
+    for root in group.ask(api::Client::directory)?.layout.roots() {
+        let session = SessionId::of_name(root.prefix(), name.as_str());
+        group.finish(|server| server.revoke_unregistered(session))?;
+    }
+    Ok(())
 }
 
 /// Enrollers keep ledgers of their own, so two of them, or a thief, can have put one name in two shards.

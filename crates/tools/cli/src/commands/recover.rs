@@ -135,7 +135,7 @@ impl Recover {
             );
         }
         println!(
-            "repeat any `quota` or unfinished `drain`, and watch `wrenfield status` for repair"
+            "repeat any `quota`, `revoke --unregistered` or unfinished `drain`, and watch `wrenfield status` for repair"
         );
         Ok(())
     }

@@ -101,3 +101,13 @@ fn any_admin_can_revoke_a_vehicle_that_has_never_connected() {
         "a block does not tell which shard is its"
     );
 }
+
+#[test]
+fn a_blocked_name_is_blocked_in_the_shard_of_a_site_that_is_added_later() {
+    let group = Group::new();
+    group.run("revoke ghost --unregistered");
+    group.run("add --site north --location 2,1");
+    let said = group.run("enroll ghost --home north");
+    assert_mentions(&said, &["under shard 6"]);
+    assert_revoked(&group, "ghost");
+}

@@ -101,3 +101,32 @@ fn a_plan_with_a_region_too_small_for_its_shards_is_refused() {
         &["region eu would have only 2"],
     );
 }
+
+#[test]
+fn a_site_whose_shard_has_split_retires_under_load_and_its_vehicle_never_notices() {
+    let group = Group::with("--vehicles 0");
+    group.run("add --site nyc --location 4,0 --region us");
+    group.run("add --site nyc");
+    for (site, x) in [("boston", 5), ("miami", 6), ("austin", 7)] {
+        group.run(&format!("add --site {site} --location {x},0 --region us"));
+        if site != "austin" {
+            group.run(&format!("add --site {site}"));
+        }
+    }
+    group.run("enroll cab --home nyc");
+    group.under_load_of("cab", group.van("cab"), |root| {
+        group.run(&format!("split {root}"));
+        group.run("remove nyc.1");
+        group.run("remove nyc.2");
+    });
+
+    group.wait_until_healthy();
+    let layout = group.api(9).directory().unwrap().layout;
+    let family = layout.shards.iter().filter(|(id, _)| id.prefix().0 == 6);
+    let family = Vec::from_iter(family.map(|(_, it)| &it.placement));
+    assert_eq!(family.len(), 3);
+    for placement in family {
+        assert!(placement.holders.iter().map(|it| it.0).eq(9..=13));
+    }
+    assert_mentions(&group.refuse("remove 13"), &["region us would have only 4"]);
+}

@@ -3,14 +3,14 @@
 
 use std::mem;
 
-use wire::{Fingerprint, SessionId};
+use wire::{Fingerprint, Prefix, SessionId};
 
 use super::leader::{Leader, LeaderView};
 use crate::{
     Refusal,
     context::Context,
     messages::{Call, Reply},
-    shard::state::{Command, entry::Record, session::Session},
+    shard::state::{Command, Stage, entry::Record, session::Session},
 };
 
 impl Leader {
@@ -90,6 +90,19 @@ impl Leader {
             self.draft.push(&record);
             self.change(id, session);
             self.back_up_soon();
+        }
+    }
+
+    /// Comes before any packet is judged. A vehicle that has since been given a new key is left alone.
+    pub fn revoke_blocked_names(&mut self, prefix: Prefix, view: &LeaderView<'_>, cx: &Context) {
+        let names = &cx.directory().blocked_names;
+        if self.blocked_names_seen != names.count() && matches!(self.stage, Stage::Open { .. }) {
+            self.blocked_names_seen = names.count();
+            for id in names.sessions_under(prefix) {
+                if self.stage.accepts(id) && !self.session(id, view).is_a_vehicles() {
+                    self.revoke(id, view);
+                }
+            }
         }
     }
 

@@ -69,6 +69,8 @@ pub(crate) struct Leader {
     pub(super) compression: Compression,
     /// A session has reported twice in one second, so its vehicle may be waiting for each ack to send more.
     saw_stop_and_wait: bool,
+    /// How long the directory's list was when this leader last went through it.
+    pub(super) blocked_names_seen: usize,
     /// What waits for the draft, and for each entry before it that has yet to commit.
     pub(super) withheld: CommitQueue<Withheld>,
     pub(super) withheld_count: usize,
@@ -105,6 +107,7 @@ impl Leader {
             admission: AdmissionControl::new(cx.now),
             compression: Compression::default(),
             saw_stop_and_wait: false,
+            blocked_names_seen: 0,
             withheld: CommitQueue::new(term),
             withheld_count: 0,
         }

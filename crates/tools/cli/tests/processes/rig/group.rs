@@ -68,7 +68,11 @@ impl Group {
     /// Runs `change` while "van", whose shard it is told, reports without a pause. Then reads all of
     /// those reports back.
     pub fn under_load(&self, change: impl FnOnce(ShardId)) {
-        let (mut van, router) = (self.enroll("van"), self.router());
+        self.under_load_of("van", self.enroll("van"), change);
+    }
+
+    pub fn under_load_of(&self, name: &str, mut van: Van, change: impl FnOnce(ShardId)) {
+        let router = self.router();
         let shard = van.vehicle.session().prefix().root();
         van.report(router);
         thread::scope(|scope| {
@@ -84,7 +88,7 @@ impl Group {
         });
         van.report(router);
         assert_eq!(van.hellos_answered, 1);
-        assert_eq!(self.query("van"), van.reports);
+        assert_eq!(self.query(name), van.reports);
     }
 
     fn wait_until_ready(&mut self) {
