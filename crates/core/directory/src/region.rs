@@ -11,7 +11,7 @@ use std::{
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Layout, LayoutError, MAX_PER_SITE, Member, REPLICAS, ServerId, SiteId};
+use crate::{Layout, LayoutError, MAX_PER_SITE, Member, PrefixClaims, REPLICAS, ServerId, SiteId};
 
 /// Its name, or `None` for the sites that name no region.
 #[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -79,6 +79,21 @@ impl Layout {
         let lacks_room = |region: &&Region| self.check_room(region, |id, _| is_up(id)).is_err();
         let in_use = self.regions_in_use().into_iter();
         in_use.filter(lacks_room).collect()
+    }
+
+    /// Returns each root to the site whose vehicles enrol in it, if that site has servers again.
+    pub fn bring_roots_home(&mut self, claims: &PrefixClaims) {
+        let live = BTreeSet::from_iter(self.servers().map(|(_, member)| member.site));
+        for root in Vec::from_iter(self.roots()) {
+            let placement = &mut self.shards.get_mut(&root).expect("it is listed").placement;
+            // A founding root's first voter is in the site that it was made for.
+            let first = self.members.get(&placement.initial_voters[0]);
+            let claimed = claims.confirmed(root.prefix()).map(|it| it.home);
+            let home = claimed.or(first.map(|it| it.site));
+            placement.home = home
+                .filter(|it| live.contains(it))
+                .unwrap_or(placement.home);
+        }
     }
 
     /// Gives each log whose home has no server left the nearest site of its region that has one.

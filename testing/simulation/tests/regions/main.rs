@@ -126,6 +126,11 @@ fn a_whole_site_retires_and_its_vehicles_shards_find_a_home_in_their_region() {
     assert_heals(&mut world);
     assert!(orphans.iter().all(|it| homed_at(&world, 3).contains(it)));
     assert_eq!(world.hellos_sent(), hellos);
+
+    // Its vehicles enrol in the same roots if it opens again.
+    world.inflict(Fault::Add(SiteId(4)));
+    assert_heals(&mut world);
+    assert_eq!(homed_at(&world, 4), orphans);
 }
 
 #[test]

@@ -178,6 +178,9 @@ impl Leader {
             Vec::from_iter(observed.disks.values().map(|disk| roughly(disk.space))),
         ));
         if has_new_loads || self.planned_for != inputs {
+            self.draft
+                .layout
+                .bring_roots_home(&self.draft.signed.prefixes);
             self.draft.layout.plan(&observed);
             self.planned_for = inputs;
         }

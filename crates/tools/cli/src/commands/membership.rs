@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeSet, path::PathBuf, time::Duration};
 
-use anyhow::{Context, anyhow, ensure};
+use anyhow::{Context, anyhow, bail, ensure};
 use api::credentials::REVOKED_FILE;
 use api::{Health, Progress, PublicDirectory};
 use authority::{Authority, Paths, Plan, Provisioner, ServerPlan};
@@ -34,7 +34,7 @@ pub struct Add {
     #[arg(long, value_name = "X,Y", value_parser = several::<f64, 2>, allow_hyphen_values = true)]
     location: Option<[f64; 2]>,
     /// The region of that new site. Its shards' copies and archive stay inside it
-    #[arg(long, value_name = "NAME", requires = "location")]
+    #[arg(long, value_name = "NAME")]
     region: Option<String>,
     /// The three IP:PORT addresses that it binds [default, on one machine: the next free ones]
     #[arg(long, value_name = "VEHICLES,PEERS,API", value_parser = several::<std::net::SocketAddr, 3>)]
@@ -43,7 +43,7 @@ pub struct Add {
     #[arg(long, value_name = "VEHICLES,PEERS,API", value_parser = several::<String, 3>)]
     advertise: Option<[String; 3]>,
     /// Finish adding this server, whose folder an earlier `add` has written, and give its site a shard
-    #[arg(long, value_name = "SERVER", conflicts_with_all = ["site", "location", "listen", "advertise"])]
+    #[arg(long, value_name = "SERVER", conflicts_with_all = ["site", "location", "region", "listen", "advertise"])]
     resume: Option<String>,
     /// Certify it with this delegated key, from `wrenfield credential issue provisioner`, and not the root's
     #[arg(long, value_name = "DIR", env = "WRENFIELD_PROVISIONER")]
@@ -188,10 +188,7 @@ impl Add {
             None => local::addresses::for_next_server(plan)
                 .context("say where it listens, with --listen")??,
         };
-        ensure!(
-            self.location.is_some() || plan.site_id(&site).is_ok(),
-            "there is no site named {site:?} yet; if it is a new one, say where it is with --location X,Y"
-        );
+        let new_site = self.new_site(&site, plan)?;
         let advertise = self
             .advertise
             .clone()
@@ -200,17 +197,6 @@ impl Add {
                 peers,
                 api,
             });
-        let new_site = self.location.map(|location| Site {
-            name: site.clone(),
-            location,
-            region: Region(self.region.clone()),
-        });
-        let regions = BTreeSet::from_iter(plan.sites.iter().map(|it| &it.region));
-        ensure!(
-            new_site.is_none() || self.region.is_some() || regions.contains(&Region(None)),
-            "every site of this group names a region, so say which this one is in with --region; there is {}",
-            text::list(&regions)
-        );
         Ok((
             ServerPlan {
                 advertise,
@@ -219,13 +205,103 @@ impl Add {
             new_site,
         ))
     }
+
+    /// `None` if the group has that site. Its description may then be repeated, so one script can add every server.
+    fn new_site(&self, name: &str, plan: &Plan) -> anyhow::Result<Option<Site>> {
+        let region = Region(self.region.clone());
+        if let Some(known) = plan.sites.iter().find(|it| it.name == name) {
+            let [x, y] = known.location;
+            ensure!(
+                self.location.is_none_or(|it| it == known.location)
+                    && (self.region.is_none() || region == known.region),
+                "site {name} is at {x},{y} in {}, and that cannot change; leave out --location and --region, or name \
+                 another site",
+                known.region
+            );
+            return Ok(None);
+        }
+        let location = self.location.with_context(|| {
+            format!("there is no site named {name:?} yet; if it is a new one, say where it is with --location X,Y")
+        })?;
+        let regions = BTreeSet::from_iter(plan.sites.iter().map(|it| &it.region));
+        ensure!(
+            self.region.is_some() || regions.contains(&region),
+            "every site of this group names a region, so say which this one is in with --region; there is {}",
+            text::list(&regions)
+        );
+        let is_alike = |it: &&&Region| it.to_string().eq_ignore_ascii_case(&region.to_string());
+        if let Some(alike) = regions
+            .iter()
+            .find(is_alike)
+            .filter(|_| !regions.contains(&region))
+        {
+            bail!(
+                "there is {alike} already; spell it in the same way, since a site's region cannot change"
+            );
+        }
+        let name = name.into();
+        Ok(Some(Site {
+            name,
+            location,
+            region,
+        }))
+    }
+}
+
+/// One server, or all of a site's.
+#[derive(clap::Args)]
+#[group(required = true, multiple = false)]
+struct Servers {
+    /// Its id or name
+    server: Option<String>,
+    /// Every server of this site instead. Its vehicles go on, and their shards move to the nearest site of its region
+    #[arg(long, value_name = "NAME")]
+    site: Option<String>,
+}
+
+impl Servers {
+    fn look_up(&self, group: &mut Group) -> anyhow::Result<Vec<(ServerId, Member)>> {
+        let layout = group.ask(api::Client::directory)?.layout;
+        if let Some(wanted) = &self.server {
+            let id = find_server(&layout.members, wanted)?;
+            return Ok(vec![(id, layout.members[&id].clone())]);
+        }
+        let name = self.site.as_ref().expect("one of the two is required");
+        let there = layout
+            .servers()
+            .filter(|(_, it)| layout.sites[&it.site].name == *name);
+        let there = Vec::from_iter(there.map(|(id, it)| (id, it.clone())));
+        ensure!(
+            !there.is_empty(),
+            "there is no server in site {name}; `wrenfield status` lists them"
+        );
+        Ok(there)
+    }
+
+    /// A site's servers all begin to drain, or none does. One at a time, each would hand its replicas to the next.
+    fn begin_to_drain(
+        &self,
+        group: &mut Group,
+        servers: &[(ServerId, Member)],
+    ) -> anyhow::Result<()> {
+        if self.site.is_some() {
+            let mut trial = group.ask(api::Client::directory)?.layout;
+            for (id, _) in servers {
+                trial.drain(*id)?;
+            }
+            for (id, _) in servers {
+                let _moves = group.ask(|server| server.drain(*id))?;
+            }
+        }
+        Ok(())
+    }
 }
 
 /// Move a server's replicas elsewhere. Routes leave it, but it answers vehicles until it is removed
 #[derive(clap::Args)]
 pub struct Drain {
-    /// Its id or name
-    server: String,
+    #[command(flatten)]
+    servers: Servers,
     /// Put it back in service instead. Any `drain` or `remove` that is waiting for it then fails
     #[arg(long)]
     cancel: bool,
@@ -236,20 +312,23 @@ pub struct Drain {
 impl Drain {
     pub fn run(self, paths: &Paths) -> anyhow::Result<()> {
         let mut group = self.target.connect(paths)?;
-        let (id, member) = look_up(&mut group, &self.server)?;
-        if self.cancel {
-            group.finish(|server| server.cancel_drain(id))?;
-            println!(
-                "server {id} ({}) is back in service, and the group will move replicas to it",
-                member.name
-            );
-            return Ok(());
+        let servers = self.servers.look_up(&mut group)?;
+        if !self.cancel {
+            self.servers.begin_to_drain(&mut group, &servers)?;
         }
-        drain(&mut group, id)?;
-        println!(
-            "server {id} ({}) holds no replicas now; `wrenfield remove {id}` retires it",
-            member.name
-        );
+        for (id, Member { name, .. }) in servers {
+            if self.cancel {
+                group.finish(|server| server.cancel_drain(id))?;
+                println!(
+                    "server {id} ({name}) is back in service, and the group will move replicas to it"
+                );
+            } else {
+                drain(&mut group, id)?;
+                println!(
+                    "server {id} ({name}) holds no replicas now; `wrenfield remove {id}` retires it"
+                );
+            }
+        }
         Ok(())
     }
 }
@@ -291,8 +370,8 @@ fn drain(group: &mut Group, id: ServerId) -> anyhow::Result<()> {
 /// servers are seen to have all that this one had.
 #[derive(clap::Args)]
 pub struct Remove {
-    /// Its id or name
-    server: String,
+    #[command(flatten)]
+    servers: Servers,
     /// Do not drain it first, even if it answers: for a stolen server. Follow with `rekey --fresh`
     #[arg(long)]
     now: bool,
@@ -305,9 +384,31 @@ pub struct Remove {
 impl Remove {
     pub fn run(self, paths: &Paths) -> anyhow::Result<()> {
         let mut group = self.target.connect(paths)?;
-        let (id, member) = look_up(&mut group, &self.server)?;
-        group.avoid(&member);
-        let health = || group.at(&member).with_timeout(PROBE_TIMEOUT).health();
+        let servers = self.servers.look_up(&mut group)?;
+        servers.iter().for_each(|(_, member)| group.avoid(member));
+        if !self.now {
+            self.servers.begin_to_drain(&mut group, &servers)?;
+        }
+        for (id, member) in &servers {
+            self.remove(paths, &mut group, *id, member)?;
+        }
+        // Only now, since a shard may have been waiting for two of them.
+        println!("waiting for repair, which goes on if you Ctrl-C");
+        for (id, _) in servers {
+            group.finish(|server| server.remove(id))?;
+        }
+        println!("every replica that it held has been rebuilt elsewhere");
+        Ok(())
+    }
+
+    fn remove(
+        &self,
+        paths: &Paths,
+        group: &mut Group,
+        id: ServerId,
+        member: &Member,
+    ) -> anyhow::Result<()> {
+        let health = || group.at(member).with_timeout(PROBE_TIMEOUT).health();
         let retires = !self.now
             && matches!(
                 health(),
@@ -318,9 +419,9 @@ impl Remove {
                     | Health::SlowCpu)
             );
         if retires {
-            drain(&mut group, id)?;
+            drain(group, id)?;
         } else {
-            self.ask_if_needed(&mut group, id)?;
+            self.ask_if_needed(group, id)?;
         }
 
         // The removal holds from the first answer on. What is left after that is repair.
@@ -333,7 +434,7 @@ impl Remove {
         let _repair = removal?;
         if retires {
             // Its peers no longer speak to it. For the same reason it takes note, but never answers.
-            group.at(&member).with_timeout(FAREWELL).remove(id).ok();
+            group.at(member).with_timeout(FAREWELL).remove(id).ok();
         }
         let mut layout = group.ask(api::Client::directory)?.layout;
         note_removal(paths, id, &layout)?;
@@ -351,9 +452,6 @@ impl Remove {
             ),
             _ => {}
         }
-        println!("waiting for repair, which goes on if you Ctrl-C");
-        group.finish(|server| server.remove(id))?;
-        println!("every replica that it held has been rebuilt elsewhere");
         Ok(())
     }
 
@@ -394,12 +492,6 @@ pub fn note_removal(paths: &Paths, id: ServerId, layout: &Layout) -> anyhow::Res
     }
     println!("removed server {id} ({}); it can never rejoin", member.name);
     Ok(())
-}
-
-fn look_up(group: &mut Group, wanted: &str) -> anyhow::Result<(ServerId, Member)> {
-    let members = group.ask(api::Client::directory)?.layout.members;
-    let id = find_server(&members, wanted)?;
-    Ok((id, members[&id].clone()))
 }
 
 /// The group has changed whether or not its router can be told, so failing here is only a warning.

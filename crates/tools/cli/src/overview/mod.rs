@@ -62,6 +62,7 @@ struct Server {
     id: ServerId,
     name: String,
     site: String,
+    region: directory::Region,
     addresses: Addresses,
     /// `None` if nobody has heard from it.
     health: Option<Health>,
@@ -309,6 +310,7 @@ impl Server {
         Self {
             id,
             name: member.name.clone(),
+            region: status.layout.region_of(member.site).clone(),
             site: site_name(status, member.site),
             addresses: member.addresses.clone(),
             health: own.map(|server| server.health),

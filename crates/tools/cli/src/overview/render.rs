@@ -3,7 +3,7 @@
 use std::{collections::BTreeSet, time::Duration};
 
 use api::Health;
-use directory::LogId;
+use directory::{LogId, Region};
 use health::{Condition, Role};
 use serde::Serialize;
 
@@ -109,6 +109,7 @@ impl Overview {
         lines.extend(self.claim_lines());
         lines.push(("saved".into(), format!("{reports} from {sessions}")));
         lines.push(("keys".into(), format!("epoch {epochs}{keys_last}")));
+        lines.extend(self.regions_line().map(|line| ("regions".into(), line)));
         lines.extend(self.versions_line().map(|line| ("versions".into(), line)));
         lines.extend(self.disks_line().map(|line| ("disks".into(), line)));
         lines.extend(self.archive_line().map(|line| ("archive".into(), line)));
@@ -118,6 +119,29 @@ impl Overview {
                 .map(|router| ("router".into(), router.line())),
         );
         lines
+    }
+
+    /// Only if some site names one.
+    fn regions_line(&self) -> Option<String> {
+        let regions = BTreeSet::from_iter(self.servers.iter().map(|server| &server.region));
+        let describe = |region: &&Region| {
+            let servers = self.servers.iter().filter(|it| it.region == **region);
+            let sites = BTreeSet::from_iter(servers.clone().map(|it| &it.site));
+            let open = self.shards.iter().filter(|it| it.role == Role::Open);
+            format!(
+                "{} has {} in {}, and {}",
+                region
+                    .0
+                    .as_deref()
+                    .unwrap_or("the unnamed one")
+                    .escape_debug(),
+                count(servers.count(), "server"),
+                count(sites.len(), "site"),
+                count(open.filter(|it| sites.contains(&it.home)).count(), "shard")
+            )
+        };
+        let has_names = regions.iter().any(|region| region.0.is_some());
+        has_names.then(|| Vec::from_iter(regions.iter().map(describe)).join("; "))
     }
 
     /// Only while they differ, since a large group's table leaves the healthy servers out.

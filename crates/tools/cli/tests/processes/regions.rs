@@ -21,7 +21,13 @@ fn a_group_grows_a_second_region_which_keeps_its_own_reports_and_archive() {
     assert_mentions(&said, &["region us has 1 of the 5 servers"]);
     assert_mentions(&group.refuse("enroll cab --home nyc"), &["would leave it"]);
     assert_mentions(&group.refuse("enroll cab"), &["--home"]);
-    group.run("add --site nyc");
+    group.run("add --site nyc --location 4,0 --region us");
+    assert_mentions(
+        &group.refuse("add --site nyc --region eu"),
+        &["cannot change"],
+    );
+    let misspelt = "add --site boston --location 5,0 --region US";
+    assert_mentions(&group.refuse(misspelt), &["there is region us already"]);
     group.run("add --site boston --location 5,0 --region us");
     group.run("add --site boston");
     let said = group.run("add --site miami --location 6,0 --region us");
@@ -116,8 +122,7 @@ fn a_site_whose_shard_has_split_retires_under_load_and_its_vehicle_never_notices
     group.run("enroll cab --home nyc");
     group.under_load_of("cab", group.van("cab"), |root| {
         group.run(&format!("split {root}"));
-        group.run("remove nyc.1");
-        group.run("remove nyc.2");
+        group.run("remove --site nyc");
     });
 
     group.wait_until_healthy();
@@ -128,5 +133,12 @@ fn a_site_whose_shard_has_split_retires_under_load_and_its_vehicle_never_notices
     for placement in family {
         assert!(placement.holders.iter().map(|it| it.0).eq(9..=13));
     }
-    assert_mentions(&group.refuse("remove 13"), &["region us would have only 4"]);
+    assert_mentions(
+        &group.refuse("remove --site miami"),
+        &["region us would have only"],
+    );
+    assert_mentions(
+        &group.run("status"),
+        &["us has 5 servers in 3 sites, and 5 shards"],
+    );
 }
