@@ -51,7 +51,13 @@ later site's took 2 s. We then split New York's shard and removed its six server
 | A site had to be removed a server at a time, and each would hand replicas to the next | `remove --site` drains them together |
 | New York's root stayed in Chicago when New York opened again | A root returns to its site |
 
-Putting sites into the storms showed, as we wrote the operator's loop, that a root for a site with no servers is at once given another home. Each
+## In the storms
+
+Two storms in seven now add and retire sites, and half of those begin a second region. One of the first 40 failed (seed 124). A server that had been paused
+while a site was added told a reader that the group "never gave out that cursor", on which a reader gives up. It would likewise have said that the site's
+vehicles belong to another group. No server can know that its directory is the latest, so it now asks the control group before it refuses a prefix.
+
+Writing the storms' operator showed that a root for a site with no servers is at once given another home. Each
 repeat of the request would then have spent a prefix, so it is refused.
 
 ## Left undone

@@ -122,6 +122,11 @@ impl Layout {
         shard.is_root() && shard.prefix().0 >= self.founding_prefixes
     }
 
+    /// Whether a later layout could list a root for `prefix` that this one does not.
+    pub fn may_yet_add(&self, prefix: Prefix) -> bool {
+        prefix.0 < Prefix::LIMIT && !self.shards.contains_key(&prefix.root())
+    }
+
     /// Each one that is listed, in any phase.
     pub fn added_roots(&self) -> impl Iterator<Item = (ShardId, &Shard)> {
         let later = self.shards.range(ShardId(self.founding_prefixes.into())..);

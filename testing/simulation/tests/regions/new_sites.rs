@@ -2,7 +2,7 @@
 
 use directory::{Phase, Placement, PrefixClaim, PrefixClaims};
 use server::Answer;
-use wire::ShardId;
+use wire::{Prefix, SessionId, ShardId};
 use wrenfield_simulation::OnDisk;
 
 use super::*;
@@ -258,6 +258,43 @@ fn a_server_that_has_not_heard_of_a_root_cannot_finish_a_rekey() {
     world.run_for(seconds(2));
     let answer = world.answer_at(stale, Request::Rekey { id: 1 });
     assert!(matches!(answer, Ok(Answer::WaitingFor(logs)) if logs.is_empty()));
+}
+
+#[test]
+fn a_server_that_has_not_heard_of_a_root_does_not_disown_its_vehicles() {
+    let (mut world, stale) = (one_region(8), ServerId(10));
+    world.inflict(Fault::Kill(stale));
+    world.run_for(seconds(5));
+    let root = world.add_root(SITE);
+    let vehicle = enroll(&mut world, root);
+    assert_is_served(&mut world, vehicle);
+
+    // It takes the request before any frame that could tell it.
+    let others = Vec::from_iter(world.servers().into_iter().filter(|&id| id != stale));
+    world.inflict(Fault::Partition {
+        from: others,
+        to: vec![stale],
+        lasts: seconds(1),
+        one_way: true,
+        stalls: true,
+    });
+    world.inflict(Fault::Restart(stale, OnDisk::Kept));
+    while world.health_of(stale).is_none() {
+        world.run_for(Duration::from_micros(100));
+    }
+    let revoke = |session| Request::Revoke { session };
+    let answer = world.answer_at(stale, revoke(world.session_of(vehicle)));
+    assert!(
+        matches!(answer, Err(Refusal::Unavailable(_))),
+        "{:?}",
+        answer.err()
+    );
+
+    let foreign = SessionId::new(Prefix(root.prefix().0 + 1), 0);
+    assert_eq!(
+        world.answer_to(revoke(foreign)).err(),
+        Some(Refusal::NoSuchShard(foreign))
+    );
 }
 
 #[test]

@@ -141,6 +141,12 @@ impl Control {
                 );
                 Reply::Done
             }
+            Call::RefuseUnlessAdded { prefix, refusal } => {
+                Reply::Answer(Err(match leader.draft.layout.phase(prefix.root()) {
+                    Some(_) => crate::Refusal::Unavailable(LogId::Shard(prefix.root())),
+                    None => refusal,
+                }))
+            }
             Call::Change(change) => {
                 let made = changes::apply(&change, leader, cx);
                 Reply::Answer(made.map(|()| Answer::WaitingFor(outstanding(&change, committed))))

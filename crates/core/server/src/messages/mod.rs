@@ -210,6 +210,11 @@ pub(crate) enum Call {
         at: LogPosition,
     },
     Change(Box<Change>),
+    /// For a request under a prefix that the caller does not know. If it has a root, the caller is told to try again.
+    RefuseUnlessAdded {
+        prefix: wire::Prefix,
+        refusal: Refusal,
+    },
     SplitProgress {
         shard: ShardId,
         progress: SplitProgress,

@@ -18,6 +18,33 @@ pub(super) fn plan(
     gossip: &mut Gossip,
     redirects: &Redirects,
 ) -> Result<(Call, BTreeSet<LogId>), Refusal> {
+    let of_cursor = match &request {
+        Request::Query(Query::Feed { cursor, .. }) => Some(cursor.shard.prefix()),
+        _ => None,
+    };
+    plan_as_listed(request, gossip, redirects).or_else(|refusal| {
+        let prefix = match refusal {
+            Refusal::NoSuchShard(session) => Some(session.prefix()),
+            Refusal::ForeignCursor => of_cursor,
+            _ => None,
+        };
+        // A caller gives up on either refusal, and this server may only have missed a new site.
+        match prefix.filter(|&it| gossip.directory().layout.may_yet_add(it)) {
+            Some(prefix) => Ok((
+                Call::RefuseUnlessAdded { prefix, refusal },
+                [LogId::Control].into(),
+            )),
+            None => Err(refusal),
+        }
+    })
+}
+
+/// Goes by this server's own directory.
+fn plan_as_listed(
+    request: Request,
+    gossip: &mut Gossip,
+    redirects: &Redirects,
+) -> Result<(Call, BTreeSet<LogId>), Refusal> {
     check_is_current(&request, gossip)?;
     let layout = &gossip.directory().layout;
     let log_of = |session: SessionId| {
