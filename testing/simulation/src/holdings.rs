@@ -13,7 +13,7 @@ use bytes::Bytes;
 use directory::{Description, DiskUsage, LogId, Piece, PieceId, Pieces, SegmentId, ServerId};
 use segments::{CheckedPiece, FIRST_KEY, Part};
 use server::{Checkpoint, LogStatus};
-use wire::{Prefix, SessionId, ShardId};
+use wire::{SessionId, ShardId};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::{World, disk::Image, promises::report, written::reports_in};
@@ -177,13 +177,9 @@ struct Holdings {
 }
 
 impl Holdings {
-    fn of(image: &Image, decoder: &Decoder, prefix: Prefix) -> Option<Self> {
+    fn of(image: &Image, decoder: &Decoder, wanted: impl Fn(&ShardId) -> bool) -> Option<Self> {
         let mut holdings = None;
-        for shard in image
-            .shards()
-            .into_iter()
-            .filter(|it| it.prefix() == prefix)
-        {
+        for shard in image.shards().into_iter().filter(wanted) {
             holdings
                 .get_or_insert_with(Self::default)
                 .add(image, decoder, shard);
@@ -222,6 +218,17 @@ impl Holdings {
             .get(&session)
             .is_some_and(|runs| runs.iter().any(|run| run.contains(&seq)))
     }
+}
+
+/// Every run of a session's reports that is whole on one of `disks`, or coded in one of `stripes`.
+fn runs_of<'a>(
+    session: SessionId,
+    disks: &'a [(ServerId, Holdings)],
+    stripes: &'a [Stripe],
+) -> impl Iterator<Item = &'a Range<u64>> {
+    let whole = disks.iter().flat_map(move |(_, it)| it.runs.get(&session));
+    let coded = stripes.iter().filter_map(move |it| it.run_of(session));
+    whole.flatten().chain(coded)
 }
 
 /// Three parts that some disk has parity for, and the disks whose pieces fit them.
@@ -418,23 +425,21 @@ impl World {
     /// as the promise still covers, whichever they were, or else of any one site. One that is intact in the
     /// archive needs no disk.
     pub(crate) fn check_copies(&self, shard: ShardId) {
+        self.check_copies_except_in(shard, &BTreeSet::new());
+    }
+
+    /// Likewise, but for the reports that the disks show to lie in one of the `excused` shards.
+    pub(crate) fn check_copies_except_in(&self, shard: ShardId, excused: &BTreeSet<ShardId>) {
         let Some(spare) = 2usize.checked_sub(self.disks_lost) else {
             return;
         };
         let prefix = shard.prefix();
-        let holdings = |id| {
-            Some((
-                id,
-                self.image_of(id, |image| Holdings::of(image, &self.decoder, prefix))?,
-            ))
+        let disks = self.holdings(|it| it.prefix() == prefix);
+        let excused_disks = match excused.is_empty() {
+            true => Vec::new(),
+            false => self.holdings(|it| it.prefix() == prefix && excused.contains(it)),
         };
-        let disks = Vec::from_iter(
-            self.machines
-                .keys()
-                .copied()
-                .filter(|id| !self.gone.contains(id))
-                .filter_map(holdings),
-        );
+        let excused_stripes = self.stripes(&excused_disks);
         let mut losses = vec![BTreeSet::new()];
         for (one, _) in disks.iter().filter(|_| spare > 0) {
             losses.extend(
@@ -465,21 +470,17 @@ impl World {
             .filter(|it| it.prefix() == prefix)
         {
             // A report can have fewer copies than the one before it only where some run ends.
-            let runs = disks
-                .iter()
-                .flat_map(|(_, holdings)| holdings.runs.get(&session))
-                .flatten();
-            let runs = runs.chain(stripes.iter().filter_map(|stripe| stripe.run_of(session)));
-            let archived =
-                Vec::from_iter(objects.iter().filter_map(|part| part.seqs.get(&session)));
-            let runs = runs.chain(archived.iter().copied());
+            let archived = objects.iter().filter_map(|part| part.seqs.get(&session));
+            let exempt =
+                Vec::from_iter(archived.chain(runs_of(session, &excused_disks, &excused_stripes)));
+            let runs = runs_of(session, &disks, &stripes).chain(exempt.iter().copied());
             let kept_from = self.promises.first_unexpirable(session, self.now());
             let seqs = BTreeSet::from_iter(runs.map(|run| run.end).chain([kept_from]));
             for &seq in seqs
                 .range(kept_from..)
                 .take_while(|seq| **seq < self.promises.acked(session))
             {
-                if archived.iter().any(|run| run.contains(&seq)) {
+                if exempt.iter().any(|run| run.contains(&seq)) {
                     continue;
                 }
                 let whole = disks
@@ -511,6 +512,13 @@ impl World {
                 }
             }
         }
+    }
+
+    /// Of each disk that has any of the `wanted` shards, and has not gone.
+    fn holdings(&self, wanted: impl Fn(&ShardId) -> bool) -> Vec<(ServerId, Holdings)> {
+        let of = |id| self.image_of(id, |image| Holdings::of(image, &self.decoder, &wanted));
+        let present = self.machines.keys().filter(|id| !self.gone.contains(id));
+        present.filter_map(|&id| Some((id, of(id)?))).collect()
     }
 
     fn trace_replica(&self, server: ServerId, shard: ShardId) {

@@ -3,13 +3,17 @@
 //! An operator looks every second. What it is told is excused only by a fault that is younger than the evidence,
 //! just as `status --wait` would have waited for, and by damage that the running process has yet to read.
 
-use std::{collections::BTreeMap, mem, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    mem,
+    time::Duration,
+};
 
 use directory::{LogId, Phase, REPLICAS, SPARE_REPLICAS, ServerId};
 use health::{Claim, Condition, Outside, Reason, Removal, Role, Roles, Standing, Verdict};
 use rand::{Rng, seq::IteratorRandom};
 use server::{GroupStatus, Request, Start};
-use wire::SessionId;
+use wire::{SessionId, ShardId};
 
 use crate::{Damage, Fault, SlowNet, World, operator::Purpose};
 
@@ -148,7 +152,7 @@ impl World {
             if verdict.standing(Claim::Redundancy) == Standing::Holds {
                 self.trace(format_args!("status says that any two disks may be lost"));
                 self.check_voters(status);
-                self.check_spare_disks(status.layout.shard_ids().map(LogId::Shard), SPARE_REPLICAS);
+                self.check_spare_disks(status, |_| true, SPARE_REPLICAS);
             } else {
                 self.check_safe_to_wipe(status);
             }
@@ -196,13 +200,20 @@ impl World {
         if health::objections(status, &[id].into(), Removal::Wipe, 1).is_empty() {
             self.trace(format_args!("it is said to be safe to wipe server {id}"));
             self.gone.insert(id);
-            self.check_spare_disks(status.layout.logs_held_by(id), 1);
+            let held = Vec::from_iter(status.layout.logs_held_by(id));
+            self.check_spare_disks(status, |it| held.contains(&LogId::Shard(*it)), 1);
             self.gone.remove(&id);
         }
     }
 
-    /// Goes by what the disks really hold, however many have been lost already.
-    fn check_spare_disks(&mut self, logs: impl Iterator<Item = LogId>, spare: usize) {
+    /// Goes by what the disks really hold, however many have been lost already. Nothing is claimed of the other
+    /// shards, though they may have other reports of the same sessions.
+    fn check_spare_disks(
+        &mut self,
+        status: &GroupStatus,
+        is_claimed: impl Fn(&ShardId) -> bool,
+        spare: usize,
+    ) {
         let may_hide_damage = |(id, life): &(&ServerId, &u32)| {
             self.machines[id].is_damaged
                 && self.machines[id].life == **life
@@ -215,10 +226,9 @@ impl World {
             .filter(may_hide_damage)
             .count();
         let lost = mem::replace(&mut self.disks_lost, SPARE_REPLICAS - spare + excused);
-        for log in logs {
-            if let LogId::Shard(shard) = log {
-                self.check_copies(shard);
-            }
+        let (claimed, others): (BTreeSet<_>, _) = status.layout.shard_ids().partition(is_claimed);
+        for shard in claimed {
+            self.check_copies_except_in(shard, &others);
         }
         self.disks_lost = lost;
     }
