@@ -6,7 +6,7 @@ use std::{
     time::Duration,
 };
 
-use directory::ServerId;
+use directory::{ServerId, SiteId};
 use rand::{Rng, seq::IteratorRandom};
 use server::ReturnPath;
 use vehicle::{MemoryOutbox, Sent, Vehicle};
@@ -25,6 +25,8 @@ pub(crate) struct Van {
     pub due: u64,
     /// `None` until its next datagram picks one.
     pub route: Option<ServerId>,
+    /// `None` if its routes may lead to any.
+    pub site: Option<SiteId>,
     pub offline_until: Duration,
     pub welcomed_at: Moment,
     pub wakes_at: Option<Duration>,
@@ -37,6 +39,7 @@ impl Van {
             period,
             due: 0,
             route: None,
+            site: None,
             offline_until: Duration::ZERO,
             welcomed_at: Default::default(),
             wakes_at: None,
@@ -206,19 +209,26 @@ impl World {
 
     /// Routes lead to servers that were healthy a moment ago or, if none was, to any that is up.
     fn route(&mut self, index: usize) -> Option<ServerId> {
+        let site = self.fleet[index].site;
         let (route, now) = (&mut self.fleet[index].route, self.event_queue.now);
         let is_announced = |id: &ServerId| {
             self.machines[id]
                 .healthy_at
                 .is_some_and(|at| now < at + self.shape.converge)
         };
-        if !route.as_ref().is_some_and(is_announced) || self.rng.random_bool(self.shape.route_churn)
+        let is_near = |id: &ServerId| site.is_none_or(|it| it == self.machines[id].site);
+        if !route
+            .as_ref()
+            .is_some_and(|id| is_announced(id) && is_near(id))
+            || self.rng.random_bool(self.shape.route_churn)
         {
             let servers = || self.machines.keys().copied();
             let up = servers().filter(|id| self.machines[id].running().is_some());
-            *route = servers()
+            let near = servers().filter(|id| site == Some(self.machines[id].site));
+            *route = near
                 .filter(is_announced)
                 .choose(&mut self.rng)
+                .or_else(|| servers().filter(is_announced).choose(&mut self.rng))
                 .or_else(|| up.choose(&mut self.rng));
         }
         *route

@@ -234,7 +234,8 @@ impl<'a> Planner<'a> {
             })
             .min()?;
         let leads = self.sites[&home].load.least / self.takers_in(home).max(1);
-        (load.has_left_home || 4 * leads > 5 * would_lead.max(self.fair_share)).then_some(site)
+        let is_crowded = leads > self.fair_share && 4 * leads > 5 * would_lead;
+        (load.has_left_home || is_crowded).then_some(site)
     }
 
     fn takers_in(&self, site: SiteId) -> u64 {

@@ -1,5 +1,7 @@
 //! Founding, planning and operators' changes, on groups of many shapes.
 
+mod loads;
+
 use std::collections::{BTreeMap, BTreeSet};
 
 use wrenfield_directory::{

@@ -1,0 +1,371 @@
+//! Splits and moves under load. A [`Group`] plays the shards: it gives the planner samples, and does what it is told.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
+
+use wire::{Prefix, ShardId};
+use wrenfield_directory::{
+    Autosplit, DiskSpace, DiskUsage, LEADER_WEIGHT, Layout, LoadHistory, LoadSample, LogId,
+    LogPosition, Observed, ServerId, SiteId,
+};
+
+use crate::{
+    GIB, add, all_present, assert_any_majority_is_three_servers_in_two_sites, everyone, found,
+    settle, shards_aimed_at,
+};
+
+const MINUTE: u32 = 60;
+
+struct Group {
+    layout: Layout,
+    autosplit: Autosplit,
+    history: LoadHistory,
+    now: Duration,
+    /// Reports a second, spread evenly over each prefix's sessions.
+    rates: BTreeMap<Prefix, f64>,
+    /// From one more vehicle in prefix 0, whose id ends in zeros.
+    hot_vehicle: f64,
+    /// Where a prefix's vehicles are, if not at its root's home.
+    sites: BTreeMap<Prefix, Vec<SiteId>>,
+    down: BTreeSet<ServerId>,
+    disks: BTreeMap<ServerId, DiskUsage>,
+    drops_splits: bool,
+    splits: usize,
+    moves: usize,
+}
+
+impl Group {
+    /// Each site's reports are shared among its roots.
+    fn new(shape: &[u16], site_rates: &[f64]) -> Self {
+        let layout = found(shape).unwrap();
+        let rate = |root: ShardId| {
+            let site = usize::from(layout.shards[&root].placement.home.0) - 1;
+            (root.prefix(), site_rates[site] / f64::from(shape[site]))
+        };
+        Self {
+            rates: layout.roots().map(rate).collect(),
+            layout,
+            autosplit: Autosplit {
+                enabled: true,
+                ..Autosplit::default()
+            },
+            history: LoadHistory::default(),
+            now: Duration::ZERO,
+            hot_vehicle: 0.0,
+            sites: BTreeMap::new(),
+            down: BTreeSet::new(),
+            disks: BTreeMap::new(),
+            drops_splits: false,
+            splits: 0,
+            moves: 0,
+        }
+    }
+
+    fn grow(&mut self, shape: &[usize]) {
+        for (site, &servers) in (1..).zip(shape) {
+            let here = self.layout.servers().filter(|(_, it)| it.site.0 == site);
+            (here.count()..servers).for_each(|_| _ = add(&mut self.layout, site));
+        }
+    }
+
+    fn halves(&self, id: ShardId) -> [f64; 2] {
+        let bucket = self.layout.shards[&id].bucket;
+        let half = self.rates[&bucket.prefix] / f64::from(2 << bucket.depth);
+        let has_it = bucket.prefix == Prefix(0) && bucket.low_bits == 0;
+        [half + if has_it { self.hot_vehicle } else { 0.0 }, half]
+    }
+
+    fn sample(&self, id: ShardId) -> LoadSample {
+        // Each shard's rate wanders by a tenth, in a time of its own.
+        let noise = 1.0 + 0.05 * (self.now.as_secs_f64() / 40.0 + id.0 as f64).sin();
+        let home_of = |id| self.layout.shards[&id].placement.home;
+        let sites = self.sites.get(&id.prefix()).cloned();
+        let sites = sites.unwrap_or_else(|| vec![home_of(id.prefix().root())]);
+        LoadSample {
+            reports_per_min: self.halves(id).map(|it| (60.0 * it * noise) as u32),
+            has_left_home: !sites.contains(&home_of(id)),
+            sites,
+        }
+    }
+
+    /// Returns how many splits were begun, and how many moves.
+    fn run(&mut self, seconds: u32) -> (usize, usize) {
+        let (until, before) = (
+            self.now + Duration::from_secs(seconds.into()),
+            (self.splits, self.moves),
+        );
+        while self.now < until {
+            self.now += self.autosplit.sample_interval();
+            for id in Vec::from_iter(self.layout.open_shards()) {
+                let target = self.layout.shards[&id].placement.target;
+                if target.iter().filter(|id| self.down.contains(id)).count() < 3 {
+                    self.history.hear(id, &self.sample(id), self.now);
+                }
+            }
+            self.history.tick(&self.layout, self.autosplit, self.now);
+            self.layout.plan(&Observed {
+                present: &everyone(&self.layout) - &self.down,
+                loads: self.history.loads(self.autosplit, self.now),
+                autosplit: self.autosplit,
+                disks: self.disks.clone(),
+                ..Observed::default()
+            });
+            self.history.tick(&self.layout, self.autosplit, self.now);
+            self.carry_out();
+        }
+        assert_any_majority_is_three_servers_in_two_sites(&self.layout);
+        (self.splits - before.0, self.moves - before.1)
+    }
+
+    fn carry_out(&mut self) {
+        for (parent, children) in Vec::from_iter(self.layout.pending_children()) {
+            self.splits += 1;
+            if self.drops_splits {
+                self.layout.drop_children(parent);
+                continue;
+            }
+            children
+                .iter()
+                .for_each(|&it| self.layout.make_ready(it, 1));
+            children.iter().for_each(|&it| self.layout.note_open(it));
+        }
+        let placements = self.layout.shards.values_mut().map(|it| &mut it.placement);
+        for placement in placements.chain([&mut self.layout.control]) {
+            self.moves += usize::from(placement.is_moving());
+            placement.settle(placement.revision, LogPosition::default());
+        }
+    }
+
+    fn busiest_over_mean(&self) -> f64 {
+        let mut work = BTreeMap::<_, f64>::new();
+        for id in self.layout.open_shards() {
+            let rate: f64 = self.halves(id).iter().sum();
+            let [leader, followers @ ..] = self.layout.shards[&id].placement.target;
+            *work.entry(leader).or_default() += rate * LEADER_WEIGHT as f64;
+            for follower in followers {
+                *work.entry(follower).or_default() += rate;
+            }
+        }
+        let mean = work.values().sum::<f64>() / everyone(&self.layout).len() as f64;
+        work.into_values().fold(0.0, f64::max) / mean
+    }
+
+    fn homes_under(&self, prefix: Prefix) -> BTreeSet<u16> {
+        let open = self.layout.open_shards().filter(|id| id.prefix() == prefix);
+        open.map(|id| self.layout.shards[&id].placement.home.0)
+            .collect()
+    }
+}
+
+/// The load of `workloads/fleet.toml`.
+fn usual() -> Group {
+    Group::new(&[3; 5], &[160e3, 100e3, 68e3, 44e3, 28e3])
+}
+
+#[test]
+fn a_group_that_was_founded_at_its_size_is_left_alone_however_uneven_its_sites() {
+    assert_eq!(usual().run(60 * MINUTE), (0, 0));
+    let mut one_hot_site = Group::new(&[1; 5], &[400e3, 0.0, 0.0, 0.0, 0.0]);
+    assert_eq!(one_hot_site.run(60 * MINUTE), (0, 0));
+}
+
+#[test]
+fn five_servers_grow_to_twenty_and_then_rest_even_under_a_new_control_leader() {
+    let mut group = Group::new(&[1; 5], &[60e3, 22e3, 22e3, 22e3, 22e3]);
+    group.run(2 * MINUTE);
+    group.grow(&[8, 3, 3, 3, 3]);
+    let (splits, moves) = group.run(2 * MINUTE);
+    let ratio = group.busiest_over_mean();
+    println!("{splits} splits, {moves} moves, {ratio:.2}");
+    assert!(ratio < 1.5 && splits <= 11 && moves <= 20);
+
+    assert_eq!(group.run(60 * MINUTE), (0, 0));
+    group.history = LoadHistory::default();
+    assert_eq!(group.run(10 * MINUTE), (0, 0));
+}
+
+#[test]
+fn five_servers_grow_to_a_thousand_in_the_sites_that_their_vehicles_reach() {
+    let mut group = Group::new(&[1; 5], &[800e3, 400e3, 400e3, 200e3, 200e3]);
+    group.grow(&[40; 25]);
+    let reaches = [
+        &[1, 6, 7, 8, 9, 10, 11, 12][..],
+        &[2, 13, 14, 15, 16],
+        &[3, 17, 18, 19, 20],
+        &[4, 21, 22, 23],
+        &[5, 24, 25],
+    ];
+    for (prefix, sites) in (0..).map(Prefix).zip(reaches) {
+        group
+            .sites
+            .insert(prefix, sites.iter().copied().map(SiteId).collect());
+    }
+    let (splits, moves) = group.run(30 * MINUTE);
+    let ratio = group.busiest_over_mean();
+    println!("{splits} splits, {moves} moves, {ratio:.2}");
+    assert!(ratio < 2.0 && splits < 1500);
+    assert_eq!(group.run(5 * MINUTE), (0, 0));
+}
+
+#[test]
+fn an_idle_group_that_grows_from_six_servers_to_thirty_gives_each_an_open_shard() {
+    for shape in [&[10; 3][..], &[6; 5], &[20, 5, 5]] {
+        let mut group = Group::new(&[2; 3], &[0.0; 3]);
+        group.grow(shape);
+        let (splits, _) = group.run(10 * MINUTE);
+        let open = group.layout.open_shards();
+        let holders = open.flat_map(|id| group.layout.shards[&id].placement.target);
+        assert_eq!(BTreeSet::from_iter(holders).len(), 30, "{shape:?}");
+        assert!(splits <= 10, "{shape:?} took {splits} splits");
+        assert_eq!(group.run(10 * MINUTE), (0, 0));
+    }
+}
+
+#[test]
+fn a_shard_that_stays_hot_splits_but_not_for_a_surge_or_if_the_operator_says_no() {
+    let heat = |group: &mut Group, times: f64| *group.rates.get_mut(&Prefix(0)).unwrap() *= times;
+    let mut group = usual();
+    for _ in 0..5 {
+        group.run(2 * MINUTE);
+        heat(&mut group, 8.0);
+        assert_eq!(group.run(50), (0, 0));
+        heat(&mut group, 1.0 / 8.0);
+    }
+    heat(&mut group, 8.0);
+    group.autosplit.enabled = false;
+    assert_eq!(group.run(10 * MINUTE).0, 0);
+    group.autosplit.enabled = true;
+    assert_eq!(group.run(10 * MINUTE).0, 1);
+}
+
+#[test]
+fn one_hot_vehicle_splits_nothing_and_its_leader_is_relieved_of_other_work() {
+    let mut group = Group::new(&[3; 5], &[9e3; 5]);
+    group.hot_vehicle = 50e3;
+    assert_eq!(group.run(60 * MINUTE).0, 0);
+    assert_eq!(shards_aimed_at(&group.layout, ServerId(1)), 1);
+}
+
+#[test]
+fn servers_that_are_down_split_nothing() {
+    // One server, a whole site, and so many that a third of the shards take no reports.
+    for down in [&[1][..], &[1, 2, 3], &[4, 5, 6, 7, 8, 9], &[2, 3, 5, 8]] {
+        let mut group = usual();
+        group.run(2 * MINUTE);
+        group.down = down.iter().copied().map(ServerId).collect();
+        assert_eq!(group.run(10 * MINUTE), (0, 0), "{down:?}");
+        group.down.clear();
+        assert_eq!(group.run(10 * MINUTE), (0, 0), "{down:?}");
+    }
+}
+
+#[test]
+fn a_split_waits_for_its_replicas_and_for_room_and_backs_off_if_it_is_dropped() {
+    let mut group = Group::new(&[1; 5], &[60e3, 0.0, 0.0, 0.0, 0.0]);
+    group.grow(&[2]);
+    group.down.insert(ServerId(5));
+    assert_eq!(group.run(10 * MINUTE).0, 0);
+
+    group.down.clear();
+    let space = DiskSpace {
+        total_bytes: 100 * GIB,
+        free_bytes: 5 * GIB,
+    };
+    for id in [4, 5].map(ServerId) {
+        group.disks.insert(
+            id,
+            DiskUsage {
+                space,
+                ..DiskUsage::default()
+            },
+        );
+    }
+    assert_eq!(group.run(10 * MINUTE).0, 0);
+
+    (group.disks, group.drops_splits) = (BTreeMap::new(), true);
+    assert_eq!(group.run(60 * MINUTE).0, 6);
+}
+
+#[test]
+fn shards_follow_vehicles_that_have_gone_for_good_and_their_root_stays() {
+    let mut group = Group::new(&[1; 12], &[9e3; 12]);
+    let mut go_to = |site, minutes| {
+        group.sites.insert(Prefix(0), vec![SiteId(site)]);
+        let (splits, _) = group.run(minutes * MINUTE);
+        (splits, group.homes_under(Prefix(0)))
+    };
+    assert_eq!(go_to(12, 8), (0, [1].into()));
+    assert_eq!(go_to(1, 1), (0, [1].into()));
+    assert_eq!(go_to(12, 15), (1, [12].into()));
+    assert_eq!(go_to(6, 15), (0, [6].into()));
+    assert_eq!(group.layout.roots_near(SiteId(1)), [Prefix(0).root()]);
+    for id in group.layout.open_shards().filter(|id| !id.is_root()) {
+        let mut target = group.layout.shards[&id].placement.target.map(|id| id.0);
+        target[1..].sort_unstable();
+        assert_eq!(target, [6, 4, 5, 7, 8]);
+    }
+}
+
+#[test]
+fn a_closed_shard_weighs_nothing_and_is_repaired_onto_the_emptiest_disk() {
+    let mut group = Group::new(&[1; 5], &[60e3, 0.0, 0.0, 0.0, 0.0]);
+    group.grow(&[4]);
+    group.run(10 * MINUTE);
+    let root = |group: &Group| group.layout.shards[&Prefix(0).root()].clone();
+    let leader = root(&group).placement.target[0];
+    assert!(root(&group).children.is_some());
+
+    for roomy in [1, 6, 7, 8]
+        .map(ServerId)
+        .into_iter()
+        .filter(|id| *id != leader)
+    {
+        let (mut layout, mut observed) = (group.layout.clone(), all_present(&group.layout));
+        layout.remove(leader).unwrap();
+        for &id in &observed.present {
+            let space = DiskSpace {
+                total_bytes: 100 * GIB,
+                free_bytes: if id == roomy { 90 * GIB } else { 50 * GIB },
+            };
+            observed.disks.insert(
+                id,
+                DiskUsage {
+                    space,
+                    ..DiskUsage::default()
+                },
+            );
+        }
+        layout.plan(&observed);
+        assert_eq!(layout.shards[&Prefix(0).root()].placement.target[0], roomy);
+    }
+}
+
+#[test]
+fn a_server_that_returns_while_it_is_being_replaced_is_never_deleted_and_copied_to_again() {
+    for shape in [&[1; 7][..], &[2; 5], &[3; 5], &[2; 3], &[3, 2, 1, 1]] {
+        for back in everyone(&found(shape).unwrap()) {
+            let mut layout = found(shape).unwrap();
+            settle(&mut layout, &BTreeSet::new());
+            let held = |it: &Layout| BTreeSet::<LogId>::from_iter(it.logs_held_by(back));
+            let before = held(&layout);
+            layout.plan(&Observed {
+                present: &everyone(&layout) - &[back].into(),
+                away: [back].into(),
+                ..Observed::default()
+            });
+
+            // It plans each second, and the copies take far longer.
+            (0..3).for_each(|_| layout.plan(&all_present(&layout)));
+            let kept = layout
+                .placements()
+                .filter(|(_, it)| it.target.contains(&back));
+            let kept = BTreeSet::from_iter(kept.map(|(log, _)| log));
+            settle(&mut layout, &BTreeSet::new());
+
+            let copied_back = &(&held(&layout) & &before) - &kept;
+            assert_eq!(copied_back, [].into(), "server {back} of {shape:?}");
+        }
+    }
+}

@@ -1,0 +1,23 @@
+//! Five servers grow to a thousand, under load and faults:
+//!
+//! ```text
+//! cargo run --profile simulation -p wrenfield-simulation --example growth [SERVERS_A_SITE] [SEED]
+//! ```
+//!
+//! There are five sites. Every promise is checked throughout, and the load must end within 2 of even.
+
+use std::env;
+
+use wrenfield_simulation::{Trace, grow};
+
+fn main() {
+    let argument = |nth| Some(env::args().nth(nth)?.parse().expect("a number"));
+    let (servers_a_site, seed): (u64, u64) = (argument(1).unwrap_or(200), argument(2).unwrap_or(1));
+    let trace = Trace {
+        on: true,
+        vehicle: None,
+    };
+    let grown = grow(seed, servers_a_site as usize, 8, trace);
+    println!("{grown:?}");
+    assert!(grown.busiest_over_mean <= 2.0 && grown.idle_servers == 0);
+}

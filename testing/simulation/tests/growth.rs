@@ -1,0 +1,108 @@
+//! Shards split and move by themselves as the load asks, and no further. The planner's own tests have more shapes.
+
+use std::time::Duration;
+
+use directory::{LogId, ServerId, SiteId};
+use wrenfield_simulation::{Fault, OnDisk, Shape, Trace, World, grow};
+
+const SECOND: Duration = Duration::from_secs(1);
+const TIMEOUT: Duration = Duration::from_secs(60);
+const WINDOW: Duration = Duration::from_secs(6);
+
+#[test]
+fn five_servers_grow_to_thirty_under_faults_and_come_to_rest_within_two_of_even() {
+    let grown = grow(1, 6, 3, Trace::default());
+    assert!(grown.busiest_over_mean <= 2.0, "{grown:?}");
+    assert_eq!(grown.idle_servers, 0, "{grown:?}");
+    assert!(grown.open_shards <= 40 && grown.moves <= 90, "{grown:?}");
+}
+
+fn following_load(servers_a_site: u16, periods_ms: &'static [u64]) -> World {
+    let shape = Shape {
+        periods_ms,
+        ..Shape::calm(5, servers_a_site, 100)
+    };
+    let mut world = World::new(1, shape);
+    world.is_reading = false;
+    world.follow_load_within(WINDOW);
+    world.run_until_whole(TIMEOUT);
+    world
+}
+
+/// The vehicles of the shard that has most.
+fn largest_shard(world: &World) -> Vec<usize> {
+    let beside = |first| (0..100).filter(move |&it| world.shard_of(it) == world.shard_of(first));
+    let first = (0..100).max_by_key(|&it| beside(it).count()).unwrap();
+    beside(first).collect()
+}
+
+#[test]
+fn a_shard_splits_for_steady_reports_but_not_for_one_vehicles_or_for_backlogs() {
+    let mut world = following_load(3, &[1000]);
+    let (vehicles, shards) = (largest_shard(&world), world.changes_of_place().0);
+    let mut splits_for = |vehicles: &[usize], reports, every| {
+        let until = world.now() + 3 * WINDOW;
+        while world.now() < until {
+            vehicles
+                .iter()
+                .for_each(|&it| world.push_reports(it, reports));
+            world.run_for(every);
+        }
+        world.changes_of_place().0 > shards
+    };
+    assert!(!splits_for(&vehicles[..1], 1, SECOND / 50));
+    assert!(!splits_for(&vehicles, 60, SECOND / 2));
+    assert!(splits_for(&vehicles, 1, SECOND / 5));
+}
+
+#[test]
+fn a_shard_is_led_from_where_its_vehicles_have_long_been() {
+    let mut world = following_load(1, &[1000]);
+    world.keep_vehicles_at_home();
+    let vehicles = largest_shard(&world);
+    let away = world.initial_voters_of(vehicles[0])[4];
+    let site = world.directory().layout.members[&away].site;
+    vehicles.iter().for_each(|&it| world.drive_to(it, site));
+    world.is_reporting = true;
+
+    world.run_for(8 * WINDOW);
+    assert_eq!(world.changes_of_place(), (5, 0));
+    world.run_for(4 * WINDOW);
+    for vehicle in vehicles {
+        let log = LogId::Shard(world.shard_of(vehicle));
+        let status = world.status().logs.into_iter().find(|it| it.0 == log);
+        assert_eq!(status.unwrap().1.unwrap().replica.leader, Some(away));
+    }
+}
+
+#[test]
+fn a_server_that_returns_while_it_is_being_replaced_keeps_its_replicas() {
+    let shape = Shape {
+        replace_after: 6 * SECOND,
+        flush_bytes: 16 << 10,
+        periods_ms: &[100],
+        ..Shape::calm(5, 1, 20)
+    };
+    let (mut world, back) = (World::new(1, shape), ServerId(3));
+    world.is_reporting = true;
+    world.inflict(Fault::Add(SiteId(9)));
+    world.run_for(10 * SECOND);
+    world.run_until_whole(TIMEOUT);
+    let held = |world: &World| world.directory().layout.logs_held_by(back).count();
+    let before = held(&world);
+
+    // The copies to the far server are slow, as they are when there is real history.
+    world.inflict(Fault::SlowDisk(ServerId(6), SECOND));
+    world.inflict(Fault::Kill(back));
+    world.run_until(TIMEOUT, |world| {
+        (world.changes_of_place().1 == 0).then(|| "it has not been replaced".into())
+    });
+    world.inflict(Fault::Restart(back, OnDisk::Kept));
+    world.inflict_after(5 * SECOND, Fault::SlowDisk(ServerId(6), Duration::ZERO));
+    for _ in 0..200 {
+        world.run_for(SECOND / 10);
+        assert_eq!(held(&world), before);
+    }
+    world.run_until_whole(TIMEOUT);
+    world.audit();
+}
