@@ -19,7 +19,7 @@ pub struct Autosplit {
 impl Default for Autosplit {
     fn default() -> Self {
         Self {
-            enabled: false,
+            enabled: true,
             min_reports_per_s: NonZeroU32::new(1000).expect("it is not zero"),
             window_s: NonZeroU32::new(60).expect("it is not zero"),
         }
