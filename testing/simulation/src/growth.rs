@@ -58,6 +58,17 @@ pub fn grow(seed: u64, servers_a_site: usize, steps: usize, trace: Trace) -> Gro
         }
         world.trace_growth();
     }
+    // Most splits come after the last server has, so the faults go on.
+    while world.directory().layout.open_shards().count() < servers / 2 {
+        assert!(
+            world.now() < began + 3 * TIMEOUT,
+            "too few shards have split"
+        );
+        world.inflict_a_passing_fault();
+        faults += 1;
+        world.run_for(FAULT_EVERY);
+        world.trace_growth();
+    }
     let (mut last, mut since) = (world.changes_of_place(), world.now());
     world.run_until(2 * TIMEOUT, |world| {
         if std::mem::replace(&mut last, world.changes_of_place()) != last {

@@ -74,12 +74,14 @@ impl From<&Placement> for Place {
     }
 }
 
-/// What a server, or the servers of a site, will have once all that has been planned is done.
+/// What a server or a site will have, once all that has been planned is done.
 #[derive(Clone, Copy, Default)]
 struct Tally {
-    /// For a server, what its replicas weigh. For a site, the reports of the shards whose home it is.
+    /// What its open replicas weigh.
     load: Rate,
     open_replicas: usize,
+    /// The reports of the shards that a server leads, or whose home a site is.
+    led: Rate,
 }
 
 struct Planner<'a> {
@@ -167,25 +169,37 @@ impl<'a> Planner<'a> {
     }
 
     fn add(&mut self, place: Place, rate: Rate) {
-        self.tally(place, rate, |tally, load, replicas| {
-            tally.load += load;
-            tally.open_replicas += replicas;
+        self.tally(place, rate, |tally, part| {
+            tally.load += part.load;
+            tally.open_replicas += part.open_replicas;
+            tally.led += part.led;
         });
     }
 
     fn subtract(&mut self, place: Place, rate: Rate) {
-        self.tally(place, rate, |tally, load, replicas| {
-            tally.load -= load;
-            tally.open_replicas -= replicas;
+        self.tally(place, rate, |tally, part| {
+            tally.load -= part.load;
+            tally.open_replicas -= part.open_replicas;
+            tally.led -= part.led;
         });
     }
 
-    fn tally(&mut self, place: Place, rate: Rate, change: impl Fn(&mut Tally, Rate, usize)) {
-        change(self.sites.entry(place.home).or_default(), rate, 0);
+    /// Gives `change` each tally in which a shard has a part, and that part.
+    fn tally(&mut self, place: Place, rate: Rate, change: impl Fn(&mut Tally, Tally)) {
+        let lead = Tally {
+            led: rate,
+            ..Tally::default()
+        };
+        change(self.sites.entry(place.home).or_default(), lead);
+        change(self.servers.entry(place.target[0]).or_default(), lead);
         for (slot, id) in place.target.into_iter().enumerate() {
-            let (weight, site) = (self.weight(rate, slot), self.site(id));
-            change(self.servers.entry(id).or_default(), weight, 1);
-            change(self.sites.entry(site).or_default(), Rate::default(), 1);
+            let replica = Tally {
+                load: self.weight(rate, slot),
+                open_replicas: 1,
+                ..Tally::default()
+            };
+            change(self.servers.entry(id).or_default(), replica);
+            change(self.sites.entry(self.site(id)).or_default(), replica);
         }
     }
 
@@ -229,11 +243,11 @@ impl<'a> Planner<'a> {
         let (would_lead, site) = sites
             .filter(|site| *site != home && self.nearest[&home].contains(site))
             .map(|site| {
-                let led = self.sites[&site].load.most + rate.most;
+                let led = self.sites[&site].led.most + rate.most;
                 (led / self.takers_in(site), site)
             })
             .min()?;
-        let leads = self.sites[&home].load.least / self.takers_in(home).max(1);
+        let leads = self.sites[&home].led.least / self.takers_in(home).max(1);
         let is_crowded = leads > self.fair_share && 4 * leads > 5 * would_lead;
         (load.has_left_home || is_crowded).then_some(site)
     }

@@ -7,7 +7,7 @@ use std::cmp::Reverse;
 
 use wire::ShardId;
 
-use super::{Observed, Place, Planner, ShardLoad};
+use super::{LEADER_WEIGHT, Observed, Place, Planner, ShardLoad};
 use crate::{Layout, LayoutError, LogId, Phase, PrefixClaims, REPLICAS, ServerId, SiteId};
 
 /// A shard is hot at 7/4 of its share. That is under 2, so that a site's second server is enough to split its one shard,
@@ -116,7 +116,7 @@ impl Planner<'_> {
         let others = others.filter(|site| *site != home && self.nearest[&home].contains(site));
         let (led, servers) = others.chain([home]).fold((0, 0), |(led, servers), site| {
             (
-                led + self.sites[&site].load.most,
+                led + self.sites[&site].led.most,
                 servers + self.takers_in(site),
             )
         });
@@ -154,9 +154,11 @@ impl Planner<'_> {
     fn place_new(&self, home: SiteId) -> Option<Place> {
         let has_room = |id| self.space(id).is_none_or(|space| !space.is_crowded());
         let mut chosen = Vec::with_capacity(REPLICAS);
-        for _ in 0..REPLICAS {
-            let load = |id| self.servers[&id].load.most;
-            chosen.push(self.best_beside(home, &chosen, has_room, load)?);
+        for slot in 0..REPLICAS {
+            // Leaders are too heavy to even out once they have piled up, so a new one counts the others twice.
+            let rivals = if slot == 0 { LEADER_WEIGHT } else { 0 };
+            let cost = |id| self.servers[&id].load.most + rivals * self.servers[&id].led.most;
+            chosen.push(self.best_beside(home, &chosen, has_room, cost)?);
         }
         Some(self.nearest_first(home, chosen.try_into().ok()?))
     }
