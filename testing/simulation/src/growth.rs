@@ -51,8 +51,8 @@ pub fn grow(seed: u64, servers_a_site: usize, steps: usize, trace: Trace) -> Gro
         while world.machines.len() < by_now.round() as usize * usize::from(SITES) {
             (1..=SITES).for_each(|site| world.inflict(Fault::Add(SiteId(site))));
         }
-        for _ in 0..2 {
-            world.inflict_a_passing_fault();
+        for nth in 0..2 {
+            world.inflict_passing_faults(nth == 0 && step % 4 == 1);
             faults += 1;
             world.run_for(FAULT_EVERY);
         }
@@ -64,36 +64,47 @@ pub fn grow(seed: u64, servers_a_site: usize, steps: usize, trace: Trace) -> Gro
             world.now() < began + 3 * TIMEOUT,
             "too few shards have split"
         );
-        world.inflict_a_passing_fault();
+        world.inflict_passing_faults(false);
         faults += 1;
         world.run_for(FAULT_EVERY);
         world.trace_growth();
     }
-    let (mut last, mut since) = (world.changes_of_place(), world.now());
-    world.run_until(2 * TIMEOUT, |world| {
-        if std::mem::replace(&mut last, world.changes_of_place()) != last {
-            since = world.now();
-            world.trace_growth();
+    // Among hundreds of shards, one that is nearly hot is now and then found to be so.
+    let is_at_rest = |before: (usize, u32), after: (usize, u32)| {
+        after.0.abs_diff(before.0) / 2 + after.1.abs_diff(before.1) as usize <= servers / 50
+    };
+    loop {
+        assert!(world.now() < began + 3 * TIMEOUT, "the planner never rests");
+        let before = world.changes_of_place();
+        world.run_for(WINDOW + FAULT_EVERY);
+        world.trace_growth();
+        if is_at_rest(before, world.changes_of_place()) {
+            break;
         }
-        (world.now() < since + 3 * WINDOW / 2).then(|| "the planner has not come to rest".into())
-    });
-    world.run_until_whole(TIMEOUT);
-
+    }
+    let (took, before) = (world.now() - began, world.changes_of_place());
     let work = world.work_in(WINDOW);
-    assert_eq!(world.changes_of_place(), last, "the planner did not rest");
-    world.is_reporting = false;
-    world.run_until_acked(TIMEOUT);
-    world.audit();
+    let after = world.changes_of_place();
+    assert!(
+        is_at_rest(before, after),
+        "the planner began again: {before:?}, then {after:?}"
+    );
     let mean = work.values().sum::<u64>() as f64 / servers as f64;
-    Grown {
+    let grown = Grown {
         servers,
         open_shards: world.directory().layout.open_shards().count(),
-        moves: last.1,
+        moves: after.1,
         faults,
         busiest_over_mean: work.values().copied().max().unwrap_or(0) as f64 / mean,
         idle_servers: servers - work.values().filter(|it| **it > 0).count(),
-        took: since - began,
-    }
+        took,
+    };
+    world.trace(format_args!("{grown:?}"));
+    world.run_until_whole(TIMEOUT);
+    world.is_reporting = false;
+    world.run_until_acked(TIMEOUT);
+    world.audit();
+    grown
 }
 
 impl World {
@@ -149,12 +160,12 @@ impl World {
             .collect()
     }
 
-    /// To one server in fifty, and now and then to the control group's leader. It is over before the next.
-    fn inflict_a_passing_fault(&mut self) {
+    /// To one server in fifty. They are over before the next.
+    fn inflict_passing_faults(&mut self, to_control_leader: bool) {
         let servers = self.servers();
         let chosen = servers.choose_multiple(&mut self.rng, servers.len().div_ceil(50));
         let mut victims = Vec::from_iter(chosen.copied());
-        if self.rng.random_ratio(1, 8) {
+        if to_control_leader {
             victims[0] = self.directory().layout.control.target[0];
         }
         let lasts = ms(self.rng.random_range(500..3000));

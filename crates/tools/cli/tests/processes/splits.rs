@@ -1,4 +1,4 @@
-//! `wrenfield split`, on real processes.
+//! Splits by hand and by load, on real processes.
 
 use std::{collections::BTreeMap, fs, os::unix::fs::PermissionsExt};
 
@@ -132,4 +132,31 @@ fn every_way_of_reading_goes_through_splits_and_the_archive_until_reports_expire
     group.stop();
     let inspect = |server| group.run(&format!("inspect wrenfield-group/servers/{server}/data"));
     assert!((1..=6).any(|server| inspect(server).contains(&format!("{session}  shard {shard}"))));
+}
+
+#[test]
+fn a_busy_shard_splits_by_itself_onto_new_servers() {
+    let group = Group::new();
+    assert_mentions(&group.run("autosplit"), &["1,000 reports", "60 s"]);
+    assert_mentions(&group.run("autosplit off"), &["only when you run"]);
+    let mut vans = Vec::from_iter((0..32).map(|nth| group.enroll(&format!("van-{nth}"))));
+    let prefix = vans[0].vehicle.session().prefix();
+    vans.retain(|van| van.vehicle.session().prefix() == prefix);
+    // Two in each half of the shard.
+    let mut wanted = [2, 2];
+    vans.retain(|van| {
+        let wanted = &mut wanted[van.vehicle.session().0 as usize % 2];
+        *wanted -= 1;
+        *wanted >= 0
+    });
+    (0..3).for_each(|_| drop(group.run("add --site 1")));
+
+    group.run("autosplit on --min-reports-per-s 1 --window-s 3");
+    wait_until("the shard to split", || {
+        vans.iter_mut().for_each(|van| van.report(group.router()));
+        let directory = group.api(1).directory();
+        directory.is_ok_and(|it| it.layout.phase(prefix.root()) == Some(Phase::Closed))
+    });
+    vans.iter_mut().for_each(|van| van.report(group.router()));
+    assert!(vans.iter().all(|van| van.hellos_answered == 1));
 }
