@@ -300,7 +300,7 @@ paths:
               properties:
                 enabled: { type: boolean }
                 min_reports_per_s: { type: integer, minimum: 1, description: A shard that takes fewer is not split for its load. }
-                window_s: { type: integer, minimum: 1, description: Nothing splits or moves for a load that has not lasted this long. }
+                window_s: { type: integer, minimum: 1, description: Nothing splits or moves for a load that has not lasted this long. Under 12 counts as 12. }
       responses: *command
 
   /v1/archive:

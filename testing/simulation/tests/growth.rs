@@ -7,7 +7,7 @@ use wrenfield_simulation::{Fault, OnDisk, Shape, Trace, World, grow};
 
 const SECOND: Duration = Duration::from_secs(1);
 const TIMEOUT: Duration = Duration::from_secs(60);
-const WINDOW: Duration = Duration::from_secs(6);
+const WINDOW: Duration = Duration::from_secs(12);
 
 #[test]
 fn five_servers_grow_to_thirty_under_faults_and_come_to_rest_within_two_of_even() {
@@ -41,7 +41,7 @@ fn a_shard_splits_for_steady_reports_but_not_for_one_vehicles_or_for_backlogs() 
     let mut world = following_load(3, &[1000]);
     let (vehicles, shards) = (largest_shard(&world), world.changes_of_place().0);
     let mut splits_for = |vehicles: &[usize], reports, every| {
-        let until = world.now() + 3 * WINDOW;
+        let until = world.now() + 2 * WINDOW;
         while world.now() < until {
             vehicles
                 .iter()

@@ -12,7 +12,7 @@ pub struct Autosplit {
     /// A shard that takes fewer is not split for its load. Every replica is taken to cost this many more than
     /// it does take, for its heartbeats and probes, so small differences move nothing either.
     pub min_reports_per_s: NonZeroU32,
-    /// Nothing splits or moves for a load that has not lasted this long.
+    /// Nothing splits or moves for a load that has not lasted this long, or 12 s if that is more.
     pub window_s: NonZeroU32,
 }
 
@@ -29,8 +29,9 @@ impl Default for Autosplit {
 impl Autosplit {
     pub(crate) const SAMPLES_IN_A_WINDOW: u32 = 12;
 
+    /// Samples come with check-ins, which are a second apart, so a shorter one could not be filled.
     pub fn window(self) -> Duration {
-        Duration::from_secs(self.window_s.get().into())
+        Duration::from_secs(self.window_s.get().max(Self::SAMPLES_IN_A_WINDOW).into())
     }
 
     pub fn sample_interval(self) -> Duration {

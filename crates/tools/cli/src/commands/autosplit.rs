@@ -14,7 +14,7 @@ pub struct Autosplit {
     /// A shard that takes fewer reports a second is not split for its load
     #[arg(long)]
     min_reports_per_s: Option<NonZeroU32>,
-    /// Nothing splits or moves for a load that has not lasted this many seconds
+    /// Nothing splits or moves for a load that has not lasted this many seconds, or 12 if that is more
     #[arg(long)]
     window_s: Option<NonZeroU32>,
     #[command(flatten)]
@@ -44,7 +44,7 @@ impl Autosplit {
             println!(
                 "a shard splits by itself once it has taken far more than its share, and at least {} a second, for {} s",
                 text::count(settings.min_reports_per_s.get(), "report"),
-                settings.window_s,
+                settings.window().as_secs(),
             );
         } else {
             println!("shards split only when you run `wrenfield split`");

@@ -151,7 +151,7 @@ fn a_busy_shard_splits_by_itself_onto_new_servers() {
     });
     (0..3).for_each(|_| drop(group.run("add --site 1")));
 
-    group.run("autosplit on --min-reports-per-s 1 --window-s 3");
+    group.run("autosplit on --min-reports-per-s 1 --window-s 12");
     wait_until("the shard to split", || {
         vans.iter_mut().for_each(|van| van.report(group.router()));
         let directory = group.api(1).directory();
