@@ -27,6 +27,8 @@ struct Group {
     rates: BTreeMap<Prefix, f64>,
     /// From one more vehicle in prefix 0, whose id ends in zeros.
     hot_vehicle: f64,
+    /// Takes as many reports as the whole of `usual`, from both halves alike. Its children take none of them.
+    hot_spot: Option<ShardId>,
     /// Where a prefix's vehicles are, if not at its root's home.
     sites: BTreeMap<Prefix, Vec<SiteId>>,
     down: BTreeSet<ServerId>,
@@ -54,6 +56,7 @@ impl Group {
             history: LoadHistory::default(),
             now: Duration::ZERO,
             hot_vehicle: 0.0,
+            hot_spot: None,
             sites: BTreeMap::new(),
             down: BTreeSet::new(),
             disks: BTreeMap::new(),
@@ -73,6 +76,12 @@ impl Group {
     fn halves(&self, id: ShardId) -> [f64; 2] {
         let bucket = self.layout.shards[&id].bucket;
         let half = self.rates[&bucket.prefix] / f64::from(2 << bucket.depth);
+        let half = half
+            + if self.hot_spot == Some(id) {
+                200e3
+            } else {
+                0.0
+            };
         let has_it = bucket.prefix == Prefix(0) && bucket.low_bits == 0;
         [half + if has_it { self.hot_vehicle } else { 0.0 }, half]
     }
@@ -246,6 +255,40 @@ fn one_hot_vehicle_splits_nothing_and_its_leader_is_relieved_of_other_work() {
     group.hot_vehicle = 50e3;
     assert_eq!(group.run(60 * MINUTE).0, 0);
     assert_eq!(shards_aimed_at(&group.layout, ServerId(1)), 1);
+}
+
+#[test]
+fn a_hot_spot_that_never_stops_moving_cannot_split_shards_for_ever() {
+    // It goes round all the shards, or follows one line of children down.
+    for goes_deeper in [false, true] {
+        let mut group = usual();
+        let mut chase = |times| {
+            let splits = (0..times).map(|_| {
+                let mut open = Vec::from_iter(group.layout.open_shards());
+                open.sort_by_key(|id| group.layout.shards[id].bucket.depth);
+                group.hot_spot = if goes_deeper {
+                    open.last()
+                } else {
+                    open.first()
+                }
+                .copied();
+                group.run(3 * MINUTE).0
+            });
+            splits.sum::<usize>()
+        };
+        let splits = chase(100);
+        assert!((20..=45).contains(&splits), "{splits} splits");
+        assert_eq!(chase(20), 0);
+    }
+}
+
+#[test]
+fn a_whole_fleet_that_reports_twice_as_often_splits_and_moves_nothing() {
+    let mut group = usual();
+    for times in [1.0, 2.0, 0.5] {
+        group.rates.values_mut().for_each(|rate| *rate *= times);
+        assert_eq!(group.run(30 * MINUTE), (0, 0));
+    }
 }
 
 #[test]
