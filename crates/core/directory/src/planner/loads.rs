@@ -8,6 +8,7 @@
 
 use std::{
     collections::{BTreeMap, VecDeque},
+    mem,
     ops::{AddAssign, SubAssign},
     time::Duration,
 };
@@ -50,6 +51,8 @@ pub struct ShardLoad {
     pub rate: Rate,
     /// It has been watched for a whole window, its leader is working, and no split of it has just failed.
     pub may_split: bool,
+    /// The planner has known its rate for a window, and has left it where it is.
+    pub is_at_rest: bool,
     /// Each child would get at least a quarter of its reports. One hot vehicle cannot be divided.
     pub is_divisible: bool,
     /// Like a [`LoadSample`]'s, but only what has held for a long time.
@@ -69,6 +72,8 @@ struct Watched {
     heard_at: Option<Duration>,
     rates: VecDeque<u64>,
     own_samples: u32,
+    revision: u32,
+    rests_from: Duration,
     sites_since: BTreeMap<SiteId, Duration>,
     left_home_since: Option<Duration>,
     is_splitting: bool,
@@ -84,7 +89,7 @@ impl LoadHistory {
 
     /// Call it about once a second, and before planning. Returns whether it took new samples.
     pub fn tick(&mut self, layout: &Layout, settings: Autosplit, now: Duration) -> bool {
-        self.follow_splits(layout, settings, now);
+        self.follow_layout(layout, settings, now);
         let is_due = now >= self.next_sample;
         if is_due {
             self.next_sample = now + settings.sample_interval();
@@ -94,11 +99,19 @@ impl LoadHistory {
         is_due
     }
 
-    fn follow_splits(&mut self, layout: &Layout, settings: Autosplit, now: Duration) {
+    fn follow_layout(&mut self, layout: &Layout, settings: Autosplit, now: Duration) {
         for (&id, shard) in &layout.shards {
             let Some(watched) = self.shards.get_mut(&id) else {
                 continue;
             };
+            let revision = shard.placement.revision;
+            if mem::replace(&mut watched.revision, revision) != revision
+                || shard.placement.is_moving()
+                || shard.phase < Phase::Open
+                || !watched.has_a_whole_window()
+            {
+                watched.rests_from = now + settings.window();
+            }
             if watched.is_splitting && shard.children.is_none() {
                 let windows = 1 << watched.splits_dropped.min(MAX_DOUBLINGS);
                 watched.split_again_at = now + settings.window() * windows;
@@ -181,6 +194,7 @@ impl Watched {
                 && self.own_samples >= OWN_SAMPLES_TO_SPLIT
                 && self.is_current(now)
                 && now >= self.split_again_at,
+            is_at_rest: self.has_a_whole_window() && now >= self.rests_from,
             is_divisible: halves.iter().all(|half| 4 * half >= self.latest_rate()),
             sites: sites.map(|(&site, _)| site).collect(),
             has_left_home: self.left_home_since.is_some_and(has_lasted),

@@ -100,6 +100,8 @@ struct Planner<'a> {
     sites: BTreeMap<SiteId, Tally>,
     /// Servers involved in a move. Repair is urgent, but a mere improvement waits for them.
     busy: BTreeSet<ServerId>,
+    /// Servers with an open replica that is not [at rest](ShardLoad::is_at_rest).
+    unsettled: BTreeSet<ServerId>,
     /// What a replica of each log takes: the most that any server holds of it.
     log_bytes: BTreeMap<LogId, u64>,
     /// What each server has yet to copy, for the moves that are under way.
@@ -139,15 +141,16 @@ impl<'a> Planner<'a> {
             servers: BTreeMap::from_iter(layout.members.keys().map(|&id| (id, Tally::default()))),
             sites: BTreeMap::from_iter(layout.sites.keys().map(|&id| (id, Tally::default()))),
             busy: BTreeSet::new(),
+            unsettled: BTreeSet::new(),
             log_bytes,
             incoming_bytes: BTreeMap::new(),
         };
         for (&id, shard) in layout.shards.iter().filter(|(_, it)| it.children.is_none()) {
-            let rate = observed
-                .loads
-                .get(&id)
-                .map(|it| it.rate)
-                .unwrap_or_default();
+            let load = observed.loads.get(&id);
+            if !load.is_some_and(|it| it.is_at_rest) {
+                planner.unsettled.extend(shard.placement.target);
+            }
+            let rate = load.map(|it| it.rate).unwrap_or_default();
             planner.rates.insert(LogId::Shard(id), rate);
             planner.add((&shard.placement).into(), rate);
         }

@@ -112,6 +112,9 @@ impl Planner<'_> {
     ///
     /// The gap must be half as much again as the replica weighs, so a move can never make its own reverse look good.
     /// It must also be a sixth of the busier server's load, or light replicas would chase every drift of heavy ones.
+    ///
+    /// Balancing stops with gaps just under that, and noise would carry them over one by one, each for a copy of a
+    /// replica's history. So between two servers that have come to rest, the gap must be a third wider.
     fn is_better(&self, log: LogId, place: Place, slot: usize, to: ServerId) -> bool {
         let from = place.target[slot];
         if self.site(from) != self.site(to) {
@@ -120,6 +123,8 @@ impl Planner<'_> {
         self.rates.get(&log).is_some_and(|&rate| {
             let busier = self.servers[&from].load.least;
             let gap = busier.saturating_sub(self.servers[&to].load.most);
+            let is_unsettled = self.unsettled.contains(&from) || self.unsettled.contains(&to);
+            let gap = if is_unsettled { gap } else { 3 * gap / 4 };
             2 * gap >= 3 * self.weight(rate, slot).least && 6 * gap >= busier
         })
     }
