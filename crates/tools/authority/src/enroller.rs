@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use aws_lc_rs::agreement::{PrivateKey, UnparsedPublicKey, X25519, agree};
-use directory::{Layout, SiteId};
+use directory::{Bucket, Layout, SiteId};
 use serde::{Deserialize, Serialize};
 use wire::{
     Credentials, CredentialsVersion, Prefix, PublicKey, RootKey, Secret, SessionId,
@@ -74,10 +74,9 @@ impl Enroller {
             .get(&home)
             .unwrap_or_else(|| panic!("the group has no site {home}"));
         let within_shard = SessionId::of_name(Prefix(0), name).0;
-        SessionId::new(
-            near[(within_shard % near.len() as u64) as usize],
-            within_shard,
-        )
+        // Not by the low bits, which divide a shard when it splits. Among two roots, all of one's would be odd.
+        let nth = (within_shard >> Bucket::MAX_DEPTH) % near.len() as u64;
+        SessionId::new(near[nth as usize], within_shard)
     }
 
     /// Credentials for a simulated vehicle. They are the same each time, wherever the root key is, so

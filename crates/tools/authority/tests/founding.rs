@@ -5,7 +5,7 @@ use std::{
 };
 
 use config::server::Listen;
-use directory::{LayoutError, ServerId, Site, SiteId};
+use directory::{Bucket, LayoutError, Piece, ServerId, Site, SiteId};
 use rustls::{ClientConnection, Connection, ServerConnection};
 use tempfile::TempDir;
 use wire::{Credentials, PublicKey, Secret};
@@ -219,6 +219,18 @@ fn vehicles_are_spread_over_the_shards_at_their_home() {
             .iter()
             .all(|shard| layout.shards[shard].placement.home == SiteId(2))
     );
+}
+
+#[test]
+fn a_roots_vehicles_fill_both_halves_of_it_and_all_parts_of_its_history() {
+    let (_dir, authority) = found();
+    let enroller = authority.enroller();
+    let sessions = (0..200).map(|n| enroller.session(&format!("van-{n}"), SiteId(2)));
+    let places = sessions.map(|it| {
+        let half = Bucket::whole(it.prefix()).half_of(it);
+        (it.prefix(), half, Piece::of(it))
+    });
+    assert_eq!(BTreeSet::from_iter(places).len(), 2 * 2 * 3);
 }
 
 #[test]
