@@ -10,6 +10,10 @@ use std::env;
 
 use wrenfield_simulation::{Trace, grow};
 
+/// Much of the run is a thousand servers copying each new directory.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 fn main() {
     let argument = |nth| Some(env::args().nth(nth)?.parse().expect("a number"));
     let (servers_a_site, seed): (u64, u64) = (argument(1).unwrap_or(200), argument(2).unwrap_or(1));

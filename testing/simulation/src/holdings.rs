@@ -10,13 +10,18 @@ use std::{
 };
 
 use bytes::Bytes;
-use directory::{Description, DiskUsage, LogId, Piece, PieceId, Pieces, SegmentId, ServerId};
+use directory::{
+    Bucket, Description, DiskUsage, LogId, Piece, PieceId, Pieces, SegmentId, ServerId,
+};
 use segments::{CheckedPiece, FIRST_KEY, Part};
 use server::{Checkpoint, LogStatus};
 use wire::{SessionId, ShardId};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::{World, disk::Image, promises::report, written::reports_in};
+
+/// More servers than any storm has.
+const LARGE_GROUP: usize = 100;
 
 /// An intact piece of history.
 #[derive(Default)]
@@ -433,27 +438,25 @@ impl World {
         let Some(spare) = 2usize.checked_sub(self.disks_lost) else {
             return;
         };
-        let prefix = shard.prefix();
-        let disks = self.holdings(|it| it.prefix() == prefix);
+        // Buckets come from a directory, which may be forged or lost. So only a group that is too large to have a
+        // whole prefix checked at every deletion goes by them.
+        let (prefix, listed) = (shard.prefix(), &self.directory().layout.shards);
+        let bucket_of = |id| match listed.get(&id) {
+            Some(shard) if self.machines.len() > LARGE_GROUP => shard.bucket,
+            _ => Bucket::whole(id.prefix()),
+        };
+        let bucket = bucket_of(shard);
+        let is_related = |id: ShardId| {
+            let other = bucket_of(id);
+            let shared_bits = (1 << bucket.depth.min(other.depth)) - 1;
+            id.prefix() == prefix && (bucket.low_bits ^ other.low_bits) & shared_bits == 0
+        };
+        let disks = self.holdings(|it| is_related(*it));
         let excused_disks = match excused.is_empty() {
             true => Vec::new(),
             false => self.holdings(|it| it.prefix() == prefix && excused.contains(it)),
         };
         let excused_stripes = self.stripes(&excused_disks);
-        let mut losses = vec![BTreeSet::new()];
-        for (one, _) in disks.iter().filter(|_| spare > 0) {
-            losses.extend(
-                disks
-                    .iter()
-                    .filter(|(other, _)| other == one || spare > 1 && other < one)
-                    .map(|(other, _)| [*one, *other].into()),
-            );
-            let site = disks
-                .iter()
-                .map(|(id, _)| *id)
-                .filter(|id| self.machines[id].site == self.machines[one].site);
-            losses.extend((spare > 1).then(|| site.collect()));
-        }
         let stripes = self.stripes(&disks);
         let objects = self
             .archived()
@@ -467,7 +470,7 @@ impl World {
             .fleet
             .iter()
             .map(|van| van.vehicle.session())
-            .filter(|it| it.prefix() == prefix)
+            .filter(|it| bucket.contains(*it))
         {
             // A report can have fewer copies than the one before it only where some run ends.
             let archived = objects.iter().filter_map(|part| part.seqs.get(&session));
@@ -501,6 +504,8 @@ impl World {
                     };
                     whole.is_subset(lost) && !coded.iter().any(|holders| left(holders).suffice())
                 };
+                let holders = coded.iter().copied().flatten().map(|(id, _)| *id);
+                let losses = self.losses(holders.chain(whole.clone()).collect(), spare);
                 if let Some(lost) = losses.iter().find(is_fatal) {
                     disks
                         .iter()
@@ -519,6 +524,20 @@ impl World {
         let of = |id| self.image_of(id, |image| Holdings::of(image, &self.decoder, &wanted));
         let present = self.machines.keys().filter(|id| !self.gone.contains(id));
         present.filter_map(|&id| Some((id, of(id)?))).collect()
+    }
+
+    /// Each set of these disks that the promise lets go: any `spare` of them, or a site if no disk is lost yet.
+    fn losses(&self, disks: BTreeSet<ServerId>, spare: usize) -> Vec<BTreeSet<ServerId>> {
+        let mut losses = vec![BTreeSet::new()];
+        for one in disks.iter().filter(|_| spare > 0) {
+            let others = disks
+                .iter()
+                .filter(|&it| it == one || spare > 1 && it < one);
+            losses.extend(others.map(|other| [*one, *other].into()));
+            let is_beside = |id: &ServerId| self.machines[id].site == self.machines[one].site;
+            losses.extend((spare > 1).then(|| disks.iter().copied().filter(is_beside).collect()));
+        }
+        losses
     }
 
     fn trace_replica(&self, server: ServerId, shard: ShardId) {

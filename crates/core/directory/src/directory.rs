@@ -97,16 +97,12 @@ impl Directory {
                     },
                 ..
             } = merged;
-            let layout = Layout {
-                removed,
-                unsafe_recoveries,
-                ..other.layout.clone()
-            };
             merged = Directory {
                 signed,
-                layout,
                 ..other.clone()
             };
+            merged.layout.removed = removed;
+            merged.layout.unsafe_recoveries = unsafe_recoveries;
             merged.layout.follow_claims(&merged.signed.prefixes);
             merged.keep_to_the_key_in_use();
         }
