@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use directory::{LogId, ServerId, SiteId};
-use wrenfield_simulation::{Fault, OnDisk, Shape, Trace, World, grow};
+use wrenfield_simulation::{Capacity, Fault, OnDisk, Shape, Trace, World, grow};
 
 const SECOND: Duration = Duration::from_secs(1);
 const TIMEOUT: Duration = Duration::from_secs(60);
@@ -53,6 +53,51 @@ fn a_shard_splits_for_steady_reports_but_not_for_one_vehicles_or_for_backlogs() 
     assert!(!splits_for(&vehicles[..1], 1, SECOND / 50));
     assert!(!splits_for(&vehicles, 60, SECOND / 2));
     assert!(splits_for(&vehicles, 1, SECOND / 5));
+}
+
+/// The reports saved in each second, while one shard's vehicles offer the group twice what it can take, and how many
+/// shards there are by then.
+fn overload_one_shard(window: Duration) -> (Vec<u64>, usize) {
+    let mut world = following_load(3, &[1000]);
+    world.follow_load_within(window);
+    let vehicles = largest_shard(&world);
+    let capacity = Capacity {
+        packets_per_s: 16,
+        disk_bytes_per_s: 4 << 20,
+    };
+    world.is_reporting = true;
+    world.run_for(3 * SECOND);
+    for id in world.servers() {
+        world.inflict(Fault::Limit(id, Some(capacity)));
+    }
+    // With the usual 100 a second, that is 500 against a capacity of 15 times 16.
+    let mut senders = vehicles.iter().cycle();
+    let saved = Vec::from_iter((0..30).map(|_| {
+        let before = world.count(|it| it.reports_saved);
+        for &vehicle in senders.by_ref().take(400) {
+            world.push_reports(vehicle, 1);
+            world.run_for(SECOND / 400);
+        }
+        world.count(|it| it.reports_saved) - before
+    }));
+    let shards = world.directory().layout.open_shards().count();
+    world.is_reporting = false;
+    world.run_until_acked(3 * TIMEOUT);
+    world.audit();
+    (saved, shards)
+}
+
+#[test]
+fn a_split_in_the_middle_of_an_overload_does_not_deepen_it() {
+    // A simulated leader costs nothing, so this can show only the harm of a split, and none of its good.
+    let (unsplit, before) = overload_one_shard(100 * WINDOW);
+    let (split, after) = overload_one_shard(WINDOW);
+    println!("{before} shards saved {unsplit:?}\n{after} shards saved {split:?}");
+    assert!(after > before);
+    let total = |saved: &[u64]| saved.iter().sum::<u64>();
+    assert!(20 * total(&split) >= 19 * total(&unsplit));
+    let worst = |saved: &[u64]| saved.windows(3).map(total).min().unwrap();
+    assert!(4 * worst(&split) >= 3 * worst(&unsplit));
 }
 
 #[test]
