@@ -3,7 +3,7 @@
 use std::{
     collections::BTreeMap,
     sync::{Arc, Mutex, MutexGuard},
-    time::Duration,
+    time::{Duration, SystemTime},
 };
 
 use archive::{Error, Store};
@@ -55,6 +55,10 @@ struct Bucket {
     parts: BTreeMap<Key, Stored>,
     /// A request has reached it since.
     may_have_changed: bool,
+    /// When the latest request reached it, by its sender's clock.
+    reached_at: SystemTime,
+    /// The version of each object when it was last looked at, and when that was written.
+    dates: BTreeMap<Key, (Option<String>, SystemTime)>,
 }
 
 struct Stored {
@@ -112,7 +116,11 @@ impl Stores {
 
     pub fn open(&self, me: ServerId, url: &str) -> Store {
         let (stores, url) = (self.clone(), url.to_owned());
-        Store::in_memory(move || stores.reach(me, &url))
+        let (same_stores, same_url) = (stores.clone(), url.clone());
+        Store::in_memory(
+            move || stores.reach(me, &url),
+            move |key| same_stores.state().seen_by(me, &same_url).dates[key].1,
+        )
     }
 
     /// A request that has set out arrives, even if its server has died since.
@@ -133,28 +141,31 @@ impl Stores {
         } else if state.faults.contains(&StoreFault::Denies(me)) {
             return Err(Error::Denied("403".into()));
         }
-        let owner = state
-            .faults
-            .contains(&StoreFault::Unshared(me))
-            .then_some(me);
-        let bucket = state.bucket((url.to_owned(), owner));
-        bucket.may_have_changed = true;
+        let bucket = state.seen_by(me, url);
+        (bucket.may_have_changed, bucket.reached_at) = (true, host::time::date());
         Ok(bucket.objects.clone())
     }
 }
 
 impl State {
+    fn seen_by(&mut self, server: ServerId, url: &str) -> &mut Bucket {
+        let is_its_own = self.faults.contains(&StoreFault::Unshared(server));
+        self.bucket((url.to_owned(), is_its_own.then_some(server)))
+    }
+
     fn bucket(&mut self, place: Place) -> &mut Bucket {
         self.buckets.entry(place).or_insert_with(|| {
             let objects = Arc::new(InMemory::new());
             let reached = objects.clone();
-            Store::in_memory(move || Ok(reached.clone()))
+            Store::in_memory(move || Ok(reached.clone()), |_| SystemTime::UNIX_EPOCH)
                 .mark(self.group)
                 .expect("memory does not fail");
             Bucket {
                 objects,
                 parts: BTreeMap::new(),
                 may_have_changed: false,
+                reached_at: SystemTime::UNIX_EPOCH,
+                dates: BTreeMap::new(),
             }
         })
     }
@@ -165,8 +176,12 @@ impl Bucket {
     fn look(&mut self, garbles: bool, rng: &mut impl Rng) -> u64 {
         self.may_have_changed = false;
         let (mut before, mut uploads) = (std::mem::take(&mut self.parts), 0);
+        let mut dates = std::mem::take(&mut self.dates);
         for listed in done(self.objects.list(None).try_collect::<Vec<_>>()) {
             let (key, mut version) = (listed.location, listed.e_tag);
+            let dated = dates.remove(&key).filter(|(then, _)| *then == version);
+            let date = dated.map_or(self.reached_at, |(_, date)| date);
+            self.dates.insert(key.clone(), (version.clone(), date));
             let stored = match before.remove(&key) {
                 Some(stored) if stored.version == version => stored,
                 former => {
@@ -222,12 +237,13 @@ impl World {
     /// As a program beside the group sees it: at once, and whatever the servers' troubles.
     pub fn store_at(&self, url: &str) -> Store {
         let (stores, url) = (self.stores.clone(), url.to_owned());
-        Store::in_memory(move || {
+        let reach = move || {
             let mut state = stores.state();
             let bucket = state.bucket((url.clone(), None));
             bucket.may_have_changed = true;
             Ok(bucket.objects.clone())
-        })
+        };
+        Store::in_memory(reach, |_| SystemTime::UNIX_EPOCH)
     }
 
     /// Each shard's latest, from whichever region's store has it.

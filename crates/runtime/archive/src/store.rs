@@ -50,7 +50,10 @@ enum Backend {
         /// Taken only when this is dropped.
         runtime: Option<runtime::Runtime>,
     },
-    InMemory(Box<dyn Fn() -> Result<Arc<InMemory>, Error> + Send + Sync>),
+    InMemory {
+        reach: Box<dyn Fn() -> Result<Arc<InMemory>, Error> + Send + Sync>,
+        date_of: Box<dyn Fn(&Key) -> SystemTime + Send + Sync>,
+    },
 }
 
 struct Client {
@@ -97,10 +100,13 @@ impl Store {
     }
 
     /// For a simulation. `reach` is called for each request, and stands for the network: it may wait, or fail.
+    /// `date_of` says when an object was written, since the library goes by the machine's own clock.
     pub fn in_memory(
         reach: impl Fn() -> Result<Arc<InMemory>, Error> + Send + Sync + 'static,
+        date_of: impl Fn(&Key) -> SystemTime + Send + Sync + 'static,
     ) -> Self {
-        Self::on(Backend::InMemory(Box::new(reach)))
+        let (reach, date_of) = (Box::new(reach), Box::new(date_of));
+        Self::on(Backend::InMemory { reach, date_of })
     }
 
     fn on(backend: Backend) -> Self {
@@ -242,7 +248,10 @@ impl Store {
             listed.push(Listed {
                 name: name.into(),
                 bytes: object.size,
-                modified: object.last_modified.into(),
+                modified: match &self.backend {
+                    Backend::Real { .. } => object.last_modified.into(),
+                    Backend::InMemory { date_of, .. } => date_of(&object.location),
+                },
             });
         }
         self.counts
@@ -388,8 +397,8 @@ impl Store {
                 credentials_file,
                 ..
             } => (location, credentials_file),
-            Backend::InMemory(_) if *self.is_closed.borrow() => return Err(stopping()),
-            Backend::InMemory(reach) => return Ok(reach()?),
+            Backend::InMemory { .. } if *self.is_closed.borrow() => return Err(stopping()),
+            Backend::InMemory { reach, .. } => return Ok(reach()?),
         };
         let mut client = self.client.lock().expect(POISONED);
         if let Some(client) = client.as_ref().filter(|client| !client.has_failed) {

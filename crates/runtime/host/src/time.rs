@@ -14,6 +14,11 @@ pub fn since_1970() -> Duration {
     )
 }
 
+/// To compare with the dates of files and objects.
+pub fn date() -> time::SystemTime {
+    time::UNIX_EPOCH + since_1970()
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Instant(time::Instant);
 

@@ -180,7 +180,11 @@ impl Folder {
     /// Deletes the unfinished copies that nobody has come back to.
     pub fn sweep_copies(&self) -> Result<(), WriteError> {
         for path in fs::read_dir(&self.path).map_err(WriteError::at(&self.path))? {
-            let age = || fs::metadata(&path).ok()?.modified.elapsed().ok();
+            let age = || {
+                host::time::date()
+                    .duration_since(fs::metadata(&path).ok()?.modified)
+                    .ok()
+            };
             if path.extension().is_some_and(|it| it == PARTIAL) && age() > Some(PARTIAL_TIMEOUT) {
                 unless_gone(fs::remove_file(&path)).map_err(WriteError::at(&path))?;
             }

@@ -9,7 +9,7 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    time::{Duration, SystemTime},
+    time::Duration,
 };
 
 use archive::{Error, Store};
@@ -91,7 +91,7 @@ pub fn hold(
 
 /// The objects that are held.
 pub fn held(store: &Store, group: u64, shard: ShardId) -> Result<BTreeSet<Object>, Error> {
-    let (folder, lapsed) = (holds(group, shard), SystemTime::now() - HOLD_LASTS);
+    let (folder, lapsed) = (holds(group, shard), host::time::date() - HOLD_LASTS);
     let listed = store.list(&folder)?;
     if !listed
         .iter()

@@ -8,7 +8,7 @@ use std::{
         Arc, MutexGuard,
         atomic::{AtomicBool, Ordering},
     },
-    time::{Duration, SystemTime},
+    time::Duration,
 };
 
 use host::{
@@ -147,7 +147,7 @@ fn describe(state: &State, inode: Inode) -> Metadata {
         len,
         allocated_bytes: len,
         is_dir: file.is_none(),
-        modified: SystemTime::now(),
+        modified: host::time::date(),
     }
 }
 

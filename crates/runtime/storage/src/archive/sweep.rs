@@ -1,10 +1,6 @@
 //! Compares a shard's objects with its manifest: deletes those that are not needed, and finds any that are damaged.
 
-use std::{
-    collections::BTreeSet,
-    sync::Arc,
-    time::{Duration, SystemTime},
-};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use archive::{Error, Listed, Store};
 use directory::{Manifest, Object};
@@ -39,8 +35,9 @@ fn carry_out(shared: &Shared, sweep: &Sweep) -> Result<Done, Error> {
         to_read,
     } = sweep;
     let connection = connect(shared, Some(*epoch))?;
-    let (group, late) = (connection.group, SystemTime::now() - ABANDONED_AFTER);
-    let orphaned_before = SystemTime::now() - shared.data_dir.tuning().orphan_grace;
+    let (group, now) = (connection.group, host::time::date());
+    let late = now - ABANDONED_AFTER;
+    let orphaned_before = now - shared.data_dir.tuning().orphan_grace;
     let folder = Object::folder(group, *shard);
     let listed = connection.call(|store| store.list(&folder))?;
     let mut damaged = lacking(manifest, &listed);
