@@ -9,7 +9,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use directory::{Piece, PieceId, SegmentId};
+use directory::{Object, Piece, PieceId, SegmentId};
 use parquet::{
     basic::Compression,
     file::reader::{FileReader, SerializedFileReader},
@@ -293,6 +293,41 @@ fn a_flipped_bit_in_any_byte_is_found_and_never_served() {
         fs::write(&path, &intact).unwrap();
         shard.reopen();
     }
+}
+
+/// An archived part is read that way, so damage to its own indexes or footer does not stop a query.
+#[test]
+fn a_part_that_is_read_through_a_copy_of_its_indexes_never_serves_a_flipped_bit_either() {
+    let mut shard = Shard::new(2);
+    shard.flush(4);
+    let (path, part) = (shard.file(0), shard.part(0).unwrap());
+    let (indexes, described) = (
+        Bytes::from(part.copy_indexes().unwrap()),
+        part.description(),
+    );
+    let object = Object {
+        id: id(0),
+        fingerprint: described.fingerprint,
+    };
+    let read_all = || -> Result<_, Error> {
+        let (source, mut read) = (shard.folder.source(id(0))?, Vec::new());
+        let part = Part::open_with_indexes(source, Box::new(indexes.clone()), SHARD, object)?;
+        let ControlFlow::Continue(()) = interleave(&[part], FIRST_KEY, |report| {
+            read.push(owned(report));
+            Ok(ControlFlow::<Infallible>::Continue(()))
+        })?;
+        Ok(read)
+    };
+    let mut served = 0;
+    for byte in 0..described.bytes {
+        flip(&path, byte * 8 + byte % 8);
+        if let Ok(read) = read_all() {
+            assert!(read == shard.sent[0], "byte {byte}");
+            served += 1;
+        }
+        flip(&path, byte * 8 + byte % 8);
+    }
+    assert!(0 < served && served < described.bytes);
 }
 
 #[test]
