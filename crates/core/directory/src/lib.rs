@@ -7,6 +7,7 @@ mod archive;
 mod autosplit;
 mod blocked_names;
 mod bucket;
+mod chunked;
 mod credentials;
 mod directory;
 mod history;
@@ -31,12 +32,13 @@ pub use archive::Archive;
 pub use autosplit::Autosplit;
 pub use blocked_names::BlockedNames;
 pub use bucket::Bucket;
+pub use chunked::{ChunkedVec, Slice};
 pub use credentials::{Credential, CredentialList, VerifyingKey};
 pub use directory::Directory;
 pub use history::{
     Description, Durable, FLUSHES_IN_A_SEGMENT, Holders, Manifest, ManifestChange, Object,
     ObjectFault, PARITY, PARITY_FILE, PARTS, Piece, PieceId, Pieces, Redundancy, RedundancySetting,
-    Segment, SegmentId,
+    Segment, SegmentId, Segments,
 };
 pub use identity::Identity;
 pub use layout::{Layout, LayoutError, SPARE_REPLICAS, UnsafeRecoveries};

@@ -29,12 +29,31 @@ pub struct Folder {
     path: PathBuf,
     shard: ShardId,
     /// Each is durable for as long as it is listed, unless it is damaged.
-    pieces: Mutex<BTreeMap<PieceId, Description>>,
+    pieces: Mutex<Listing>,
     /// Those whose reads have failed. They are not listed, but are left in place: one mistake in permissions,
     /// or one outage of a storage network, can make every copy unreadable for a while.
     unreadable: Mutex<BTreeSet<PieceId>>,
     /// Held while files are renamed or deleted, which is too slow to do under `pieces`.
     changing: Mutex<OnChange>,
+}
+
+/// With their total, which `status` asks for on the server's loop.
+#[derive(Default)]
+struct Listing {
+    pieces: BTreeMap<PieceId, Description>,
+    bytes: u64,
+}
+
+impl Listing {
+    fn insert(&mut self, id: PieceId, description: Description) {
+        self.remove(&id);
+        self.bytes += description.bytes;
+        self.pieces.insert(id, description);
+    }
+
+    fn remove(&mut self, id: &PieceId) -> Option<Description> {
+        self.pieces.remove(id).inspect(|it| self.bytes -= it.bytes)
+    }
 }
 
 /// Told of each piece that is added or, with `None`, is gone, in the order in which that happens.
@@ -45,10 +64,10 @@ impl Folder {
     pub fn open(path: &Path, shard: ShardId, on_change: OnChange) -> Result<Self, Error> {
         create_folder(path)?;
         NewFile::sweep(path)?;
-        let (mut pieces, mut unreadable) = (BTreeMap::new(), BTreeSet::new());
+        let (mut pieces, mut unreadable) = (Listing::default(), BTreeSet::new());
         for id in pieces_in(path)? {
             match open_piece(path, shard, id) {
-                Ok(piece) => drop(pieces.insert(id, piece.description())),
+                Ok(piece) => pieces.insert(id, piece.description()),
                 Err(Error::Damaged { why, .. }) => move_aside(&path.join(file_name(id)), &why)?,
                 Err(Error::Unreadable { source, .. }) => {
                     log_unreadable(&path.join(file_name(id)), &source);
@@ -78,20 +97,22 @@ impl Folder {
     /// In order.
     pub fn list(&self) -> Vec<(PieceId, Description)> {
         locked(&self.pieces)
+            .pieces
             .iter()
             .map(|(id, description)| (*id, *description))
             .collect()
     }
 
+    pub fn count(&self) -> usize {
+        locked(&self.pieces).pieces.len()
+    }
+
     pub fn bytes(&self) -> u64 {
-        locked(&self.pieces)
-            .values()
-            .map(|description| description.bytes)
-            .sum()
+        locked(&self.pieces).bytes
     }
 
     pub fn description(&self, id: PieceId) -> Option<Description> {
-        locked(&self.pieces).get(&id).copied()
+        locked(&self.pieces).pieces.get(&id).copied()
     }
 
     /// The bytes of a piece, unchecked. Pass any error from reading them to [`Self::note`].

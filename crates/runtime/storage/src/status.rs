@@ -14,7 +14,7 @@ pub fn of(shared: &Shared) -> StorageStatus {
             flushes: replica
                 .checkpoint()
                 .map_or(0, |checkpoint| checkpoint.flushes),
-            pieces: folder.map_or(0, |folder| folder.list().len()),
+            pieces: folder.map_or(0, |folder| folder.count()),
             history_bytes: folder.map_or(0, |folder| folder.bytes()),
             tasks: folder.map_or(0, |folder| tasks.count(folder.shard())),
             copy: folder.and_then(|folder| tasks.progress(folder.shard())),

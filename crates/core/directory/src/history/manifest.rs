@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use super::{
     Description, Holders, Object, ObjectFault, PARTS, PieceId, Pieces, RedundancySetting, SegmentId,
 };
-use crate::{Milestone, ServerId};
+use crate::{ChunkedVec, Milestone, ServerId, Slice};
 
 /// How many are compacted into one: a gibibyte of log, or two and a half hours of a typical shard.
 /// Queries of recent reports look in at most this many small segments, and repair copies a third of
@@ -17,7 +17,7 @@ pub const FLUSHES_IN_A_SEGMENT: u64 = 32;
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Manifest {
     /// Oldest first, with no flush between one and the next.
-    segments: Vec<Segment>,
+    segments: ChunkedVec<Segment, Summary>,
     /// How many flushes the shard has had.
     flushes: u64,
     pub redundancy: RedundancySetting,
@@ -49,6 +49,31 @@ pub struct Segment {
     pub lost: Pieces,
     /// The XXH3 of each part, once they are all in the archive. No server need hold any of it then.
     pub archived: Option<[u64; PARTS]>,
+}
+
+/// Consecutive segments of a manifest.
+pub type Segments<'a> = Slice<'a, Segment, Summary>;
+
+/// What is asked of a run of segments too often to look through them all each time.
+#[derive(Clone)]
+pub struct Summary {
+    archived_bytes: u64,
+    has_losses: bool,
+    has_small: bool,
+}
+
+impl From<&[Segment]> for Summary {
+    fn from(segments: &[Segment]) -> Self {
+        let archived = segments.iter().filter(|it| it.archived.is_some());
+        Self {
+            archived_bytes: archived
+                .flat_map(Segment::objects)
+                .map(|(_, bytes)| bytes)
+                .sum(),
+            has_losses: segments.iter().any(|it| !it.lost.is_empty()),
+            has_small: segments.iter().any(Segment::is_small),
+        }
+    }
 }
 
 /// Records that each of `holders` had its pieces on disk, all at once. Other copies may then be deleted.
@@ -107,11 +132,38 @@ impl Segment {
             index: self.last_index,
         }
     }
+
+    /// Whether it is worth compacting, and can be.
+    pub fn is_small(&self) -> bool {
+        self.id.last - self.id.first < FLUSHES_IN_A_SEGMENT / 2
+            && self.lost.is_empty()
+            && self.archived.is_none()
+    }
 }
 
 impl Manifest {
-    pub fn segments(&self) -> &[Segment] {
-        &self.segments
+    pub fn segments(&self) -> Segments<'_> {
+        self.segments.all()
+    }
+
+    pub fn small_segments(&self) -> impl Iterator<Item = &Segment> {
+        let chunks = self.segments.summaries().filter(|(_, it)| it.has_small);
+        chunks.flat_map(|(all, _)| all).filter(|it| it.is_small())
+    }
+
+    pub fn segments_with_losses(&self) -> impl Iterator<Item = &Segment> {
+        let chunks = self.segments.summaries().filter(|(_, it)| it.has_losses);
+        chunks
+            .flat_map(|(all, _)| all)
+            .filter(|it| !it.lost.is_empty())
+    }
+
+    /// Of all its [objects](Self::objects).
+    pub fn archived_bytes(&self) -> u64 {
+        self.segments
+            .summaries()
+            .map(|(_, it)| it.archived_bytes)
+            .sum()
     }
 
     pub fn flushes(&self) -> u64 {
@@ -120,7 +172,7 @@ impl Manifest {
 
     /// The first flush that has not expired.
     pub fn first_kept(&self) -> u64 {
-        self.segments
+        self.segments()
             .first()
             .map_or(self.flushes, |first| first.id.first)
     }
@@ -131,22 +183,22 @@ impl Manifest {
     }
 
     /// The segments that hold any of `flushes`.
-    pub fn overlapping(&self, flushes: Range<u64>) -> &[Segment] {
-        &self.segments[self.places_of(flushes)]
+    pub fn overlapping(&self, flushes: Range<u64>) -> Segments<'_> {
+        self.segments().slice(self.places_of(flushes))
     }
 
     /// Likewise, but only if they hold them all.
-    pub fn covering(&self, flushes: Range<u64>) -> Option<&[Segment]> {
+    pub fn covering(&self, flushes: Range<u64>) -> Option<Segments<'_>> {
         (flushes.is_empty() || self.first_kept() <= flushes.start && flushes.end <= self.flushes)
             .then(|| self.overlapping(flushes))
     }
 
     fn places_of(&self, flushes: Range<u64>) -> Range<usize> {
         let start = self
-            .segments
+            .segments()
             .partition_point(|segment| segment.id.last < flushes.start);
         let end = self
-            .segments
+            .segments()
             .partition_point(|segment| segment.id.first < flushes.end);
         if flushes.is_empty() {
             start..start
@@ -194,17 +246,16 @@ impl Manifest {
     /// Lets go of the segments that hold nothing after the first `flushes`.
     pub fn expire(&mut self, flushes: u64) {
         let expired = self
-            .segments
+            .segments()
             .partition_point(|segment| segment.id.last < flushes);
-        self.segments.drain(..expired);
+        self.segments.remove_first(expired);
         self.compacting = self.compacting.filter(|id| self.inputs_of(*id).is_some());
     }
 
     /// The segments that compaction into `id` would replace, if they are exactly its flushes and intact.
-    pub fn inputs_of(&self, id: SegmentId) -> Option<&[Segment]> {
-        let inputs @ [first, .., last] = self.overlapping(id.flushes()) else {
-            return None;
-        };
+    pub fn inputs_of(&self, id: SegmentId) -> Option<Segments<'_>> {
+        let inputs = self.overlapping(id.flushes());
+        let (first, last) = (inputs.first()?, inputs.last().filter(|_| inputs.len() > 1)?);
         let is_exact = id
             == SegmentId {
                 first: first.id.first,
@@ -230,9 +281,9 @@ impl Manifest {
                 let compacted = Segment {
                     id,
                     durable: Some(durable),
-                    ..self.segments[inputs.end - 1]
+                    ..self.segments()[inputs.end - 1]
                 };
-                self.segments.splice(inputs, [compacted]);
+                self.segments.replace(inputs, compacted);
                 self.compacting = None;
             }
             ManifestChange::MarkDurable(id, _) if self.is_archived(id) => {}

@@ -8,7 +8,7 @@ mod manifest;
 mod objects;
 mod pieces;
 
-pub use manifest::{Durable, FLUSHES_IN_A_SEGMENT, Manifest, ManifestChange, Segment};
+pub use manifest::{Durable, FLUSHES_IN_A_SEGMENT, Manifest, ManifestChange, Segment, Segments};
 pub use objects::{Object, ObjectFault};
 pub use pieces::{
     Description, Holders, PARITY, PARITY_FILE, PARTS, Piece, PieceId, Pieces, Redundancy,

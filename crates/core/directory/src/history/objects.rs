@@ -5,7 +5,7 @@ use std::fmt;
 use serde::{Deserialize, Serialize};
 use wire::ShardId;
 
-use super::{Manifest, Piece, PieceId, Segment, SegmentId};
+use super::{Manifest, Piece, PieceId, Segment, SegmentId, Segments};
 
 /// One part of a segment, in the archive. Its name depends on its bytes, so two leaders that upload at once
 /// write the same thing, and nothing that is named in a manifest ever changes.
@@ -102,15 +102,15 @@ impl Segment {
 
 impl Manifest {
     /// Segments are archived in order, so these are the oldest.
-    pub fn archived(&self) -> &[Segment] {
-        &self.segments()[..self
-            .segments()
-            .partition_point(|segment| segment.archived.is_some())]
+    pub fn archived(&self) -> Segments<'_> {
+        let all = self.segments();
+        all.slice(0..all.partition_point(|segment| segment.archived.is_some()))
     }
 
     /// The rest, which are on the servers' disks.
-    pub fn local(&self) -> &[Segment] {
-        &self.segments()[self.archived().len()..]
+    pub fn local(&self) -> Segments<'_> {
+        let all = self.segments();
+        all.slice(self.archived().len()..all.len())
     }
 
     pub fn next_to_archive(&self) -> Option<&Segment> {

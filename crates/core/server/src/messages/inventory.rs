@@ -1,6 +1,6 @@
 //! What a shard's replicas tell their leader of the history on their disks, and what it tells them to do about it.
 
-use std::{collections::BTreeMap, ops::Range};
+use std::{collections::BTreeMap, mem, ops::Range};
 
 use directory::{Description, Piece, PieceId, SegmentId, ServerId};
 use replication::Incarnation;
@@ -33,16 +33,26 @@ impl Inventory {
     /// Whether `later` has every change since this.
     pub fn is_base_of(&self, later: &Self) -> bool {
         self.incarnation == later.incarnation
-            && later.since.is_some_and(|since| since <= self.state.version)
+            && later.since.is_none_or(|since| since <= self.state.version)
     }
 
-    /// Call only if this [is its base](Self::is_base_of).
-    pub fn update(&mut self, later: Self) {
+    /// Call only if this [is its base](Self::is_base_of). Returns the pieces that may have changed.
+    pub fn update(&mut self, later: Self) -> Vec<PieceId> {
         (self.number, self.state) = (later.number, later.state);
-        self.pieces.extend(later.pieces);
-        for id in later.gone {
-            self.pieces.remove(&id);
+        if later.since.is_none() {
+            let old = mem::replace(&mut self.pieces, later.pieces);
+            let gone = old.keys().filter(|id| !self.pieces.contains_key(id));
+            let new = self
+                .pieces
+                .iter()
+                .filter(|(id, it)| old.get(id) != Some(it));
+            return gone.chain(new.map(|(id, _)| id)).copied().collect();
         }
+        self.pieces.extend(&later.pieces);
+        for id in &later.gone {
+            self.pieces.remove(id);
+        }
+        later.pieces.into_keys().chain(later.gone).collect()
     }
 }
 

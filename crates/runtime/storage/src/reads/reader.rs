@@ -11,7 +11,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use directory::{Durable, Object, Piece, PieceId, Segment};
+use directory::{Durable, Object, Piece, PieceId, Segment, Segments};
 use host::{sync::Mutex, time::Instant};
 use keys::{GroupTime, WallTime};
 use segments::{Error, Key, Part, Whereabouts, interleave};
@@ -39,7 +39,7 @@ pub struct Reader<'a> {
     pub sources: &'a Sources<'a>,
     pub decoded: &'a Mutex<Cache>,
     pub shard: ShardId,
-    pub segments: &'a [Segment],
+    pub segments: Segments<'a>,
     pub piece: Piece,
     pub archive: Option<(&'a Connection, &'a Remote)>,
     /// The objects that an earlier try found damaged.
@@ -97,7 +97,7 @@ enum Obstacle {
 impl<'a> Reader<'a> {
     /// A missing segment need not fail a lookup, whose reports may all be in others.
     fn open(&self, place: usize) -> Result<Result<Part<'a>, Obstacle>, Error> {
-        let segment = &self.segments[place];
+        let segment = self.segments.get(place).expect("it is one of our places");
         if segment.lost.contains(self.piece) {
             return Ok(Err(Obstacle::Lost(Found::Lost {
                 segment: segment.id,

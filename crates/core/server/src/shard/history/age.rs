@@ -1,7 +1,7 @@
 //! History's work on the loop follows what has changed. These check that against doing it all again, and time it.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     hint::black_box,
     sync::Arc,
     time::{Duration, Instant},
@@ -12,12 +12,16 @@ use directory::{
     PieceId, Pieces, Redundancy, SegmentId, ServerId,
 };
 use keys::GroupTime;
-use rand::{Rng, SeedableRng, seq::IndexedRandom};
+use rand::{
+    Rng, SeedableRng,
+    seq::{IndexedRandom, IteratorRandom},
+};
 use replication::Incarnation;
 use wire::ShardId;
 
 use super::{
     compaction,
+    coordinator::receive,
     local_pieces::LocalPieces,
     plan::{Inventories, Planner, RepairPlan},
 };
@@ -43,18 +47,20 @@ const PARTS: [Description; 3] = [Description {
 struct Bench {
     state: State,
     disks: [(LocalPieces, ReplicaProgress); 5],
-    heard: BTreeMap<ServerId, Inventory>,
+    incarnations: [Incarnation; 5],
+    heard: BTreeMap<ServerId, (Duration, Inventory)>,
     planner: Planner,
     now: Duration,
 }
 
 impl Bench {
-    fn new(planner: Planner) -> Self {
+    fn new() -> Self {
         let mut bench = Self {
             state: State::new(ShardId(0)),
             disks: Default::default(),
             heard: BTreeMap::new(),
-            planner,
+            incarnations: [Incarnation(1); 5],
+            planner: Planner::default(),
             now: Duration::ZERO,
         };
         bench.apply(ManifestChange::Target(Holders::among(
@@ -118,27 +124,26 @@ impl Bench {
     fn report(&mut self, place: usize) -> Inventory {
         self.now += Duration::from_secs(1);
         let (disk, progress) = &mut self.disks[place];
-        let inventory = disk.report(Incarnation(1), progress.clone(), Some(SERVERS[0]), self.now);
+        let inventory = disk.report(
+            self.incarnations[place],
+            progress.clone(),
+            Some(SERVERS[0]),
+            self.now,
+        );
         inventory.unwrap()
     }
 
-    /// As the coordinator does. Returns the version to acknowledge.
+    /// Returns the version to acknowledge.
     fn hear(&mut self, place: usize, new: Inventory) -> Option<u64> {
         let server = SERVERS[place];
-        match self.heard.get_mut(&server) {
-            Some(old) if old.is_base_of(&new) => {
-                for id in new.pieces.keys().chain(&new.gone) {
-                    self.planner.touch(id.segment.flushes());
-                }
-                old.update(new);
-            }
-            _ if new.since.is_some() => drop(self.heard.remove(&server)),
-            _ => drop((
-                self.heard.insert(server, new),
-                self.planner.touch(0..u64::MAX),
-            )),
-        }
-        self.heard.get(&server).map(|it| it.state.version)
+        receive(
+            &mut self.heard,
+            (server, None),
+            new,
+            self.now,
+            &mut self.planner,
+        );
+        self.heard.get(&server).map(|(_, it)| it.state.version)
     }
 
     fn exchange(&mut self, place: usize) -> usize {
@@ -150,13 +155,13 @@ impl Bench {
     }
 
     fn advance(&mut self) -> Option<RepairPlan> {
-        let inventories: Inventories = self.heard.iter().map(|(id, it)| (*id, it)).collect();
+        let inventories: Inventories = self.heard.iter().map(|(id, (_, it))| (*id, it)).collect();
         self.planner
             .advance(&self.state.manifest, &inventories, SERVERS[0], &SERVERS)
     }
 
     fn whole_plan(&self) -> RepairPlan {
-        let inventories: Inventories = self.heard.iter().map(|(id, it)| (*id, it)).collect();
+        let inventories: Inventories = self.heard.iter().map(|(id, (_, it))| (*id, it)).collect();
         RepairPlan::of(&self.state.manifest, &inventories, SERVERS[0], &SERVERS)
     }
 
@@ -172,10 +177,10 @@ impl Bench {
 fn lists_garbage_and_plans_that_are_kept_up_to_date_are_those_that_would_be_made_afresh() {
     for seed in 0..40 {
         let rng = &mut rand_chacha::ChaCha8Rng::seed_from_u64(seed);
-        let mut bench = Bench::new(Planner::with_blocks_of(3));
+        let mut bench = Bench::new();
         for step in 0..600 {
             let (manifest, place) = (bench.state.manifest.clone(), rng.random_range(0..5));
-            let id = manifest.segments().choose(rng).map(|it| it.id);
+            let id = manifest.segments().iter().choose(rng).map(|it| it.id);
             let id = manifest.compacting.filter(|_| rng.random()).or(id);
             let flush = rng.random_range(0..=manifest.flushes());
             match (rng.random_range(0..40), id) {
@@ -220,7 +225,7 @@ fn lists_garbage_and_plans_that_are_kept_up_to_date_are_those_that_would_be_made
                 (_, _) => {
                     bench.take_garbage(place);
                     (0..2).for_each(|_| _ = bench.exchange(place));
-                    let told = bench.heard[&SERVERS[place]].pieces.clone();
+                    let told = bench.heard[&SERVERS[place]].1.pieces.clone();
                     assert!(
                         told.keys().all(|id| manifest.keeps(SERVERS[place], *id)),
                         "{seed} {step}"
@@ -228,6 +233,7 @@ fn lists_garbage_and_plans_that_are_kept_up_to_date_are_those_that_would_be_made
                     let held = |id: &SegmentId| bench.disks[place].0.of(*id);
                     let told_of = |id: &SegmentId| -> Pieces {
                         bench.heard[&SERVERS[place]]
+                            .1
                             .of(*id)
                             .map(|(piece, _)| piece)
                             .collect()
@@ -250,6 +256,71 @@ fn lists_garbage_and_plans_that_are_kept_up_to_date_are_those_that_would_be_made
     }
 }
 
+/// Repair and deletion go by the leader's copy, so it must never list a piece that its replica did not have.
+#[test]
+fn the_leaders_copy_of_a_list_is_true_whatever_is_lost_repeated_or_late() {
+    for seed in 0..200 {
+        let rng = &mut rand_chacha::ChaCha8Rng::seed_from_u64(seed);
+        let mut bench = Bench::new();
+        let segments = [(); 12].map(|()| bench.flush());
+        let (mut on_disk, mut truths) = (BTreeSet::new(), BTreeMap::new());
+        let (mut inventories, mut answers) = (Vec::new(), Vec::new());
+        let listed = |bench: &Bench| {
+            let (_, copy) = bench.heard.get(&SERVERS[0])?;
+            let segments = BTreeSet::from_iter(copy.pieces.keys().map(|id| id.segment));
+            Some(((copy.incarnation.0, copy.number), segments))
+        };
+        for step in 0..400 {
+            match rng.random_range(0..40) {
+                0..12 => {
+                    let (segment, is_there) = (*segments.choose(rng).unwrap(), rng.random());
+                    bench.write(0, segment, is_there);
+                    _ = if is_there {
+                        on_disk.insert(segment)
+                    } else {
+                        on_disk.remove(&segment)
+                    };
+                }
+                12..20 => {
+                    let inventory = bench.report(0);
+                    truths.insert((inventory.incarnation.0, inventory.number), on_disk.clone());
+                    inventories.push(inventory);
+                }
+                20..30 => {
+                    answers.extend(some_recent(&inventories, rng).map(|it| bench.hear(0, it)))
+                }
+                30..38 => {
+                    if let Some(answer) = some_recent(&answers, rng) {
+                        bench.disks[0].0.acknowledged(answer);
+                    }
+                }
+                // Another leader, of whom the replica has yet to hear.
+                38 => bench.heard.clear(),
+                // A restart, on a disk that has lost some.
+                _ => {
+                    on_disk.retain(|_| rng.random());
+                    bench.disks[0] = Default::default();
+                    bench.incarnations[0].0 += 1;
+                    on_disk.iter().for_each(|id| bench.write(0, *id, true));
+                }
+            }
+            if let Some((as_of, segments)) = listed(&bench) {
+                assert_eq!(segments, truths[&as_of], "seed {seed}, step {step}");
+            }
+        }
+        (0..2).for_each(|_| _ = bench.exchange(0));
+        assert_eq!(listed(&bench).unwrap().1, on_disk, "seed {seed}");
+    }
+}
+
+/// Any message that was ever sent may come, and come again, but the latest are the likeliest.
+fn some_recent<T: Clone>(sent: &[T], rng: &mut impl Rng) -> Option<T> {
+    let among = *[1, 4, usize::MAX].choose(rng)?;
+    sent[sent.len().saturating_sub(among)..]
+        .choose(rng)
+        .cloned()
+}
+
 /// The middle of 21 tries.
 fn time<T>(what: &str, mut work: impl FnMut() -> T) {
     let mut times = [(); 21].map(|()| {
@@ -265,7 +336,7 @@ fn time<T>(what: &str, mut work: impl FnMut() -> T) {
 #[ignore = "a benchmark: cargo test --release -p wrenfield-server five_years -- --ignored --nocapture"]
 fn the_loops_work_for_a_shard_of_five_years() {
     for (segments, has_archive) in [(180, false), (18_000, false), (18_000, true)] {
-        let mut bench = Bench::new(Planner::default());
+        let mut bench = Bench::new();
         for _ in 0..segments {
             let flushes = [(); FLUSHES_IN_A_SEGMENT as usize].map(|()| bench.flush());
             flushes.iter().for_each(|id| bench.mark_durable(*id));
@@ -296,7 +367,10 @@ fn the_loops_work_for_a_shard_of_five_years() {
             bench.advance()
         });
         while bench.advance().is_none() {}
-        let (local, mut bytes) = (bench.state.manifest.local().to_vec(), 0);
+        let (local, mut bytes) = (
+            Vec::from_iter(bench.state.manifest.local().iter().copied()),
+            0,
+        );
         let mut change = |bench: &mut Bench, nth: usize| {
             bench.write(1, local[nth % local.len()].id, true);
             bench.take_garbage(1);
@@ -316,9 +390,31 @@ fn the_loops_work_for_a_shard_of_five_years() {
         println!("  such an inventory is {bytes} bytes");
         let manifest = &bench.state.manifest;
         time("looking for a compaction", || compaction::due(manifest));
-        time("copying the manifest", || Manifest::clone(manifest));
+        time("status", || {
+            (
+                manifest.segments_with_losses().count(),
+                manifest.archived_bytes(),
+            )
+        });
+        let last = *manifest.segments().last().unwrap();
+        time("changing a manifest that the disk shares", || {
+            let mut copy = Manifest::clone(manifest);
+            copy.apply(ManifestChange::MarkDurable(last.id, last.durable.unwrap()));
+        });
         time("handing the state to a flush", || bench.state.clone());
         time("encoding it, off the loop", || bench.state.encode());
-        println!("  it is {} bytes", bench.state.encode().len());
+        let encoded = bench.state.encode();
+        println!("  it is {} bytes", encoded.len());
+        time("decoding it, at a start or after a fetch", || {
+            State::decode(encoded.clone())
+        });
+        bench.disks[0].0.acknowledged(None);
+        time("making a whole inventory, for a new leader", || {
+            encoding::to_bytes(&bench.report(0))
+        });
+        let whole = encoding::to_bytes(&bench.report(0));
+        time("decoding one", || {
+            encoding::take::<Inventory>(&mut whole.clone())
+        });
     }
 }

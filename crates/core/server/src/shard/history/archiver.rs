@@ -10,11 +10,12 @@ use std::time::Duration;
 
 use directory::{Archive, Manifest, ManifestChange, Object, Segment, SegmentId};
 use keys::GroupTime;
-use rand::{Rng, seq::IteratorRandom};
+use rand::Rng;
 use wire::ShardId;
 
 use super::{
-    Output, View, bad_objects::BadObjects, compaction, coordinator::Coordinator, upload::Upload,
+    Output, View, bad_objects::BadObjects, compaction, coordinator::Coordinator,
+    sampler::any_object, upload::Upload,
 };
 use crate::{
     Job, Sweep, SweptAsOf, Transferred,
@@ -202,7 +203,7 @@ impl Archiver {
             .last_sweep
             .as_ref()
             .is_some_and(|last| view.now >= last.began + usual);
-        let sample = is_routine.then(|| manifest.objects().choose(rng)).flatten();
+        let sample = is_routine.then(|| any_object(manifest, rng)).flatten();
         let to_read = self
             .bad_objects
             .damaged(manifest)

@@ -9,7 +9,8 @@ use directory::{FLUSHES_IN_A_SEGMENT, Manifest, Segment, SegmentId};
 
 /// The oldest run of small segments that is long enough, or that an operator will not have wait.
 pub(super) fn due(manifest: &Manifest) -> Option<SegmentId> {
-    let runs = manifest.local().split(|segment| !is_small(segment));
+    let small = Vec::from_iter(manifest.small_segments());
+    let runs = small.chunk_by(|one, next| one.id.last + 1 == next.id.first);
     runs.filter_map(|run| {
         let first = run.first()?.id.first;
         let long_enough = run
@@ -59,13 +60,7 @@ fn is_final(manifest: &Manifest, segment: &Segment) -> bool {
     let is_input = |output: SegmentId| output.flushes().contains(&segment.id.first);
     let is_left_as_it_is =
         || segment.id.last < manifest.compact_before && !due(manifest).is_some_and(is_input);
-    !manifest.compacting.is_some_and(is_input) && (!is_small(segment) || is_left_as_it_is())
-}
-
-fn is_small(segment: &Segment) -> bool {
-    segment.id.last - segment.id.first < FLUSHES_IN_A_SEGMENT / 2
-        && segment.lost.is_empty()
-        && segment.archived.is_none()
+    !manifest.compacting.is_some_and(is_input) && (!segment.is_small() || is_left_as_it_is())
 }
 
 #[cfg(test)]

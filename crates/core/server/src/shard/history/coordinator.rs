@@ -10,7 +10,7 @@ use directory::{
     Durable, Holders, Layout, LogId, Manifest, ManifestChange, Pieces, REPLICAS, Segment,
     SegmentId, ServerId,
 };
-use replication::{Index, Replica};
+use replication::{Incarnation, Index, Replica};
 
 use super::{
     Message, Output, View, compaction,
@@ -79,29 +79,10 @@ impl Coordinator {
     ) {
         let server = requester.origin.server;
         self.unanswered.push(requester);
-        if let Some((at, old)) = self.inventories.get_mut(&server) {
-            if old.incarnation != new.incarnation {
-                if replica.incarnation_of(server) == Some(old.incarnation) {
-                    return;
-                }
-            } else if new.number <= old.number {
-                *at = if new.number == old.number { now } else { *at };
-                return;
-            } else if old.is_base_of(&new) {
-                for id in new.pieces.keys().chain(&new.gone) {
-                    self.planner.touch(id.segment.flushes());
-                }
-                old.update(new);
-                (*at, self.is_plan_stale) = (now, true);
-                return;
-            }
-        }
-        self.is_plan_stale = true;
-        self.runs.insert(server, requester.origin.run);
-        self.planner.touch(0..u64::MAX);
-        match new.since {
-            None => drop(self.inventories.insert(server, (now, new))),
-            Some(_) => drop(self.inventories.remove(&server)),
+        let from = (server, replica.incarnation_of(server));
+        if receive(&mut self.inventories, from, new, now, &mut self.planner) {
+            self.is_plan_stale = true;
+            self.runs.insert(server, requester.origin.run);
         }
     }
 
@@ -371,4 +352,40 @@ impl Coordinator {
                     .all(|(id, _)| self.heard.contains(&id) && is_tidy(id))
             })
     }
+}
+
+/// Brings the leader's copy of one server's inventory up to date, and returns whether that changed it. `current` is
+/// the server's incarnation, if the log knows it.
+///
+/// Messages may be lost, repeated or late. Changes that do not follow on from our copy cost us that copy, and our
+/// answer then asks for the whole list.
+pub(super) fn receive(
+    inventories: &mut BTreeMap<ServerId, (Duration, Inventory)>,
+    (server, current): (ServerId, Option<Incarnation>),
+    new: Inventory,
+    now: Duration,
+    planner: &mut Planner,
+) -> bool {
+    if let Some((at, old)) = inventories.get_mut(&server) {
+        if old.incarnation != new.incarnation {
+            if current == Some(old.incarnation) {
+                return false;
+            }
+        } else if new.number <= old.number {
+            *at = if new.number == old.number { now } else { *at };
+            return false;
+        } else if old.is_base_of(&new) {
+            *at = now;
+            for id in old.update(new) {
+                planner.touch(id.segment.flushes());
+            }
+            return true;
+        }
+    }
+    planner.touch(0..u64::MAX);
+    match new.since {
+        None => drop(inventories.insert(server, (now, new))),
+        Some(_) => drop(inventories.remove(&server)),
+    }
+    true
 }

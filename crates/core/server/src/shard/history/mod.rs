@@ -352,7 +352,8 @@ impl History {
     /// Whether `server`, which is no member, may hold history that is needed. Nobody knows who holds a segment
     /// that is not yet durable, so that counts until the last move is complete.
     pub fn relies_on(&mut self, server: ServerId, state: &State, replica: &Replica) -> bool {
-        let may_hold_any = state.manifest.local().iter().any(|it| {
+        // The newest are the last to move.
+        let may_hold_any = state.manifest.local().iter().rev().any(|it| {
             it.durable
                 .is_none_or(|it| !it.holders.of(server).is_empty())
         });

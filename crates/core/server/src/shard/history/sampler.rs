@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use directory::{Object, ObjectFault, Piece, Segment, ServerId};
+use directory::{Manifest, Object, ObjectFault, Piece, Segment, Segments, ServerId};
 use keys::GroupTime;
 use rand::{Rng, seq::IndexedRandom};
 use wire::{SessionId, ShardId};
@@ -78,16 +78,10 @@ impl Sampler {
             return;
         }
         let again = self.failed_locally.and_then(|(flush, part)| {
-            Some((
-                on_disks
-                    .iter()
-                    .find(|it| it.id.flushes().contains(&flush))?,
-                part,
-            ))
+            let is_on_disks = |it: &&Segment| (first..view.flushes_released).contains(&it.id.first);
+            Some((manifest.segment_of(flush).filter(is_on_disks)?, part))
         });
-        let Some((segment, part)) =
-            again.or_else(|| Some((on_disks.choose(rng)?, *Piece::PARTS.choose(rng)?)))
-        else {
+        let Some((segment, part)) = again.or_else(|| any_part(on_disks, rng)) else {
             return;
         };
         let (first, last) = part.sessions(self.shard).into_inner();
@@ -132,10 +126,8 @@ impl Sampler {
         }
         // A rule that moves objects to cold storage takes the oldest first, so every other sample is of that.
         let is_random = self.archive_samples % 2 == 1;
-        let any_part = |segment: &Segment, rng: &mut _| segment.object(*Piece::PARTS.choose(rng)?);
-        let random = || any_part(manifest.archived().choose(rng)?, rng);
         let (object, bytes) = refused
-            .or(is_random.then(random).flatten())
+            .or(is_random.then(|| any_object(manifest, rng)).flatten())
             .unwrap_or(oldest);
         out.jobs.push(Job::Sample(Sample {
             shard: self.shard,
@@ -164,6 +156,16 @@ impl Sampler {
         };
         (check, self.archive_read.since)
     }
+}
+
+fn any_part<'a>(segments: Segments<'a>, rng: &mut impl Rng) -> Option<(&'a Segment, Piece)> {
+    let place = (!segments.is_empty()).then(|| rng.random_range(0..segments.len() as u32))?;
+    Some((segments.get(place as usize)?, *Piece::PARTS.choose(rng)?))
+}
+
+/// With its length. `None` if the archive is empty, or the part that is drawn has been lost.
+pub(super) fn any_object(manifest: &Manifest, rng: &mut impl Rng) -> Option<(Object, u64)> {
+    any_part(manifest.archived(), rng).and_then(|(segment, part)| segment.object(part))
 }
 
 fn archive_interval(view: &View<'_>) -> Duration {

@@ -20,9 +20,9 @@ pub(crate) struct Evidence {
 impl History {
     pub fn status(&self, view: &View<'_>) -> HistoryStatus {
         let (segments, leader) = (view.manifest().segments(), self.leader.as_ref());
-        let lost = segments
-            .iter()
-            .filter(|it| !it.lost.is_empty())
+        let lost = view
+            .manifest()
+            .segments_with_losses()
             .map(|it| (it.id, it.lost));
         let unreadable = leader.into_iter().flat_map(|leader| {
             let on_disks = leader.coordinator.unreadable(view.layout());
@@ -58,7 +58,7 @@ impl History {
         let refused = archiver.and_then(|it| it.bad_objects.refused(manifest));
         ArchiveProgress {
             epoch: manifest.archive_epoch,
-            bytes: manifest.objects().map(|(_, bytes)| bytes).sum(),
+            bytes: manifest.archived_bytes(),
             behind_s: behind().unwrap_or_default().as_secs(),
             obstacle: archiver.and_then(|it| it.obstacle()),
             damaged: damaged

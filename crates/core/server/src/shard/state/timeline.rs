@@ -6,8 +6,9 @@
 //! Five years would leave 600,000 flushes. So the old ones of each segment are *joined*, and then count as one: they
 //! expire together, and nothing finer than their segment is ever needed to read them.
 
-use std::{collections::VecDeque, ops::Range};
+use std::ops::Range;
 
+use directory::{ChunkedVec, Slice};
 use keys::GroupTime;
 use serde::{Deserialize, Serialize};
 
@@ -22,7 +23,7 @@ pub(crate) struct Timeline {
     pub starts: GroupTime,
     /// For each flush that is kept, or the last of those that are joined: its number, and the end of the last report
     /// in it or before it.
-    flush_ends: VecDeque<(u64, GroupTime)>,
+    flush_ends: ChunkedVec<(u64, GroupTime)>,
     /// The end of the last report of all.
     pub end: GroupTime,
 }
@@ -34,38 +35,49 @@ impl Timeline {
 
     /// Ends a flush, and lets go of the flushes whose reports all lie before `expire_before`.
     pub fn flush(&mut self, expire_before: GroupTime) {
-        let flush = self.first_after(self.flush_ends.len());
-        self.flush_ends.push_back((flush, self.end));
-        while let Some((last, end)) = self
-            .flush_ends
-            .pop_front_if(|(_, end)| *end <= expire_before)
-        {
-            (self.starts, self.expired_flushes) = (end, last + 1);
-        }
+        let flush = self.first_after(self.ends().len());
+        self.flush_ends.push((flush, self.end));
+        let expired = self.places_until(expire_before);
+        (self.starts, self.expired_flushes) = (self.end_after(expired), self.first_after(expired));
+        self.flush_ends.remove_first(expired);
     }
 
     /// `flushes` must be those of one segment.
     pub fn join(&mut self, flushes: Range<u64>) {
         let (first, last) = (self.place_of(flushes.start), self.place_of(flushes.end - 1));
-        self.flush_ends.drain(first..last);
+        if first < last {
+            self.flush_ends.replace(first..last + 1, self.ends()[last]);
+        }
+    }
+
+    fn ends(&self) -> Slice<'_, (u64, GroupTime)> {
+        self.flush_ends.all()
     }
 
     fn place_of(&self, flush: u64) -> usize {
-        self.flush_ends.partition_point(|(last, _)| *last < flush)
+        self.ends().partition_point(|(last, _)| *last < flush)
+    }
+
+    /// How many places have only reports from before `time`.
+    fn places_until(&self, time: GroupTime) -> usize {
+        self.ends().partition_point(|(_, end)| *end <= time)
     }
 
     /// The first flush after those in this many places.
     fn first_after(&self, places: usize) -> u64 {
-        let before = places.checked_sub(1).map(|place| self.flush_ends[place]);
-        before.map_or(self.expired_flushes, |(last, _)| last + 1)
+        let before = places.checked_sub(1);
+        before.map_or(self.expired_flushes, |place| self.ends()[place].0 + 1)
+    }
+
+    /// The end of the last report in this many places, or before them.
+    fn end_after(&self, places: usize) -> GroupTime {
+        let before = places.checked_sub(1);
+        before.map_or(self.starts, |place| self.ends()[place].1)
     }
 
     /// Whether any report in a flush would go.
     pub fn would_expire(&self, expire_before: GroupTime) -> bool {
-        self.flush_ends
-            .iter()
-            .take_while(|(_, end)| *end <= expire_before)
-            .any(|(_, end)| *end > self.starts)
+        self.end_after(self.places_until(expire_before)) > self.starts
     }
 
     pub fn has_expired_any(&self) -> bool {
@@ -78,25 +90,24 @@ impl Timeline {
 
     /// The earliest time that a report after the last flush may have.
     pub fn last_flush_end(&self) -> GroupTime {
-        self.flush_ends.back().map_or(self.starts, |(_, end)| *end)
+        self.end_after(self.ends().len())
     }
 
     /// The first flush that is kept and may hold a report from `time` on. It may be yet to be made.
     pub fn flush_at(&self, time: GroupTime) -> u64 {
-        self.first_after(self.flush_ends.partition_point(|(_, end)| *end <= time))
+        self.first_after(self.places_until(time))
     }
 
     /// The first flush that surely holds no report from `time` or earlier.
     pub fn flush_after(&self, time: GroupTime) -> u64 {
-        let place = self.flush_ends.partition_point(|(_, end)| *end <= time);
-        let last = self.flush_ends.get(place).map(|(last, _)| *last);
+        let place = self.places_until(time);
+        let last = self.ends().get(place).map(|(last, _)| *last);
         last.unwrap_or_else(|| self.first_after(place)) + 1
     }
 
     /// No report that is kept in `flush`, or in a later one, is from before this.
     pub fn start_of(&self, flush: u64) -> GroupTime {
-        let before = self.place_of(flush).checked_sub(1);
-        before.map_or(self.starts, |place| self.flush_ends[place].1)
+        self.end_after(self.place_of(flush))
     }
 
     /// No report in `flush` is from this time or later.
@@ -104,7 +115,7 @@ impl Timeline {
     /// # Panics
     /// If `flush` is yet to be made.
     pub fn end_of(&self, flush: u64) -> GroupTime {
-        self.flush_ends[self.place_of(flush)].1
+        self.ends()[self.place_of(flush)].1
     }
 }
 

@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 
 use directory::{
     Description, Holders, Manifest, ManifestChange, PARTS, PieceId, Pieces, Segment, SegmentId,
-    ServerId,
+    Segments, ServerId,
 };
 
 use self::copies::Copies;
@@ -66,14 +66,14 @@ impl RepairPlan {
 
     /// The part of a plan that concerns `segments`.
     fn of_segments(
-        segments: &[Segment],
+        segments: Segments<'_>,
         manifest: &Manifest,
         inventories: &Inventories<'_>,
         leader: ServerId,
         voters: &[ServerId],
     ) -> Self {
         let mut plan = Self::default();
-        for segment in segments {
+        for segment in segments.iter() {
             if let Some(wanted) = manifest.holders_wanted(segment) {
                 let copies = Copies::of(segment, wanted, inventories);
                 plan.add_segment(&copies, wanted, manifest, leader, voters);

@@ -4,19 +4,27 @@
 //! rests on changes. So a flush, an expiry or one step of a rebuild costs one block. When a server comes or goes, every
 //! block is planned again, a few in each turn.
 
-use std::{collections::BTreeMap, ops::Range};
+use std::{
+    collections::{BTreeMap, btree_map::Entry},
+    ops::Range,
+};
 
 use directory::{FLUSHES_IN_A_SEGMENT, Manifest, ServerId};
 
 use super::{Inventories, RepairPlan};
 use crate::messages::ReplicaProgress;
 
-/// Five years of a typical shard are 150 blocks. A segment is in the block of its last flush.
-const FLUSHES_IN_A_BLOCK: u64 = 128 * FLUSHES_IN_A_SEGMENT;
-const MAX_BLOCKS_A_TURN: usize = 8;
+/// Five years of a typical shard are 140 such blocks. A segment is in the block of its last flush.
+const MAX_FLUSHES_IN_A_BLOCK: u64 = 128 * FLUSHES_IN_A_SEGMENT;
+/// A younger shard has smaller blocks, up to this many, so that every test and simulation has several.
+const BLOCKS_WHEN_YOUNG: u64 = 16;
+/// A millisecond or two of work. Five years then take 18 turns.
+const MAX_SEGMENTS_A_TURN: usize = 1024;
 
+#[derive(Default)]
 pub(in crate::shard::history) struct Planner {
-    flushes_in_a_block: u64,
+    /// The base-2 logarithm of the number of flushes in a block.
+    block_bits: u32,
     blocks: BTreeMap<u64, RepairPlan>,
     /// The rest is what those were made from, besides the segments and the lists of pieces.
     progress: BTreeMap<ServerId, ReplicaProgress>,
@@ -32,28 +40,11 @@ struct Circumstances {
     voters: Vec<ServerId>,
 }
 
-impl Default for Planner {
-    fn default() -> Self {
-        Self::with_blocks_of(FLUSHES_IN_A_BLOCK)
-    }
-}
-
 impl Planner {
-    pub fn with_blocks_of(flushes_in_a_block: u64) -> Self {
-        Self {
-            flushes_in_a_block,
-            blocks: BTreeMap::new(),
-            progress: BTreeMap::new(),
-            kept: 0..0,
-            circumstances: Circumstances::default(),
-        }
-    }
-
     /// Call when the segments of these flushes change, or any server's pieces of them. It notices all else by itself.
     pub fn touch(&mut self, flushes: Range<u64>) {
         if !flushes.is_empty() {
-            let [first, last] =
-                [flushes.start, flushes.end - 1].map(|it| it / self.flushes_in_a_block);
+            let [first, last] = [flushes.start, flushes.end - 1].map(|it| it >> self.block_bits);
             self.blocks
                 .extract_if(first..=last, |_, _| true)
                 .for_each(drop);
@@ -69,23 +60,30 @@ impl Planner {
         voters: &[ServerId],
     ) -> Option<RepairPlan> {
         self.forget_the_outdated(manifest, inventories, voters);
-        let (local, size) = (manifest.local(), self.flushes_in_a_block);
-        let first = local.first().map_or(u64::MAX, |it| it.id.last / size);
-        let all = first..manifest.flushes().div_ceil(size);
-        let outdated = all.clone().filter(|it| !self.blocks.contains_key(it));
-        let outdated = Vec::from_iter(outdated.take(MAX_BLOCKS_A_TURN + 1));
-        for &block in outdated.iter().take(MAX_BLOCKS_A_TURN) {
-            let [start, end] = [block, block + 1]
-                .map(|block| local.partition_point(|it| it.id.last < block * size));
-            let part =
-                RepairPlan::of_segments(&local[start..end], manifest, inventories, leader, voters);
-            self.blocks.insert(block, part);
+        let (local, bits) = (manifest.local(), self.block_bits);
+        let first = local.first().map_or(u64::MAX, |it| it.id.last >> bits);
+        let (all, mut planned) = (first..manifest.flushes().div_ceil(1 << bits), 0);
+        for block in all.clone() {
+            if let Entry::Vacant(outdated) = self.blocks.entry(block) {
+                if planned >= MAX_SEGMENTS_A_TURN {
+                    return None;
+                }
+                let [start, end] = [block, block + 1]
+                    .map(|block| local.partition_point(|it| it.id.last >> bits < block));
+                let segments = local.slice(start..end);
+                outdated.insert(RepairPlan::of_segments(
+                    segments,
+                    manifest,
+                    inventories,
+                    leader,
+                    voters,
+                ));
+                planned += segments.len();
+            }
         }
-        (outdated.len() <= MAX_BLOCKS_A_TURN).then(|| {
-            let mut plan = RepairPlan::default();
-            all.for_each(|block| plan.append(&self.blocks[&block]));
-            plan.finish(manifest, inventories)
-        })
+        let mut plan = RepairPlan::default();
+        all.for_each(|block| plan.append(&self.blocks[&block]));
+        Some(plan.finish(manifest, inventories))
     }
 
     fn forget_the_outdated(
@@ -94,7 +92,13 @@ impl Planner {
         inventories: &Inventories<'_>,
         voters: &[ServerId],
     ) {
-        if !inventories.keys().eq(self.progress.keys()) {
+        let in_a_block = manifest
+            .flushes()
+            .div_ceil(BLOCKS_WHEN_YOUNG)
+            .min(MAX_FLUSHES_IN_A_BLOCK);
+        let block_bits = in_a_block.next_power_of_two().ilog2();
+        if block_bits != self.block_bits || !inventories.keys().eq(self.progress.keys()) {
+            self.block_bits = block_bits;
             self.blocks.clear();
             self.progress.clear();
         }
