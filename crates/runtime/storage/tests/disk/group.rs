@@ -616,6 +616,20 @@ pub fn directory(version: u64) -> Directory {
         revision: 0,
         settled_at: Default::default(),
     };
+    // A server uses the archive of its own site's region.
+    let member = |id| {
+        let unused = "127.0.0.1:1";
+        directory::Member {
+            name: format!("server-{id}"),
+            site: SiteId(1),
+            addresses: directory::Addresses {
+                vehicles: unused.into(),
+                peers: unused.into(),
+                api: unused.into(),
+            },
+            draining: false,
+        }
+    };
     let (root, schedule) = (
         RootKey::from_seed(&[1; 32]),
         Schedule::new(GroupTime(0), 3_600_000),
@@ -637,7 +651,7 @@ pub fn directory(version: u64) -> Directory {
             unsafe_recoveries: Default::default(),
             sites: Default::default(),
             founding_prefixes: 1,
-            members: Default::default(),
+            members: servers.map(|id| (id, member(id))).into(),
             removed: Default::default(),
             control: placement.clone(),
             shards: [(
