@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, mem, ops::Range};
 
 use directory::{Description, Piece, PieceId, SegmentId, ServerId};
 use replication::Incarnation;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
 
 use crate::Task;
 
@@ -17,6 +17,7 @@ pub(crate) struct Inventory {
     pub state: ReplicaProgress,
     /// After years the list is long. So once the leader has some version, this has only what has changed since.
     pub since: Option<u64>,
+    #[serde(deserialize_with = "in_bulk")]
     pub pieces: BTreeMap<PieceId, Description>,
     /// Those that have gone since that version.
     pub gone: Vec<PieceId>,
@@ -54,6 +55,11 @@ impl Inventory {
         }
         later.pieces.into_keys().chain(later.gone).collect()
     }
+}
+
+/// A map is built much faster from a list that is in order than an entry at a time. Both are encoded alike.
+fn in_bulk<'de, D: Deserializer<'de>>(from: D) -> Result<BTreeMap<PieceId, Description>, D::Error> {
+    Vec::deserialize(from).map(BTreeMap::from_iter)
 }
 
 /// How far a replica has got, which says what it has besides its pieces.
