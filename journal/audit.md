@@ -4,8 +4,8 @@ The drill and its checker were written beside the servers, and could share their
 from the brief, the README, `docs/` and `--help` alone, in Python, without reading `crates/`. Its vehicle,
 [`examples/python`](../examples/python), matched the vectors and had reports saved at its first attempt.
 
-The [second audit](#the-second-audit) is of protocol 2, coded history and the archive. The [third](#the-third-audit) is of damage, stuck disks and health.
-Everything before those describes the first.
+The [second audit](#the-second-audit) is of protocol 2, coded history and the archive. The [third](#the-third-audit) is of damage, stuck disks and health,
+and the [fourth](#the-fourth-audit) of overload, splits, growth and regions. Everything before those describes the first.
 
 ## Method
 
@@ -397,3 +397,35 @@ With two of five servers dead, a vehicle sometimes waited up to 23 s for two ack
 never leave them. The longer ones were not traced.
 
 [What is not checked](../testing/audit/promises.md#not-checked) is listed with the promises. Syncs to memory are quick, so these runs say nothing of slow disks, and none was made on separate machines.
+
+## The fourth audit
+
+Fifteen more scenarios cover overload, splits by hand and by load, new sites, regions and a site that retires. [The list of promises](../testing/audit/promises.md#overload)
+says what each one checks. The last five use groups with a past, since a fresh group hides whatever depends on its first voters.
+
+A region's promise is about bytes on disks, so we did not ask the servers where they keep things. Reports are random, and `grep` finds their first twelve bytes in any
+log or Parquet file. A search that finds some vehicle's reports nowhere fails too, so a change of format cannot blind it.
+
+### The new checks can fail
+
+| What was done | What failed |
+|---|---|
+| Twelve more kinds of doctored record | The checks of retention, of times to retry, of `healthy` in overload, of waits afterwards and of regions; and of queries, the feed and old keys across a split |
+| The flood of queries was left running, and syncs slowed | `flood`: none of 172 reports was prompt, and 9 queries went unanswered |
+| Three of five servers were killed as a split began | `split_history`: the split never completed |
+| `add` was not given `--region` | `new_region`: the search found the new region's reports on the old one's disks |
+| A new site's vehicles were enrolled in an old site | `new_sites`: their shard's home was wrong |
+| One server of the retiring site stayed | `shrink`: shards still had their home there |
+| 38ad3cb, which enrols a vehicle with no `--home` | `regions` |
+| 4d0e27b, from before shards split by themselves | `autosplit` |
+
+We have not seen the checks fail that nothing splits after `autosplit off`, and that splits and moves come to an end.
+
+### Findings
+
+| | Finding | How it was seen | Outcome |
+|---|---|---|---|
+| 23 | In a site with two roots, a hot one never split. All its sessions were odd, so one child would have had none | `autosplit`, before automatic splits were merged | Its author had found the same. Fixed in d2ba443 |
+| 24 | With flushes of 8 KiB, one vehicle's backlog stalls an idle shard again and again, for 3 s or more. `status` blames the followers' disks, which have nothing to do | `send` had 1,765 reports of 1,000 bytes saved in 40 s. With flushes of 16 KiB to 32 MiB, 2,000 take 2.5 s | Open at 4d0e27b |
+
+The second was not the machine's fault, busy though that was: in 200 s the leader's loop had run for 2.6 s, and waited 4.9 s for a processor.

@@ -19,9 +19,11 @@ from record import (
     Disks,
     Fault,
     Fed,
+    Found,
     Granted,
     Held,
     History,
+    Homed,
     Made,
     Paused,
     Queried,
@@ -198,6 +200,16 @@ class Checker:
                 yield fed.reports[: len(history)] == list(enumerate(history)), ("is not the history", fed)
                 if [seq for seq, _ in fed.reports] != list(range(len(fed.reports))):
                     yield False, ("repeats or skips a number", fed)
+
+    def regions(self):
+        """No disk or archive holds a report from another region, and each search did find the others."""
+        regions = {homed.session: homed.region for homed in self.record[Homed]}
+        places = self.record[Found]
+        for found in places:
+            for session in found.sessions:
+                yield regions[session] == found.region, (f"session {session} is of {regions[session]}", found)
+        for session in {made.session for made in self.record[Made]} & set(regions):
+            yield any(session in found.sessions for found in places), (f"session {session} is nowhere",)
 
     def revocation(self):
         """Nothing that a vehicle sends after `revoke` has returned is saved."""
@@ -552,6 +564,10 @@ PROMISES = {
     "The feed gives each report once, in order": [Checker.feed],
     "Retention takes only what is old": [Checker.retention],
     "A split completes, whatever fails meanwhile": [tried("split")],
+    "Shards split by themselves, and then settle": [tried("autosplit")],
+    "A new site has a shard and a prefix of its own": [tried("new site")],
+    "Reports stay in their region": [Checker.regions, tried("region")],
+    "A site can retire, and its vehicles live on": [tried("shrinking")],
     "A revoked vehicle saves nothing more": [Checker.revocation],
     "Sizes are as stated, and no reply amplifies": [Checker.sizes, tried("sizes")],
     "Forged datagrams achieve nothing": [tried("forgery")],

@@ -13,6 +13,7 @@ from record import (
     Disks,
     Fault,
     Fed,
+    Found,
     Granted,
     Held,
     History,
@@ -306,6 +307,16 @@ def a_child_forgets_a_rekey(record):
     return record.replacing(sent, sent, replay).replacing(first, first, first._replace(by="elsewhere"))
 
 
+def a_report_leaves_its_region(record):
+    found = last(found for found in record[Found] if found.sessions)
+    return record.replacing(found, found._replace(region="elsewhere"))
+
+
+def a_search_is_blind(record):
+    last(record[Found])
+    return record.with_only(Found, [found._replace(sessions=set()) for found in record[Found]])
+
+
 FORGERIES = {
     the_last_report_is_lost: Checker.saved,
     a_report_is_altered: Checker.saved,
@@ -338,6 +349,8 @@ FORGERIES = {
     a_query_skips_what_the_parent_holds: Checker.queries,
     the_feed_gives_a_child_before_its_parent: Checker.feed,
     a_child_forgets_a_rekey: Checker.old_keys,
+    a_report_leaves_its_region: Checker.regions,
+    a_search_is_blind: Checker.regions,
     a_busy_gives_no_time: Checker.times_to_retry,
     a_refused_query_gives_no_time: Checker.times_to_retry,
     healthy_is_said_during_overload: Checker.overload_is_named,

@@ -11,6 +11,7 @@ from api import Connection
 
 class Feed:
     def __init__(self, group, sessions):
+        """With no sessions named, it keeps all."""
         self._patterns = "\n".join(f"{session:016x}" for session in sessions)
         self._group, self._path = group, group.scratch / "feed.jsonl"
         self.options = []
@@ -41,15 +42,20 @@ class Cursors:
     """Reads over HTTPS, from any server and only when it is told to, so its cursors can grow old."""
 
     def __init__(self, group, context):
-        self._connections = [Connection(server.host, context, 10) for server in group.servers]
-        self._cursors = None
+        self._group, self._context, self._connections = group, context, {}
+        self._roots, self._cursors = [], []
         self.sessions = defaultdict(list)
+
+    def find_roots(self):
+        """Says whether a server answered."""
+        if listed := self._get("/v1/feed"):
+            new_roots = listed["cursors"][len(self._roots) :]  # those of new sites come last
+            self._roots += new_roots
+            self._cursors += new_roots
+        return bool(listed)
 
     def advance(self, page_bytes=256 * 1024):
         """Reads one page at each cursor, and says whether all have caught up."""
-        if self._cursors is None:
-            self._cursors = (self._get("/v1/feed") or {}).get("cursors")
-            return False
         cursors, self._cursors, caught_up = self._cursors, [], True
         for cursor in cursors:
             page = self._get(f"/v1/feed/{cursor}?page_bytes={page_bytes}")
@@ -60,7 +66,9 @@ class Cursors:
         return caught_up
 
     def _get(self, path):
-        status, body = random.choice(self._connections).call("GET", path)
+        host = random.choice(self._group.servers).host
+        connection = self._connections.setdefault(host, Connection(host, self._context, 10))
+        status, body = connection.call("GET", path)
         return json.loads(body) if status == 200 else None
 
 

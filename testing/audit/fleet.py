@@ -23,8 +23,15 @@ class Fleet(threading.Thread):
         self._replays, self._order = [], itertools.count()
         self._selector = selectors.DefaultSelector()
         for driver in drivers:
-            self._selector.register(driver.link.socket, selectors.EVENT_READ, driver)
-            self._selector.register(driver.link.attackers_socket, selectors.EVENT_READ, driver)
+            self._listen_to(driver)
+
+    def add(self, driver):
+        self._listen_to(driver)
+        self.drivers.append(driver)
+
+    def _listen_to(self, driver):
+        self._selector.register(driver.link.socket, selectors.EVENT_READ, driver)
+        self._selector.register(driver.link.attackers_socket, selectors.EVENT_READ, driver)
 
     def run(self):
         while not self.stopping:

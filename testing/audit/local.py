@@ -30,6 +30,7 @@ class LocalGroup(Group):
         can_lose_power=False,
         shimmed=False,
         replace_after_s=None,
+        regions=None,
     ):
         super().__init__(binary, scratch / "group", scratch)
         self.can_lose_power = can_lose_power
@@ -37,6 +38,7 @@ class LocalGroup(Group):
         self.replace_after_s = replace_after_s  # for each server, from its next start
         self.memory = Path(tempfile.mkdtemp(prefix="wrenfield-audit-", dir="/dev/shm"))
         self.sites = [f"s{site}" for site in range(1, len(servers_by_site) + 1)]
+        self.regions = regions or [None] * len(self.sites)  # of each site
         self.router = ROUTER_HOST if routed else None
         sites = [site for site, count in enumerate(servers_by_site, 1) for _ in range(count)]
         self.servers = [Server(self, number, site) for number, site in enumerate(sites, 1)]
@@ -59,14 +61,19 @@ class LocalGroup(Group):
         self._last_id += 1
         server = Server(self, self._last_id, site)
         ports = (VEHICLES_PORT, PEERS_PORT, API_PORT)
-        self.command(
-            "add", "--site", f"s{site}", "--listen", ",".join(f"{server.host}:{port}" for port in ports)
-        )
+        options = ["--site", f"s{site}", "--listen", ",".join(f"{server.host}:{port}" for port in ports)]
+        if f"s{site}" not in self.sites:
+            self.sites.append(f"s{site}")
+            options += ["--location", f"{site},0", *(["--region", server.region] if server.region else [])]
+        self.command("add", *options)
         config = server.folder / "server.toml"
         config.write_text(f'dial_from = "{server.host}"\n{config.read_text()}')  # links are cut by address
         server.start()
         self.servers = [*self.servers, server]
         return server
+
+    def region_of(self, site):
+        return dict(enumerate(self.regions, 1)).get(site)
 
     def found_another(self, folder):
         """The same plan under another root key. Its servers never run."""
@@ -87,6 +94,7 @@ class LocalGroup(Group):
             lines += ['also_from = ["127.0.0.1"]']
         for site in range(1, len(self.sites) + 1):
             lines += ["[[site]]", f'name = "s{site}"', f"location = [{site}.0, 0.0]"]
+            lines += [f'region = "{region}"'] if (region := self.region_of(site)) else []
         for server in self.servers:
             lines += ["[[server]]", f'site = "s{server.site}"', f'dial_from = "{server.host}"']
             for name, port in (("vehicles", VEHICLES_PORT), ("peers", PEERS_PORT), ("api", API_PORT)):
@@ -96,7 +104,7 @@ class LocalGroup(Group):
 
 class Server:
     def __init__(self, group, number, site):
-        self.id, self.site = number, site
+        self.id, self.site, self.region = number, site, group.region_of(site)
         self.host = f"127.0.{site}.{number}"
         self.folder = group.dir / "servers" / str(number)
         self.disk = Disk(group.scratch / "disks" / str(number), group.can_lose_power)

@@ -20,7 +20,7 @@ from stage import Stage
 from verdict import collect_errors_of_threads, examine, exit_with, report
 
 CLONE_NEWNET = 0x40000000
-GROUP_OPTIONS = ("period_s", "routed", "can_lose_power", "shimmed", "replace_after_s")
+GROUP_OPTIONS = ("period_s", "routed", "can_lose_power", "shimmed", "replace_after_s", "regions")
 LONGEST_SCENARIO_S = 900
 
 

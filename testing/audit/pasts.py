@@ -9,9 +9,9 @@ from record import Answered
 FLEET = {"honest": 6, "stragglers": 2, "equivocators": 1, "bulk_senders": 4, "hoarders": 2}
 
 
-def with_a_past(found, dice, retiring=3, **settings):
+def with_a_past(found, dice, retiring=3, sites=(2, 2, 1), **settings):
     """Five servers, old and new, so that every disk matters to every shard. Also gives those that left."""
-    stage = found([2, 2, 1], **FLEET | settings)
+    stage = found(sites, **FLEET | settings)
     group = stage.group
     retired = dice.sample(group.servers, retiring)
     sleep(3)
@@ -19,9 +19,7 @@ def with_a_past(found, dice, retiring=3, **settings):
     for server in retired:
         group.add(server.site)
     for server in retired:
-        stage.operate("remove", server.id)
-        group.forget(server)
-        server.kill()
+        stage.retire(server)
     stage.recover()
     return stage, retired
 

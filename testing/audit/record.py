@@ -168,6 +168,23 @@ class Split(NamedTuple):
     depth: int
 
 
+class Homed(NamedTuple):
+    """A vehicle was enrolled in a site of this region. The sites that name none make one together."""
+
+    at: float
+    session: int
+    region: str | None
+
+
+class Found(NamedTuple):
+    """The files of a disk or an archive hold some of these sessions' reports."""
+
+    at: float
+    place: str
+    region: str | None
+    sessions: set[int]
+
+
 class Retained(NamedTuple):
     """From now on reports of this age may expire."""
 

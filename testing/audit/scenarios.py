@@ -11,11 +11,13 @@ import attacks
 from access import credentials, replaced
 from damage import deleted, flipped, moving, revived, revived_former, running, three_damaged, truncated
 from flushes import flushes
+from growth import autosplit, new_sites, shrink
 from health import advice, safe_to
 from history import archive, coded, full
 from keys import PAST_THE_LIMIT_S, blackouts, roots, tickets
 from overload import bursts, flood, flood_archive, saturated, surge
 from pasts import failovers, former, restarts
+from regions import new_region, regions
 from splits import split_blackouts, split_failovers, split_history, split_keys, split_surge
 from stuck import all_hung, hung, squeezed
 from unsafe_recoveries import lost_coded, lost_cold, lost_fresh, lost_twice
@@ -278,6 +280,7 @@ SCENARIOS = {
     scenario.__name__: scenario
     for scenario in (
         # The longer ones first, for when not all are played at once.
+        *(autosplit, regions, new_sites, new_region, shrink),
         *(split_failovers, split_blackouts, split_keys, split_history, split_surge),
         *(surge, saturated, bursts, flood, flood_archive),
         *(roots, blackouts, tickets, hung, all_hung, squeezed, safe_to),

@@ -1,15 +1,21 @@
 """A group under load on this machine, with everything that a scenario needs to hurt it."""
 
+import json
 import threading
 import time
 
 from api import Connection
+from drivers import BulkSender, Hoarder
 from faults import Faults
+from group import wait_until
 from health import Watcher
+from record import Split
 from watch import Watch
 
 
 class Stage(Watch):
+    has_other_load = False
+
     def __init__(self, group, record, **fleet):
         self.faults = Faults(group, record)
         super().__init__(group, record, **fleet)
@@ -21,11 +27,41 @@ class Stage(Watch):
         for bulk_sender in self.bulk_senders:
             bulk_sender.MAX_HELD = reports
 
-    def archive_to_a_folder(self):
-        lake = self.group.scratch / "lake"
-        lake.mkdir()
-        self.operate("archive", "set", lake, "--after", "5s")
+    def archive_to_a_folder(self, region=None):
+        lake = self.group.scratch / "lake" / (region or "")
+        lake.mkdir(parents=True)
+        self.operate("archive", "set", lake, "--after", "5s", *(["--region", region] if region else []))
         return lake
+
+    def directory(self):
+        """As the server has it that has heard most."""
+
+        def newest():
+            running = [server for server in self.group.servers if server.process and not server.frozen_at]
+            answers = [Connection(s.host, self.reader_tls).call("GET", "/v1/directory") for s in running]
+            directories = [json.loads(body) for status, body in answers if status == 200]
+            return max(directories, key=lambda directory: directory["version"], default=None)
+
+        return wait_until("a directory", newest)
+
+    def retire(self, server):
+        self.operate("remove", server.id)
+        self.group.forget(server)
+        server.kill()
+
+    def take_on(self, home, bulk_senders=0, hoarders=0):
+        """Enrols more vehicles, and gives them once each has had acks."""
+        new_senders = [BulkSender(self.enroll(home), self.record, reboots=True) for _ in range(bulk_senders)]
+        new_hoarders = [Hoarder(self.enroll(home), self.record) for _ in range(hoarders)]
+        for sender in new_senders:
+            sender.MAX_HELD = self.bulk_senders[0].MAX_HELD
+        for driver in (drivers := new_senders + new_hoarders):
+            self._fleet.add(driver)
+        self.expect_progress("once they are enrolled", drivers)
+        self.honest += new_senders
+        self.bulk_senders += new_senders
+        self.hoarders += new_hoarders
+        return drivers
 
     def recover(self):
         """Ends every fault, and waits until the group may lose two more disks."""
@@ -61,6 +97,14 @@ class Stage(Watch):
         self.faults.resume(server)
         for thread in threads:
             thread.join()
+
+    def read_everything(self):
+        """Notes splits first, since the group may have made some by itself."""
+        for shard in self.directory()["layout"]["shards"].values():
+            prefix, depth = shard["bucket"]["prefix"], shard["bucket"]["depth"]
+            if depth and not any((s.root, s.depth) == (prefix, depth) for s in self.record[Split]):
+                self.record.add(Split(time.monotonic(), prefix, depth))
+        super().read_everything()
 
     def stop(self):
         self._watcher.stopping = True

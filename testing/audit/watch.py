@@ -15,6 +15,7 @@ MAX_READERS = 7
 
 class Watch:
     bulk_sender_type = BulkSender
+    has_other_load = True
 
     def __init__(
         self,
@@ -32,6 +33,7 @@ class Watch:
         self.group, self.record = group, record
         self.reader_tls = tls_context(group.dir / "reader", group.dir / "reader")
         self._enrolled = self._series = 0
+        self.homes = {}  # the site of each session
         # By session: reports that were read before they expired, or an unsafe recovery named them as lost.
         self.lost_beginnings = {}
         self.honest = [Honest(self.enroll(), record, reboots) for _ in range(honest)]
@@ -48,7 +50,7 @@ class Watch:
         self.drivers = self.honest + self.stragglers + equivocators + self.hoarders + self.bursters
 
         group.wait_until_repaired()
-        self._feed = Feed(group, [driver.session for driver in self.drivers])
+        self._feed = Feed(group, [driver.session for driver in self.drivers if self.has_other_load])
         self._cursors = []
         self._fleet = Fleet(group, self.drivers)
         self._readers = [
@@ -62,7 +64,10 @@ class Watch:
     def enroll(self, home=None):
         self._enrolled += 1
         sites = self.group.sites
-        return self.group.enroll(self.last_name(), "--home", home or sites[self._enrolled % len(sites)])
+        home = home or sites[self._enrolled % len(sites)]
+        credentials = self.group.enroll(self.last_name(), "--home", home)
+        self.homes[credentials.session] = home
+        return credentials
 
     def reload_credentials(self):
         self.reader_tls = tls_context(self.group.dir / "reader", self.group.dir / "reader")
@@ -77,7 +82,8 @@ class Watch:
     def leave_cursors(self, pages):
         """Reads that many pages of each shard's feed now, and the rest at the end."""
         self._cursors.append(cursors := Cursors(self.group, self.reader_tls))
-        for _ in range(1 + pages):
+        wait_until("cursors", cursors.find_roots)
+        for _ in range(pages):
             cursors.advance(page_bytes=20_000)  # so that some cursors lie within a flush
 
     def last_name(self):
@@ -183,6 +189,7 @@ class Watch:
         self._feed.start_over()  # the first read most reports from memory; this one reads them where they lie
         self._record_feed()
         for cursors in self._cursors:
+            wait_until("cursors", cursors.find_roots)
             wait_until("old cursors to catch up", cursors.advance, every_s=0)
             for driver in self.drivers:
                 self.record.add(Fed(time.monotonic(), driver.session, cursors.sessions[driver.session]))
@@ -201,7 +208,8 @@ class Watch:
         return read
 
     def _record_feed(self):
-        for session, reports in wait_until("the feed to catch up", self._feed_if_caught_up).items():
+        fed = wait_until("the feed to catch up", self._feed_if_caught_up)
+        for session, reports in ((driver.session, fed[driver.session]) for driver in self.drivers):
             if beginning := self.lost_beginnings.get(session):
                 left = [(seq, report) for seq, report in reports if seq < len(beginning)]
                 in_order = left == sorted(set(left) & set(beginning))
