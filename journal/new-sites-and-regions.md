@@ -41,7 +41,7 @@ An attack on paper raised three more worries.
 
 We repeated it on real processes on one machine, with 100 vehicles reporting once a second: 6 servers in `eu`, then 24 more, 23 of them in `us`.
 No European copy moved, and the New York vehicle went to a New York shard. The `add` that completed the region made three shards in 7 s, and a
-later site's took 2 s. We then split New York's shard and removed its six servers, in 2 to 3 s each. No vehicle made a handshake.
+later site's took 2 s. We then split New York's shard and removed its six servers, in 2 to 3 s each. The 100, all enrolled in Europe, made no handshake.
 
 | What surprised us | Now |
 |---|---|

@@ -314,3 +314,21 @@ fn an_old_copy_of_the_authority_cannot_confirm_a_prefix_for_a_second_log() {
     let seen = [holding(&[second], 6), holding(&[first, second], 1)].concat();
     assert_eq!(second.confirm(&seen, 9), None);
 }
+
+#[test]
+fn a_root_that_is_claimed_and_never_confirmed_holds_up_no_rekey_or_retirement() {
+    let mut world = one_region(9);
+    let claim = world.start_root(SITE);
+    let confirmed = world.publish_claim(claim);
+    world.run_for(seconds(65));
+    world.inflict(Fault::Rekey);
+    for id in &claim.initial_voters[1..4] {
+        world.inflict(Fault::Retire(*id));
+    }
+    world.run_until_whole(TIMEOUT);
+
+    world.publish_claim(confirmed);
+    let vehicle = enroll(&mut world, claim.prefix.root());
+    assert_is_served(&mut world, vehicle);
+    assert_heals(&mut world);
+}
