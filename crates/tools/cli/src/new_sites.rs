@@ -43,10 +43,11 @@ pub fn add_shard(
     site: SiteId,
     is_starting: bool,
 ) -> anyhow::Result<PrefixClaim> {
+    let waits_until = Instant::now() + STEP_TIMEOUT / 2;
     let claim = repeat("its log did not start", || {
         let started = group.ask(|server| match server.add_root(site) {
             Err(api::Error::Refused(Refusal::Layout(LayoutError::NoPlaceForShard(_))))
-                if is_starting =>
+                if is_starting && Instant::now() < waits_until =>
             {
                 Ok(None)
             }

@@ -8,7 +8,9 @@ use std::cmp::Reverse;
 use wire::ShardId;
 
 use super::{LEADER_WEIGHT, Observed, Place, Planner, ShardLoad};
-use crate::{Layout, LayoutError, LogId, Phase, PrefixClaims, REPLICAS, ServerId, SiteId};
+use crate::{
+    DiskSpace, Layout, LayoutError, LogId, Phase, PrefixClaims, REPLICAS, ServerId, SiteId,
+};
 
 /// A shard is hot at 7/4 of its share. That is under 2, so that a site's second server is enough to split its one shard,
 /// and over 3/2, so that two shards do for three servers. Followers fill the gaps between leaders.
@@ -42,7 +44,11 @@ impl Layout {
         if self.root_added_for(site, claims).is_some() {
             return Ok(());
         }
-        let place = Planner::new(self, observed).place_new(site);
+        // A split can wait for roomier disks. Without a root, the site's vehicles would fill these same ones for life.
+        let planner = Planner::new(self, observed);
+        let place = planner
+            .place_new(site)
+            .or_else(|| planner.place_on(site, DiskSpace::has_headroom));
         let place =
             place.ok_or_else(|| LayoutError::NoPlaceForShard(self.region_of(site).clone()))?;
         self.list_root(site, place.target, claims)
@@ -152,7 +158,11 @@ impl Planner<'_> {
     }
 
     fn place_new(&self, home: SiteId) -> Option<Place> {
-        let has_room = |id| self.space(id).is_none_or(|space| !space.is_crowded());
+        self.place_on(home, |space| !space.is_crowded())
+    }
+
+    fn place_on(&self, home: SiteId, fits: fn(DiskSpace) -> bool) -> Option<Place> {
+        let has_room = |id| self.space(id).is_none_or(fits);
         let mut chosen = Vec::with_capacity(REPLICAS);
         for slot in 0..REPLICAS {
             // Leaders are too heavy to even out once they have piled up, so a new one counts the others twice.

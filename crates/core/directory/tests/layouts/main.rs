@@ -432,3 +432,27 @@ fn replicas_leave_a_crowded_disk_one_at_a_time_and_do_not_come_back() {
             .for_each(|placement| placement.settle(placement.revision, LogPosition::default()));
     }
 }
+
+#[test]
+fn a_new_site_gets_a_root_though_every_disk_is_over_nine_tenths_full() {
+    let mut layout = found(&[2, 2, 2]).unwrap();
+    let usage = DiskUsage {
+        space: DiskSpace {
+            total_bytes: 250 << 30,
+            free_bytes: 21 << 30,
+        },
+        ..DiskUsage::default()
+    };
+    let observed = Observed {
+        present: everyone(&layout),
+        disks: everyone(&layout)
+            .into_iter()
+            .map(|id| (id, usage.clone()))
+            .collect(),
+        ..Observed::default()
+    };
+    assert_eq!(
+        layout.add_root(SiteId(1), &Default::default(), &observed),
+        Ok(())
+    );
+}
