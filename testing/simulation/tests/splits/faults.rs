@@ -74,3 +74,46 @@ fn any_leader_may_be_lost_for_good_at_any_step() {
 fn every_server_may_lose_power_at_any_step() {
     at_each_moment(1, |world, _| black_out(world, seconds(3)));
 }
+
+#[test]
+fn a_piece_that_is_set_aside_while_its_server_has_forgotten_the_shard_is_rebuilt() {
+    let mut world = reporting(1, shape(5, 1));
+    let (parent, victim) = (busiest(&world), ServerId(2));
+    world.split(parent);
+    world.run_for(seconds(30));
+    world.is_reporting = false;
+    world.run_until_whole(TIMEOUT);
+    world.run_for(seconds(15));
+    let children = world.directory().layout.shard_ids();
+    let children = Vec::from_iter(children.filter(|it| it.serial() > 0));
+    let is_of_a_child = |path: &str| {
+        children
+            .iter()
+            .any(|it| path.starts_with(&format!("shards/{it}/0")))
+    };
+    let files = world
+        .files_on(victim)
+        .into_iter()
+        .filter(|(path, _)| is_of_a_child(path));
+    let (piece, bytes) = files.max_by_key(|(_, bytes)| *bytes).unwrap();
+
+    // It starts from the founding directory, and scrubs all that it has before it can hear of a later one.
+    world.inflict(Fault::Kill(victim));
+    for (path, offset) in [("directory", 100), ("scrubbed", 20), (&piece, bytes / 2)] {
+        let damage = wrenfield_simulation::Damage::Flip { offset, bit: 0 };
+        world.inflict(Fault::DamageFile(victim, path.into(), damage));
+    }
+    cut_off(&mut world, &[victim], seconds(10));
+    world.inflict(Fault::Restart(victim, OnDisk::Kept));
+    let is_there = |world: &World| {
+        world
+            .files_on(victim)
+            .iter()
+            .any(|(path, _)| *path == piece)
+    };
+    world.run_for(seconds(9));
+    assert!(!is_there(&world));
+
+    world.run_for(seconds(20));
+    assert!(is_there(&world));
+}

@@ -47,6 +47,14 @@ impl Server {
         };
         if let Some(raft_group) = self.raft_groups.get_mut(&log) {
             raft_group.on_done(done, &mut self.cx, &mut self.rpc, &mut self.load);
+        } else if let (Some(saved), Done::Pieces { changes, .. }) =
+            (self.unlisted.get_mut(&log), done)
+        {
+            // Its pieces are scrubbed while it waits for a directory. It must not then claim one that has gone.
+            for (id, description) in changes {
+                saved.pieces.retain(|(held, _)| *held != id);
+                saved.pieces.extend(description.map(|it| (id, it)));
+            }
         }
     }
 
