@@ -429,3 +429,12 @@ We have not seen the checks fail that nothing splits after `autosplit off`, and 
 | 24 | With flushes of 8 KiB, one vehicle's backlog stalls an idle shard again and again, for 3 s or more. `status` blames the followers' disks, which have nothing to do | `send` had 1,765 reports of 1,000 bytes saved in 40 s. With flushes of 16 KiB to 32 MiB, 2,000 take 2.5 s | Open at 4d0e27b |
 
 The second was not the machine's fault, busy though that was: in 200 s the leader's loop had run for 2.6 s, and waited 4.9 s for a processor.
+
+### Results
+
+All but `autosplit` ran once at d3b147c, with seed 1 and seven at a time, which took 20 minutes at a load average of 85 to 580 on 32 cores.
+Every promise was kept, and all 38 kinds of doctored record were caught. The run examined 1,382,366 acked positions, 916,785 acceptances,
+2,014,861 nonces and 120,694 queries, across 237 kills, 124 losses of power, 119 wipes and 48 splits. The oldest key accepted had been replaced 7.0 s before.
+
+`autosplit` and `new_sites` then kept every promise at 75ced0a, and `shrink`, rewritten to use `remove --site`, at 9e1ae26.
+The other scenarios have not been run since automatic splits became the default.
