@@ -77,8 +77,17 @@ fn every_server_may_lose_power_at_any_step() {
 
 #[test]
 fn a_piece_that_is_set_aside_while_its_server_has_forgotten_the_shard_is_rebuilt() {
-    let mut world = reporting(1, shape(5, 1));
-    let (parent, victim) = (busiest(&world), ServerId(2));
+    let mut world = reporting(1, shape(5, 2));
+    // A replica of the control group would have the directory in its log.
+    let control = world.holders(LogId::Control);
+    let is_apart = |it: &_| {
+        world
+            .holders(LogId::Shard(*it))
+            .iter()
+            .any(|id| !control.contains(id))
+    };
+    let mut roots = (0..super::VEHICLES).map(|vehicle| world.shard_of(vehicle));
+    let parent = roots.find(is_apart).unwrap();
     world.split(parent);
     world.run_for(seconds(30));
     world.is_reporting = false;
@@ -86,16 +95,18 @@ fn a_piece_that_is_set_aside_while_its_server_has_forgotten_the_shard_is_rebuilt
     world.run_for(seconds(15));
     let children = world.directory().layout.shard_ids();
     let children = Vec::from_iter(children.filter(|it| it.serial() > 0));
+    let others = world
+        .servers()
+        .into_iter()
+        .filter(|id| !control.contains(id));
+    let files = others.flat_map(|id| world.files_on(id).into_iter().map(move |file| (id, file)));
     let is_of_a_child = |path: &str| {
         children
             .iter()
             .any(|it| path.starts_with(&format!("shards/{it}/0")))
     };
-    let files = world
-        .files_on(victim)
-        .into_iter()
-        .filter(|(path, _)| is_of_a_child(path));
-    let (piece, bytes) = files.max_by_key(|(_, bytes)| *bytes).unwrap();
+    let pieces = files.filter(|(_, (path, _))| is_of_a_child(path));
+    let (victim, (piece, bytes)) = pieces.max_by_key(|(_, (_, bytes))| *bytes).unwrap();
 
     // It starts from the founding directory, and scrubs all that it has before it can hear of a later one.
     world.inflict(Fault::Kill(victim));
