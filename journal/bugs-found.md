@@ -349,3 +349,9 @@ Pinned by `an_idle_leader_goes_straight_on_with_the_queries_that_did_not_fit_in_
 **Not found: why [a run of 24 seeds once had another hash](shape-of-the-server.md#how-we-know-that-nothing-changed).** A storm's tally now has a hash of every frame and its time, which `a_seed_replays_exactly`
 compares. It was the same in five runs of 24 seeds on a busy machine, and without the times, in three more and in two runs of 100. The real clock does still reach the simulation in two places: the ages of
 objects in `archive/sweep.rs`, and of files in `sweep_copies`. Neither should matter unless it steps.
+
+## A narrow link that was not narrow
+
+`a_server_on_a_narrow_link_is_routed_round_and_does_not_come_back_to_it` failed at `38ad3cb`, and we suspected the changes to admission. The fault was the test's. It gave a server three quarters of what it had sent in
+ten seconds, but half of that mean of 69 KB/s had been bursts for readers. None came in the 3 s that it allowed, so the server sent 31 to 36 KB/s on a link of 52, and no round trip was 60 ms late. It left the routes within 2 s of the next burst.
+The test now measures with the readers stopped, and runs both with them and without. On eight seeds at that commit, the old form failed on two and the new one on none.

@@ -121,15 +121,20 @@ fn a_server_that_loses_packets_is_routed_round() {
 /// Out of the routes it sends so little that its link looks well.
 #[test]
 fn a_server_on_a_narrow_link_is_routed_round_and_does_not_come_back_to_it() {
-    let mut world = running();
-    world.take_traffic();
-    world.run_for(seconds(10));
-    let needs = world.take_traffic()[&VICTIM].bytes_sent / 10;
-    let narrow = SlowNet {
-        bytes_per_s: Some(needs as u32 * 3 / 4),
-        ..SlowNet::default()
-    };
-    are_routed_round(world, &[VICTIM], Health::SlowNetwork, network(narrow));
+    for is_reading in [false, true] {
+        let mut world = running();
+        // Readers come in bursts that can double the mean, and between those such a link would be wide enough.
+        world.is_reading = false;
+        world.take_traffic();
+        world.run_for(seconds(10));
+        let needs = world.take_traffic()[&VICTIM].bytes_sent / 10;
+        let narrow = SlowNet {
+            bytes_per_s: Some(needs as u32 * 3 / 4),
+            ..SlowNet::default()
+        };
+        world.is_reading = is_reading;
+        are_routed_round(world, &[VICTIM], Health::SlowNetwork, network(narrow));
+    }
 }
 
 /// It can take in a third of what it is sent, and its neighbours' verdict is behind all of that.
