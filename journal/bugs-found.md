@@ -355,3 +355,10 @@ objects in `archive/sweep.rs`, and of files in `sweep_copies`. Neither should ma
 `a_server_on_a_narrow_link_is_routed_round_and_does_not_come_back_to_it` failed at `38ad3cb`, and we suspected the changes to admission. The fault was the test's. It gave a server three quarters of what it had sent in
 ten seconds, but half of that mean of 69 KB/s had been bursts for readers. None came in the 3 s that it allowed, so the server sent 31 to 36 KB/s on a link of 52, and no round trip was 60 ms late. It left the routes within 2 s of the next burst.
 The test now measures with the readers stopped, and runs both with them and without. On eight seeds at that commit, the old form failed on two and the new one on none.
+
+## Followers refused the entry that would have freed them
+
+A replica keeps a flush's memtable until an entry marks the flush durable. A follower with 14 flushes' worth in memory, two of them this shard's, took no entries, and so not that one either. With every disk idle, the shard stood still
+for the 5 s after which a flush is written whole. It was found with flushes of 8 KiB, where two large entries are enough: one vehicle's 2,000 reports took 40 s. A server that holds seven shards can get there at any size.
+A follower now takes entries for as long as its oldest flush is written and waits for its mark, which ends once two more have piled up. Pinned by `followers_that_are_full_of_flushes_take_the_entry_that_marks_one_durable`,
+where a burst took up to 8 s and now takes up to 2.

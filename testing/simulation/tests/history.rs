@@ -132,6 +132,25 @@ fn a_backlog_is_not_refused_because_flushes_wait_to_be_marked_durable() {
     world.run_until_acked(seconds(1));
 }
 
+/// One entry is many times a flush here, so two flushes can take all the memory that followers allow.
+/// Were the mark refused, each would wait for 5 s and then write a whole copy.
+#[test]
+fn followers_that_are_full_of_flushes_take_the_entry_that_marks_one_durable() {
+    let shape = Shape {
+        flush_bytes: 1 << 10,
+        ..Shape::calm(5, 1, 500)
+    };
+    let mut world = World::new(1, shape);
+    world.is_reading = false;
+    world.run_until_whole(seconds(10));
+    let vehicles = Vec::from_iter((0..500).filter(|&it| world.shard_of(it) == world.shard_of(0)));
+    for _ in 0..12 {
+        vehicles.iter().for_each(|&it| world.push_reports(it, 2));
+        world.run_until_acked(seconds(4));
+    }
+    world.audit();
+}
+
 /// Three replicas have a flush in their logs, and one of them is away before it learns that it is committed.
 #[test]
 fn a_replica_keeps_the_third_copy_of_a_flush_when_it_jumps_to_a_later_checkpoint() {

@@ -167,9 +167,10 @@ impl Shard {
         was_ours
     }
 
-    /// The disk is so far behind with segments that this replica should take no more entries.
+    /// The disk is so far behind with segments that this replica should take no more entries. But to refuse the one
+    /// that marks a flush durable would keep that flush's memory. The wait for it ends once two more have piled up.
     fn is_behind_with_flushes(&self, cx: &Context) -> bool {
-        self.unwritten(cx).is_too_many()
+        self.unwritten(cx).is_too_many() && !self.history.awaits_a_durable_mark(cx.now)
     }
 
     /// Whether to leave out the entries that `message` carries. Positions never fall, so one that this clock will

@@ -74,6 +74,17 @@ impl Flushes {
             > 1
     }
 
+    /// Whether the oldest is written, and will [wait](max_wait) for the entry that marks it durable.
+    pub fn await_a_mark(&self, now: Duration) -> bool {
+        self.wait_ends(0).is_some_and(|at| now < at)
+    }
+
+    /// `None` until the flush at `place` is written.
+    fn wait_ends(&self, place: usize) -> Option<Duration> {
+        let (_, written_at) = self.pending.get(place)?.made.as_ref()?;
+        Some(*written_at + max_wait(self.pending.len() - place - 1))
+    }
+
     pub fn written(&mut self, checkpoint: Checkpoint, now: Duration) {
         if let Some(flush) = self
             .pending
@@ -102,9 +113,7 @@ impl Flushes {
         // once fallen behind would have too much work ever to catch up.
         let is_disk_idle = self.first_unwritten().is_none();
         for place in 0..self.pending.len() {
-            let max_wait = max_wait(self.pending.len() - place - 1);
-            let written_at = self.pending[place].made.as_ref().map(|(_, at)| *at);
-            let is_overdue = is_disk_idle && written_at.is_some_and(|at| now >= at + max_wait);
+            let is_overdue = is_disk_idle && self.wait_ends(place).is_some_and(|at| now >= at);
             // While a holder is away the wait is sure to run out, and one pass is less work than two.
             let whole = is_overdue || manifest.is_degraded;
             let has_room =

@@ -206,6 +206,11 @@ impl History {
         self.flushes.are_queued()
     }
 
+    /// Whether the next memtable to be freed waits for an entry, and not for the disk.
+    pub fn awaits_a_durable_mark(&self, now: Duration) -> bool {
+        self.flushes.await_a_mark(now)
+    }
+
     fn show_manifest_to_disk(&mut self, view: &View<'_>, out: &mut Output) {
         let manifest = &view.state.manifest;
         if self
