@@ -156,6 +156,11 @@ fn leadership_stays_put_when_a_shard_is_offered_far_more_than_its_disks_can_flus
         world.acceptances(0) < 13_000,
         "the shard was not overloaded"
     );
+    // On these disks a commit now and then takes so long that the log counts as stalled. The term tells of any move.
+    voters
+        .into_iter()
+        .for_each(|id| world.inflict(Fault::SlowDisk(id, Duration::ZERO)));
+    world.run_for(seconds(1));
     assert_eq!(leader(&mut world), before);
 }
 
