@@ -200,7 +200,7 @@ So we think that the machine is the limit. That is not shown until the driver ru
   followed a dropped one. A Gap also makes its vehicle send again at once. Reading faster cures that, and answering Busy in place of Gap might.
 - **A hello that finds no place gets silence.** Only a finished handshake can carry a time that the vehicle may believe. One in clear would let anyone who sees a hello put it off, and
   the vehicle's own backoff already reaches 2 s, which is about what the waitlist would say.
-- **A leader does not see its followers' memory.** A follower bounds its own, by taking no entries at 14 unwritten flushes, and a flush counts as unwritten at the leader until it is durable
+- **A leader does not see its followers' memory.** A follower bounds its own, by taking no entries at 14 unwritten flushes (unless its oldest waits only for the entry that marks it durable), and a flush counts as unwritten at the leader until it is durable
   on others. We have not measured a follower with a far slower disk during a surge.
 - A vehicle whose route has just moved has no allowance at its new server until it has sent some short packets, or been refused one.
 - Reading peers first, and not counting silence while behind, have no test or measurement of their own.

@@ -125,7 +125,9 @@ We traced three more steps by the second. One, at 565,000, gave only 195,000.
 
 - **A load that arrives all at once costs a second or more.** The first second gave 29,000 acks there, and on one core the first two gave 11,000 and 33,000. Every packet then holds one report,
   sockets overflow, and all memory is new.
-- **Most later dips are flushes.** On one core they took a third of it in the last four seconds, and acks fell to nothing. We did not find out whether the shards had reached their bound of 14 flushes.
+- **Most later dips are flushes.** On one core they took a third of it in the last four seconds, and acks fell to nothing. That is want of a core, and not the bound of 14 flushes.
+  We ran that step twice more, in a development build on the busy 32-core VM, and no server had more than 6 unwritten. All five shards fill together, so the core had up to 25 flushes to share with five loops.
+  In the first run flushes took 44% of the last second, which gave 4,755 acks, and one loop went 2.2 s without a tick. In the second, each loop ran for 5 to 12% of each late second, and waited for the core for 55 to 91%. We did not mend it.
 
 ## Five suspicions about admission
 
@@ -135,4 +137,4 @@ We traced three more steps by the second. One, at 565,000, gave only 195,000.
 | `/v1/status` is unthrottled | **Real.** Each call asked every log. With 480 callers on six servers, the loops went from 0.3 cores to 1.1, and the called server sent its peers 1.3 and 1.6 MB/s. Callers now share four rounds: 0.6 cores and 0.14 MB/s, for more answers. Each answer is still copied on the loop |
 | Junk can saturate the readers of the socket | True, by reading. A datagram must be opened to be known for junk, and the kernel drops the excess blindly. [The threat model](../docs/threat-model.md) lists it as raw volume |
 | Hung queries of the archive block others | In part, by reading. They have their own slots at the disk. But the called server cannot tell which pages are archived, so they share a window and a throttle with that shard's other queries of their kind |
-| A server that leads seven shards can reach the bound of 14 flushes | Possible, by reading. Backlogs stop at seven, and fresh reports can then fill a memtable in each shard. Only a shard with two unwritten stops, and only until one of the 14 is written |
+| A server that leads seven shards can reach the bound of 14 flushes | Possible, by reading. Backlogs stop at seven, and fresh reports can then fill a memtable in each shard. Only a shard with two unwritten stops, and only until one of the 14 is written. Its followers could then [hold it up for 5 s](bugs-found.md#followers-refused-the-entry-that-would-have-freed-them), which is mended |
