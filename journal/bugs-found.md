@@ -325,6 +325,14 @@ the scrubber had no checksum for it, and `status` said that any two disks could 
 from backups. This was the third bug to come of that one unsynced header, so it is now synced as it is written, and scrubbed like everything else. The tests of the other two therefore now damage a header that has been synced.
 Pinned by `a_flipped_bit_in_the_header_of_an_empty_log_file_is_noticed_while_the_server_runs`.
 
+## Storms that split shards
+
+Of about 2,100 seeds from 11,000,000, one found a fault of the servers, and three found faults of the simulation.
+
+**A piece that was found damaged while its shard was not listed was never rebuilt.** Seed 11002799 at `70bc58c`. A server whose directory is damaged starts from the founding one, which lists no child. Its scrubber set a
+child's piece aside meanwhile, and the news was dropped, since no replica was running. The replica then started with the list of pieces from before, and `status` said that any two disks could go. The list of a replica that
+is not running is now kept up to date. That seed passes with the change. No scripted test pins it: those that were tried passed without it too.
+
 ## A hostile reader
 
 Found by reading the read path for work whose size the caller chooses, and then trying it on five processes. The simulation charges nothing for the loop's time on queries, so no storm could have.

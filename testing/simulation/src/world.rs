@@ -683,8 +683,10 @@ impl World {
             .initial_voters
     }
 
+    /// Empty for a vehicle of an added root while every server is down, since only the founding directory is then known.
     pub fn shard_servers(&self, vehicle: usize) -> Vec<ServerId> {
-        self.holders(LogId::Shard(self.shard_of(vehicle)))
+        let shard = self.directory().layout.shard_of(self.session_of(vehicle));
+        shard.map_or_else(Vec::new, |it| self.holders(LogId::Shard(it)))
     }
 
     fn trace_servers(&self) {

@@ -23,7 +23,10 @@ impl Spell<'_> {
             true => 0,
             false => self.rng.random_range(0..self.world.fleet.len()),
         };
-        let parent = self.world.shard_of(vehicle);
+        // With every server down, only the founding directory is known, and it lacks the roots that were added.
+        let Some(parent) = layout.shard_of(self.world.session_of(vehicle)) else {
+            return;
+        };
         self.world.split(parent);
         let step = *SplitStep::ALL.choose(self.rng).expect("some");
         if self.rng.random_bool(0.7) && self.world.run_until_step(parent, step, ms(4000)) {

@@ -23,6 +23,16 @@ impl Server {
                     .values_mut()
                     .for_each(|raft_group| raft_group.replica.synced(batch));
             }
+            // The scrubber reads a replica whether or not it runs. One that starts later must not claim what was damaged.
+            Done::Pieces { shard, changes }
+                if let Some(saved) = self.unlisted.get_mut(&LogId::Shard(shard)) =>
+            {
+                for (id, description) in changes {
+                    saved.pieces.retain(|(it, _)| *it != id);
+                    saved.pieces.extend(description.map(|it| (id, it)));
+                }
+                return;
+            }
             Done::Checkpointed { log, .. } | Done::Fetched { log, .. } => log,
             Done::Flushed { shard, .. }
             | Done::Pieces { shard, .. }
