@@ -66,9 +66,10 @@ paths:
             application/json:
               schema:
                 type: [object, "null"]
-                required: [reports, last_heard, connected, revoked, supports, last_refusal]
+                required: [reports, name, last_heard, connected, revoked, supports, last_refusal]
                 properties:
                   reports: { type: integer, description: "How many it has saved, expired ones included." }
+                  name: { $ref: "#/components/schemas/Name" }
                   last_heard:
                     description: When its last saved packet came, to the second, and to which server.
                     type: [array, "null"]
@@ -159,6 +160,11 @@ paths:
       parameters:
         - { name: cursor, in: path, required: true, schema: { $ref: "#/components/schemas/Cursor" } }
         - { name: page_bytes, in: query, description: "Ask for a smaller page than the usual 256 KiB, or 1 MiB from the shard's leader.", schema: { type: integer, minimum: 0 } }
+        - { name: names, in: query, description: "Whether to give vehicles' names. By default JSON has them, and the binary form does not.", schema: { type: boolean } }
+        - name: until_ms
+          in: query
+          description: Lets the feed skip reports dated then or later. It may still give some, so filter them, and do not keep these cursors.
+          schema: { $ref: "#/components/schemas/Time" }
       responses:
         "200":
           description: The page.
@@ -180,12 +186,14 @@ paths:
                     items:
                       allOf:
                         - $ref: "#/components/schemas/Report"
-                        - { required: [session], properties: { session: { $ref: "#/components/schemas/Session" } } }
+                        - required: [session, name]
+                          properties: { session: { $ref: "#/components/schemas/Session" }, name: { $ref: "#/components/schemas/Name" } }
             application/vnd.wrenfield.feed.v1:
               schema:
                 description: |
                   The same JSON without `reports`, as one line. Then the reports, end to end: session (8 bytes), sequence
-                  number (8), time received (8) and length (2), all little-endian, and the payload.
+                  number (8), time received (8) and length (2), all little-endian, and the payload. With `names=true` a second line
+                  comes before the reports, which has `SESSION=NAME` and a space for each of their vehicles that has a name.
         "410":
           $ref: "#/components/responses/Problem"
           description: Reports after the cursor have expired unread. `refusal` says where the history now starts.
@@ -573,6 +581,7 @@ components:
     server: { name: id, in: path, required: true, schema: { type: integer, minimum: 1, maximum: 65535 } }
   schemas:
     Session: { type: string, pattern: "^[0-9a-f]{16}$" }
+    Name: { type: [string, "null"], pattern: "^[A-Za-z0-9][A-Za-z0-9._-]{0,63}$", description: What the vehicle was enrolled as. Null if it has never been registered. }
     InitialVoters: { type: object, required: [incarnations], properties: { incarnations: { type: array, items: { type: integer, minimum: 0 } } } }
     Time: { type: integer, minimum: 0 }
     Cursor: { type: string, description: "Opaque, and safe in a URL. Good on any server while the reports after it are kept." }

@@ -149,11 +149,13 @@ impl Group {
             Request::Query(Query::Feed {
                 cursor: server::Cursor::new(SHARD, Default::default()),
                 max_bytes: 100,
+                names: true,
+                until: None,
             }),
             Request::Status,
             Request::Rekey { id: 1 },
             Request::Register {
-                vehicles: vec![(session, wire::Fingerprint(std::num::NonZeroU64::MAX))],
+                vehicles: vec![(session, wire::Fingerprint(std::num::NonZeroU64::MAX), "van".parse().unwrap())],
                 by_admin: true,
             },
             Request::Revoke { session },

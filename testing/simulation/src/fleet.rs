@@ -8,8 +8,9 @@ use std::{
 
 use directory::{ServerId, SiteId};
 use rand::{Rng, seq::IteratorRandom};
-use server::ReturnPath;
+use server::{Name, Request, ReturnPath};
 use vehicle::{MemoryOutbox, Sent, Vehicle};
+use wire::Fingerprint;
 
 use crate::{
     World,
@@ -20,6 +21,7 @@ use crate::{
 
 pub(crate) struct Van {
     pub vehicle: Vehicle<MemoryOutbox>,
+    pub key: Fingerprint,
     pub period: Duration,
     /// How many reports have fallen due.
     pub due: u64,
@@ -35,6 +37,7 @@ pub(crate) struct Van {
 impl Van {
     pub fn new(credentials: wire::Credentials, period: Duration) -> Self {
         Self {
+            key: Fingerprint::of(credentials.session(), credentials.certificate.public),
             vehicle: Vehicle::new(credentials, MemoryOutbox::new(usize::MAX)),
             period,
             due: 0,
@@ -46,6 +49,10 @@ impl Van {
         }
     }
 
+    pub fn name(nth: usize) -> Name {
+        format!("van-{nth}").parse().expect("it is a name")
+    }
+
     /// The `nth` vehicle's session id, without its prefix. The top bits spread vehicles over the parts of a segment.
     pub fn within_shard(nth: usize) -> u64 {
         (nth as u64 % 8 * 3 % 8) << 45 | nth as u64
@@ -53,6 +60,17 @@ impl Van {
 }
 
 impl World {
+    /// What tells the group these vehicles' keys and names.
+    pub fn registration(
+        &self,
+        vehicles: impl IntoIterator<Item = usize>,
+        by_admin: bool,
+    ) -> Request {
+        let describe = |nth: usize| (self.session_of(nth), self.fleet[nth].key, Van::name(nth));
+        let vehicles = vehicles.into_iter().map(describe).collect();
+        Request::Register { vehicles, by_admin }
+    }
+
     pub(crate) fn report_due(&mut self, index: usize) {
         if self.is_reporting {
             self.push_reports(index, 1);

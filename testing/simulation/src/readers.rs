@@ -117,7 +117,7 @@ impl World {
             // As text, which is all that a real reader keeps.
             let cursor = place.cursor.to_string().parse().expect("it is a cursor");
             self.ask(
-                Request::Query(Query::Feed { cursor, max_bytes }),
+                Request::Query(Query::feed(cursor, max_bytes)),
                 Purpose::Feed(asked),
             );
         }

@@ -211,6 +211,7 @@ fn random_shape(rng: &mut ChaCha8Rng, trace: Trace) -> Shape {
         &[2; 5],
     ];
     Shape {
+        are_named: false,
         regions: &[],
         periods_ms: Shape::MIXED_PERIODS_MS,
         servers_in_sites: pick(rng, &sites).to_vec(),

@@ -48,6 +48,8 @@ pub struct Shape {
     /// Of the first sites, whether or not they have servers yet. The rest name none.
     pub regions: &'static [&'static str],
     pub vehicles: usize,
+    /// Whether their session ids come from their names, as real ones do. Otherwise an id ends in the vehicle's number.
+    pub are_named: bool,
     pub rekey_period: Duration,
     /// How often tickets get a new seed. They last for 28 of these.
     pub seed_period: Duration,
@@ -94,6 +96,7 @@ impl Shape {
             servers_in_sites: vec![servers_a_site; sites],
             regions: &[],
             vehicles,
+            are_named: false,
             rekey_period: Duration::from_secs(3600),
             seed_period: Duration::from_secs(3600),
             flush_bytes: Directory::USUAL_FLUSH_BYTES,
@@ -223,7 +226,10 @@ impl World {
             &mut rng,
         );
         let enroll = |nth: usize| {
-            let within_shard = Van::within_shard(nth);
+            let within_shard = match shape.are_named {
+                true => SessionId::of_name(wire::Prefix(0), Van::name(nth).as_str()).0,
+                false => Van::within_shard(nth),
+            };
             let session = SessionId::new(
                 layout
                     .roots()

@@ -297,10 +297,10 @@ fn a_reader_that_asks_for_many_pages_of_the_feed_at_once_does_not_hold_up_report
     world.run_for(SECOND);
 
     let began = world.now();
-    let from_the_start = server::Query::Feed {
-        cursor: server::Cursor::new(world.shard_of(0), Default::default()),
-        max_bytes: u32::MAX,
-    };
+    let from_the_start = server::Query::feed(
+        server::Cursor::new(world.shard_of(0), Default::default()),
+        u32::MAX,
+    );
     for _ in 0..200 {
         for id in world.servers().repeat(4) {
             world.command_once_at(id, server::Request::Query(from_the_start));

@@ -79,5 +79,5 @@ pub use receiver::{Handshake, OpenedBatch, Opener, WorkedHandshake};
 pub use server::{Server, Setup};
 pub use shard::state::{
     Checkpoint, Flush, decompress, imported_in, inherited_at, manifest_at, positions_at,
-    released_by, reports_in,
+    released_by, reports_in, sessions_at,
 };

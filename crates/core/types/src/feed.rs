@@ -12,6 +12,8 @@ use keys::{GroupTime, WallTime};
 use serde::{Deserialize, Serialize};
 use wire::{SessionId, ShardId};
 
+use crate::Names;
+
 /// What segments are sorted by: a session, and a sequence number.
 pub type ReportKey = (SessionId, u64);
 
@@ -142,6 +144,15 @@ pub struct FeedPage {
     pub end: Option<GroupTime>,
     /// The date of the point before which reports have expired. It is 0 if none has.
     pub history_starts: WallTime,
+    /// Of the vehicles whose reports these are, if the reader asked for them.
+    pub names: Option<Box<Names>>,
+}
+
+impl FeedPage {
+    /// `None` if the vehicle has never been registered, or names were not asked for.
+    pub fn name_of(&self, session: SessionId) -> Option<&str> {
+        self.names.as_ref()?.get(session)
+    }
 }
 
 /// Reports end to end, so that a page crosses the group, and leaves by HTTP, as one piece of memory.

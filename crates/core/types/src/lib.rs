@@ -8,6 +8,7 @@ mod counters;
 mod evidence;
 mod feed;
 mod latencies;
+mod name;
 mod query;
 mod raft;
 mod request;
@@ -22,6 +23,7 @@ pub use feed::{
     BadCursor, Batch, BatchedReport, Cursor, FeedPage, LoggedReport, PartlyRead, ReportKey,
 };
 pub use latencies::{Histogram, Latencies};
+pub use name::{BadName, Name, Names};
 pub use query::{Query, QueryKind, Start};
 pub use raft::{FollowerStatus, Incarnation, RaftStatus};
 pub use request::{Answer, Page, Refusal, Refused, Report, Request, RequestId, Summary};

@@ -1,5 +1,6 @@
 //! What a reader can ask. The API makes one of these, and it reaches the shard's leader unchanged.
 
+use keys::WallTime;
 use serde::{Deserialize, Serialize};
 use wire::{Prefix, SessionId};
 
@@ -37,6 +38,10 @@ pub enum Query {
         cursor: Cursor,
         /// The size to aim for.
         max_bytes: u32,
+        /// Whether to fill in [`FeedPage::names`](crate::FeedPage::names).
+        names: bool,
+        /// The reader has no use for reports with this date or a later one, so the feed may skip them.
+        until: Option<WallTime>,
     },
 }
 
@@ -78,6 +83,16 @@ impl Query {
         Self::Find {
             within_shard: SessionId::of_name(Prefix(0), name).0,
             by_admin,
+        }
+    }
+
+    /// A page of the feed, with no names.
+    pub fn feed(cursor: Cursor, max_bytes: u32) -> Self {
+        Self::Feed {
+            cursor,
+            max_bytes,
+            names: false,
+            until: None,
         }
     }
 

@@ -12,7 +12,7 @@ use keys::{GroupTime, WallTime};
 use serde::{Deserialize, Serialize};
 use wire::{Fingerprint, SessionId, ShardId};
 
-use crate::{Cursor, Dropped, FeedPage, Gap, GroupStatus, Incarnation, Query};
+use crate::{Cursor, Dropped, FeedPage, Gap, GroupStatus, Incarnation, Name, Query};
 
 /// Chosen by the caller, to match an answer to its request.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -63,8 +63,8 @@ pub enum Request {
     },
     /// Tells the group of vehicles that have been enrolled. From then on no other key opens their sessions.
     Register {
-        /// Each one's session, and the fingerprint of its key.
-        vehicles: Vec<(SessionId, Fingerprint)>,
+        /// Each one's session, the fingerprint of its key, and its name. A name that does not give that session is ignored.
+        vehicles: Vec<(SessionId, Fingerprint, Name)>,
         /// Whether the caller is an admin, as opposed to an enroller.
         by_admin: bool,
     },
@@ -212,6 +212,8 @@ pub struct Summary {
     pub supports: u16,
     /// As far as its shard's present leader remembers.
     pub last_refusal: Option<Refused>,
+    /// `None` if it has never been registered.
+    pub name: Option<Name>,
 }
 
 /// A packet or a hello that a shard turned down.

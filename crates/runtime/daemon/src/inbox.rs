@@ -14,6 +14,10 @@ use server::WorkedHandshake;
 
 use crate::http::Call;
 
+#[expect(
+    clippy::large_enum_variant,
+    reason = "nearly every input is of that variant"
+)]
 pub enum Input {
     Storage(storage::Event),
     Handshakes(Vec<WorkedHandshake>),

@@ -18,6 +18,7 @@ use wire::SessionId;
 
 const SCHEMA: &str = "message report {
     required binary session (STRING);
+    optional binary name (STRING);
     required int64 seq;
     required int64 received (TIMESTAMP(MILLIS, true));
     required binary payload;
@@ -29,6 +30,9 @@ const ROW_GROUP_ROWS: usize = 122_880;
 pub struct Export<W: Write + Send> {
     parquet: SerializedFileWriter<W>,
     sessions: Vec<ByteArray>,
+    /// Of the rows that have one. Those have definition level 1.
+    names: Vec<ByteArray>,
+    name_levels: Vec<i16>,
     seqs: Vec<i64>,
     received_ms: Vec<i64>,
     payloads: Vec<ByteArray>,
@@ -39,6 +43,7 @@ impl<W: Write + Send> Export<W> {
         let properties = WriterProperties::builder()
             .set_dictionary_enabled(false)
             .set_column_encoding("session".into(), Encoding::DELTA_BYTE_ARRAY)
+            .set_column_encoding("name".into(), Encoding::DELTA_BYTE_ARRAY)
             .set_column_encoding("seq".into(), Encoding::DELTA_BINARY_PACKED)
             .set_column_encoding("received".into(), Encoding::DELTA_BINARY_PACKED);
         let parquet = SerializedFileWriter::new(
@@ -49,6 +54,8 @@ impl<W: Write + Send> Export<W> {
         Ok(Self {
             parquet,
             sessions: vec![],
+            names: vec![],
+            name_levels: vec![],
             seqs: vec![],
             received_ms: vec![],
             payloads: vec![],
@@ -58,11 +65,14 @@ impl<W: Write + Send> Export<W> {
     pub fn push(
         &mut self,
         session: SessionId,
+        name: Option<&str>,
         seq: u64,
         received_ms: u64,
         payload: bytes::Bytes,
     ) -> Result<()> {
         self.sessions.push(session.to_string().into_bytes().into());
+        self.names.extend(name.map(ByteArray::from));
+        self.name_levels.push(name.is_some().into());
         self.seqs.push(seq.cast_signed());
         self.received_ms.push(received_ms.cast_signed());
         self.payloads.push(payload.into());
@@ -82,10 +92,12 @@ impl<W: Write + Send> Export<W> {
 
     fn write_row_group(&mut self) -> Result<()> {
         let mut row_group = self.parquet.next_row_group()?;
-        write_column::<ByteArrayType, _>(&mut row_group, &mut self.sessions)?;
-        write_column::<Int64Type, _>(&mut row_group, &mut self.seqs)?;
-        write_column::<Int64Type, _>(&mut row_group, &mut self.received_ms)?;
-        write_column::<ByteArrayType, _>(&mut row_group, &mut self.payloads)?;
+        write_column::<ByteArrayType, _>(&mut row_group, &mut self.sessions, None)?;
+        write_column::<ByteArrayType, _>(&mut row_group, &mut self.names, Some(&self.name_levels))?;
+        self.name_levels.clear();
+        write_column::<Int64Type, _>(&mut row_group, &mut self.seqs, None)?;
+        write_column::<Int64Type, _>(&mut row_group, &mut self.received_ms, None)?;
+        write_column::<ByteArrayType, _>(&mut row_group, &mut self.payloads, None)?;
         row_group.close().map(drop)
     }
 }
@@ -93,11 +105,12 @@ impl<W: Write + Send> Export<W> {
 fn write_column<T: DataType, W: Write + Send>(
     row_group: &mut SerializedRowGroupWriter<'_, W>,
     values: &mut Vec<T::T>,
+    levels: Option<&[i16]>,
 ) -> Result<()> {
     let mut column = row_group
         .next_column()?
         .expect("the schema has a column for each list");
-    column.typed::<T>().write_batch(values, None, None)?;
+    column.typed::<T>().write_batch(values, levels, None)?;
     values.clear();
     column.close()
 }

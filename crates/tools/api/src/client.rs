@@ -265,12 +265,18 @@ impl Client {
 
     /// The page of a shard's feed that follows `cursor`.
     pub fn feed(&self, cursor: Cursor) -> Result<FeedPage, Error> {
+        self.feed_with(cursor, feed::FeedQuery::default())
+    }
+
+    /// The same, with vehicles' names or whatever else `query` asks for.
+    pub fn feed_with(&self, cursor: Cursor, query: feed::FeedQuery) -> Result<FeedPage, Error> {
         let request = || {
             self.request(Method::GET, &format!("feed/{cursor}"))
+                .query(&query)
                 .header(ACCEPT, feed::BINARY_PAGE)
         };
         self.read((QueryKind::Feed, Some(cursor.shard)), request, |body| {
-            feed::decode_binary(body, cursor)
+            feed::decode_binary(body, cursor, query.names == Some(true))
         })
     }
 

@@ -1,14 +1,17 @@
 //! The feed's bodies. A page comes as JSON or, for a reader that must keep up with a fleet, as binary.
 
+use std::fmt::Write;
+
 use bytes::Bytes;
 use keys::{GroupTime, WallTime};
-use serde::{Deserialize, Serialize};
-use types::{Batch, BatchedReport, Cursor, FeedPage};
+use serde::{Deserialize, Serialize, de::Error};
+use types::{Batch, Cursor, FeedPage, Name, Names};
 use wire::{SessionId, ShardId};
 
 use crate::bodies::{as_base64, as_text};
 
-/// A page in this form is its [`FeedPosition`] as one line of JSON, and then a [`Batch`].
+/// A page in this form is its [`FeedPosition`] as one line of JSON, and then a [`Batch`]. If names were asked for,
+/// they come between the two, as a line of `SESSION=NAME` with a space after each.
 pub const BINARY_PAGE: &str = "application/vnd.wrenfield.feed.v1";
 
 /// The query string of a call for the cursors to begin a feed with.
@@ -38,6 +41,10 @@ pub struct CursorText(#[serde(with = "as_text")] pub Cursor);
 pub struct FeedQuery {
     /// Ask for a smaller page than the usual 256 KiB, or 1 MiB from the shard's leader.
     pub page_bytes: Option<u32>,
+    /// Whether to give vehicles' names. Unless this says otherwise, JSON has them and the binary form does not.
+    pub names: Option<bool>,
+    /// The reader has no use for reports with this date or a later one, so the feed may skip them.
+    pub until_ms: Option<WallTime>,
 }
 
 /// A [`FeedPage`] but for its reports.
@@ -58,6 +65,7 @@ pub struct FeedPosition {
 pub struct FeedReport<'a> {
     #[serde(with = "as_text")]
     session: SessionId,
+    name: Option<&'a str>,
     seq: u64,
     received_ms: WallTime,
     #[serde(with = "as_base64")]
@@ -84,21 +92,16 @@ impl From<&FeedPage> for FeedPosition {
     }
 }
 
-impl<'a> From<BatchedReport<'a>> for FeedReport<'a> {
-    fn from(
-        BatchedReport {
-            session,
-            seq,
-            received,
-            payload,
-        }: BatchedReport<'a>,
-    ) -> Self {
-        Self {
-            session,
-            seq,
-            received_ms: received,
-            payload,
-        }
+impl<'a> FeedReport<'a> {
+    /// A page's reports, in order.
+    pub fn all_in(page: &'a FeedPage) -> impl Iterator<Item = Self> {
+        page.reports.iter().map(|report| Self {
+            session: report.session,
+            name: page.name_of(report.session),
+            seq: report.seq,
+            received_ms: report.received,
+            payload: report.payload,
+        })
     }
 }
 
@@ -106,7 +109,7 @@ impl<'a> From<&'a FeedPage> for JsonFeedPage<'a> {
     fn from(page: &'a FeedPage) -> Self {
         Self {
             position: page.into(),
-            reports: page.reports.iter().map(FeedReport::from).collect(),
+            reports: FeedReport::all_in(page).collect(),
         }
     }
 }
@@ -115,24 +118,47 @@ impl<'a> From<&'a FeedPage> for JsonFeedPage<'a> {
 pub fn encode_binary(page: &FeedPage) -> Vec<u8> {
     let position =
         serde_json::to_vec(&FeedPosition::from(page)).expect("every field has a JSON form");
-    [&position[..], b"\n", &page.reports.0].concat()
+    let mut names = String::new();
+    if let Some(table) = &page.names {
+        for (session, name) in table.iter().filter(|(_, name)| Name::is_valid(name)) {
+            write!(names, "{session}={name} ").expect("a String takes any length");
+        }
+        names.push('\n');
+    }
+    [&position[..], b"\n", names.as_bytes(), &page.reports.0].concat()
 }
 
-pub(crate) fn decode_binary(body: Bytes, asked: Cursor) -> serde_json::Result<FeedPage> {
-    let line_bytes = body
-        .iter()
-        .position(|byte| *byte == b'\n')
-        .map_or(body.len(), |at| at + 1);
+fn take_line(body: &mut Bytes) -> Bytes {
+    let newline = body.iter().position(|byte| *byte == b'\n');
+    body.split_to(newline.map_or(body.len(), |at| at + 1))
+}
+
+fn decode_names(line: &[u8]) -> Option<Box<Names>> {
+    let pairs = str::from_utf8(line).ok()?.split_ascii_whitespace();
+    let pairs = pairs.map(|pair| {
+        let (session, name) = pair.split_once('=')?;
+        Some((session.parse().ok()?, name))
+    });
+    pairs.collect::<Option<Names>>().map(Box::new)
+}
+
+pub(crate) fn decode_binary(
+    mut body: Bytes,
+    asked: Cursor,
+    has_names: bool,
+) -> serde_json::Result<FeedPage> {
     let FeedPosition {
         next,
         children,
         end_ms,
         history_starts_ms,
         ..
-    } = serde_json::from_slice(&body[..line_bytes])?;
-    let reports = Batch(body.slice(line_bytes..));
+    } = serde_json::from_slice(&take_line(&mut body))?;
+    let malformed = || serde_json::Error::custom("the line of names is malformed");
+    let names = has_names.then(|| decode_names(&take_line(&mut body)).ok_or_else(malformed));
     Ok(FeedPage {
-        reports,
+        names: names.transpose()?,
+        reports: Batch(body),
         next: next.map_or(asked, |it| it.0),
         children: children.map(|it| it.map(|it| it.0).into()),
         end: end_ms,
@@ -150,8 +176,12 @@ mod tests {
         let report = b"\xbc\x0a\0\0\0\0\x03\0\x05\0\0\0\0\0\0\0\x07\0\0\0\0\0\0\0\x02\0hi";
         let binary = [position.as_bytes(), b"}\n", report].concat();
 
-        let page =
-            decode_binary(binary.clone().into(), Cursor::new(ShardId(3), GroupTime(0))).unwrap();
+        let page = decode_binary(
+            binary.clone().into(),
+            Cursor::new(ShardId(3), GroupTime(0)),
+            false,
+        )
+        .unwrap();
 
         assert_eq!(
             (page.next, encode_binary(&page)),
@@ -160,7 +190,15 @@ mod tests {
         assert_eq!(
             serde_json::to_string(&JsonFeedPage::from(&page)).unwrap(),
             position.to_owned()
-                + r#","reports":[{"session":"0003000000000abc","seq":5,"received_ms":7,"payload":"aGk="}]}"#
+                + r#","reports":[{"session":"0003000000000abc","name":null,"seq":5,"received_ms":7,"payload":"aGk="}]}"#
+        );
+
+        let named = [position.as_bytes(), b"}\n0003000000000abc=van-7 \n", report].concat();
+        let page = decode_binary(named.clone().into(), page.next, true).unwrap();
+        assert_eq!(encode_binary(&page), named);
+        assert_eq!(
+            FeedReport::all_in(&page).next().unwrap().name,
+            Some("van-7")
         );
     }
 
@@ -172,7 +210,8 @@ mod tests {
             "\n"
         );
 
-        let page = decode_binary(binary.into(), Cursor::new(ShardId(3), GroupTime(9))).unwrap();
+        let page =
+            decode_binary(binary.into(), Cursor::new(ShardId(3), GroupTime(9)), false).unwrap();
 
         let children = [10_003, 20_003].map(|id| Cursor::new(ShardId(id), GroupTime(8)));
         assert_eq!(page.children, Some(children.into()));

@@ -29,9 +29,9 @@ pub use directory::Identity;
 pub use keys::{GroupTime, WallTime};
 pub use trust::{Ended, Holder, Revoked, serial_number};
 pub use types::{
-    ArchiveProbe, BatchedReport, Cursor, Dropped, FeedPage, Gap, GroupStatus, Health,
-    HistoryStatus, LogStatus, ProbeStep, Probed, Refusal, Scrub, ServerStatus, Slowness, Start,
-    Summary,
+    ArchiveProbe, BadName, BatchedReport, Cursor, Dropped, FeedPage, Gap, GroupStatus, Health,
+    HistoryStatus, LogStatus, Name, Names, ProbeStep, Probed, Refusal, Scrub, ServerStatus,
+    Slowness, Start, Summary,
 };
 
 /// The API's description, which every server gives at `/v1/openapi.yaml`.

@@ -10,7 +10,7 @@ use std::{
 };
 
 use anyhow::{Context, bail};
-use api::{Cursor, FeedPage, GroupTime, Refusal, WallTime};
+use api::{Cursor, FeedPage, GroupTime, Refusal, WallTime, feed::FeedQuery};
 use directory::{Layout, LogId, Phase};
 use wire::ShardId;
 
@@ -36,7 +36,7 @@ pub struct Selection {
     pub skip_lost: bool,
 }
 
-fn moment(text: &str) -> anyhow::Result<WallTime> {
+pub fn moment(text: &str) -> anyhow::Result<WallTime> {
     // Milliseconds since 1970, as in `received_ms` and in a refusal.
     if let Ok(ms) = text.parse() {
         return Ok(WallTime(ms));
@@ -55,6 +55,8 @@ fn moment(text: &str) -> anyhow::Result<WallTime> {
 pub enum Until {
     /// Every report that was acknowledged before the reading began, and perhaps a few later ones.
     Now,
+    /// Likewise, but those with this date or a later one may be left out.
+    Date(WallTime),
     Stopped,
 }
 
@@ -170,7 +172,7 @@ impl Reader {
         call: impl FnMut(&api::Client) -> Result<T, api::Error>,
     ) -> anyhow::Result<T> {
         match self.until {
-            Until::Now => self.group.ask(call),
+            Until::Now | Until::Date(_) => self.group.ask(call),
             Until::Stopped => self.group.insist(call),
         }
     }
@@ -178,11 +180,19 @@ impl Reader {
     fn read(&mut self, mut cursor: Cursor) -> anyhow::Result<()> {
         let shard = cursor.shard;
         let end = match self.until {
-            Until::Now => self.ask(|server| server.feed_end(shard))?,
+            Until::Now | Until::Date(_) => self.ask(|server| server.feed_end(shard))?,
             Until::Stopped => None,
         };
+        let query = FeedQuery {
+            names: Some(true),
+            until_ms: match self.until {
+                Until::Date(date) => Some(date),
+                _ => None,
+            },
+            page_bytes: None,
+        };
         while end.is_none_or(|end| cursor.from < end) {
-            let fetch = |server: &api::Client| server.feed(cursor);
+            let fetch = |server: &api::Client| server.feed_with(cursor, query);
             // Asking the group costs a second call, to check on the server first.
             let page = match fetch(&self.group.last_to_answer()) {
                 Ok(page) => page,

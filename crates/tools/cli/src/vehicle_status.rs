@@ -45,7 +45,11 @@ impl VehicleStatus {
             },
         )?;
         Ok(Self {
-            name: name.to_string(),
+            name: summary
+                .as_ref()
+                .and_then(|it| it.name.as_ref())
+                .unwrap_or(name)
+                .to_string(),
             session,
             summary,
             unreadable: reports.as_ref().err().map(ToString::to_string),

@@ -75,7 +75,7 @@ fn seqs(page: &Page) -> Vec<u64> {
 
 fn feed(world: &mut World, cursor: Cursor) -> Result<FeedPage, Refusal> {
     let max_bytes = u32::MAX;
-    match world.answer_to(Request::Query(Query::Feed { cursor, max_bytes }))? {
+    match world.answer_to(Request::Query(Query::feed(cursor, max_bytes)))? {
         Answer::Feed(page) => Ok(page),
         other => panic!("{other:?}"),
     }
@@ -167,7 +167,12 @@ fn whatever_is_asked_of_a_shard_that_has_just_closed_is_done_by_its_children() {
     // They differ in the bit by which the third split divides sessions.
     let strangers = [0, 4].map(|bit| SessionId(session.0 ^ (1 << 30) ^ bit));
     let key = wire::Fingerprint(7.try_into().unwrap());
-    let (vehicles, by_admin) = (strangers.map(|it| (it, key)).into(), true);
+    let (vehicles, by_admin) = (
+        strangers
+            .map(|it| (it, key, "stranger".parse().unwrap()))
+            .into(),
+        true,
+    );
     assert!(is_done(
         overtaken(Request::Register { vehicles, by_admin }).0
     ));

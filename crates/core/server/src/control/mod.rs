@@ -80,6 +80,7 @@ impl Control {
             flushes: 0,
             state: entry.clone(),
             session_snapshot: Bytes::new(),
+            names: Default::default(),
         };
         out.jobs.push(Job::SaveCheckpoint {
             log: LogId::Control,

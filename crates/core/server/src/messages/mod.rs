@@ -178,7 +178,7 @@ pub(crate) enum Call {
     ReachSeries(u16),
     /// Each shard takes the vehicles that are its own.
     Register {
-        vehicles: Vec<(SessionId, Fingerprint)>,
+        vehicles: Vec<(SessionId, Fingerprint, crate::Name)>,
         by_admin: bool,
     },
     ReplaceKey {

@@ -6,7 +6,7 @@ use replication::Incarnation;
 use serde::{Deserialize, Serialize};
 use wire::ShardId;
 
-use crate::shard::state::stage::Handover;
+use crate::{Names, shard::state::stage::Handover};
 
 /// How far a shard has got. It is repeated to the control group until the directory shows it.
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -39,6 +39,7 @@ pub(crate) struct SessionPage {
     pub pages: u32,
     /// As in a session snapshot.
     pub rows: Bytes,
+    pub names: Names,
     /// With the first page.
     pub handover: Option<Handover>,
 }

@@ -91,7 +91,7 @@ fn plan_as_listed(
         Request::Register { vehicles, by_admin } => {
             let logs = vehicles
                 .iter()
-                .map(|&(session, _)| log_of(session))
+                .map(|&(session, ..)| log_of(session))
                 .collect::<Result<_, _>>()?;
             Ok((Call::Register { vehicles, by_admin }, logs))
         }

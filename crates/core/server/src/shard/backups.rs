@@ -132,6 +132,7 @@ impl Backups {
             flushes: state.manifest.flushes(),
             state: Bytes::new(),
             session_snapshot: Bytes::new(),
+            names: Default::default(),
         });
         let backup = Box::new(Backup {
             shard,

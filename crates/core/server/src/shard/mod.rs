@@ -150,6 +150,7 @@ impl Shard {
                 flushes: segment.flushes().end,
                 state: Bytes::new(),
                 session_snapshot: Bytes::new(),
+                names: Default::default(),
             };
             let flush = self.memtable.flush(checkpoint);
             (flush.with_state(self.state.clone()), segment)
@@ -199,7 +200,8 @@ impl Shard {
         match done {
             Done::Read { id, found, .. } => {
                 self.history.on_read(id, found.as_ref());
-                self.reads.read_from_disk(id, found, &self.state, cx, rpc);
+                self.reads
+                    .read_from_disk(id, found, &self.state, self.index.as_ref(), cx, rpc);
             }
             Done::BackedUp { rank, outcome, .. } => self.backups.on_done(rank, outcome, cx.now),
             done => self.history.on_done(done, cx.now),

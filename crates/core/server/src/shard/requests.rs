@@ -93,7 +93,7 @@ impl Shard {
                 mut vehicles,
                 by_admin,
             } => {
-                vehicles.retain(|(session, _)| leader.stage.accepts(*session));
+                vehicles.retain(|(session, ..)| leader.stage.accepts(*session));
                 let reply = leader.register(&vehicles, by_admin, &view);
                 leader.withhold(requester, ResponseBody::Reply { id, reply });
                 return Ok(());

@@ -161,15 +161,22 @@ pub async fn feed_cursors(
 pub async fn feed_page(
     Extension(caller): Api,
     Path(cursor): Path<String>,
-    Parameters(FeedQuery { page_bytes }): Parameters<FeedQuery>,
+    Parameters(FeedQuery {
+        page_bytes,
+        names,
+        until_ms,
+    }): Parameters<FeedQuery>,
     headers: HeaderMap,
 ) -> Reply {
     let cursor = cursor
         .parse()
         .map_err(|bad| Failure::new(StatusCode::BAD_REQUEST, bad))?;
+    let is_binary = accepts(&headers, BINARY_PAGE);
     let request = Request::Query(Query::Feed {
         cursor,
         max_bytes: page_bytes.unwrap_or(u32::MAX),
+        names: names.unwrap_or(!is_binary),
+        until: until_ms,
     });
     let Answer::Feed(page) = caller
         .call(|responder| Call::Ask(request, responder))
@@ -177,7 +184,7 @@ pub async fn feed_page(
     else {
         unreachable!("the feed was asked for")
     };
-    Ok(match accepts(&headers, BINARY_PAGE) {
+    Ok(match is_binary {
         true => ([(CONTENT_TYPE, BINARY_PAGE)], feed::encode_binary(&page)).into_response(),
         false => Json(JsonFeedPage::from(&page)).into_response(),
     })

@@ -353,14 +353,16 @@ async fn register(api: Api, Json(vehicles): Json<Vec<Registration>>) -> Reply {
         // If its key turns out to be stolen, these are the vehicles to check.
         info!(%who, sessions = ?Vec::from_iter(vehicles.iter().map(|it| it.session.to_string())), "registering");
     }
-    let vehicles = vehicles
-        .iter()
-        .map(|it| (it.session, Fingerprint::of(it.session, it.public_key)));
+    let vehicles = vehicles.iter().map(|it| {
+        let key = Fingerprint::of(it.session, it.public_key);
+        Ok((it.session, key, it.name.parse()?))
+    });
+    let vehicles = vehicles.collect::<Result<_, api::BadName>>();
     let by_admin = api.is_admin();
     ask(
         api,
         Request::Register {
-            vehicles: vehicles.collect(),
+            vehicles: vehicles.map_err(|bad| Failure::new(StatusCode::BAD_REQUEST, bad))?,
             by_admin,
         },
     )

@@ -379,6 +379,7 @@ mod tests {
             flushes: 1,
             state: "state".into(),
             session_snapshot: Default::default(),
+            names: Default::default(),
         };
         shared.replicas()[0]
             .save_checkpoint(checkpoint, drop)

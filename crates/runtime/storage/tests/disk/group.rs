@@ -582,6 +582,7 @@ pub fn checkpoint(index: u64, flushes: u64) -> Checkpoint {
         flushes,
         state: format!("the state at {index}").into(),
         session_snapshot: Bytes::new(),
+        names: Default::default(),
     }
 }
 

@@ -8,40 +8,52 @@ use indicatif::{ProgressBar, ProgressStyle};
 use crate::{
     atomic_file::AtomicFile,
     group::Target,
-    readers::{Selection, Until},
+    readers::{Selection, Until, moment},
     text::count,
 };
 
 /// Write every report acknowledged so far to a Parquet file, for DuckDB and the like
 ///
-/// Its columns are session (hex), seq, received (a timestamp) and payload.
+/// Its columns are session (hex), name, seq, received (a timestamp) and payload.
 #[derive(clap::Args)]
 pub struct Export {
     file: PathBuf,
     #[command(flatten)]
     selection: Selection,
+    /// Leave out the reports received at this time or later. It takes the same forms as --since
+    #[arg(long, value_name = "WHEN", value_parser = moment)]
+    until: Option<api::WallTime>,
     #[command(flatten)]
     target: Target,
 }
 
 impl Export {
     pub fn run(self, paths: &Paths) -> anyhow::Result<()> {
+        anyhow::ensure!(
+            self.until
+                .is_none_or(|until| Some(until) > self.selection.since),
+            "--until must be later than --since"
+        );
         let mut export = segments::Export::new(AtomicFile::of(&self.file)?)?;
         let style = ProgressStyle::with_template("{spinner} {human_pos} reports in {elapsed}")?;
         let progress = ProgressBar::no_length().with_style(style);
         let mut group = self.target.connect(paths)?;
         let layout = group.ask(api::Client::directory)?.layout;
         let cursors = self.selection.cursors(&layout, &Default::default())?;
-        for page in self
-            .selection
-            .read(&mut group, &layout, &cursors, Until::Now)
-        {
-            let reports = page?.reports;
+        for page in self.selection.read(
+            &mut group,
+            &layout,
+            &cursors,
+            self.until.map_or(Until::Now, Until::Date),
+        ) {
+            let page = page?;
+            let reports = &page.reports;
             // Where dates have stepped back, older ones can follow the first that was asked for.
             let wanted = || {
                 reports
                     .iter()
                     .filter(|report| Some(report.received) >= self.selection.since)
+                    .filter(|report| self.until.is_none_or(|until| report.received < until))
             };
             for api::BatchedReport {
                 session,
@@ -50,7 +62,8 @@ impl Export {
                 payload,
             } in wanted()
             {
-                export.push(session, seq, received.0, reports.0.slice_ref(payload))?;
+                let name = page.name_of(session);
+                export.push(session, name, seq, received.0, reports.0.slice_ref(payload))?;
             }
             progress.inc(wanted().count() as u64);
         }

@@ -32,7 +32,7 @@ const LOOK_FOR_SIGNALS_EVERY: Duration = Duration::from_millis(100);
 
 /// Give every saved report, each vehicle's in order, as lines of JSON
 ///
-/// Each line is {session, seq, received_ms, payload (base64)}. To carry on after a stop or a crash, use
+/// Each line is {session, name, seq, received_ms, payload (base64)}. To carry on after a stop or a crash, use
 /// --cursors with `>> FILE` or with --exec. No report is then skipped, though a crash repeats the last batch.
 #[derive(clap::Args)]
 pub struct Feed {
@@ -96,8 +96,8 @@ impl Feed {
                 Ok(Ok(page)) => {
                     progress.add(&page)?;
                     lines.clear();
-                    for report in page.reports.iter() {
-                        serde_json::to_writer(&mut lines, &FeedReport::from(report))?;
+                    for report in FeedReport::all_in(&page) {
+                        serde_json::to_writer(&mut lines, &report)?;
                         lines.push(b'\n');
                     }
                     delivery.write(&lines)?;

@@ -49,6 +49,30 @@ fn a_name_of_sixteen_hex_digits_is_not_taken_for_a_session_id() {
 }
 
 #[test]
+fn the_feed_names_a_vehicles_reports_once_it_has_been_registered() {
+    let group = Group::new();
+    enroll_offline(&group, "lorry");
+    let (mut van, mut lorry) = (group.enroll("van"), group.van("lorry"));
+    van.report(group.router());
+    lorry.report(group.router());
+    let away = group.away("wrenfield-group/reader", 1);
+    let names = || {
+        let name = |line: &str| {
+            serde_json::from_str::<serde_json::Value>(line).unwrap()["name"].to_string()
+        };
+        let mut names = Vec::from_iter(group.run(&format!("feed {away}")).lines().map(name));
+        names.sort();
+        names.join(" ")
+    };
+
+    assert_eq!(names(), r#""van" null"#);
+    group.run("register");
+    assert_eq!(names(), r#""lorry" "van""#);
+    let shown = group.run(&format!("vehicle {} {away}", lorry.vehicle.session()));
+    assert_mentions(&shown, &["lorry: session"]);
+}
+
+#[test]
 fn a_mistyped_session_id_is_an_error() {
     let group = Group::new();
     let mut van = group.enroll("van");

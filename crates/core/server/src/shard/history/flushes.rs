@@ -227,12 +227,13 @@ mod tests {
         let holders = Holders::among([1, 2, 3, 4, 5].map(ServerId), Redundancy::Coded, None);
         manifest.apply(ManifestChange::Target(holders));
         let checkpoint = |flushes| {
-            let (at, state, session_snapshot) = Default::default();
+            let (at, state, session_snapshot, names) = Default::default();
             Checkpoint {
                 at,
                 flushes,
                 state,
                 session_snapshot,
+                names,
             }
         };
         let mut flushes = Flushes::new(ShardId(0), ServerId(5));

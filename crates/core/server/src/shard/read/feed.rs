@@ -61,6 +61,7 @@ impl Window {
             children: None,
             end: self.end,
             history_starts: self.history_starts,
+            names: None,
         }
     }
 }
@@ -108,6 +109,7 @@ impl Feed<'_> {
                     children: None,
                     end: self.end_to_tell(),
                     history_starts,
+                    names: None,
                 }));
             }
             cursor = Cursor::new(cursor.shard, first);
@@ -164,6 +166,15 @@ impl Feed<'_> {
         }
     }
 
+    /// Moves `cursor` to the end of the shard's reports, if all that it has yet to read are dated `until` or later.
+    pub fn skip_from(&self, until: WallTime, mut cursor: Cursor) -> Cursor {
+        let wanted = self.state.calendar.dated_within(WallTime(0)..until);
+        if cursor.from >= wanted.end && cursor.partly_read.is_none() && cursor.since.is_none() {
+            cursor.from = cursor.from.max(self.state.reports_end());
+        }
+        cursor
+    }
+
     fn last_page(
         &self,
         cursor: Cursor,
@@ -176,6 +187,7 @@ impl Feed<'_> {
             children: Some(children.map(cursor_of).into()),
             end: None,
             history_starts: self.history_starts(),
+            names: None,
         })
     }
 

@@ -46,7 +46,7 @@ pub(super) fn in_parent(
 /// For reports that a child counts and its parent has never heard of. An unsafe recovery has taken them, with the end
 /// of the parent's log.
 pub(super) fn lost_with_the_log(id: SessionId, session: &Session, state: &State) -> Gap {
-    let last_heard = session.summary(None, &state.calendar).last_heard;
+    let last_heard = session.summary(&state.calendar).last_heard;
     Gap {
         first_session: id,
         last_session: id,

@@ -18,8 +18,8 @@ use wire::{SessionId, ShardId};
 
 use self::feed::{Feed, Next, Window};
 use crate::{
-    Answer, Batch, Found, HistoryRead, Job, Kept, Lookup, Outbox, Page, Query, Refusal, Refused,
-    Scan, Start,
+    Answer, Batch, FeedPage, Found, HistoryRead, Job, Kept, Lookup, Outbox, Page, Query, Refusal,
+    Refused, Scan, Start, Summary,
     context::Context,
     messages::{Inherited, Origin, Reply, Requester},
     overload::{BYTES_A_REPORT, Queue},
@@ -271,9 +271,10 @@ impl Reads {
                 self.serve_reports(read, (session, seqs), index, feed, cx, rpc, out);
             }
             Query::Summary { session: id, .. } => {
-                let summary = index
-                    .session(id)
-                    .map(|session| session.summary(read.last_refusal, &feed.state.calendar));
+                let summary = index.session(id).map(|session| Summary {
+                    last_refusal: read.last_refusal,
+                    ..feed.state.summary(id, &session, index.name(id))
+                });
                 self.answer(read, Ok(Answer::Summary(summary)), rpc);
             }
             Query::Find { within_shard, .. } => {
@@ -286,7 +287,13 @@ impl Reads {
                     false => self.reply(read, Reply::Done, rpc),
                 }
             }
-            Query::Feed { cursor, max_bytes } => {
+            Query::Feed {
+                cursor,
+                max_bytes,
+                until,
+                ..
+            } => {
+                let cursor = until.map_or(cursor, |until| feed.skip_from(until, cursor));
                 let is_local = read.requester.origin.server == cx.me;
                 let page_bytes = if is_local {
                     LOCAL_FEED_PAGE_BYTES
@@ -294,7 +301,9 @@ impl Reads {
                     PAGE_BYTES
                 };
                 match feed.after(cursor, (max_bytes as usize).clamp(1, page_bytes)) {
-                    Ok(Next::Page(page)) => self.answer(read, Ok(Answer::Feed(page)), rpc),
+                    Ok(Next::Page(page)) => {
+                        self.answer_feed(read, page, feed.state, Some(index), rpc)
+                    }
                     Ok(Next::OnDisk(window, scan)) => {
                         self.look_up(Lookup::Scan(scan), read, OnDisk::Feed(window), cx, out)
                     }
@@ -408,6 +417,7 @@ impl Reads {
         id: u64,
         found: Option<Found>,
         state: &State,
+        index: Option<&Index>,
         cx: &Context,
         rpc: &mut Rpc,
     ) {
@@ -452,11 +462,7 @@ impl Reads {
                     reports,
                     stopped_after,
                 },
-            ) => self.answer(
-                read,
-                Ok(Answer::Feed(window.page(reports, stopped_after))),
-                rpc,
-            ),
+            ) => self.answer_feed(read, window.page(reports, stopped_after), state, index, rpc),
             (_, Found::Overloaded) => self.answer(read, Err(Refusal::OVERLOADED), rpc),
             (_, Found::ArchiveUnavailable) => {
                 self.answer(read, Err(Refusal::ArchiveUnavailable), rpc)
@@ -487,6 +493,22 @@ impl Reads {
             }
             _ => {}
         }
+    }
+
+    fn answer_feed(
+        &mut self,
+        read: Read,
+        mut page: FeedPage,
+        _state: &State,
+        index: Option<&Index>,
+        rpc: &mut Rpc,
+    ) {
+        if let Wanted::Query(Query::Feed { names: true, .. }) = read.wanted {
+            // A replica that has been deposed may have dropped it. The caller then asks the new leader.
+            let Some(index) = index else { return };
+            page.names = Some(index.names(page.reports.iter().map(|it| it.session)).into());
+        }
+        self.answer(read, Ok(Answer::Feed(page)), rpc);
     }
 
     fn answer_page(&mut self, read: Read, mut page: Page, rpc: &mut Rpc) {

@@ -18,7 +18,7 @@ use crate::{
     },
 };
 
-/// About 240 KiB, which is what a turn reads from one peer. A small page costs a simulated group, whose
+/// About 240 KiB without names, which is about what a turn reads from one peer. A small page costs a simulated group, whose
 /// flushes are small too, the same paths as a large shard takes.
 fn sessions_a_page(cx: &Context) -> usize {
     (cx.directory().flush_bytes / 8192).clamp(1, 3584)
@@ -160,12 +160,15 @@ impl Shard {
         });
         *used = cx.now;
         let mut pages = ids[half].chunks(sessions_a_page(cx));
+        let count = pages.len().max(1) as u32;
+        let ids = pages.nth(page as usize).unwrap_or_default();
         Some(SessionPage {
             child,
             close_id,
             page,
-            pages: pages.len().max(1) as u32,
-            rows: index.rows(pages.nth(page as usize).unwrap_or_default()),
+            pages: count,
+            rows: index.rows(ids),
+            names: index.names(ids.iter().copied()),
             handover: (page == 0).then(|| Handover {
                 parent: self.id,
                 bucket: halves[half],

@@ -137,7 +137,7 @@ impl Shard {
         begins
             .into_iter()
             .for_each(|command| leader.command(command, &view));
-        leader.import(&page.rows, &view);
+        leader.import(&page.rows, &page.names, &view);
         if let Some(UnderWay { handover, .. }) = complete {
             leader.open(handover, &view);
         }

@@ -74,6 +74,24 @@ impl Calendar {
             .expect("the last span has no end")
     }
 
+    /// The shortest run of positions that holds every report dated within `dates`. If dates have stepped, it may hold
+    /// others too.
+    pub fn dated_within(&self, dates: Range<WallTime>) -> Range<GroupTime> {
+        let runs = self.spans().enumerate().map(|(nth, (span, offset))| {
+            // A step's own millisecond may also hold entries from before it.
+            let span_end = GroupTime(span.end.0.saturating_add(1));
+            let start = offset.time_at(dates.start).max(span.start);
+            // The first step stands for all that were forgotten, and has the greatest of their offsets.
+            match nth == 1 && self.steps.len() == MAX_RECORDS {
+                true => start..span_end,
+                false => start..offset.time_at(dates.end).min(span_end),
+            }
+        });
+        runs.filter(|run| !run.is_empty())
+            .reduce(|first, last| first.start..last.end)
+            .unwrap_or_default()
+    }
+
     /// The position before which reports are old by both measures, so that no one kind of wrong clock
     /// can hurry them. `retention` may come from an era that is ahead of our own `now`.
     pub fn expire_before(&self, retention: &Retention, now: GroupTime) -> GroupTime {
@@ -189,6 +207,18 @@ mod tests {
     }
 
     #[test]
+    fn a_span_of_dates_covers_every_time_that_it_came_and_no_leap_over_it() {
+        let within = |since, until| {
+            let run = started_fast().dated_within(WallTime(since)..WallTime(until));
+            run.start.0..run.end.0
+        };
+        assert_eq!(within(1_002_000, 1_003_000), 1_002_000..1_903_000);
+        assert_eq!(within(1_006_000, 1_007_000), 1_906_000..1_907_000);
+        assert_eq!(within(50_000, 60_000), 50_000..60_000);
+        assert!(within(60_000, 60_000).is_empty());
+    }
+
+    #[test]
     fn a_calendar_that_has_overflowed_errs_towards_starting_early() {
         let mut calendar = Calendar::default();
         let steps = (1..=2 * MAX_RECORDS as u64)
@@ -200,6 +230,12 @@ mod tests {
         assert_eq!(calendar.steps.len(), MAX_RECORDS);
         for (position, offset) in steps {
             assert!(calendar.first_dated(offset.date_at(position), GroupTime(0)) <= position);
+            let date = offset.date_at(position);
+            assert!(
+                calendar
+                    .dated_within(date..WallTime(date.0 + 1))
+                    .contains(&position)
+            );
         }
     }
 }

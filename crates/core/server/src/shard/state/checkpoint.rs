@@ -1,8 +1,11 @@
 //! A Raft group's snapshot, as it is saved and sent to peers.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
 use replication::Checkpointed;
 use serde::{Deserialize, Serialize};
+use types::Names;
 
 /// Stands in for a log up to some index. It lists a shard's history, but needs none of it to be here.
 #[derive(Clone, Serialize, Deserialize)]
@@ -15,4 +18,7 @@ pub struct Checkpoint {
     /// A shard's sessions, in rows of one width.
     #[serde(with = "super::snapshot_encoding")]
     pub session_snapshot: Bytes,
+    /// Of those that have been registered.
+    #[serde(with = "super::names_encoding")]
+    pub names: Arc<Names>,
 }

@@ -20,7 +20,7 @@ use wire::{Fingerprint, Generation, SessionId};
 
 use super::{Command, Run, session_snapshot::Fields};
 use crate::{
-    LoggedReport,
+    LoggedReport, Name,
     encoding::{self, put_varint, take_varint},
 };
 
@@ -38,6 +38,9 @@ const COMMAND: u8 = 3;
 const REGISTER: u8 = 4;
 const REPLACE_KEY: u8 = 5;
 const IMPORT: u8 = 6;
+/// The last kind that a tag has room for, so its body begins with a byte that tells more kinds apart.
+const EXTENDED: u8 = 7;
+const EXTENDED_NAME: u8 = 0;
 const KIND_SHIFT: u8 = 5;
 const SEVERAL_REPORTS: u8 = 1 << 4;
 const SESSION_BYTES_MASK: u8 = 0x0f;
@@ -75,6 +78,11 @@ pub(crate) enum Record<'a> {
         fields: &'a Fields,
     },
     Command(Command),
+    /// What the vehicle was enrolled as. Only a session's first counts.
+    Name {
+        session: SessionId,
+        name: &'a str,
+    },
 }
 
 impl<'a> Record<'a> {
@@ -133,6 +141,10 @@ impl<'a> Record<'a> {
                 (command, rest) = postcard::take_from_bytes(rest).ok()?;
                 Record::Command(command)
             }
+            EXTENDED if rest.try_get_u8().ok()? == EXTENDED_NAME => {
+                let name = take_name(&mut rest)?;
+                Record::Name { session, name }
+            }
             _ => return None,
         };
         *bytes = rest;
@@ -173,10 +185,18 @@ impl<'a> Record<'a> {
             | Self::Revoke { session }
             | Self::Register { session, .. }
             | Self::ReplaceKey { session, .. }
+            | Self::Name { session, .. }
             | Self::Import { session, .. } => Some(*session),
             Self::Command(_) => None,
         }
     }
+}
+
+#[cold]
+fn take_name<'a>(bytes: &mut &'a [u8]) -> Option<&'a str> {
+    let length = bytes.try_get_u8().ok()?;
+    let name = str::from_utf8(bytes.split_off(..usize::from(length))?).ok()?;
+    Name::is_valid(name).then_some(name)
 }
 
 /// A record's tag, and how far its session is past the last record's.
@@ -295,6 +315,11 @@ impl Draft {
             Record::Import { fields, .. } => {
                 out.extend_from_slice(*fields);
                 IMPORT << KIND_SHIFT
+            }
+            Record::Name { name, .. } => {
+                out.extend([EXTENDED_NAME, name.len() as u8]);
+                out.extend_from_slice(name.as_bytes());
+                EXTENDED << KIND_SHIFT
             }
             Record::Command(command) => {
                 encoding::put(command, out);

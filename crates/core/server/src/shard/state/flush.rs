@@ -19,13 +19,13 @@ use super::{
     session::Session,
     session_snapshot,
 };
-use crate::{Checkpoint, LoggedReport, prefetch::prefetch};
+use crate::{Checkpoint, LoggedReport, Names, prefetch::prefetch};
 
 /// The processor cannot follow hundreds of entries at once by itself. This is a few typical records.
 const PREFETCH_BYTES: usize = 384;
 
-/// A session snapshot that may be yet to be made. A log's flushes are made in order, so each finds the last one's.
-pub(super) type PendingSnapshot = Arc<OnceLock<Bytes>>;
+/// A session snapshot and its names, which may be yet to be made. A log's flushes are made in order, so each finds the last one's.
+pub(super) type PendingSnapshot = Arc<OnceLock<(Bytes, Arc<Names>)>>;
 
 #[derive(Clone)]
 pub struct Flush {
@@ -41,7 +41,13 @@ pub struct Flush {
 impl Flush {
     /// A flush that waits on no other: `checkpoint` has the session snapshot from before `entries`.
     pub fn new(entries: Vec<Bytes>, checkpoint: Checkpoint) -> Self {
-        let before = Arc::new(checkpoint.session_snapshot.clone().into());
+        let before = Arc::new(
+            (
+                checkpoint.session_snapshot.clone(),
+                checkpoint.names.clone(),
+            )
+                .into(),
+        );
         Self {
             entries,
             checkpoint,
@@ -64,12 +70,13 @@ impl Flush {
         &self,
         mut save: impl FnMut(LoggedReport<'_>) -> Result<(), E>,
     ) -> Result<Checkpoint, E> {
-        let before = self
+        let (before, names) = self
             .before
             .get()
             .expect("a log's flushes are made in order");
         let mut old = session_snapshot::rows(before);
         let mut new = Vec::with_capacity(old.len() + old.len() / 16);
+        let mut new_names = Vec::new();
         let mut records = Merge::of(&self.entries);
         while let Some(id) = records.next_session() {
             let untouched = old
@@ -93,20 +100,27 @@ impl Flush {
                 session.apply(&record, time);
                 if let Record::Import { .. } = record {
                     inherited = session.position.next;
+                } else if let Record::Name { name, .. } = record {
+                    new_names.push((id, name));
                 }
                 record.reports(time, offset).try_for_each(&mut save)?;
             }
             session_snapshot::encode(id, &session, inherited, new.push_mut([0; _]));
         }
         new.extend_from_slice(old);
-        let session_snapshot = self
+        let names = match new_names.is_empty() {
+            true => names.clone(),
+            false => Arc::new(names.iter().chain(new_names).collect()),
+        };
+        let (session_snapshot, names) = self
             .after
-            .get_or_init(|| new.into_flattened().into())
+            .get_or_init(|| (new.into_flattened().into(), names))
             .clone();
         let state = self.state.as_ref().map(|it| it.encode());
         Ok(Checkpoint {
             state: state.unwrap_or_else(|| self.checkpoint.state.clone()),
             session_snapshot,
+            names,
             ..self.checkpoint.clone()
         })
     }
@@ -204,6 +218,10 @@ mod tests {
                 let record = match rng.random_range(0..20) {
                     0 => Record::Command(Command::GrantNonces),
                     1 => Record::Revoke { session },
+                    3 => Record::Name {
+                        session,
+                        name: ["van", "lorry"][second as usize % 2],
+                    },
                     2 => Record::Open {
                         session,
                         generation: Generation(second),
@@ -232,12 +250,13 @@ mod tests {
             });
 
             if rng.random_ratio(1, 4) {
-                let (at, state, session_snapshot) = Default::default();
+                let (at, state, session_snapshot, names) = Default::default();
                 waiting.push(memtable.flush(Checkpoint {
                     at,
                     flushes: memtable.flushes + 1,
                     state,
                     session_snapshot,
+                    names,
                 }));
             }
             // Often several flushes are waiting for the disk.
@@ -257,11 +276,13 @@ mod tests {
                 logged.sort();
                 assert_eq!(saved, logged);
                 memtable.release(flush.checkpoint.flushes);
+                leader.release(&memtable);
             }
             let successor = Index::of(&memtable);
-            (0..SESSIONS)
-                .map(SessionId)
-                .for_each(|id| assert_eq!(successor.session(id), leader.session(id)));
+            (0..SESSIONS).map(SessionId).for_each(|id| {
+                assert_eq!(successor.session(id), leader.session(id));
+                assert_eq!(successor.name(id), leader.name(id));
+            });
         }
         assert!(memtable.flushes_written() > 20);
     }

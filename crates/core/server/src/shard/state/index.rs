@@ -8,6 +8,7 @@ use std::{
     collections::{BTreeMap, VecDeque},
     iter,
     ops::Range,
+    sync::Arc,
 };
 
 use bytes::Bytes;
@@ -20,7 +21,7 @@ use super::{
     session_snapshot,
     table::Table,
 };
-use crate::{Report, prefetch::prefetch};
+use crate::{Names, Report, prefetch::prefetch};
 
 /// Queries are served on the loop, and one busy vehicle can have a million reports in a memtable.
 const SHORTCUT_EVERY: u64 = 256;
@@ -54,6 +55,9 @@ pub(crate) struct Index {
     /// The counts of the sessions that were imported after the snapshot that this was built from. They do not fit
     /// in a session's cache line, and only queries need them.
     imported: BTreeMap<SessionId, u64>,
+    /// Those of the memtable's snapshot, and those that its entries have added.
+    names: Arc<Names>,
+    new_names: BTreeMap<SessionId, Box<str>>,
     places: VecDeque<Place>,
     /// To each record that takes its session past a multiple of [`SHORTCUT_EVERY`], by where the record ends.
     shortcuts: BTreeMap<(SessionId, u64), Link>,
@@ -67,6 +71,8 @@ impl Index {
         let mut index = Self {
             sessions: Table::with_room_for(rows.len()),
             imported: BTreeMap::new(),
+            names: memtable.names().clone(),
+            new_names: BTreeMap::new(),
             places: VecDeque::new(),
             shortcuts: BTreeMap::new(),
             released: 0,
@@ -112,6 +118,8 @@ impl Index {
                 }
             } else if let Record::Import { .. } = record {
                 self.imported.insert(id, session.position.next);
+            } else if let Record::Name { name, .. } = record {
+                self.new_names.entry(id).or_insert_with(|| name.into());
             }
         }
     }
@@ -125,6 +133,8 @@ impl Index {
         self.released += gone as u64;
         self.shortcuts
             .retain(|_, link| link.place() > self.released);
+        self.names = memtable.names().clone();
+        self.new_names.retain(|id, _| self.names.get(*id).is_none());
     }
 
     pub fn sessions(&self) -> usize {
@@ -149,6 +159,20 @@ impl Index {
 
     pub fn session(&self, id: SessionId) -> Option<Session> {
         self.sessions.get(id).map(|(session, _)| *session)
+    }
+
+    pub fn name(&self, id: SessionId) -> Option<&str> {
+        let new = || self.new_names.get(&id).map(|name| &**name);
+        self.names.get(id).or_else(new)
+    }
+
+    /// Of those of these sessions that have one. They may come in any order, and more than once.
+    pub fn names(&self, ids: impl Iterator<Item = SessionId>) -> Names {
+        let mut ids = Vec::from_iter(ids);
+        ids.sort_unstable();
+        ids.dedup();
+        let named = |id| Some((id, self.name(id)?));
+        ids.into_iter().filter_map(named).collect()
     }
 
     /// How many reports a session had when it came from the parent.
@@ -258,13 +282,15 @@ mod tests {
         let mut memtable = Memtable::new(ShardId(0), 1 << 30, None);
         let mut index = Index::of(&memtable);
         push(&mut memtable, &mut index, 0..900);
-        let (at, state, session_snapshot) = Default::default();
-        memtable.flush(Checkpoint {
+        let (at, state, session_snapshot, names) = Default::default();
+        let flush = memtable.flush(Checkpoint {
             at,
             flushes: 1,
             state,
             session_snapshot,
+            names,
         });
+        flush.make(|_| Ok::<_, ()>(())).unwrap();
         push(&mut memtable, &mut index, 900..3000);
         memtable.release(1);
         index.release(&memtable);

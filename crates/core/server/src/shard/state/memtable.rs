@@ -13,7 +13,7 @@ use super::{
     entry::Records,
     flush::{Flush, PendingSnapshot},
 };
-use crate::Checkpoint;
+use crate::{Checkpoint, Names};
 
 /// What an entry costs in memory beside its bytes, here and in the replica's log.
 const ENTRY_OVERHEAD_BYTES: usize = 256;
@@ -57,7 +57,7 @@ impl Memtable {
     /// Every replica must flush at the same entries, so `flush_bytes` is the same throughout a group.
     pub fn new(shard: ShardId, flush_bytes: usize, checkpoint: Option<&Checkpoint>) -> Self {
         let (flushes, session_snapshot) = checkpoint
-            .map(|checkpoint| (checkpoint.flushes, checkpoint.session_snapshot.clone()))
+            .map(|it| (it.flushes, (it.session_snapshot.clone(), it.names.clone())))
             .unwrap_or_default();
         // Shards with the same traffic would otherwise all write their segments at the same moment.
         let stagger = flush_bytes / 64
@@ -86,6 +86,15 @@ impl Memtable {
     }
 
     pub fn session_snapshot(&self) -> &[u8] {
+        &self.before_entries().0
+    }
+
+    /// Those that the session snapshot has.
+    pub fn names(&self) -> &Arc<Names> {
+        &self.before_entries().1
+    }
+
+    fn before_entries(&self) -> &(Bytes, Arc<Names>) {
         self.session_snapshot
             .get()
             .expect("only a flush that has been made is released")

@@ -12,6 +12,7 @@ mod flush;
 pub mod index;
 pub mod ledger;
 pub mod memtable;
+mod names_encoding;
 pub mod retirement;
 mod run;
 pub mod session;
@@ -27,11 +28,12 @@ use bytes::Bytes;
 use directory::{Manifest, ManifestChange, Milestone, Piece, ReplicaStage, SegmentId};
 use keys::{GroupTime, WallTime};
 use serde::{Deserialize, Serialize};
-use wire::ShardId;
+use wire::{SessionId, ShardId};
 
 use self::{
     calendar::Calendar,
     entry::{Records, dated_from},
+    session::Session,
     timeline::Timeline,
 };
 pub use self::{
@@ -39,7 +41,7 @@ pub use self::{
     compression::decompress,
     entry::reports_in,
     flush::Flush,
-    session_snapshot::{imported_in, inherited_at, positions_at},
+    session_snapshot::{imported_in, inherited_at, positions_at, sessions_at},
 };
 pub(crate) use self::{
     index::Index,
@@ -48,10 +50,10 @@ pub(crate) use self::{
     run::Run,
     stage::Stage,
 };
-use crate::{Gap, encoding};
+use crate::{Gap, Summary, encoding};
 
 /// It covers the session snapshot too.
-const CHECKPOINT_VERSION: u8 = 16;
+const CHECKPOINT_VERSION: u8 = 17;
 
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct State {
@@ -153,6 +155,14 @@ impl State {
     /// The end of the last report that it or any ancestor has accepted.
     pub fn reports_end(&self) -> GroupTime {
         self.timeline.end.max(self.inherited_until)
+    }
+
+    /// What readers are told of a session.
+    pub fn summary(&self, _id: SessionId, session: &Session, name: Option<&str>) -> Summary {
+        Summary {
+            name: name.and_then(|name| name.parse().ok()),
+            ..session.summary(&self.calendar)
+        }
     }
 
     /// Which reports one part of these flushes holds.

@@ -5,7 +5,7 @@ use keys::GroupTime;
 use wire::{Fingerprint, Generation, MAX_REPORTS_PER_TICKET, Position};
 
 use super::{calendar::Calendar, entry::Record, session_snapshot};
-use crate::{Refused, Summary};
+use crate::Summary;
 
 /// This is the replay state: only the report at `position.next` can be saved.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
@@ -84,6 +84,8 @@ impl Session {
                 self.open(self.generation.get().for_a_new_key(), 0);
             }
             Record::Import { fields, .. } => *self = session_snapshot::decode_fields(fields),
+            // Names are kept apart, so that a session fits in a cache line.
+            Record::Name { .. } => {}
             Record::Command(_) => unreachable!("a command is about no session"),
         }
     }
@@ -118,7 +120,7 @@ impl Session {
         GroupTime(u64::from(self.heard_s) * 1000 + 999)
     }
 
-    pub fn summary(&self, last_refusal: Option<Refused>, calendar: &Calendar) -> Summary {
+    pub fn summary(&self, calendar: &Calendar) -> Summary {
         let second = GroupTime(u64::from(self.heard_s) * 1000);
         let heard = (
             calendar.offset_at(self.heard_by()).date_at(second),
@@ -130,7 +132,8 @@ impl Session {
             connected: self.has_connected(),
             revoked: self.revoked,
             supports: self.supports,
-            last_refusal,
+            last_refusal: None,
+            name: None,
         }
     }
 }

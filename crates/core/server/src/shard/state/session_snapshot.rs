@@ -4,10 +4,11 @@ use bytes::{Buf, BufMut};
 use wire::{Fingerprint, Generation, Position, SessionId};
 
 use super::{
+    State,
     entry::{Record, Records},
     session::{PackedGeneration, Session},
 };
-use crate::Checkpoint;
+use crate::{Checkpoint, Summary};
 
 /// An id, the session, and how many reports it had when it came from the shard's parent.
 pub(super) type Row = [u8; size_of::<SessionId>() + size_of::<Fields>() + size_of::<u64>()];
@@ -78,6 +79,18 @@ pub fn positions_at(checkpoint: &Checkpoint) -> impl Iterator<Item = (SessionId,
     rows(&checkpoint.session_snapshot)
         .iter()
         .map(|row| (id_in(row), decode(row).position))
+}
+
+/// Every session at a shard's checkpoint, in order, with its name. `None` if the checkpoint is of an unknown version.
+pub fn sessions_at(checkpoint: &Checkpoint) -> Option<impl Iterator<Item = (SessionId, Summary)>> {
+    let state = State::decode(checkpoint.state.clone())?;
+    Some(rows(&checkpoint.session_snapshot).iter().map(move |row| {
+        let id = id_in(row);
+        (
+            id,
+            state.summary(id, &decode(row), checkpoint.names.get(id)),
+        )
+    }))
 }
 
 /// How many reports each session had when it came from the shard's parent, for those that had any.

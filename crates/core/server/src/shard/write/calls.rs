@@ -7,7 +7,7 @@ use wire::{Fingerprint, Prefix, SessionId};
 
 use super::leader::{Leader, LeaderView};
 use crate::{
-    Refusal,
+    Name, Refusal,
     context::Context,
     messages::{Call, Reply},
     shard::state::{Command, Stage, entry::Record, session::Session},
@@ -42,20 +42,20 @@ impl Leader {
     /// which connected before it was registered used this key, so for that only an admin's word will do.
     pub fn register(
         &mut self,
-        vehicles: &[(SessionId, Fingerprint)],
+        vehicles: &[(SessionId, Fingerprint, Name)],
         by_admin: bool,
         view: &LeaderView<'_>,
     ) -> Reply {
-        let is_taken = |&&(id, key): &&_| {
+        let is_taken = |&&(id, key, _): &&_| {
             self.session(id, view)
                 .public_key
                 .is_some_and(|it| it != key)
         };
-        if let Some(&(id, _)) = vehicles.iter().find(is_taken) {
+        if let Some(&(id, ..)) = vehicles.iter().find(is_taken) {
             return Reply::Answer(Err(Refusal::SessionTaken(id)));
         }
         let drafted = self.draft.bytes();
-        for &(id, public_key) in vehicles {
+        for &(id, public_key, ref name) in vehicles {
             let session = self.session(id, view);
             if !session.is_a_vehicles() || by_admin && { session.public_key }.is_none() {
                 self.draft.push(&Record::Register {
@@ -69,6 +69,14 @@ impl Leader {
                         ..session
                     },
                 );
+            }
+            // An id has only 48 bits of its name's hash, so the name alone does not show whose it is.
+            if { self.session(id, view).public_key } == Some(public_key)
+                && view.index.name(id).is_none()
+                && id.is_named(name.as_str())
+            {
+                let name = name.as_str();
+                self.draft.push(&Record::Name { session: id, name });
             }
         }
         if self.draft.bytes() > drafted {

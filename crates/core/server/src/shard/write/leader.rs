@@ -30,7 +30,7 @@ use super::{
     traffic::Traffic,
 };
 use crate::{
-    ProbeRefusal,
+    Name, Names, ProbeRefusal,
     context::Context,
     load::Load,
     messages::{Forwarded, Packet, Requester, ResponseBody, Uncommitted, Verdict},
@@ -129,14 +129,18 @@ impl Leader {
         self.draft.push(&Record::Command(command));
     }
 
-    /// Drafts sessions that come from the parent, in `rows` of a session snapshot.
-    pub fn import(&mut self, rows: &[u8], _: &LeaderView<'_>) {
+    /// Drafts sessions that come from the parent, in `rows` of a session snapshot, and their names.
+    pub fn import(&mut self, rows: &[u8], names: &Names, _: &LeaderView<'_>) {
         for row in session_snapshot::rows(rows) {
             let (session, fields) = (
                 session_snapshot::id_in(row),
                 session_snapshot::fields_in(row),
             );
             self.draft.push(&Record::Import { session, fields });
+        }
+        let is_sound = |&(id, name): &(SessionId, &str)| Name::is_valid(name) && id.is_named(name);
+        for (session, name) in names.iter().filter(is_sound) {
+            self.draft.push(&Record::Name { session, name });
         }
     }
 

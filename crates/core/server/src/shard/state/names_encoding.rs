@@ -1,0 +1,64 @@
+//! How a checkpoint's names are written to disk and sent to peers: one a line, compressed, and without their sessions.
+//!
+//! A session's id is its shard's prefix and a hash of its name, so it is worked out again. The hash cannot be
+//! compressed, and would take twice the room that a name like `van-104233` does.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use serde::{Deserialize, Deserializer, Serialize, Serializer, de::Error};
+use types::{Name, Names};
+use wire::{Prefix, SessionId};
+
+const NAMES_IN_A_BLOCK: usize = 4000;
+const LEVEL: i32 = 1;
+
+pub(crate) fn serialize<S: Serializer>(names: &Names, serializer: S) -> Result<S::Ok, S::Error> {
+    let all = Vec::from_iter(names.iter());
+    let blocks = all.chunks(NAMES_IN_A_BLOCK).map(|block| {
+        let lines = String::from_iter(block.iter().flat_map(|(_, name)| [name, "\n"]));
+        let compressed = zstd::bulk::compress(lines.as_bytes(), LEVEL).expect("the level is valid");
+        (block[0].0.prefix(), Bytes::from(compressed))
+    });
+    Vec::from_iter(blocks).serialize(serializer)
+}
+
+pub(crate) fn deserialize<'de, D: Deserializer<'de>>(from: D) -> Result<Arc<Names>, D::Error> {
+    let mut names = Names::default();
+    for (prefix, block) in Vec::<(Prefix, Bytes)>::deserialize(from)? {
+        let lines = zstd::bulk::decompress(&block, NAMES_IN_A_BLOCK * (Name::MAX_BYTES + 1))
+            .map_err(D::Error::custom)?;
+        for name in str::from_utf8(&lines).map_err(D::Error::custom)?.lines() {
+            if !Name::is_valid(name) || !names.push(SessionId::of_name(prefix, name), name) {
+                return Err(D::Error::custom("a name is malformed or out of order"));
+            }
+        }
+    }
+    Ok(Arc::new(names))
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeMap;
+
+    use super::*;
+
+    #[derive(PartialEq, Serialize, Deserialize)]
+    struct Saved(#[serde(with = "super")] Arc<Names>);
+
+    #[test]
+    fn any_number_of_names_is_read_back_and_a_numbered_one_takes_under_five_bytes() {
+        for count in [0, 1, NAMES_IN_A_BLOCK, 2 * NAMES_IN_A_BLOCK + 1] {
+            let names = (0..count).map(|nth| format!("van-{}", nth * 241));
+            let names =
+                BTreeMap::from_iter(names.map(|it| (SessionId::of_name(Prefix(3), &it), it)));
+            let saved = Saved(Arc::new(
+                names.iter().map(|(id, it)| (*id, &it[..])).collect(),
+            ));
+            let encoded = postcard::to_stdvec(&saved).unwrap();
+
+            assert!(encoded.len() <= 100 + 5 * count, "{}", encoded.len());
+            assert!(postcard::from_bytes::<Saved>(&encoded).unwrap() == saved);
+        }
+    }
+}
