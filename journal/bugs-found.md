@@ -363,6 +363,7 @@ objects in `archive/sweep.rs`, and of files in `sweep_copies`. Neither should ma
 `a_server_on_a_narrow_link_is_routed_round_and_does_not_come_back_to_it` failed at `38ad3cb`, and we suspected the changes to admission. The fault was the test's. It gave a server three quarters of what it had sent in
 ten seconds, but half of that mean of 69 KB/s had been bursts for readers. None came in the 3 s that it allowed, so the server sent 31 to 36 KB/s on a link of 52, and no round trip was 60 ms late. It left the routes within 2 s of the next burst.
 The test now measures with the readers stopped, and runs both with them and without. On eight seeds at that commit, the old form failed on two and the new one on none.
+At `1e58907` it failed in another way. The link was again wide enough at first, and then a burst of 83 KB filled it for 1.6 s. The server left the routes as cut off, and only 0.9 s later called itself slow. We left that as it is.
 
 ## Followers refused the entry that would have freed them
 
