@@ -157,6 +157,8 @@ paths:
 
         A shard that has split ends with an empty page that has `children` in place of `next`. Replace its cursor with
         those two, in one write, and follow both.
+
+        A cursor from before the group was restored from a backup is refused with 409, and the refusal `OtherHistory`.
       parameters:
         - { name: cursor, in: path, required: true, schema: { $ref: "#/components/schemas/Cursor" } }
         - { name: page_bytes, in: query, description: "Ask for a smaller page than the usual 256 KiB, or 1 MiB from the shard's leader.", schema: { type: integer, minimum: 0 } }
@@ -398,6 +400,16 @@ paths:
         description: A later series' secret, and the servers that must not be given it. Only `wrenfield rekey --fresh` and `wrenfield root` can make one.
         required: true
         content: { application/json: { schema: { type: object } } }
+      responses: *command
+
+  /v1/key-records:
+    post:
+      operationId: reinstateKeys
+      summary: Repeat the registrations, replaced keys and revocations that a restore has lost
+      requestBody:
+        description: Up to 4,096 records from the archive's backups. Only `wrenfield restore --in-place` can make them.
+        required: true
+        content: { application/json: { schema: { type: array, items: { type: object } } } }
       responses: *command
 
   /v1/recover:

@@ -85,6 +85,7 @@ struct Setup {
     me: ServerId,
     group: u64,
     tuning: Tuning,
+    first_checkpoints: Vec<(wire::ShardId, server::Checkpoint)>,
     mounted: Mounted,
     stores: Stores,
     notices: Notices,
@@ -156,9 +157,11 @@ impl Setup {
     ) -> Result<(Storage, Saved), OpenError> {
         let data_dir = match data_dir {
             Some(data_dir) => data_dir,
-            none => none.insert(
-                DataDir::lock(self.mounted.root(), self.group, self.me)?.with_tuning(self.tuning),
-            ),
+            none => {
+                let locked = DataDir::lock(self.mounted.root(), self.group, self.me)?;
+                locked.begin_from(&self.first_checkpoints)?;
+                none.insert(locked.with_tuning(self.tuning))
+            }
         };
         let (notices, stores, me) = (self.notices.clone(), self.stores.clone(), self.me);
         let notify = move |event| notices.post(Notice::Storage(event));
@@ -202,6 +205,7 @@ impl World {
             me,
             group: self.founding.group,
             tuning,
+            first_checkpoints: machine.first_checkpoints.clone(),
             mounted: mounted.clone(),
             stores: self.stores.clone(),
             notices,

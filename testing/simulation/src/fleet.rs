@@ -32,6 +32,8 @@ pub(crate) struct Van {
     pub offline_until: Duration,
     pub welcomed_at: Moment,
     pub wakes_at: Option<Duration>,
+    /// A restore has taken its session back, and it has yet to hear of that.
+    pub must_be_renumbered: bool,
 }
 
 impl Van {
@@ -46,6 +48,7 @@ impl Van {
             offline_until: Duration::ZERO,
             welcomed_at: Default::default(),
             wakes_at: None,
+            must_be_renumbered: false,
         }
     }
 
@@ -106,9 +109,8 @@ impl World {
                 van.welcomed_at = self.promises.welcomes[datagram];
             }
             if let vehicle::Event::Acked(acked) = &event {
-                assert_eq!(
-                    acked.renumbered,
-                    None,
+                assert!(
+                    acked.renumbered.is_none() || std::mem::take(&mut van.must_be_renumbered),
                     "session {} lost its place",
                     van.vehicle.session()
                 );

@@ -64,6 +64,8 @@ pub(crate) struct Machine {
     /// Two builds of the server write different files for the same reports.
     pub build: u64,
     pub healthy_at: Option<Duration>,
+    /// What its folder has if the group was restored.
+    pub first_checkpoints: Vec<(ShardId, server::Checkpoint)>,
 }
 
 pub(crate) struct Process {
@@ -106,6 +108,7 @@ impl Machine {
             wall_offset_s: 0,
             build: 0,
             healthy_at: None,
+            first_checkpoints: Vec::new(),
         }
     }
 

@@ -77,6 +77,17 @@ pub(crate) enum Purpose {
     },
 }
 
+impl Operator {
+    /// It has bootstrapped nothing, and still expects the answers that are on their way.
+    pub fn for_a_new_group(&mut self) -> Self {
+        Self {
+            last_id: self.last_id,
+            asked: std::mem::take(&mut self.asked),
+            ..Self::default()
+        }
+    }
+}
+
 impl World {
     pub fn command(&mut self, request: Request) {
         let now = self.event_queue.now;

@@ -95,6 +95,10 @@ struct Session {
     revoked_at: Option<Duration>,
     /// When each report fell due.
     due: Vec<Duration>,
+    /// How many of its `keys` are from before a restore.
+    keys_lost: usize,
+    /// How many of its reports a restore from the archive may have lost.
+    reports_lost: u64,
 }
 
 struct Key {
@@ -270,6 +274,12 @@ impl Promises {
                 "an ack answers another packet"
             );
             let session = self.sessions.get_mut(id).expect("it sent the packet");
+            assert!(
+                session.keys[..session.keys_lost]
+                    .iter()
+                    .all(|it| it.ack_key != *ack_key),
+                "a key of {id} from before a restore has sealed an ack"
+            );
 
             if let Some(position) = ack.outcome.position() {
                 assert_eq!(
@@ -335,6 +345,23 @@ impl Promises {
             .flat_map(|session| &mut session.keys);
         keys.filter(|key| key.first_used < issued)
             .for_each(|key| key.replaced_at = key.replaced_at.min(succeeded));
+    }
+
+    /// A restore has lost all but the first `count`. Nonces may come again from here on, but no key may.
+    pub fn take_back(&mut self, id: SessionId, count: u64) {
+        self.nonces.clear();
+        let is_kept = |&(of, seq): &(SessionId, u64)| of != id || seq < count;
+        self.synced.retain(|report, _| is_kept(report));
+        self.acked_at.retain(|report, _| is_kept(report));
+        self.received.retain(|report, _| is_kept(report));
+        let session = self.sessions.entry(id).or_default();
+        (session.acked, session.keys_lost) = (count, session.keys.len());
+        session.saved_now.split_off(&count);
+        session.due.truncate(count as usize);
+    }
+
+    pub fn may_have_lost(&mut self, session: SessionId, reports: u64) {
+        self.sessions.entry(session).or_default().reports_lost = reports;
     }
 
     pub fn revoked(&mut self, session: SessionId, now: Duration) {
@@ -489,6 +516,7 @@ impl Promises {
             .rev()
             .find(is_old)
             .map_or(0, |last| last + 1)
+            .max(self.sessions.get(&session).map_or(0, |it| it.reports_lost))
     }
 
     /// A server has said that the session's first `reports` have expired.

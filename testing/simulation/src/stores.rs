@@ -42,7 +42,7 @@ type Place = (String, Option<ServerId>);
 pub(crate) struct Stores(Arc<Mutex<State>>);
 
 pub(crate) struct State {
-    group: u64,
+    pub group: u64,
     buckets: BTreeMap<Place, Bucket>,
     pub faults: Vec<StoreFault>,
     uploads: u64,

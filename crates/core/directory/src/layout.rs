@@ -129,23 +129,7 @@ impl Layout {
             layout.check_room(layout.region_of(site), |_, _| true)?;
         }
 
-        // A site's k-th server shares its shards with the k-th servers of the sites around it. Each
-        // server then replicates with only a few peers, and each frame carries several shards' entries.
-        let place = |home: SiteId, column: usize| {
-            let mut nearest: Vec<_> = by_site.iter().collect();
-            nearest.retain(|(site, _)| layout.may_hold(home, **site));
-            nearest.sort_by_key(|(site, _)| layout.remoteness(home, **site));
-            let mut voters = (0..MAX_PER_SITE).flat_map(|round| {
-                let with_room = nearest
-                    .iter()
-                    .filter(move |(_, servers)| servers.len() > round);
-                with_room.map(move |(_, servers)| servers[(column + round) % servers.len()])
-            });
-            Placement::found(
-                home,
-                std::array::from_fn(|_| voters.next().expect("the size was checked")),
-            )
-        };
+        let place = |home, column| layout.place_in_column(home, column);
         let columns = by_site
             .iter()
             .flat_map(|(&site, servers)| (0..servers.len()).map(move |k| (site, k)));
@@ -163,6 +147,30 @@ impl Layout {
         (layout.control, layout.shards) = (control, shards);
         layout.founding_prefixes = layout.shards.len() as u16;
         Ok(layout)
+    }
+
+    /// A site's k-th server shares its shards with the k-th servers of the sites around it. Each server then
+    /// replicates with only a few peers, and each frame carries several shards' entries.
+    pub(crate) fn place_in_column(&self, home: SiteId, column: usize) -> Placement {
+        let mut by_site = BTreeMap::<SiteId, Vec<ServerId>>::new();
+        for (id, member) in self
+            .servers()
+            .filter(|(_, it)| self.may_hold(home, it.site))
+        {
+            by_site.entry(member.site).or_default().push(id);
+        }
+        let mut nearest = Vec::from_iter(by_site);
+        nearest.sort_by_key(|(site, _)| self.remoteness(home, *site));
+        let mut voters = (0..MAX_PER_SITE).flat_map(|round| {
+            let with_room = nearest
+                .iter()
+                .filter(move |(_, servers)| servers.len() > round);
+            with_room.map(move |(_, servers)| servers[(column + round) % servers.len()])
+        });
+        Placement::found(
+            home,
+            std::array::from_fn(|_| voters.next().expect("the size was checked")),
+        )
     }
 
     pub fn placement(&self, log: LogId) -> Option<&Placement> {

@@ -8,7 +8,7 @@ use std::{cmp::Ordering, collections::BTreeSet};
 use serde::{Deserialize, Serialize};
 use wire::{KeyId, RootKey, RootPublic, ShardId, Signature, SignedHandshakeKey};
 
-use crate::{CredentialList, Identity, PrefixClaims, Roots, UnsafeRecoveries};
+use crate::{CredentialList, Identity, PrefixClaims, Restoration, Roots, UnsafeRecoveries};
 
 pub trait Statement: Serialize {
     /// Keeps a statement of one kind from passing for another.
@@ -68,6 +68,7 @@ pub struct Statements {
     pub recovery: Option<Signed<Recovery>>,
     pub credentials: CredentialList,
     pub prefixes: PrefixClaims,
+    pub restoration: Option<Signed<Restoration>>,
 }
 
 impl Statements {
@@ -132,6 +133,14 @@ impl Statements {
         if other.recovered_in() > self.recovered_in() {
             self.recovery.clone_from(&other.recovery);
         }
+        let rank = |it: &Self| {
+            it.restoration
+                .as_ref()
+                .map(|it| (it.value.key.series, it.value.history))
+        };
+        if rank(other) > rank(self) {
+            self.restoration.clone_from(&other.restoration);
+        }
         self.credentials.merge(&other.credentials);
         self.prefixes.merge(&other.prefixes);
     }
@@ -158,10 +167,12 @@ impl Statements {
             && (self.unsafe_recoveries == known.unsafe_recoveries
                 || self.unsafe_recoveries.iter().all(|it| it.is_from(group, root)))
             && (self.recovery == known.recovery || self.recovery.iter().all(|it| it.is_from(group, root)))
+            && (self.restoration == known.restoration || self.restoration.iter().all(|it| it.is_from(group, root)))
             && self.credentials.is_from(group, root, &known.credentials)
             && self.prefixes.are_from(group, root, &known.prefixes)
             // A stolen root must not be able to reach into its successor's time.
             && self.recovered_in() <= self.series()
+            && self.restoration.iter().all(|it| it.value.key.series <= self.series())
             && self.credentials.iter().all(|it| !matches!(it.holder, Identity::Root(its) if its >= number))
     }
 }

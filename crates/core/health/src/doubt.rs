@@ -54,6 +54,8 @@ pub enum Subject {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Reason {
+    /// The group has gone back to copies of its disks, and waits for the root key.
+    RolledBack,
     /// No replica is committing what it is given, or none has answered.
     NoLeader,
     /// No server has the time, keys and nonces that it takes to answer a vehicle.

@@ -31,6 +31,10 @@ pub fn judge_log(
 ) -> Vec<Doubt> {
     let judge = |claim| {
         require(role != Role::Pending, Reason::Splitting)?;
+        require(
+            seen.is_none_or(|it| it.rolled_back.is_none()),
+            Reason::RolledBack,
+        )?;
         let seen = seen
             .filter(|seen| seen.is_leading())
             .ok_or(Reason::NoLeader)?;

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use directory::ServerId;
+use directory::{Milestone, ServerId};
 use serde::{Deserialize, Serialize};
 
 use crate::Index;
@@ -25,4 +25,17 @@ pub struct Checkpointed {
     pub(crate) generation: u32,
     /// The log's last few marks for each member, newest first.
     pub(crate) marks: BTreeMap<ServerId, Vec<RecoveryMark>>,
+}
+
+impl Checkpointed {
+    /// For a log that begins with a state, and not empty. Its first entry comes after `at`.
+    pub fn first(initial_voters: [ServerId; 5], at: Milestone) -> Self {
+        Self {
+            index: at.index,
+            entry_term: at.term,
+            replica_term: at.term,
+            membership: Membership::of(initial_voters),
+            ..Self::default()
+        }
+    }
 }

@@ -23,6 +23,7 @@
 //!
 //! | Module | What it does |
 //! |---|---|
+//! | `restore` | Works out a new group's shards from another's backups. No running server uses it |
 //! | `server` | Owns all the others, takes each input to one of them, and ends the turn |
 //! | `batching` | Says when to forward, propose and write, so that reports travel in batches |
 //! | `ingress` | Gives the receiver its keys and nonces, and carries its batches to the shards |
@@ -36,6 +37,7 @@
 //! | `shard::read` | The leader answers queries and the feed |
 //! | `shard::history` | Flushes, compaction, repair and the archive |
 //! | `shard::backups` | The leader keeps the shard's latest checkpoint in the archive |
+//! | `shard::rollback` | After a blackout, the leader checks that its log is not behind its backup |
 //! | `shard::trial` | Times the probes and sample reads by which a shard shows that it works |
 //! | `outbox` | All that a turn asks of the sockets and the disk |
 //! | `receiver` | Decrypts packets and encrypts acks, knowing nothing of any session |
@@ -67,6 +69,7 @@ pub mod prefetch;
 mod raft_group;
 mod receiver;
 mod requests;
+pub mod restore;
 mod rpc;
 mod server;
 mod shard;
@@ -79,5 +82,5 @@ pub use receiver::{Handshake, OpenedBatch, Opener, WorkedHandshake};
 pub use server::{Server, Setup};
 pub use shard::state::{
     Checkpoint, Flush, decompress, imported_in, inherited_at, manifest_at, positions_at,
-    released_by, reports_in, sessions_at,
+    released_by, reports_in, restore::key_records_at, sessions_at,
 };

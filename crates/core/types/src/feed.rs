@@ -49,6 +49,8 @@ pub struct Cursor {
     pub partly_read: Option<PartlyRead>,
     /// The reader has yet to begin, which it does at the first report with this date or a later one.
     pub since: Option<WallTime>,
+    /// The [history](directory::Directory::history) that has been read, or 0 before the first page.
+    pub history: u64,
 }
 
 /// Of the reports from [`Cursor::from`] and before `until`, those up to `last` have been read too.
@@ -68,6 +70,7 @@ impl Cursor {
             from,
             partly_read: None,
             since: None,
+            history: 0,
         }
     }
 
@@ -93,6 +96,10 @@ impl fmt::Display for Cursor {
             None => self
                 .since
                 .map_or(Ok(()), |date| write!(f, "-since-{}", date.0)),
+        }?;
+        match self.history {
+            0 => Ok(()),
+            history => write!(f, "-of-{history:016x}"),
         }
     }
 }
@@ -111,11 +118,13 @@ impl FromStr for Cursor {
         fn field<T: FromStr>(text: &str) -> Result<T, BadCursor> {
             text.parse().map_err(|_| BadCursor)
         }
+        let (text, history) = text.split_once("-of-").unwrap_or((text, "0"));
         let fields: Vec<_> = text.split('-').collect();
         let [CURSOR_VERSION, shard, from, ref rest @ ..] = fields[..] else {
             return Err(BadCursor);
         };
         let mut cursor = Self::new(ShardId(field(shard)?), GroupTime(field(from)?));
+        cursor.history = u64::from_str_radix(history, 16).map_err(|_| BadCursor)?;
         match *rest {
             [] => {}
             ["since", date] => cursor.since = Some(WallTime(field(date)?)),
@@ -224,6 +233,13 @@ mod tests {
         let whole = Cursor::new(ShardId(3), GroupTime(50));
         for (text, cursor) in [
             ("v1-3-50", whole),
+            (
+                "v1-3-50-of-00000000000000ab",
+                Cursor {
+                    history: 0xab,
+                    ..whole
+                },
+            ),
             ("v1-3-0-since-70", Cursor::since(ShardId(3), WallTime(70))),
             (
                 "v1-3-50-90-0000000000000abc-7",
@@ -242,6 +258,7 @@ mod tests {
             "",
             "v2-3-50",
             "v1-3",
+            "v1-3-50-of-",
             "v1-18446744073709551616-50",
             "v1-3-50-90",
             "v1-3-50-90-xyz-7",

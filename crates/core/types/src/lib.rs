@@ -26,11 +26,11 @@ pub use latencies::{Histogram, Latencies};
 pub use name::{BadName, Name, Names};
 pub use query::{Query, QueryKind, Start};
 pub use raft::{FollowerStatus, Incarnation, RaftStatus};
-pub use request::{Answer, Page, Refusal, Refused, Report, Request, RequestId, Summary};
+pub use request::{Answer, KeyRecord, Page, Refusal, Refused, Report, Request, RequestId, Summary};
 pub use retry_budget::RetryBudget;
 pub use status::{
-    ArchiveProgress, Gap, GroupStatus, Health, HistoryStatus, LogStatus, ServerStatus, ShardStage,
-    Slowness,
+    ArchiveProgress, Gap, GroupStatus, Health, HistoryStatus, LogStatus, Rollback, ServerStatus,
+    ShardStage, Slowness,
 };
 pub use storage::{
     ArchiveProbe, ArchiveStatus, CopyProgress, DiskStatus, ProbeStep, Probed, ReplicaStatus,

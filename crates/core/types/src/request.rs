@@ -152,6 +152,29 @@ pub enum Request {
         /// What the new series begins with.
         secret: Box<SeriesSecret>,
     },
+    /// Repeats registrations, replaced keys and revocations that a restore has lost. Each counts only if it is news.
+    Reinstate(Vec<KeyRecord>),
+}
+
+/// Who may write to a session, as a backup has it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct KeyRecord {
+    /// Whose it is.
+    pub session: SessionId,
+    /// `None` if it was never registered.
+    pub name: Option<crate::Name>,
+    /// The only one that may open it, if any is on record.
+    pub public_key: Option<Fingerprint>,
+    /// How many times its key has been replaced, modulo 16. It tells which of two records is the later.
+    pub key_serial: u8,
+    /// Whether an operator has revoked that key.
+    pub revoked: bool,
+}
+
+impl KeyRecord {
+    /// This many make a body of under 1 MiB.
+    pub const MAX_IN_A_CALL: usize = 4096;
 }
 
 /// What a [`Request`] gives if it is not refused.
@@ -328,6 +351,13 @@ pub enum Refusal {
         /// The least time to wait before asking again.
         retry_after_ms: u32,
     },
+    /// The cursor is from before a restore, or from another group.
+    #[error(
+        "that cursor is from another history: this group has been restored from a backup, or is not the one that gave \
+         it. Reports that you have read may be gone, and their sequence numbers may now belong to others. Begin again \
+         with no cursor, or from the date that `wrenfield restore` gave"
+    )]
+    OtherHistory,
 }
 
 impl Refusal {

@@ -150,6 +150,20 @@ pub struct LogStatus {
     pub history: HistoryStatus,
     /// `None` unless the replica leads a shard.
     pub evidence: Option<ShardEvidence>,
+    /// Set while it waits for `wrenfield restore --in-place`.
+    pub rolled_back: Option<Rollback>,
+}
+
+/// How a shard knows that it has gone back to a copy of its disks.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Rollback {
+    /// The data directory is a copy, and no server that has an original has begun an era.
+    CopiedDisk,
+    /// The archive has a backup from after the end of its log.
+    BehindBackup,
+    /// The root key has said so, and has yet to open the group.
+    Shut,
 }
 
 /// What a shard's own log says of it.

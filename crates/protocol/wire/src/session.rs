@@ -74,7 +74,8 @@ impl Generation {
         Self(u64::from(key_serial % 16) << 48 | u64::from(count) << 32 | u64::from(salt))
     }
 
-    fn key_serial(self) -> u8 {
+    /// How many times the session's key has been replaced, modulo 16.
+    pub fn key_serial(self) -> u8 {
         (self.0 >> 48) as u8
     }
 

@@ -34,6 +34,8 @@ const READ_TIMEOUT: Duration = Duration::from_secs(2);
 pub(crate) const TRANSFER_TIMEOUT: Duration = Duration::from_secs(30);
 /// A key in hand takes no time, and a cloud gives a role's from the same machine.
 const CREDENTIALS_TIMEOUT: Duration = Duration::from_millis(500);
+/// The largest object is under a gibibyte.
+const COPY_TIMEOUT: Duration = Duration::from_secs(600);
 const LIST_PAGE_OBJECTS: u64 = 1000;
 
 pub struct Store {
@@ -265,6 +267,11 @@ impl Store {
         let objects = self.objects()?;
         let found = self.request(TRANSFER_TIMEOUT, objects.list_with_delimiter(None))?;
         Ok(found.common_prefixes.iter().map(Key::to_string).collect())
+    }
+
+    /// Has the store copy an object, so that its bytes do not pass through this machine.
+    pub fn copy(&self, from: &str, to: &str) -> Result<(), Error> {
+        self.request(COPY_TIMEOUT, self.objects()?.copy(&from.into(), &to.into()))
     }
 
     pub fn delete(&self, name: &str) -> Result<(), Error> {

@@ -11,3 +11,6 @@ pub use founding::{FoundingError, read_founding_file};
 
 /// In a server's credentials folder. Its lines are like `AWS_ACCESS_KEY_ID=...`.
 pub const ARCHIVE_CREDENTIALS_FILE: &str = "archive.env";
+
+/// Beside the founding file of a restored group. It has the checkpoints with which that server's shards begin.
+pub const FIRST_CHECKPOINTS_FOLDER: &str = "restored";

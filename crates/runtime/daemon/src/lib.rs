@@ -25,6 +25,7 @@ mod signals;
 mod test_group;
 mod vehicles;
 
+pub use config::FIRST_CHECKPOINTS_FOLDER;
 pub use config::server::{Config, ConfigError, Listen, Routers, Tuning};
 pub use config::{FoundingError, read_founding_file};
 pub use error::Error;

@@ -72,6 +72,15 @@ impl Process {
         let data_dir =
             DataDir::lock(&config.data_dir, founding.group, id)?.with_capacity(capacity_bytes);
         log_data_dir(&data_dir);
+        if data_dir.was_empty() {
+            let folder = config
+                .founding_file
+                .with_file_name(config::FIRST_CHECKPOINTS_FOLDER);
+            let checkpoints = storage::restore::first_checkpoints(&folder);
+            checkpoints
+                .and_then(|it| data_dir.begin_from(&it))
+                .map_err(OpenError::from)?;
+        }
         let runtime_dir = config
             .runtime_dir
             .clone()

@@ -75,6 +75,11 @@ impl NewFile {
         ))
     }
 
+    /// See [`fs::Metadata::identity`].
+    pub fn identity(&self) -> io::Result<u128> {
+        Ok(self.file.metadata()?.identity)
+    }
+
     /// Deletes the files that a crash left uncommitted in `folder`, and makes durable any whose commit
     /// it interrupted.
     pub fn sweep(folder: &Path) -> Result<(), WriteError> {

@@ -1,8 +1,8 @@
 //! The shards' [backups](Backup) in a store, and the *holds* by which another process keeps objects from the sweep.
 //!
 //! ```text
-//! group-5f0c…/backups/12/0-0-3-7-90210    shard 12's latest backup, named by its rank
-//! group-5f0c…/holds/12/objects            the names of its objects that must not be deleted yet
+//! group-5f0c…/backups/12/0-0-3-7-90210-17…  shard 12's latest backup, named by its rank
+//! group-5f0c…/holds/12/objects              the names of its objects that must not be deleted yet
 //! ```
 //!
 //! These functions need only the store, so they serve other programs too.
@@ -82,20 +82,28 @@ pub fn hold(
     shard: ShardId,
     objects: &BTreeSet<Object>,
 ) -> Result<(), Error> {
-    let mut upload = store.upload(&format!("{}/{HOLD}", holds(group, shard)));
-    for object in objects {
-        upload.write(format!("{object}\n").as_bytes())?;
+    let path = format!("{}/{HOLD}", holds(group, shard));
+    let names = String::from_iter(objects.iter().map(|object| format!("{object}\n")));
+    let mut upload = store.upload(&path);
+    upload.write(names.as_bytes())?;
+    upload.finish()?;
+    if store.read_whole(&path)? != names.as_bytes() {
+        return Err(Error::Unavailable(format!("it garbled {path}")));
     }
-    upload.finish()
+    Ok(())
 }
 
-/// The objects that are held.
+/// The objects that are held. A hold's age is counted up to the latest backup, so that only the store's clock matters.
 pub fn held(store: &Store, group: u64, shard: ShardId) -> Result<BTreeSet<Object>, Error> {
-    let (folder, lapsed) = (holds(group, shard), host::time::date() - HOLD_LASTS);
+    let backups = store.list(&format!("group-{group:016x}/backups/{shard}"))?;
+    let (folder, now) = (
+        holds(group, shard),
+        backups.iter().map(|it| it.modified).max(),
+    );
     let listed = store.list(&folder)?;
     if !listed
         .iter()
-        .any(|it| it.name == HOLD && it.modified > lapsed)
+        .any(|it| it.name == HOLD && Some(it.modified + HOLD_LASTS) > now)
     {
         return Ok(BTreeSet::new());
     }

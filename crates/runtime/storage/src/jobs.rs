@@ -17,7 +17,7 @@ use wire::ShardId;
 use crate::{
     Failure, Threads, archive,
     copy::fetch::fetch,
-    disk::checksummed,
+    disk::{checksummed, origin},
     lock,
     pacing::Throttle,
     pieces::flush::{self, Priority},
@@ -36,6 +36,7 @@ enum Lane {
     Fetch(LogId),
     Delete(ShardId),
     Directory,
+    Origin,
 }
 
 /// The lanes that have a thread. Only the newest directory waits and a log has one fetch at a time. A
@@ -89,6 +90,8 @@ impl Jobs {
             Job::Sweep(sweep) => archive::sweep(shared, sweep),
             Job::Sample(sample) => archive::sample(shared, sample),
             Job::BackUp { epoch, backup } => archive::back_up(shared, epoch, *backup),
+            Job::FindBackup { shard } => archive::find_backup(shared, shard),
+            Job::ClaimDisk => self.queue(Lane::Origin, job),
             Job::SaveDirectory(_) => self.queue(Lane::Directory, job),
         }
     }
@@ -228,6 +231,7 @@ fn carry_out(
         }),
         Job::Delete { shard, pieces } => delete(shared, shard, pieces).map(|()| None)?,
         Job::Discard { log } => shared.delete_replica(log).map(|()| None)?,
+        Job::ClaimDisk => origin::claim(shared.data_dir.path()).map(|()| None)?,
         Job::SaveDirectory(directory) => {
             checksummed::save(&shared.data_dir.directory_file(), &directory, drop)?;
             Some(Done::DirectorySaved(directory))
@@ -239,6 +243,7 @@ fn carry_out(
         | Job::Transfer(_)
         | Job::Sweep(_)
         | Job::BackUp { .. }
+        | Job::FindBackup { .. }
         | Job::Sample(_) => {
             unreachable!("they are begun when they are submitted")
         }

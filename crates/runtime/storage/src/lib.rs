@@ -16,6 +16,7 @@
 //! | Module | What it is for |
 //! |---|---|
 //! | `backups` | Reads the shards' backups in the archive, for the sweep and for other programs |
+//! | `restore` | Copies a lost group's objects, and gives a new one its first checkpoints |
 //! | `copy` | Asks peers' disks for checkpoints and pieces, and answers them |
 //! | `scrub` | Reads everything back, to find damage while it can be repaired |
 //! | `pacing` | Keeps background work out of the log's way |
@@ -28,6 +29,7 @@
 //! ```text
 //! wrenfield-v2.group-….server-7   an empty file, whose name says whose folder this is
 //! directory                       the group's directory, as last heard
+//! origin                          tells this folder from a copy of it
 //! scrubbed                        how far the scrubber has got, and whether the server stopped cleanly
 //! log/                            the write-ahead log, shared by all replicas
 //! log/synced.0, log/synced.1      how much of each of its files has been synced
@@ -53,6 +55,7 @@ mod outage;
 mod pacing;
 mod pieces;
 mod reads;
+pub mod restore;
 mod scrub;
 mod shared;
 mod status;
@@ -136,8 +139,14 @@ impl Storage {
         });
         let mut saved = Saved {
             directory: checksummed::load(&data_dir.directory_file())?,
+            is_a_copy: disk::origin::is_a_copy(data_dir.path()),
             ..Saved::default()
         };
+        if saved.is_a_copy {
+            tracing::warn!(
+                "the data directory is a copy; if most servers' are, the group waits for `wrenfield restore --in-place`"
+            );
+        }
         data_dir.sync_replica_folders()?;
         for id in data_dir::replica_folders(data_dir.path())? {
             let replica = shared.open_replica(id)?;

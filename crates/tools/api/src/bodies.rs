@@ -144,6 +144,8 @@ pub struct RevokeQuery {
 pub struct PublicDirectory {
     /// The group's id, which is fixed when it is founded.
     pub group: u64,
+    /// As 16 hex digits. A restore changes it, and a sequence number may then mean another report than it did.
+    pub history: String,
     /// The one in force.
     pub root: RootPublic,
     /// Rises with each change.
@@ -174,6 +176,7 @@ impl From<&Directory> for PublicDirectory {
     fn from(directory: &Directory) -> Self {
         Self {
             group: directory.group,
+            history: format!("{:016x}", directory.history()),
             root: directory.roots().current(),
             version: directory.version,
             layout: directory.layout.clone(),

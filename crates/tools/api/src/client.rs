@@ -355,6 +355,11 @@ impl Client {
         self.call(self.request(Method::POST, "vehicles").json(vehicles))
     }
 
+    /// Repeats what a restore has lost, for at most [`KeyRecord::MAX_IN_A_CALL`](crate::KeyRecord::MAX_IN_A_CALL) sessions.
+    pub fn reinstate(&self, records: &[crate::KeyRecord]) -> Result<Progress, Error> {
+        self.call(self.request(Method::POST, "key-records").json(records))
+    }
+
     /// Lets only `public` open a session from now on, and ends every ticket that it has.
     pub fn replace_key(
         &self,

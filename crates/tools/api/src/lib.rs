@@ -30,8 +30,8 @@ pub use keys::{GroupTime, WallTime};
 pub use trust::{Ended, Holder, Revoked, serial_number};
 pub use types::{
     ArchiveProbe, BadName, BatchedReport, Cursor, Dropped, FeedPage, Gap, GroupStatus, Health,
-    HistoryStatus, LogStatus, Name, Names, ProbeStep, Probed, Refusal, Scrub, ServerStatus,
-    Slowness, Start, Summary,
+    HistoryStatus, KeyRecord, LogStatus, Name, Names, ProbeStep, Probed, Refusal, Rollback, Scrub,
+    ServerStatus, Slowness, Start, Summary,
 };
 
 /// The API's description, which every server gives at `/v1/openapi.yaml`.

@@ -43,14 +43,7 @@ impl Authority {
             .collect();
         let layout = Layout::found(sites, plan.members()?)?;
 
-        fs::create_dir_all(paths.dir()).map_err(Error::io("create", paths.dir()))?;
-        match fs::create_dir(paths.authority()) {
-            Err(cause) if cause.kind() != ErrorKind::AlreadyExists => {
-                return Err(Error::io("create", &paths.authority())(cause));
-            }
-            Ok(()) if !paths.founding_file().exists() => {}
-            _ => return Err(Error::AlreadyFounded(paths.dir().into())),
-        }
+        Self::create_folder(&paths)?;
         let (root, successor) = (
             Root::create(0, &paths.root_key())?,
             Root::create(1, &paths.successor_key(1))?,
@@ -73,25 +66,39 @@ impl Authority {
         );
         let founding = first_directory(&first_series, layout, plan.rekey_period_s);
         let handshake_key = *founding.seeds.handshake_key();
-        let mut authority = Self::new(paths.clone(), founding, plan.clone(), handshake_key)?;
+        Self::new(paths, founding, plan.clone(), handshake_key)?.write_group(&first_series)
+    }
 
-        authority.issue(Identity::Admin("operator".into()), &paths.admin())?;
-        authority.issue(Identity::Reader("analyst".into()), &paths.reader())?;
-        authority.servers.founding.signed.credentials = authority.credentials()?;
+    pub(crate) fn create_folder(paths: &Paths) -> Result<(), Error> {
+        fs::create_dir_all(paths.dir()).map_err(Error::io("create", paths.dir()))?;
+        match fs::create_dir(paths.authority()) {
+            Err(cause) if cause.kind() != ErrorKind::AlreadyExists => {
+                return Err(Error::io("create", &paths.authority())(cause));
+            }
+            Ok(()) if !paths.founding_file().exists() => {}
+            _ => return Err(Error::AlreadyFounded(paths.dir().into())),
+        }
+        Ok(())
+    }
+
+    /// Writes the servers' folders, the first credentials and, last, the founding file.
+    pub(crate) fn write_group(mut self, first_series: &SeriesSecret) -> Result<Self, Error> {
+        let (paths, plan) = (self.paths().clone(), self.plan().clone());
+        let handshake_key = *first_series.handshake_key();
+        self.issue(Identity::Admin("operator".into()), &paths.admin())?;
+        self.issue(Identity::Reader("analyst".into()), &paths.reader())?;
+        self.servers.founding.signed.credentials = self.credentials()?;
         let secret = Zeroizing::new(hex::encode(first_series.secret.0.expose()) + "\n");
         for (id, server) in plan.in_service() {
-            authority.servers.write_server(id, server)?;
+            self.servers.write_server(id, server)?;
             files::write_secret(&paths.server_folder(id).join(GROUP_SECRET_FILE), &secret)?;
         }
-        authority.servers.save_plan(plan.clone())?;
-        authority.adopt_handshake_key(handshake_key)?;
-        authority.record_bootstrap(&Bootstrap::NotBegun)?;
-        files::write_secret_json(&authority.paths().last_series(), &handshake_key.id())?;
-        files::write_secret_json(
-            &authority.paths().founding_file(),
-            &authority.servers.founding,
-        )?;
-        Ok(authority)
+        self.servers.save_plan(plan.clone())?;
+        self.adopt_handshake_key(handshake_key)?;
+        self.record_bootstrap(&Bootstrap::NotBegun)?;
+        files::write_secret_json(&self.paths().last_series(), &handshake_key.id())?;
+        files::write_secret_json(&self.paths().founding_file(), &self.servers.founding)?;
+        Ok(self)
     }
 
     pub fn open(dir: impl Into<PathBuf>) -> Result<Self, Error> {
@@ -107,7 +114,7 @@ impl Authority {
         Self::new(paths, founding, plan, handshake_key)
     }
 
-    fn new(
+    pub(crate) fn new(
         paths: Paths,
         founding: Directory,
         plan: Plan,
@@ -209,20 +216,12 @@ impl Authority {
     /// Its date also puts it after any that a restored copy of these files has forgotten.
     pub fn fresh_series(&self, in_use: KeyId) -> Result<SeriesSecret, Error> {
         let (_lock, file) = (self.lock()?, self.paths().last_series());
-        let first = KeyId {
-            series: KeyId::first_series_of(self.root.number),
-            date: 0,
-        };
-        let ours = [files::read_json(&file)?, in_use]
-            .into_iter()
-            .filter(|it| it.root_number() == self.root.number);
-        let last = ours.fold(first, |a, b| KeyId {
-            series: a.series.max(b.series),
-            date: a.date.max(b.date),
-        });
-        let next = last.next(today()).ok_or(Error::NoSeriesLeft)?;
-        files::write_secret_json(&file, &next)?;
-        Ok(self.root.series_secret(next, self.roots().successor()))
+        let used = [files::read_json(&file)?, in_use];
+        let series = self
+            .root
+            .series_after(used, today(), self.roots().successor())?;
+        files::write_secret_json(&file, &series.handshake_key().id())?;
+        Ok(series)
     }
 
     /// Call this once the group uses `key`. Vehicles enrolled from then on never trust an older one.
@@ -298,7 +297,7 @@ impl Authority {
 }
 
 /// As a handshake key is dated.
-fn today() -> u32 {
+pub(crate) fn today() -> u32 {
     SystemTime::UNIX_EPOCH
         .elapsed()
         .unwrap_or_default()
@@ -307,7 +306,11 @@ fn today() -> u32 {
         .unwrap_or(u32::MAX)
 }
 
-fn first_directory(series: &SeriesSecret, layout: Layout, rekey_period_s: f64) -> Directory {
+pub(crate) fn first_directory(
+    series: &SeriesSecret,
+    layout: Layout,
+    rekey_period_s: f64,
+) -> Directory {
     let mut rng = rand::rng();
     let now = GroupTime(0) + SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
     let schedule = Schedule::new(now, (rekey_period_s * 1000.0) as u64);

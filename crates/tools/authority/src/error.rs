@@ -51,6 +51,10 @@ pub enum Error {
     )]
     NotTheRoot(PathBuf),
     #[error(
+        "the group's root was replaced after this copy of {0} was made; first run `wrenfield root roll` on it, as was done then"
+    )]
+    RootWasReplaced(PathBuf),
+    #[error(
         "{file} is not the successor that this group named; find the root-{wanted}.key that was put aside"
     )]
     NotTheSuccessor { file: PathBuf, wanted: usize },

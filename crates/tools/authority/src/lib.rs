@@ -17,6 +17,7 @@ mod paths;
 mod plan;
 mod prefixes;
 mod provisioner;
+mod restore;
 mod rollover;
 mod root;
 
@@ -32,3 +33,4 @@ pub use ledger::read_ledger;
 pub use paths::Paths;
 pub use plan::{Plan, PlanError, RouterPlan, ServerPlan, routed};
 pub use provisioner::Provisioner;
+pub use restore::{Draft, OldAuthority, OldGroup};

@@ -87,6 +87,7 @@ impl Authority {
             series: None,
             unsafe_recoveries: theirs.unsafe_recoveries.map(|it| self.sign(it.value)),
             recovery: theirs.recovery.map(|it| self.sign(it.value)),
+            restoration: theirs.restoration.map(|it| self.sign(it.value)),
             credentials: self.credentials()?,
         };
         Ok((statements, left_out))

@@ -60,6 +60,28 @@ impl Root {
         self.for_handshakes().public()
     }
 
+    /// A series that is after all of `used`, both by its number and by its date.
+    pub fn series_after(
+        &self,
+        used: [KeyId; 2],
+        today: u32,
+        successor: RootPublic,
+    ) -> Result<SeriesSecret, Error> {
+        let first = KeyId {
+            series: KeyId::first_series_of(self.number),
+            date: 0,
+        };
+        let ours = used
+            .into_iter()
+            .filter(|it| it.root_number() == self.number);
+        let last = ours.fold(first, |a, b| KeyId {
+            series: a.series.max(b.series),
+            date: a.date.max(b.date),
+        });
+        let next = last.next(today).ok_or(Error::NoSeriesLeft)?;
+        Ok(self.series_secret(next, successor))
+    }
+
     /// It owes nothing to the root key or to `id`, so a group that is restored from a backup, and counts its
     /// series again, still gets no key that it had before.
     pub fn series_secret(&self, id: KeyId, successor: RootPublic) -> SeriesSecret {

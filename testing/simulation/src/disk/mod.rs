@@ -105,6 +105,8 @@ pub(crate) struct Image {
     pub is_suspect: bool,
     /// And no process has recovered the log since.
     pub is_log_damaged: bool,
+    /// How many times its files have been copied one by one. A copy of the whole image is a snapshot, and does not count.
+    pub copies: u32,
 }
 
 pub(crate) struct State {
@@ -192,6 +194,7 @@ impl State {
             written,
             is_suspect,
             is_log_damaged,
+            ..
         } = &mut self.image;
         let Ok(inode) = tree.find(path) else { return };
         match damage {

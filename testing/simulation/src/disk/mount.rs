@@ -147,6 +147,7 @@ fn describe(state: &State, inode: Inode) -> Metadata {
         len,
         allocated_bytes: len,
         is_dir: file.is_none(),
+        identity: u128::from(state.image.copies) << 32 | u128::from(inode),
         modified: host::time::date(),
     }
 }

@@ -344,6 +344,33 @@ impl Manifest {
         }
     }
 
+    /// For a new group, which has the archive and none of the disks. Every other segment is lost, and so are the
+    /// `missing` objects. Those segments count as archived, since no server need hold anything of them.
+    pub fn keep_only_the_archive(
+        &mut self,
+        voters: [ServerId; crate::REPLICAS],
+        missing: &[Object],
+    ) {
+        let redundancy = RedundancySetting {
+            version: 0,
+            ..self.redundancy
+        };
+        let holders = Holders::among(voters, redundancy.scheme, None);
+        (self.redundancy, self.is_degraded, self.archive_epoch) = (redundancy, false, 0);
+        self.bad_objects.clear();
+        self.apply(ManifestChange::Target(holders));
+        while let Some(&Segment { id, .. }) = self.next_to_archive() {
+            self.change(id, |segment| {
+                let parts = Default::default();
+                segment.durable = Some(Durable { parts, holders });
+                (segment.lost, segment.archived) = (Pieces::PARTS, Some([0; PARTS]));
+            });
+        }
+        for Object { id, .. } in missing {
+            self.apply(ManifestChange::Lose(id.segment, id.piece.into()));
+        }
+    }
+
     pub fn is_archived(&self, id: SegmentId) -> bool {
         self.segment_of(id.last)
             .is_some_and(|segment| segment.id == id && segment.archived.is_some())

@@ -10,8 +10,13 @@ use crate::quorum::RecoveryState;
 
 impl Replica {
     /// Our incarnation, if nothing that we hold or have heard shows that the log has begun.
+    ///
+    /// A restored log begins after a [checkpoint](crate::Checkpointed::first), which the roster names and we must have.
     pub fn untouched_incarnation(&self) -> Option<Incarnation> {
-        let is_untouched = !self.has_joined() && self.raft.term() == 0 && self.log().last() == 0;
+        let start = self.roster.settled_at;
+        let is_untouched = !self.has_joined()
+            && start.generation == 0
+            && (self.raft.term(), self.log().last()) == (start.term, start.index);
         is_untouched.then_some(self.setup.incarnation)
     }
 
@@ -24,7 +29,7 @@ impl Replica {
         let is_named = initial_voters.contains(&self.setup.incarnation);
         if is_named && self.marked_at.is_none() {
             self.marked_at = Some(0);
-            if self.log().last() == 0 {
+            if self.log().last() == self.applied.index {
                 self.raft.set_election_timer(0);
             }
         }

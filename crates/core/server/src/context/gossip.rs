@@ -76,7 +76,7 @@ impl Gossip {
         header.gossip_digest = self.digest;
     }
 
-    fn differs_from(&self, header: &Header) -> bool {
+    pub fn differs_from(&self, header: &Header) -> bool {
         header.directory_version > self.directory.version || header.gossip_digest != self.digest
     }
 

@@ -53,6 +53,8 @@ pub(crate) struct DiskState {
     pub flushes_unwritten: usize,
     /// The memory that those hold.
     pub bytes_unwritten: usize,
+    /// Set if it is a copy, to the [history](Directory::history) that it was taken in.
+    pub copy_of: Option<u64>,
 }
 
 impl Context {
@@ -86,6 +88,15 @@ impl Context {
 
     pub fn layout(&self) -> &Layout {
         &self.directory().layout
+    }
+
+    /// Whether this server runs on a copy of its disk, and so may every other. It then learns the time from a peer as
+    /// usual, but helps to begin no era, so a group of copies serves nothing until the root key has spoken.
+    pub fn awaits_restoration(&self) -> bool {
+        let directory = self.directory();
+        self.disk.copy_of == Some(directory.history())
+            && !directory.is_shut()
+            && self.stamp().is_none()
     }
 
     pub fn holds_lease(&self, replica: &Replica) -> bool {

@@ -9,7 +9,7 @@ use directory::{
     Archive, Autosplit, Directory, Layout, LogPosition, Manifest, Quota, RedundancySetting,
     Retention, Statements,
 };
-use keys::{Schedule, WallTime};
+use keys::{GroupTime, Schedule, WallTime};
 use serde::{Deserialize, Serialize};
 use wire::{KeyId, RootPublic, ShardId};
 
@@ -34,6 +34,8 @@ pub struct Rank {
     /// The root and the date of the series' handshake key, or zeros in a group's first series.
     pub series: (u8, u32),
     pub position: LogPosition,
+    /// Of its last entry.
+    pub time: GroupTime,
 }
 
 /// The directory, without its seeds, which would be of no use to a restore and of some to a thief.
@@ -54,6 +56,7 @@ pub struct GroupRecord {
     pub autosplit: Autosplit,
     pub redundancy: RedundancySetting,
     pub archive: Option<Archive>,
+    pub blocked_names: directory::BlockedNames,
 }
 
 impl Backup {
@@ -96,6 +99,7 @@ impl GroupRecord {
             autosplit: directory.autosplit,
             redundancy: directory.redundancy,
             archive: directory.archive.clone(),
+            blocked_names: directory.blocked_names.clone(),
         }
     }
 }
@@ -103,7 +107,8 @@ impl GroupRecord {
 impl Rank {
     /// `None` for a name that no backup has.
     pub fn from_name(name: &str) -> Option<Self> {
-        let [root, date, generation, term, index] = Vec::from_iter(name.split('-'))[..] else {
+        let [root, date, generation, term, index, time] = Vec::from_iter(name.split('-'))[..]
+        else {
             return None;
         };
         let rank = Self {
@@ -113,6 +118,7 @@ impl Rank {
                 term: term.parse().ok()?,
                 index: index.parse().ok()?,
             },
+            time: GroupTime(time.parse().ok()?),
         };
         (rank.to_string() == name).then_some(rank)
     }
@@ -124,8 +130,8 @@ impl fmt::Display for Rank {
         let ((root, date), at) = (self.series, self.position);
         write!(
             f,
-            "{root}-{date}-{}-{}-{}",
-            at.generation, at.term, at.index
+            "{root}-{date}-{}-{}-{}-{}",
+            at.generation, at.term, at.index, self.time.0
         )
     }
 }

@@ -21,6 +21,8 @@ use crate::{
 pub struct Saved {
     pub directory: Option<SavedDirectory>,
     pub replicas: BTreeMap<LogId, SavedReplica>,
+    /// Its files are known to be copies of those that the last process wrote. Not every copy can be told.
+    pub is_a_copy: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -115,7 +117,7 @@ pub enum Job {
         from: ServerId,
         message: ReadMessage,
     },
-    /// These four wait for the archive, so nothing may wait for them. They are dropped if the last is unfinished.
+    /// These five wait for the archive, so nothing may wait for them. They are dropped if the last is unfinished.
     Transfer(Transfer),
     Sweep(Sweep),
     Sample(Sample),
@@ -124,6 +126,12 @@ pub enum Job {
         epoch: u64,
         backup: Box<Backup<Flush>>,
     },
+    /// Asks for the rank of the shard's latest backup.
+    FindBackup {
+        shard: ShardId,
+    },
+    /// Makes the data directory an original, whether or not it was [a copy](Saved::is_a_copy).
+    ClaimDisk,
     /// Replaces the saved directory. If several wait, only the last matters.
     SaveDirectory(SavedDirectory),
 }
@@ -289,6 +297,10 @@ pub enum Done {
         undeleted: Option<String>,
         /// Garbage that was left because the shard's backup still names it, or a hold does.
         held: Vec<Object>,
+    },
+    FoundBackup {
+        shard: ShardId,
+        found: Result<Option<Rank>, String>,
     },
     BackedUp {
         shard: ShardId,

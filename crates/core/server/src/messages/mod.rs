@@ -219,6 +219,8 @@ pub(crate) enum Call {
         shard: ShardId,
         progress: SplitProgress,
     },
+    /// Each shard takes the records that are its own.
+    Reinstate(Vec<crate::KeyRecord>),
 }
 
 /// Reports that a session had before it came to some shard. The answer is a page whose `end` means nothing, and which
@@ -269,6 +271,8 @@ pub(crate) enum Reply {
     },
     Nonces {
         grant: u32,
+        /// The history that a restoration has lost may have used this grant under any earlier series.
+        min_series: u16,
     },
     Answer(Result<Answer, Refusal>),
     /// `servers` comes only from the control group's leader.

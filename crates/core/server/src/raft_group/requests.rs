@@ -91,6 +91,7 @@ impl RaftGroup {
             archive: Default::default(),
             history: Default::default(),
             evidence: None,
+            rolled_back: None,
         };
         if let StateMachine::Shard(shard) = &self.machine {
             shard.describe(&mut log, &self.replica, cx);

@@ -81,6 +81,8 @@ fn plan_as_listed(
                 let log = LogId::Shard(cursor.shard);
                 if layout.shards.contains_key(&cursor.shard) {
                     Ok((Call::Query(query), [log].into()))
+                } else if ![0, gossip.directory().history()].contains(&cursor.history) {
+                    Err(Refusal::OtherHistory)
                 } else if layout.may_yet_list(cursor.shard, gossip.directory().seeds.series()) {
                     Err(Refusal::Unavailable(log))
                 } else {
@@ -94,6 +96,11 @@ fn plan_as_listed(
                 .map(|&(session, ..)| log_of(session))
                 .collect::<Result<_, _>>()?;
             Ok((Call::Register { vehicles, by_admin }, logs))
+        }
+        Request::Reinstate(records) => {
+            let logs = records.iter().map(|it| log_of(it.session));
+            let logs = logs.collect::<Result<_, _>>()?;
+            Ok((Call::Reinstate(records), logs))
         }
         Request::ReplaceKey {
             session,

@@ -39,6 +39,7 @@ impl Server {
             | Done::Transferred { shard, .. }
             | Done::Swept { shard, .. }
             | Done::BackedUp { shard, .. }
+            | Done::FoundBackup { shard, .. }
             | Done::Sampled { shard, .. } => LogId::Shard(shard),
             Done::Listed {
                 seconds_left,

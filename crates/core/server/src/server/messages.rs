@@ -51,7 +51,11 @@ impl Server {
                 raft_group.step(from, message, &self.cx);
             }
         }
-        for message in frame.messages {
+        // A copy takes the time only from a peer whose directory it has, which may say that the group is shut.
+        let refuses_time =
+            self.cx.awaits_restoration() && self.cx.gossip.differs_from(&frame.header);
+        let messages = frame.messages.into_iter();
+        for message in messages.filter(|it| !(refuses_time && matches!(it, Message::Time { .. }))) {
             self.on_message(from, message, out);
         }
     }
@@ -96,7 +100,8 @@ impl Server {
                     .send(response.origin.server, Message::Response(response))
             }
             Message::WhatTime { run, asked_at } => {
-                if let Some(wall) = wall {
+                // No era begins without the wall clocks of three of some log's holders.
+                if let Some(wall) = wall.filter(|_| !self.cx.awaits_restoration()) {
                     let answer = self.cx.clock.answer(wall, self.cx.now);
                     self.rpc.send(
                         from,
@@ -233,9 +238,10 @@ impl Server {
             self.ingress.follow_routes(&self.cx, &mut self.rpc);
         }
         match reply {
-            Reply::Nonces { grant }
+            Reply::Nonces { grant, min_series }
                 if let LogId::Shard(shard) = log
-                    && shard.is_root() =>
+                    && shard.is_root()
+                    && self.cx.directory().seeds.series() >= min_series =>
             {
                 self.ingress.on_nonces(
                     id,

@@ -72,6 +72,7 @@ pub struct Server {
     wall: Option<(Duration, Duration)>,
     disk: Option<DiskUsage>,
     can_use_archive: bool,
+    has_claimed_disk: bool,
     batch_timer: BatchTimer,
     /// The log write that has been begun.
     changes: Vec<(LogId, LogChange)>,
@@ -107,7 +108,8 @@ impl Server {
             .map(|saved| Arc::unwrap_or_clone(saved.directory));
         let gossip = Gossip::new(founding, directory, secrets);
         let mut rng = ChaCha12Rng::from_seed(seed);
-        let cx = Context::new(me, rng.random(), replace_after, gossip, now);
+        let mut cx = Context::new(me, rng.random(), replace_after, gossip, now);
+        cx.disk.copy_of = saved.is_a_copy.then(|| cx.directory().history());
         let mut server = Self {
             ingress: Ingress::new(&cx, &mut rng),
             cx,
@@ -123,6 +125,7 @@ impl Server {
             wall: None,
             disk: None,
             can_use_archive: true,
+            has_claimed_disk: false,
             batch_timer: BatchTimer::new(now),
             changes: Vec::new(),
             last_batch: 0,

@@ -6,7 +6,7 @@ use directory::LogId;
 use replication::Replica;
 
 use super::Server;
-use crate::{LogBatch, Outbox, raft_group::RaftGroup, shard::Shard};
+use crate::{Job, LogBatch, Outbox, raft_group::RaftGroup, shard::Shard};
 
 impl Server {
     /// Finishes the turn, and returns when the next is due if nothing arrives first. `wall` is the
@@ -131,6 +131,8 @@ impl Server {
             self.cx
                 .clock
                 .try_to_begin_era(self.cx.gossip.directory(), &led, self.cx.now);
+        } else if !std::mem::replace(&mut self.has_claimed_disk, true) {
+            out.jobs.push(Job::ClaimDisk);
         }
         let is_behind = self
             .raft_groups

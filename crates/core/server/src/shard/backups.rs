@@ -115,11 +115,17 @@ impl Backups {
             self.obstacle = None;
             return None;
         }
+        let rank = Rank {
+            series: state.ledger.series_rank(),
+            position: replica.position(),
+            time: state.time,
+        };
+        // A backup is never written over. The next probe brings a new rank.
+        if self.last.as_ref().is_some_and(|it| it.rank == rank) {
+            return None;
+        }
         let taken = self.under_way.insert(Taken {
-            rank: Rank {
-                series: state.ledger.series_rank(),
-                position: replica.position(),
-            },
+            rank,
             began: cx.now,
             date: state.calendar.date_of(state.time),
             requests: self.requests,
@@ -157,9 +163,12 @@ impl Backups {
     }
 }
 
-/// The settings under which this server may write to its store.
+/// The settings under which this server may write to its store. While a restoration has the group shut, the backups
+/// there are the only record of what it has lost.
 fn archive_for(cx: &Context) -> Option<&Archive> {
-    cx.directory().store_of(cx.me)?;
+    cx.directory()
+        .store_of(cx.me)
+        .filter(|_| !cx.directory().is_shut())?;
     cx.directory().archive.as_ref().filter(|it| !it.paused)
 }
 
@@ -167,4 +176,5 @@ fn archive_for(cx: &Context) -> Option<&Archive> {
 fn is_restored_alike(a: &Directory, b: &Directory) -> bool {
     let age = |it: &Directory| it.retention.map(|it| it.age_s);
     (&a.signed, &a.archive, age(a), a.quota) == (&b.signed, &b.archive, age(b), b.quota)
+        && a.blocked_names == b.blocked_names
 }

@@ -1,4 +1,4 @@
-//! One replica of a shard. This file joins its parts. Four of them use only `state`, and `split` works through them.
+//! One replica of a shard. This file joins its parts. Five of them use only `state`, and `split` works through them.
 //!
 //! | Module | What it does |
 //! |---|---|
@@ -6,6 +6,7 @@
 //! | `state` | Every replica applies committed entries to its memtable, its sessions and its manifest |
 //! | `history` | Each flush of the memtable becomes a durable segment, which is compacted, repaired and archived |
 //! | `backups` | The leader keeps the latest checkpoint in the archive |
+//! | `rollback` | After a blackout, the leader checks its log against that |
 //! | `read` | The leader answers queries and the feed |
 //! | `split` | A parent closes, and its two children take over its sessions |
 //!
@@ -17,6 +18,7 @@ mod history_driver;
 mod membership;
 mod read;
 mod requests;
+mod rollback;
 mod split;
 pub(crate) mod state;
 mod status;
@@ -35,6 +37,7 @@ use rand::SeedableRng;
 use rand_chacha::ChaCha12Rng;
 use read::{Reads, feed::Feed};
 use replication::Replica;
+use rollback::RollbackCheck;
 use split::Split;
 use state::{Index, Memtable, State, compression::position_of};
 use wire::ShardId;
@@ -61,6 +64,7 @@ pub(crate) struct Shard {
     leader: Option<Leader>,
     split: Split,
     backups: Backups,
+    rollback: RollbackCheck,
     pub history: History,
     pub reads: Reads,
     /// As of the last tick. Only a leader has any.
@@ -90,6 +94,7 @@ impl Shard {
             leader: None,
             split: Split::default(),
             backups: Backups::new(cx.now),
+            rollback: RollbackCheck::default(),
             history: History::new(id, cx.me),
             reads: Reads::new(id, rng),
             low_disk: LowDiskPolicy::default(),
@@ -203,6 +208,7 @@ impl Shard {
                 self.reads
                     .read_from_disk(id, found, &self.state, self.index.as_ref(), cx, rpc);
             }
+            Done::FoundBackup { found, .. } => self.rollback.on_found(found),
             Done::BackedUp { rank, outcome, .. } => self.backups.on_done(rank, outcome, cx.now),
             done => self.history.on_done(done, cx.now),
         }
@@ -227,7 +233,7 @@ impl Shard {
             }
             self.reads.abandon();
             self.split = Split::default();
-            self.backups = Backups::new(cx.now);
+            (self.backups, self.rollback) = (Backups::new(cx.now), RollbackCheck::default());
             self.leader = term.map(|term| Leader::new(term, &self.state, cx));
             let view = history_driver::history_view(&self.state, &self.memtable, replica, cx);
             self.history.follow_role(&view);
@@ -250,7 +256,9 @@ impl Shard {
             .as_mut()
             .filter(|_| cx.holds_lease(replica) && replica.can_propose())?;
         // A directory from before the log's own series may not show children that have opened.
-        if leader.ledger.is_past(cx.directory().seeds.handshake_key()) {
+        if leader.ledger.is_past(cx.directory().seeds.handshake_key())
+            || self.rollback.holds_up(&self.state, replica, cx)
+        {
             return None;
         }
         let (stamp, date) = (cx.stamp()?, cx.clock.date(cx.now)?);

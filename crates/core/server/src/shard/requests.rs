@@ -9,7 +9,7 @@ use super::{
     state::{Command, Stage},
 };
 use crate::{
-    HistoryRead, Query, Refusal,
+    HistoryRead, Query, QueryKind, Refusal,
     context::Context,
     load::Load,
     messages::{Call, Reply, RequestBody, Requester, ResponseBody},
@@ -28,7 +28,9 @@ impl Shard {
         load: &mut Load,
     ) -> Result<(), RequestBody> {
         let (shard, log) = (self.id, self.log());
-        if self.is_unconfirmed(cx) && !is_about_history(&body) {
+        if self.is_unconfirmed(cx) && !is_about_history(&body)
+            || cx.directory().is_shut() && is_for_vehicles_or_readers(&body)
+        {
             return Err(body);
         }
         // With fewer than three voters, a leader is there only to repair the shard.
@@ -82,6 +84,17 @@ impl Shard {
             None => Reply::Done,
         };
         let wanted = match call {
+            Call::Query(Query::Feed { cursor, .. })
+                if ![0, cx.directory().history()].contains(&cursor.history) =>
+            {
+                rpc.reply(
+                    log,
+                    requester,
+                    id,
+                    Reply::Answer(Err(Refusal::OtherHistory)),
+                );
+                return Ok(());
+            }
             Call::Query(query) => Wanted::Query(query),
             Call::Inherited(inherited) => Wanted::Inherited(inherited),
             Call::Flush => {
@@ -148,6 +161,7 @@ impl Shard {
             + time_left
                 .unwrap_or_default()
                 .min(HistoryRead::MAX_TIME_LEFT);
+        self.reads.history = cx.directory().history();
         self.reads.admit(
             Read {
                 requester,
@@ -183,6 +197,18 @@ fn is_about_history(body: &RequestBody) -> bool {
     )
 }
 
+/// A group that a restoration has shut takes only its operator's commands.
+fn is_for_vehicles_or_readers(body: &RequestBody) -> bool {
+    match body {
+        RequestBody::Verdicts(_) => true,
+        RequestBody::Call { call, .. } => match call {
+            Call::Query(query) => query.kind() != QueryKind::Session,
+            Call::GrantNonces | Call::Inherited(_) => true,
+            _ => false,
+        },
+    }
+}
+
 /// If it concerns the sessions or their keys, a closed shard sends it to its children, in a reply with this id.
 fn id_to_redirect(body: &RequestBody) -> Option<u64> {
     match body {
@@ -193,6 +219,7 @@ fn id_to_redirect(body: &RequestBody) -> Option<u64> {
                 | Call::Rekey { .. }
                 | Call::ReachSeries(_)
                 | Call::Register { .. }
+                | Call::Reinstate(_)
                 | Call::ReplaceKey { .. }
                 | Call::Revoke { .. }
         )

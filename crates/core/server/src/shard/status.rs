@@ -10,7 +10,7 @@ use super::{
     state::{self, Index, Stage},
     write::epochs::Epochs,
 };
-use crate::{ArchiveProgress, LogStatus, ShardEvidence, ShardStage, context::Context};
+use crate::{ArchiveProgress, LogStatus, Rollback, ShardEvidence, ShardStage, context::Context};
 
 impl Shard {
     pub fn describe(&self, status: &mut LogStatus, replica: &Replica, cx: &Context) {
@@ -40,6 +40,15 @@ impl Shard {
         };
         status.history = self.history.status(&view);
         status.evidence = self.evidence(&view);
+        let signs = [
+            (cx.directory().is_shut(), Rollback::Shut),
+            (cx.awaits_restoration(), Rollback::CopiedDisk),
+            (
+                self.rollback.is_behind(&self.state, replica, cx),
+                Rollback::BehindBackup,
+            ),
+        ];
+        status.rolled_back = signs.into_iter().find(|it| it.0).map(|it| it.1);
     }
 
     fn stage_status(&self, cx: &Context) -> ShardStage {

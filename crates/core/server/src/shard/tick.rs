@@ -27,6 +27,10 @@ impl Shard {
         load: &Load,
         out: &mut Outbox,
     ) {
+        if self.leader.is_some() {
+            out.jobs
+                .extend(self.rollback.tick(self.id, &self.state, replica, cx));
+        }
         self.tick_leader(replica, cx, load);
         self.tick_split(replica, cx, rpc);
         self.tick_history(replica, cx, rpc, out);

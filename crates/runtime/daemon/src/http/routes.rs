@@ -202,6 +202,11 @@ pub fn routes() -> Vec<(&'static str, MethodRouter)> {
             "/v1/vehicles",
             post(register).layer(DefaultBodyLimit::max(MAX_BATCH_BYTES)),
         ),
+        (
+            "/v1/key-records",
+            post(async |api, Json(records)| ask(api, Request::Reinstate(records)).await)
+                .layer(DefaultBodyLimit::max(MAX_BATCH_BYTES)),
+        ),
         ("/v1/sessions/{session}/key", put(replace_key)),
         ("/v1/sessions/{session}/revoke", post(revoke)),
         (

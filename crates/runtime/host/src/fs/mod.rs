@@ -52,6 +52,8 @@ pub struct Metadata {
     pub allocated_bytes: u64,
     pub is_dir: bool,
     pub modified: SystemTime,
+    /// A rename or a reboot keeps it, and a copy has another.
+    pub identity: u128,
 }
 
 #[derive(Clone, Copy, Debug)]

@@ -80,6 +80,13 @@ fn describe(found: fs::Metadata) -> io::Result<Metadata> {
         allocated_bytes: found.blocks() * 512,
         is_dir: found.is_dir(),
         modified: found.modified()?,
+        // A file system soon gives an inode's number out again, so that is only for those that keep no birth time.
+        identity: found
+            .created()
+            .ok()
+            .and_then(|born| born.duration_since(std::time::UNIX_EPOCH).ok())
+            .filter(|born| !born.is_zero())
+            .map_or(found.ino().into(), |born| born.as_nanos()),
     })
 }
 

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use archive::Error;
 use server::{Backup, Done, Flush};
+use wire::ShardId;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::{Work, connect, spawn};
@@ -30,14 +31,31 @@ pub fn back_up(shared: &Arc<Shared>, epoch: u64, backup: Backup<Flush>) {
     }
 }
 
+pub fn find_backup(shared: &Arc<Shared>, shard: ShardId) {
+    spawn(shared, Work::FindBackup(shard), move |shared| {
+        let found =
+            connect(shared, None).and_then(|it| backups::latest_of(&it.store, it.group, shard));
+        let found = found
+            .map_err(|error| error.to_string())
+            .inspect_err(|error| {
+                tracing::warn!("cannot check that shard {shard} is not behind its backup: {error}");
+            });
+        shared.done(Done::FoundBackup { shard, found });
+    });
+}
+
 fn carry_out(shared: &Shared, epoch: u64, backup: Backup<Flush>) -> Result<(), Error> {
     let connection = connect(shared, Some(epoch))?;
     let (group, shard, rank) = (connection.group, backup.shard, backup.rank);
     // This comes first, so that a store which is down costs no pass over the memtable.
     let earlier = connection.call(|store| backups::ranks(store, group, shard))?;
-    if let Some(&later) = earlier.last().filter(|last| **last > rank) {
+    if earlier.last() == Some(&rank) {
+        return Err(Error::Unavailable(
+            "nothing has been committed since the last".into(),
+        ));
+    } else if let Some(&later) = earlier.last().filter(|last| **last > rank) {
         return Err(Error::Invalid(format!(
-            "{} is from a later log than this one",
+            "{} claims to be from a later log than this one; if it is not, delete it",
             backups::path(group, shard, later)
         )));
     }
@@ -57,7 +75,10 @@ fn carry_out(shared: &Shared, epoch: u64, backup: Backup<Flush>) -> Result<(), E
         store.delete(&path)?;
         return Err(Error::Invalid(format!("the store garbled {path}")));
     }
+    // A log that has been taken back is in a new series, and may lack a revocation that the last one's backup has.
+    let kept = earlier.iter().rfind(|it| it.series < rank.series);
     earlier
-        .range(..rank)
+        .iter()
+        .filter(|&it| Some(it) != kept)
         .try_for_each(|&earlier| store.delete(&backups::path(group, shard, earlier)))
 }

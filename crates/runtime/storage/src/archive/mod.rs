@@ -20,7 +20,7 @@ use types::ArchiveStatus;
 use wire::ShardId;
 
 pub use self::{
-    back_up::back_up,
+    back_up::{back_up, find_backup},
     inspect::{ArchiveInspection, ArchiveListing},
     probe::probe,
     sample::sample,
@@ -69,6 +69,7 @@ pub enum Work {
     Sweep(ShardId),
     Sample(ShardId),
     BackUp(ShardId),
+    FindBackup(ShardId),
 }
 
 impl Default for ArchiveClient {
@@ -115,7 +116,7 @@ impl ArchiveClient {
 /// Does `job` on a new thread, unless too much such work is under way. Returns whether it began.
 pub fn spawn(shared: &Arc<Shared>, work: Work, job: impl FnOnce(&Shared) + Send + 'static) -> bool {
     let limit = match work {
-        Work::Probe => MAX_PROBES,
+        Work::Probe | Work::FindBackup(_) => MAX_PROBES,
         Work::Transfer(..) | Work::Sweep(_) | Work::Sample(_) | Work::BackUp(_) => 1,
     };
     let (mut threads, mut running) = (lock(&shared.archive.threads), lock(&shared.archive.running));

@@ -62,12 +62,12 @@ fn carry_out(shared: &Shared, sweep: &Sweep) -> Result<Done, Error> {
     }
 
     // An orphan may be the best that is left of a damaged object's reports. Or an unsafe recovery may have taken
-    // the log back, and given its flushes' numbers to other reports. So may a fork.
+    // the log back, and given its flushes' numbers to other reports. So may a fork, or a restore.
     let keeps_orphans = !is_latest(&connection.store, group, *shard, *generation)
         || !damaged.is_empty()
         || shared
             .directory()
-            .is_none_or(|it| it.layout.unsafe_recoveries.count > 0);
+            .is_none_or(|it| it.layout.unsafe_recoveries.count > 0 || it.restoration().is_some());
     // An upload that a new leader or a compaction has overtaken is never read back, and so leaves its receipt.
     let first_local = manifest.first_local();
     let is_spent =
@@ -91,13 +91,15 @@ fn carry_out(shared: &Shared, sweep: &Sweep) -> Result<Done, Error> {
     };
     let mut garbage = Vec::from_iter(listed.iter().filter(is_garbage).map(|it| &it.name));
     let mut held = Vec::from_iter(garbage.iter().filter_map(|name| Object::from_name(name)));
-    retain_needed(&mut held, &connection.store, group, *shard)?;
+    // If that fails, all of it stays.
+    let unknown = retain_needed(&mut held, &connection.store, group, *shard).err();
     held.sort_unstable();
     garbage
         .retain(|name| Object::from_name(name).is_none_or(|it| held.binary_search(&it).is_err()));
     let undeleted = garbage
         .iter()
-        .find_map(|name| delete(format!("{folder}/{name}")));
+        .find_map(|name| delete(format!("{folder}/{name}")))
+        .or(unknown.map(|error| format!("nothing can be deleted: {error}")));
     connection.store.delete_unfinished_uploads(&folder, late);
     let intact = to_read
         .iter()

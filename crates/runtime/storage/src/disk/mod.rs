@@ -3,6 +3,7 @@
 pub mod checksummed;
 pub mod data_dir;
 mod forecast;
+pub mod origin;
 pub mod proof_file;
 pub mod replica;
 pub mod space;

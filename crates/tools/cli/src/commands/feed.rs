@@ -173,7 +173,12 @@ impl Progress {
         };
         // "The oldest kept" moves on by itself, so a rerun from there would not be told what had expired.
         let is_first = match self.confirmed.get(&shard) {
-            Some(cursor) => *cursor == Cursor::new(shard, GroupTime(0)),
+            Some(&cursor) => {
+                Cursor {
+                    history: 0,
+                    ..cursor
+                } == Cursor::new(shard, GroupTime(0))
+            }
             None => shard.is_root(),
         };
         if is_first && page.children.is_some() {

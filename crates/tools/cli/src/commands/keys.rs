@@ -6,7 +6,8 @@ use anyhow::{Context, ensure};
 use api::FreshRekey;
 use authority::{Authority, Name, Paths};
 use directory::{Layout, ServerId, Statements};
-use wire::SessionId;
+use keys::SeriesSecret;
+use wire::{KeyId, SessionId};
 
 use crate::group::{Group, PROBE_TIMEOUT, Target, unknown_vehicle};
 
@@ -16,7 +17,7 @@ use crate::group::{Group, PROBE_TIMEOUT, Target, unknown_vehicle};
 /// The old key is refused within 10 seconds of that.
 #[derive(clap::Args)]
 pub struct Rekey {
-    /// Replace the group secret and every seed, after removing a stolen server or restoring a backup. This needs the root key, and makes every
+    /// Replace the group secret and every seed, after removing a stolen server. This needs the root key, and makes every
     /// vehicle handshake again
     #[arg(long)]
     fresh: bool,
@@ -52,18 +53,36 @@ pub fn rekey_fresh(
     group: &mut Group,
     signed: Statements,
 ) -> anyhow::Result<u16> {
-    let in_use = authority
-        .verified(&group.ask(api::Client::directory)?.signed)
-        .key_id();
-    let removed = keep_from_the_removed(authority, group)?;
+    let (secret, removed) = begin_series(authority, group, KeyId::default())?;
     let rekey = FreshRekey {
-        secret: authority.fresh_series(in_use)?,
+        secret,
         removed,
         signed,
     };
     group.finish(|server| server.rekey_fresh(&rekey))?;
     authority.adopt_handshake_key(*rekey.secret.handshake_key())?;
     Ok(rekey.secret.series())
+}
+
+/// A series after the group's and after `also`, and the servers that must not be given it.
+pub fn begin_series(
+    authority: &Authority,
+    group: &mut Group,
+    also: KeyId,
+) -> anyhow::Result<(SeriesSecret, BTreeSet<ServerId>)> {
+    let in_use = authority
+        .verified(&group.ask(api::Client::directory)?.signed)
+        .key_id();
+    let removed = keep_from_the_removed(authority, group)?;
+    let latest = if also.is_after(in_use) && also.root_number() == in_use.root_number() {
+        KeyId {
+            series: also.series.max(in_use.series),
+            ..also
+        }
+    } else {
+        in_use
+    };
+    Ok((authority.fresh_series(latest)?, removed))
 }
 
 /// Returns the servers that are on record here as removed. One may have been removed from another machine, so
@@ -118,32 +137,46 @@ pub struct Revoke {
 
 impl Revoke {
     pub fn run(self, paths: &Paths) -> anyhow::Result<()> {
-        let (mut group, name) = (self.target.connect(paths)?, &self.name);
-        if let Some(session) = group.look_up_vehicle(paths, name)? {
-            group.finish(|server| server.revoke_unregistered(session))?;
-            println!("revoked {name} (session {session}): no more of its reports will be saved");
-            return if session.is_named(name.as_str()) {
-                revoke_namesakes(&mut group, session)
-            } else {
-                Ok(())
-            };
-        }
-        ensure!(
+        revoke(
+            &mut self.target.connect(paths)?,
+            paths,
+            &self.name,
             self.unregistered,
-            "{}. To block the name even so, repeat this with --unregistered",
-            unknown_vehicle(name)
-        );
-        // The first needs no control group. The second is for a root that opened just before the name was listed.
-        revoke_under_every_prefix(&mut group, name)?;
-        group
+        )
+    }
+}
+
+/// With `unregistered`, a name that the group does not know is blocked.
+pub fn revoke(
+    group: &mut Group,
+    paths: &Paths,
+    name: &Name,
+    unregistered: bool,
+) -> anyhow::Result<()> {
+    if let Some(session) = group.look_up_vehicle(paths, name)? {
+        group.finish(|server| server.revoke_unregistered(session))?;
+        println!("revoked {name} (session {session}): no more of its reports will be saved");
+        return if session.is_named(name.as_str()) {
+            revoke_namesakes(group, session)
+        } else {
+            Ok(())
+        };
+    }
+    ensure!(
+        unregistered,
+        "{}. To block the name even so, repeat this with --unregistered",
+        unknown_vehicle(name)
+    );
+    // The first needs no control group. The second is for a root that opened just before the name was listed.
+    revoke_under_every_prefix(group, name)?;
+    group
             .finish(|server| server.block_name(name.as_str()))
             .context("it is blocked in every present shard, but not yet in those of sites that are added later")?;
-        revoke_under_every_prefix(&mut group, name)?;
-        println!(
-            "blocked the name {name}: the group knows no such vehicle, and will save no report of one"
-        );
-        Ok(())
-    }
+    revoke_under_every_prefix(group, name)?;
+    println!(
+        "blocked the name {name}: the group knows no such vehicle, and will save no report of one"
+    );
+    Ok(())
 }
 
 /// A name gives all of a session's id but its prefix.

@@ -21,6 +21,7 @@ mod quota;
 mod recover;
 mod redundancy;
 mod register;
+mod restore;
 mod retain;
 mod root;
 mod safe_to;
@@ -71,6 +72,7 @@ pub enum Command {
     #[command(name = "unsafe-recover", alias = "write-off")]
     UnsafeRecovery(unsafe_recovery::UnsafeRecovery),
     Recover(recover::Recover),
+    Restore(restore::Restore),
     Root(root::Root),
     Inspect(inspect::Inspect),
     Completions(completions::Completions),
@@ -108,6 +110,7 @@ impl Command {
             Self::Revoke(command) => command.run(paths),
             Self::Credential(command) => command.run(paths),
             Self::Recover(command) => command.run(paths),
+            Self::Restore(command) => command.run(paths),
             Self::Root(command) => command.run(paths),
             Self::Init(command) => command.run(paths),
             Self::Server(command) => command.run(),

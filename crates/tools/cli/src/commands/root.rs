@@ -80,6 +80,15 @@ impl Roll {
             next.display()
         );
 
+        let status = self
+            .target
+            .connect(paths)
+            .and_then(|mut it| it.ask(Client::status));
+        let mut logs = status.into_iter().flat_map(|it| it.logs);
+        if logs.any(|(_, seen)| seen.is_some_and(|it| it.rolled_back.is_some())) {
+            println!("the group is waiting for `wrenfield restore --in-place`, which will tell it");
+            return Ok(());
+        }
         let series = self
             .tell_group(&mut authority, paths)
             .context("the group has yet to follow; run this again")?;

@@ -5,7 +5,7 @@ use std::{
     time::Duration,
 };
 
-use api::{Health, Scrub};
+use api::{Health, Rollback, Scrub};
 use directory::{LogId, REPLICAS, ServerId};
 use health::{Reason, Role, Subject};
 use storage::{CopyProgress, ReplicaStatus};
@@ -39,6 +39,7 @@ impl Overview {
             text::servers(&self.servers_with(reason)),
         );
         let line = match reason {
+            Reason::RolledBack => self.about_rollback(&logs),
             Reason::NoLeader => {
                 let catching_up = self.servers.iter().filter_map(|server| self.about_catching_up(server));
                 return [self.about_losses(), self.about_stalled_logs(), catching_up.collect()].concat();
@@ -145,6 +146,20 @@ impl Overview {
             ),
         };
         vec![line]
+    }
+
+    fn about_rollback(&self, logs: &str) -> String {
+        let sign = match self.logs().filter_map(|log| log.rolled_back).max() {
+            Some(Rollback::Shut) => "A restore has shut the group, and has yet to open it",
+            Some(Rollback::BehindBackup) => {
+                "The archive has later backups than the disks have logs"
+            }
+            _ => "The servers have been started on copies of their data directories",
+        };
+        format!(
+            "{sign}, so nothing is served: {logs}. To go on would use nonces again, and accept vehicles that were revoked. \
+             Go back to the latest disks if you have them. Otherwise run `wrenfield restore --in-place`."
+        )
     }
 
     pub(super) fn has_doubt(&self, reason: Reason) -> bool {

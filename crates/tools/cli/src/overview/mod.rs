@@ -115,6 +115,7 @@ struct Log {
     loss: Option<Loss>,
     /// It refuses new reports for want of disk space, but still answers queries and commands.
     out_of_space: bool,
+    rolled_back: Option<api::Rollback>,
     archived_bytes: u64,
     epoch: Option<Epoch>,
     sessions: u64,
@@ -377,6 +378,7 @@ impl Log {
             catching_up: Vec::new(),
             blank: Vec::new(),
             archived_bytes: seen.map_or(0, |seen| seen.archive.bytes),
+            rolled_back: seen.and_then(|seen| seen.rolled_back),
             out_of_space: seen.is_some_and(|seen| seen.out_of_space),
             epoch: None,
             sessions: 0,

@@ -214,7 +214,7 @@ fn a_group_on_small_filesystems_refuses_reports_answers_queries_and_resumes_afte
     let (mut group, mut disks) = (group(), Vec::new());
     group.stop();
     for folder in (1..=5).map(|id| group.paths.data_dir(ServerId(id))) {
-        let script = r#"mv "$0" "$0.old" && mkdir "$0" && mount -t tmpfs -o size=$1m small "$0" && cp -a "$0.old/." "$0""#;
+        let script = r#"mv "$0" "$0.old" && mkdir "$0" && mount -t tmpfs -o size=$1m small "$0" && cp -a "$0.old/." "$0" && rm -f "$0/origin""#;
         let mounted = Command::new("sh")
             .args(["-c", script])
             .arg(&folder)

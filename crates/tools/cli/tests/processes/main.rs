@@ -33,6 +33,7 @@ mod outages;
 mod quota;
 mod regions;
 mod restarts;
+mod restore;
 mod rig;
 mod roots;
 mod separate_machines;

@@ -1,6 +1,6 @@
 //! Ten years in the field: a new root, a group that is put back from a backup, and vehicles that follow both.
 
-use std::{fs, process::Command};
+use std::fs;
 
 use api::{Client, Credentials, FreshRekey, Refusal};
 use authority::Authority;
@@ -8,18 +8,6 @@ use vehicle::Outbox;
 use wire::SignedHandshakeKey;
 
 use crate::rig::{Group, Process, Van, assert_mentions, wait_for, wait_until};
-
-fn copy(group: &Group, from: &str, to: &str) {
-    fs::remove_dir_all(group.path(to)).ok();
-    assert!(
-        Command::new("cp")
-            .arg("-a")
-            .args([group.path(from), group.path(to)])
-            .status()
-            .unwrap()
-            .success()
-    );
-}
 
 fn latest_key(group: &Group, server: u16) -> SignedHandshakeKey {
     wait_for("a fresh rekey", || {
@@ -63,7 +51,7 @@ fn a_lost_root_is_replaced_on_a_running_group_and_vehicles_follow_though_they_sl
     van.report(router);
     let old_admin = Credentials::load(&group.paths.admin()).unwrap();
     let old_admin = Client::new(&old_admin, group.api_address(1));
-    copy(&group, "wrenfield-group", "stolen");
+    group.copy("wrenfield-group", "stolen");
     let thief = Authority::open(group.path("stolen")).unwrap();
 
     assert_mentions(
@@ -127,15 +115,10 @@ fn a_lost_root_is_replaced_on_a_running_group_and_vehicles_follow_though_they_sl
 /// Takes a cold copy of the group and its authority, lets `change` happen, and then goes back to the copy.
 fn lose(group: &mut Group, van: &mut Van, change: impl FnOnce(&Group)) {
     van.report(group.router());
-    group.stop();
-    copy(group, "wrenfield-group", "backup");
-    group.resume("--vehicles 0");
+    group.take_cold_copy();
     change(group);
     van.report(group.router());
-    group.stop();
-    copy(group, "backup", "wrenfield-group");
-    (1..=6).for_each(|id| fs::remove_file(group.proof_file(id)).unwrap());
-    group.resume("--vehicles 0");
+    group.return_to_cold_copy();
 }
 
 /// A series is dated to the second, and a second after the one before at the least.
@@ -158,11 +141,11 @@ fn a_restored_group_has_none_of_the_lost_ones_keys_and_serves_a_vehicle_that_saw
     assert_eq!(known_to(&van).series, 2);
 
     wait_to_be_after(known_to(&van));
-    group.run("rekey --fresh");
+    group.run("restore --in-place --revoked /dev/null --yes");
     van.report(group.router());
 
     let key = known_to(&van);
-    assert!(key.series == lost[0].series && lost.iter().all(|it| it.public != key.public));
+    assert!(key.series == lost[1].series && lost.iter().all(|it| it.public != key.public));
     assert!(
         van.acks.iter().any(|ack| ack.renumbered.is_some()),
         "the vehicle is told of the loss"
@@ -177,9 +160,9 @@ fn a_group_restored_from_before_a_rollover_rolls_again_to_the_successor_that_veh
     lose(&mut group, &mut van, |group| {
         group.run("root roll wrenfield-group/successor/root-1.key");
         group.run("rekey --fresh");
-        copy(group, "wrenfield-group/successor", "safe");
+        group.copy("wrenfield-group/successor", "safe");
     });
-    copy(&group, "safe", "wrenfield-group/successor");
+    group.copy("safe", "wrenfield-group/successor");
 
     wait_to_be_after(known_to(&van));
     assert_mentions(
@@ -187,6 +170,7 @@ fn a_group_restored_from_before_a_rollover_rolls_again_to_the_successor_that_veh
         &["root-2.key exists", "--next"],
     );
     group.run("root roll safe/root-1.key --next safe/root-2.key");
+    group.run("restore --in-place --revoked /dev/null --yes");
     van.report(group.router());
     assert_eq!(group.query("van"), ["report 0", "report 2"]);
 }
@@ -195,14 +179,14 @@ fn a_group_restored_from_before_a_rollover_rolls_again_to_the_successor_that_veh
 fn a_series_that_two_copies_of_the_authority_both_sign_ends_up_with_one_key() {
     let group = Group::new();
     let mut van = group.enroll("van");
-    copy(&group, "wrenfield-group/authority", "copy");
+    group.copy("wrenfield-group/authority", "copy");
     group.kill(6);
     group.run("rekey --fresh");
     let in_use = latest_key(&group, 1);
 
     // The second is later, and is given to a server that has missed the first.
     (1..=5).for_each(|id| group.kill(id));
-    copy(&group, "copy", "wrenfield-group/authority");
+    group.copy("copy", "wrenfield-group/authority");
     wait_to_be_after(in_use);
     let secret = Authority::open(group.paths.dir())
         .unwrap()

@@ -18,8 +18,8 @@ use wire::{SessionId, ShardId};
 
 use self::feed::{Feed, Next, Window};
 use crate::{
-    Answer, Batch, FeedPage, Found, HistoryRead, Job, Kept, Lookup, Outbox, Page, Query, Refusal,
-    Refused, Scan, Start, Summary,
+    Answer, Batch, Cursor, FeedPage, Found, HistoryRead, Job, Kept, Lookup, Outbox, Page, Query,
+    Refusal, Refused, Scan, Start, Summary,
     context::Context,
     messages::{Inherited, Origin, Reply, Requester},
     overload::{BYTES_A_REPORT, Queue},
@@ -81,6 +81,8 @@ pub(crate) struct Reads {
     shard: ShardId,
     /// The holders of history that the disk should not wait for.
     pub silent: Vec<ServerId>,
+    /// What every cursor that leaves is marked with.
+    pub history: u64,
     /// Each with the token of the ReadIndex that it needs.
     waiting: VecDeque<(u64, Read)>,
     /// These have their index, and are waiting for a turn with time to spare.
@@ -103,6 +105,7 @@ impl Reads {
         Self {
             shard,
             silent: Vec::new(),
+            history: 0,
             waiting: VecDeque::new(),
             ready: Queue::new(TARGET_DELAY, MAX_DELAY),
             catching_up: VecDeque::new(),
@@ -520,7 +523,22 @@ impl Reads {
         self.answer(read, Ok(Answer::Reports(page)), rpc);
     }
 
-    fn answer(&mut self, read: Read, answer: Result<Answer, Refusal>, rpc: &mut Rpc) {
+    fn answer(&mut self, read: Read, mut answer: Result<Answer, Refusal>, rpc: &mut Rpc) {
+        let mark = |cursor: &mut Cursor| cursor.history = self.history;
+        match &mut answer {
+            Ok(Answer::Feed(page)) => {
+                mark(&mut page.next);
+                page.children
+                    .iter_mut()
+                    .flat_map(|it| it.iter_mut())
+                    .for_each(mark);
+            }
+            Err(Refusal::Lost {
+                resume: Some(resume),
+                ..
+            }) => mark(resume),
+            _ => {}
+        }
         self.bytes_given += match &answer {
             Ok(Answer::Reports(page)) => {
                 page.reports.iter().map(|report| report.payload.len()).sum()

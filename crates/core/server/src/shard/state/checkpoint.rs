@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use types::Names;
 
 /// Stands in for a log up to some index. It lists a shard's history, but needs none of it to be here.
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Checkpoint {
     pub at: Checkpointed,
     /// Always 0 for the control group, which has no history.

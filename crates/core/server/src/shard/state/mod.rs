@@ -13,6 +13,7 @@ pub mod index;
 pub mod ledger;
 pub mod memtable;
 mod names_encoding;
+pub mod restore;
 pub mod retirement;
 mod run;
 pub mod session;

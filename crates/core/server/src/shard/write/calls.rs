@@ -7,7 +7,7 @@ use wire::{Fingerprint, Prefix, SessionId};
 
 use super::leader::{Leader, LeaderView};
 use crate::{
-    Name, Refusal,
+    KeyRecord, Name, Refusal,
     context::Context,
     messages::{Call, Reply},
     shard::state::{Command, Stage, entry::Record, session::Session},
@@ -20,7 +20,9 @@ impl Leader {
             Call::GrantNonces => {
                 let grant = self.ledger.next_grant()?;
                 self.command(Command::GrantNonces, view);
-                return Some(Reply::Nonces { grant });
+                let restoration = cx.directory().restoration();
+                let min_series = restoration.map_or(0, |it| it.key.series);
+                return Some(Reply::Nonces { grant, min_series });
             }
             Call::Rekey { id } if self.ledger.rekeys.contains(&id) => {}
             Call::Rekey { .. } if !self.ledger.may_rekey_in(view.epochs.period) => {
@@ -33,6 +35,7 @@ impl Leader {
                 session,
                 public_key,
             } if self.stage.accepts(session) => self.replace_key(session, public_key, view),
+            Call::Reinstate(ref records) => records.iter().for_each(|it| self.reinstate(it, view)),
             _ => return None,
         }
         Some(Reply::Done)
@@ -83,6 +86,33 @@ impl Leader {
             self.back_up_soon();
         }
         Reply::Done
+    }
+
+    /// The record may be older than what we have, since a copy of the disks may be later than the backup.
+    fn reinstate(&mut self, record: &KeyRecord, view: &LeaderView<'_>) {
+        let id = record.session;
+        if !self.stage.accepts(id) {
+            return;
+        }
+        let ours = self.session(id, view);
+        let keys_ahead = record
+            .key_serial
+            .wrapping_sub(ours.generation.get().key_serial())
+            % 16;
+        if keys_ahead >= 8 {
+            return;
+        }
+        if let Some(key) = record.public_key {
+            if keys_ahead > 0 {
+                self.replace_key(id, key, view);
+            }
+            if let Some(name) = &record.name {
+                self.register(&[(id, key, name.clone())], true, view);
+            }
+        }
+        if record.revoked {
+            self.revoke(id, view);
+        }
     }
 
     /// A repeat changes nothing, so it neither fences off the new device nor undoes a later revocation.

@@ -50,6 +50,33 @@ impl Group {
         self.wait_until_ready();
     }
 
+    /// Stops the group, copies its directory, authority and all, and starts it again.
+    pub fn take_cold_copy(&mut self) {
+        self.stop();
+        self.copy("wrenfield-group", "backup");
+        self.resume("--vehicles 0");
+    }
+
+    /// Starts the group from that copy, as on machines that have just booted. Returns once `status` has noticed.
+    pub fn return_to_cold_copy(&mut self) {
+        self.stop();
+        self.copy("backup", "wrenfield-group");
+        (1..=6).for_each(|id| fs::remove_file(self.proof_file(id)).unwrap());
+        self.up = self.shell.start("up --vehicles 0", "");
+        wait_until("the group to ask for a restore", || {
+            let mut status = self.start("status", "");
+            status.wait();
+            status.stdout().contains("restore --in-place")
+        });
+    }
+
+    pub fn copy(&self, from: &str, to: &str) {
+        fs::remove_dir_all(self.path(to)).ok();
+        let paths = [self.path(from), self.path(to)];
+        let copied = Command::new("cp").arg("-a").args(paths).status();
+        assert!(copied.unwrap().success());
+    }
+
     /// Stops the group, changes every server's configuration, and starts it again under some load.
     pub fn restart_with(&mut self, tune: impl Fn(&mut daemon::Tuning)) {
         let servers = self.of_each_server("/id");

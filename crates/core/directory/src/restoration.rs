@@ -1,0 +1,69 @@
+//! Groups that go on from a backup: in place, on copies of their disks, or founded anew from the archive.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+use wire::{KeyId, ShardId};
+
+use crate::{Directory, Layout, LayoutError, Placement, Site, SiteId, Statement};
+
+/// The root's word that the group goes on from copies of its disks. What it did after they were taken is lost.
+///
+/// One is signed to *shut* the group, so that an operator can repeat what must not be lost, and a later one opens it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Restoration {
+    /// Random. It takes the place of the group's id in cursors, since sequence numbers are given out again.
+    pub history: u64,
+    /// Of the series that begins with it, whose keys the lost history never had.
+    pub key: KeyId,
+    pub is_open: bool,
+}
+
+impl Statement for Restoration {
+    const KIND: &str = "restoration";
+}
+
+impl Directory {
+    pub fn restoration(&self) -> Option<Restoration> {
+        self.signed.restoration.as_ref().map(|it| it.value)
+    }
+
+    /// Within one history, a session and a sequence number always mean the same report.
+    pub fn history(&self) -> u64 {
+        self.restoration().map_or(self.group, |it| it.history)
+    }
+
+    /// Whether a restoration still keeps vehicles and readers out.
+    pub fn is_shut(&self) -> bool {
+        self.restoration()
+            .is_some_and(|it| !it.is_open || self.seeds.series() < it.key.series)
+    }
+}
+
+impl Layout {
+    /// Places each of another group's shards, given its home there.
+    /// A shard goes to the site of the same name, or else to the nearest in its region, and never leaves that.
+    pub fn place_restored<'a>(
+        &self,
+        homes: impl IntoIterator<Item = (ShardId, &'a Site)>,
+    ) -> Result<BTreeMap<ShardId, Placement>, LayoutError> {
+        let mut columns = BTreeMap::<SiteId, usize>::new();
+        let place = |(shard, old): (ShardId, &Site)| {
+            let sites = self
+                .servers()
+                .map(|(_, it)| (it.site, &self.sites[&it.site]));
+            let (home, _) = sites
+                .filter(|(_, site)| site.region == old.region)
+                .min_by_key(|(_, site)| (site.name != old.name, site.remoteness(old)))
+                .ok_or_else(|| LayoutError::RegionTooSmall {
+                    region: old.region.clone(),
+                    usable: 0,
+                })?;
+            let column = columns.entry(home).or_default();
+            *column += 1;
+            Ok((shard, self.place_in_column(home, *column - 1)))
+        };
+        homes.into_iter().map(place).collect()
+    }
+}

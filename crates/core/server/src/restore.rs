@@ -1,0 +1,216 @@
+//! Works out a new group's shards from another's [backups](Backup).
+//!
+//! The backups are of different moments, so a split may show in some and not in others. Any sign of a split counts.
+//! A parent whose backup is from before it closed is closed, and a child that has no backup is made from its parent.
+
+use std::collections::BTreeMap;
+
+use directory::{Bucket, Child, Layout, LayoutError, Milestone, Object, Phase, Shard, Site};
+use keys::WallTime;
+use wire::{Prefix, ShardId};
+
+use crate::{
+    Backup, Checkpoint,
+    shard::state::{Stage, restore::Restored},
+};
+
+/// What a restore has of one shard.
+pub struct Salvage {
+    pub backup: Backup,
+    /// Objects that the backup names, and the store does not have.
+    pub missing: Vec<Object>,
+}
+
+pub struct RestoredShard {
+    /// For each of its initial voters to begin with.
+    pub checkpoint: Checkpoint,
+    /// A root without one begins empty, and knows of no revocation.
+    pub has_backup: bool,
+    /// None if it has closed.
+    pub sessions: usize,
+    /// Its sessions' counts, keys and revocations are as of this date.
+    pub known_until: Option<WallTime>,
+    /// Its reports from this date on are lost. `None` if all that it is known to have had are archived.
+    pub lost_from: Option<WallTime>,
+}
+
+#[derive(Debug, PartialEq, Eq)]
+pub enum RestoreError {
+    Layout(LayoutError),
+    /// Its backup has no place in the tree that the others describe.
+    Misfit(ShardId),
+}
+
+/// The backup whose record of the group is the latest.
+pub fn latest<'a>(backups: impl IntoIterator<Item = &'a Backup>) -> Option<&'a Backup> {
+    let recency = |it: &&Backup| {
+        (
+            it.group.key.root_number(),
+            it.group.key.date,
+            it.group.version,
+        )
+    };
+    backups.into_iter().max_by_key(recency)
+}
+
+/// The roots that the group is known to have had, and that have no backup.
+pub fn roots_without_backup<'a>(backups: impl Iterator<Item = &'a Backup> + Clone) -> Vec<ShardId> {
+    let roots = backups.clone().flat_map(|it| it.group.layout.roots());
+    let mut roots = std::collections::BTreeSet::from_iter(roots);
+    backups.for_each(|it| _ = roots.remove(&it.shard));
+    roots.into_iter().collect()
+}
+
+/// Replaces the shards of a newly founded `layout`. There must be a backup.
+pub fn restore(
+    salvage: &BTreeMap<ShardId, Salvage>,
+    layout: &mut Layout,
+) -> Result<BTreeMap<ShardId, RestoredShard>, RestoreError> {
+    let backups = || salvage.values().map(|it| &it.backup);
+    let newest = &latest(backups()).expect("there is a backup").group.layout;
+    let last_root = backups().flat_map(|it| it.group.layout.roots()).max();
+    let prefixes = last_root.map_or(0, |root| root.prefix().0 + 1);
+    let mut tree = Tree {
+        salvage,
+        children: splits_in(backups()),
+        nodes: BTreeMap::new(),
+    };
+    // A prefix that was never confirmed gets an empty root, since a group is founded with no gap among its prefixes.
+    for prefix in (0..prefixes).map(Prefix) {
+        tree.grow(prefix.root(), Bucket::whole(prefix), None)?;
+    }
+    let Tree {
+        nodes, children, ..
+    } = tree;
+    if let Some(&misfit) = salvage.keys().find(|id| !nodes.contains_key(id)) {
+        return Err(RestoreError::Misfit(misfit));
+    }
+
+    let home_of = |shard: ShardId| {
+        let own = salvage.get(&shard).map(|it| &it.backup.group.layout);
+        let mut layouts = [newest].into_iter().chain(own);
+        let home_in = |layout: &'_ Layout, shard| {
+            let home = layout.shards.get(&shard)?.placement.home;
+            layout.sites.get(&home).cloned()
+        };
+        let any = || backups().find_map(|it| home_in(&it.group.layout, shard.prefix().root()));
+        let home = layouts
+            .find_map(|layout| home_in(layout, shard))
+            .or_else(any);
+        home.unwrap_or_else(|| layout.sites[&layout.control.home].clone())
+    };
+    // Open shards come first, so that they take the columns in turn.
+    let mut homes: Vec<(ShardId, Site)> = nodes.keys().map(|&id| (id, home_of(id))).collect();
+    homes.sort_by_key(|(id, _)| children.contains_key(id));
+    let placements = layout
+        .place_restored(homes.iter().map(|(id, site)| (*id, site)))
+        .map_err(RestoreError::Layout)?;
+
+    layout.shards.clear();
+    layout.founding_prefixes = prefixes;
+    let mut restored = BTreeMap::new();
+    for (id, (node, bucket, parent)) in nodes {
+        // The group is new, so no other log has ever had this number under this id.
+        let log_number = |id: ShardId| (!id.is_root()).then_some(id.0);
+        let child = |id| Child {
+            id,
+            initial_voters: placements[&id].initial_voters,
+            log_number: log_number(id).unwrap_or_default(),
+        };
+        let (mut placement, children) = (placements[&id].clone(), children.get(&id).copied());
+        let (known_until, lost_from) = (node.known_until(), node.lost_from());
+        let sessions = children.map_or(node.sessions(), |_| 0);
+        let (checkpoint, Milestone { term, index }) = node.finish(
+            placement.initial_voters,
+            log_number(id),
+            children.map(|both| both.map(child)),
+            salvage.get(&id).map_or(&[], |it| &it.missing),
+        );
+        // So no replica that lacks the checkpoint can begin the log, or lead it.
+        (placement.settled_at.term, placement.settled_at.index) = (term, index);
+        let shard = Shard {
+            placement,
+            bucket,
+            parent,
+            children,
+            phase: children.map_or(Phase::Open, |_| Phase::Closed),
+            bootstrap: None,
+            log_number: log_number(id).unwrap_or_default(),
+        };
+        layout.shards.insert(id, shard);
+        if !id.is_root() {
+            layout.last_serials.insert(id.prefix(), id.serial());
+        }
+        let shard = RestoredShard {
+            checkpoint,
+            has_backup: salvage.contains_key(&id),
+            sessions,
+            known_until,
+            lost_from,
+        };
+        restored.insert(id, shard);
+    }
+    Ok(restored)
+}
+
+struct Tree<'a> {
+    salvage: &'a BTreeMap<ShardId, Salvage>,
+    children: BTreeMap<ShardId, [ShardId; 2]>,
+    nodes: BTreeMap<ShardId, (Restored, Bucket, Option<ShardId>)>,
+}
+
+impl Tree<'_> {
+    fn grow(
+        &mut self,
+        id: ShardId,
+        bucket: Bucket,
+        parent: Option<ShardId>,
+    ) -> Result<(), RestoreError> {
+        let node = match (self.salvage.get(&id), parent) {
+            (Some(Salvage { backup, .. }), _) => read(backup),
+            (None, Some(parent)) => self.nodes[&parent].0.child(parent, id, bucket),
+            (None, None) => Restored::empty(id),
+        };
+        let fits = matches!(
+            node.stage(),
+            Stage::Open { bucket: its, parent: of } | Stage::Closed { bucket: its, parent: of, .. }
+                if (its, of) == (bucket, parent)
+        );
+        if !fits || Some(id) <= parent || self.nodes.insert(id, (node, bucket, parent)).is_some() {
+            return Err(RestoreError::Misfit(id));
+        }
+        if let Some(&children) = self.children.get(&id) {
+            let halves = bucket.halves().ok_or(RestoreError::Misfit(id))?;
+            for (child, half) in children.into_iter().zip(halves) {
+                self.grow(child, half, Some(id))?;
+            }
+        }
+        Ok(())
+    }
+}
+
+fn read(backup: &Backup) -> Restored {
+    let at = backup.rank.position;
+    let last = Milestone {
+        term: at.term,
+        index: at.index,
+    };
+    Restored::from_backup(&backup.checkpoint, last)
+}
+
+/// Each shard that is known to have closed, with its children. One that took an abandoned child's place has a later id.
+fn splits_in<'a>(backups: impl Iterator<Item = &'a Backup>) -> BTreeMap<ShardId, [ShardId; 2]> {
+    let mut splits = BTreeMap::<_, [ShardId; 2]>::new();
+    for backup in backups {
+        let layout = &backup.group.layout;
+        // A shard is backed up only once it has opened, so all its ancestors have closed.
+        let ancestors = layout.ancestry(backup.shard).skip(1);
+        let above = ancestors.filter_map(|id| Some((id, layout.shards.get(&id)?.children?)));
+        let own = read(backup).stage().children();
+        for (parent, children) in above.chain(own.map(|it| (backup.shard, it))) {
+            let known = splits.entry(parent).or_insert(children);
+            *known = [0, 1].map(|half| known[half].max(children[half]));
+        }
+    }
+    splits
+}

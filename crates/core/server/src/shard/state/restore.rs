@@ -1,0 +1,164 @@
+//! Turns a shard's state in a backup into the state with which a new group's shard begins.
+//!
+//! Sessions stay as they were, so counts, keys and revocations go on, and a replay is still refused. The reports that
+//! had yet to be archived are given up, just as an unsafe recovery gives up history: a read that needs them says so.
+
+use std::sync::Arc;
+
+use directory::{Bucket, Child, Milestone, Object, REPLICAS, ServerId};
+use keys::{GroupTime, WallTime};
+use replication::Checkpointed;
+use types::KeyRecord;
+use wire::{SessionId, ShardId};
+
+use super::{Checkpoint, Ledger, Stage, State, session_snapshot};
+
+/// A shard that is being restored.
+pub(crate) struct Restored {
+    state: State,
+    /// It has the sessions. Its other fields are made at the end.
+    checkpoint: Checkpoint,
+    /// The last entry of the log that it comes from. The new log goes on from there, since the manifest names entries.
+    last: Milestone,
+}
+
+impl Restored {
+    /// A root that has never had a session.
+    pub fn empty(root: ShardId) -> Self {
+        Self {
+            state: State::new(root),
+            checkpoint: Checkpoint::default(),
+            last: Milestone::default(),
+        }
+    }
+
+    pub fn from_backup(checkpoint: &Checkpoint, last: Milestone) -> Self {
+        Self {
+            state: State::at(checkpoint),
+            checkpoint: checkpoint.clone(),
+            last,
+        }
+    }
+
+    /// What a child of this shard, `parent`, would hold as it opened.
+    pub fn child(&self, parent: ShardId, child: ShardId, bucket: Bucket) -> Self {
+        let rows = session_snapshot::rows(&self.checkpoint.session_snapshot).iter();
+        let rows = rows.filter(|row| bucket.contains(session_snapshot::id_in(row)));
+        let rows = rows.map(|row| {
+            let (id, session) = (session_snapshot::id_in(row), session_snapshot::decode(row));
+            let mut row = *row;
+            session_snapshot::encode(id, &session, session.position.next, &mut row);
+            row
+        });
+        let names = self.checkpoint.names.iter();
+        Self {
+            state: State {
+                stage: Stage::Open {
+                    bucket,
+                    parent: Some(parent),
+                },
+                ledger: self.state.ledger.clone(),
+                time: self.state.time,
+                inherited_until: self.state.reports_end(),
+                calendar: self.state.calendar.clone(),
+                ..State::new(child)
+            },
+            checkpoint: Checkpoint {
+                session_snapshot: Vec::from_iter(rows).into_flattened().into(),
+                names: Arc::new(names.filter(|(id, _)| bucket.contains(*id)).collect()),
+                ..self.checkpoint.clone()
+            },
+            last: Milestone::default(),
+        }
+    }
+
+    pub fn stage(&self) -> Stage {
+        self.state.stage
+    }
+
+    /// The date up to which its sessions are known. `None` if it never had an entry.
+    pub fn known_until(&self) -> Option<WallTime> {
+        self.date_of(self.state.time)
+    }
+
+    /// The date from which its reports were in no archive, unless it had no such report.
+    pub fn lost_from(&self) -> Option<WallTime> {
+        let State {
+            timeline, manifest, ..
+        } = &self.state;
+        let kept_until = timeline.start_of(manifest.first_local());
+        (kept_until < timeline.end).then(|| {
+            self.date_of(kept_until.max(self.state.inherited_until))
+                .unwrap_or_default()
+        })
+    }
+
+    fn date_of(&self, time: GroupTime) -> Option<WallTime> {
+        (time > GroupTime(0)).then(|| self.state.calendar.date_of(time))
+    }
+
+    pub fn sessions(&self) -> usize {
+        session_snapshot::rows(&self.checkpoint.session_snapshot).len()
+    }
+
+    /// The first checkpoint of its new log, and where that is. `missing` are objects that the store has lost.
+    pub fn finish(
+        self,
+        voters: [ServerId; REPLICAS],
+        log_number: Option<u64>,
+        children: Option<[Child; 2]>,
+        missing: &[Object],
+    ) -> (Checkpoint, Milestone) {
+        let Self {
+            mut state,
+            checkpoint,
+            last,
+        } = self;
+        let at = Milestone {
+            term: last.term + 1,
+            index: last.index + 1,
+        };
+        // A backup counts the reports that were still in the memtable, and those are in no segment.
+        if state.timeline.end > state.timeline.last_flush_end() {
+            state.flush(at);
+        }
+        Arc::make_mut(&mut state.manifest).keep_only_the_archive(voters, missing);
+        // With no era, its first leader ends every ticket and takes up the new group's series.
+        let expire_before = state.ledger.expire_before;
+        state.ledger = Ledger::default();
+        (state.ledger.expire_before, state.ledger.log_number) = (expire_before, log_number);
+        if let Some(children) = children {
+            // Only an import that is under way looks at the id.
+            let close_id = 0;
+            state
+                .stage
+                .apply(&super::Command::Close { children, close_id });
+        }
+        let checkpoint = Checkpoint {
+            at: Checkpointed::first(voters, at),
+            flushes: state.manifest.flushes(),
+            state: state.encode(),
+            ..checkpoint
+        };
+        (checkpoint, at)
+    }
+}
+
+/// Who may write to each session at a shard's checkpoint, for those that are revoked or have a key on record.
+pub fn key_records_at(checkpoint: &Checkpoint) -> impl Iterator<Item = KeyRecord> {
+    let record = move |row| {
+        let (id, session): (SessionId, _) =
+            (session_snapshot::id_in(row), session_snapshot::decode(row));
+        KeyRecord {
+            session: id,
+            name: checkpoint.names.get(id).and_then(|it| it.parse().ok()),
+            public_key: session.public_key,
+            key_serial: session.generation.get().key_serial(),
+            revoked: session.revoked,
+        }
+    };
+    let rows = session_snapshot::rows(&checkpoint.session_snapshot);
+    rows.iter()
+        .map(record)
+        .filter(|it| it.revoked || it.public_key.is_some())
+}

@@ -1,0 +1,153 @@
+//! Founding a group in a lost one's place, under the same root key, so that the same vehicles trust it.
+//!
+//! The old group may only be cut off. So the new one shares nothing else with it: it has its own id, secret and series,
+//! and its servers are numbered after the old ones, whose certificates it refuses as it does any removed server's.
+
+use std::{fs, path::PathBuf};
+
+use api::Identity;
+use directory::{CredentialList, Directory, Layout, Roots, ServerId, Statements};
+use wire::{RootPublic, SignedHandshakeKey};
+
+use crate::{
+    Authority, Error, Paths, Plan, ServerPlan,
+    authority::{first_directory, today},
+    files, read_credential_list,
+    root::Root,
+};
+
+/// The folder with a lost group's root key. Nothing in it is changed.
+pub struct OldAuthority {
+    paths: Paths,
+    root: Root,
+    rollovers: Vec<SignedHandshakeKey>,
+}
+
+/// What a lost group's latest backup says of it.
+pub struct OldGroup<'a> {
+    pub id: u64,
+    /// Its first root, and that one's successor.
+    pub roots: (RootPublic, RootPublic),
+    pub signed: &'a Statements,
+}
+
+impl OldAuthority {
+    /// `dir` need hold only the authority's folder.
+    pub fn open(dir: impl Into<PathBuf>) -> Result<Self, Error> {
+        let paths = Paths::new(dir);
+        if !paths.authority().exists() {
+            return Err(Error::Offline(paths.authority()));
+        }
+        let rollovers: Vec<_> = files::read_json(&paths.rollovers())?;
+        Ok(Self {
+            root: Root::load(rollovers.len() as u8, &paths.root_key())?,
+            rollovers,
+            paths,
+        })
+    }
+
+    /// Whether this is the root key of `group`, now or before a rollover.
+    pub fn is_of(&self, group: &OldGroup<'_>) -> bool {
+        let roots = self.roots_of(group);
+        roots.current() == self.root.public()
+            && group
+                .signed
+                .are_from(group.id, &roots, &Statements::default())
+    }
+
+    fn roots_of(&self, group: &OldGroup<'_>) -> Roots {
+        Roots::new(group.roots.0, group.roots.1, &self.rollovers)
+    }
+
+    /// The servers of `plan`, or else those that the old group had, numbered after every old one up to `last`.
+    pub fn plan_after(&self, last: ServerId, plan: Option<Plan>) -> Result<Plan, Error> {
+        let old = self.paths.read_plan()?;
+        let spent = old.servers.len().max(last.0.into());
+        let mut plan = plan.unwrap_or(old);
+        plan.servers.retain(|it| !it.retired);
+        let retired = plan
+            .servers
+            .iter()
+            .cycle()
+            .take(spent)
+            .map(|it| ServerPlan {
+                retired: true,
+                ..it.clone()
+            });
+        plan.servers = retired.chain(plan.servers.iter().cloned()).collect();
+        plan.check()?;
+        Ok(plan)
+    }
+
+    /// Version 0 of the new group's directory, with a new group's shards and settings.
+    pub fn draft(&self, old: &OldGroup<'_>, plan: Plan) -> Result<Draft, Error> {
+        if old.signed.root_number() > self.root.number {
+            return Err(Error::RootWasReplaced(self.paths.root_key()));
+        }
+        let sites = plan.numbered_sites().map(|(id, site)| (id, site.clone()));
+        let mut layout = Layout::found(sites.collect(), plan.members_in_service()?)?;
+        layout.removed.extend(plan.retired());
+        let series = self.root.series_after(
+            [
+                files::read_json(&self.paths.last_series())?,
+                old.signed.key_id(),
+            ],
+            today(),
+            self.roots_of(old).successor(),
+        )?;
+        let mut founding = first_directory(&series, layout, plan.rekey_period_s);
+        (founding.root, founding.successor) = old.roots;
+        founding.signed.rollovers.clone_from(&self.rollovers);
+        founding.signed.series = Some(*series.handshake_key());
+        let mut credentials =
+            CredentialList::from(read_credential_list(&self.paths.credential_list())?);
+        credentials.merge(&old.signed.credentials);
+        Ok(Draft {
+            founding,
+            plan,
+            series,
+            credentials,
+        })
+    }
+
+    /// Writes into `paths` all that the new group needs, as [`Authority::found`] does. Its founding file comes last.
+    pub fn found(&self, paths: &Paths, draft: Draft) -> Result<Authority, Error> {
+        let Draft {
+            founding,
+            plan,
+            series,
+            credentials,
+        } = draft;
+        Authority::create_folder(paths)?;
+        for file in [
+            Paths::root_key,
+            Paths::root_certificates,
+            Paths::rollovers,
+            Paths::simulation_secret,
+            Paths::ledger,
+        ] {
+            let (from, to) = (file(&self.paths), file(paths));
+            if from.exists() {
+                fs::copy(&from, &to)
+                    .and_then(|_| fs::File::open(&to)?.sync_all())
+                    .map_err(Error::io("copy", &from))?;
+            }
+        }
+        let authority = Authority::new(paths.clone(), founding, plan, *series.handshake_key())?;
+        // Enrollers' vehicles go on connecting, and whoever was revoked stays so.
+        let kept = credentials
+            .iter()
+            .filter(|it| !matches!(it.holder, Identity::Server(_)));
+        authority
+            .write_credentials(&Vec::from_iter(kept.map(|it| authority.sign(it.clone()))).into())?;
+        authority.write_group(&series)
+    }
+}
+
+/// A group that has yet to be written.
+pub struct Draft {
+    pub founding: Directory,
+    pub plan: Plan,
+    series: keys::SeriesSecret,
+    credentials: CredentialList,
+}

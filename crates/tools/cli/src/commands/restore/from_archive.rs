@@ -1,0 +1,283 @@
+//! Founds a new group from a lost one's backups and archived objects.
+
+use std::{collections::BTreeMap, fs, path::Path};
+
+use anyhow::{Context, anyhow, bail, ensure};
+use authority::{Draft, OldAuthority, OldGroup, Paths, Plan};
+use directory::{Archive, Directory, Layout, Region, Retention, ServerId};
+use indicatif::{ProgressBar, ProgressStyle};
+use server::{
+    Backup, GroupRecord,
+    restore::{self, RestoreError, RestoredShard, Salvage},
+};
+use storage::backups;
+use wire::ShardId;
+
+use super::{Restore, Source, advise_readers, date, for_each_shard, read_backups};
+use crate::text;
+
+/// Holds the new group's id until that is founded, so that a second run finds the objects that the first has copied.
+const UNFINISHED_FILE: &str = "restoring";
+
+pub(super) fn run(args: &Restore, old_dir: &Path, paths: &Paths) -> anyhow::Result<()> {
+    ensure!(
+        !paths.founding_file().exists(),
+        "{} already holds a group; give --dir a new directory for the restored one",
+        paths.dir().display()
+    );
+    let (old, sources) = (OldAuthority::open(old_dir)?, args.sources([].into_iter())?);
+    let old_id = args.group.map_or_else(|| find_group(&old, &sources), Ok)?;
+    let found = read_backups(&sources, old_id)?;
+    let backups = || found.values().map(|(backup, _)| backup);
+    let record = restore::latest(backups())
+        .with_context(|| format!("there is no backup of group {old_id:016x} there"))?
+        .group
+        .clone();
+    ensure!(
+        old.is_of(&old_group(&record)),
+        "group {old_id:016x} does not have the root key in {}",
+        old_dir.display()
+    );
+
+    let last_server = record.layout.members.keys().chain(&record.layout.removed);
+    let plan = args.plan.as_deref().map(Plan::load).transpose()?;
+    let plan = old.plan_after(last_server.max().copied().unwrap_or(ServerId(0)), plan)?;
+    let mut draft = old.draft(&old_group(&record), plan)?;
+    let stores = stores_by_region(&found)?;
+    take_settings(&mut draft.founding, &record, &stores);
+
+    // Tried once before anything is copied, since that may take hours.
+    let whole = |(backup, _): &(Backup, _)| Salvage {
+        backup: backup.clone(),
+        missing: Vec::new(),
+    };
+    let foreseen = found.iter().map(|(&shard, it)| (shard, whole(it)));
+    let foreseen = restore_shards(&foreseen.collect(), &mut draft.founding.layout.clone())?;
+    let unknown = restore::roots_without_backup(backups());
+    args.consent
+        .ask(&describe_loss(&foreseen, &unknown, &record))?;
+
+    draft.founding.group = new_group_id(paths, draft.founding.group)?;
+    let salvage = copy_objects(&found, draft.founding.group)?;
+    let missing = salvage.values().map(|it| it.missing.len()).sum::<usize>();
+    if missing > 0 {
+        args.consent.ask(&format!(
+            "The store lacks {} that the backups name, or has them cut short. Their reports would be lost too.",
+            text::count(missing, "object")
+        ))?;
+    }
+    let shards = restore_shards(&salvage, &mut draft.founding.layout)?;
+    let new_id = draft.founding.group;
+    for source in stores.values() {
+        source.store.mark(new_id)?;
+    }
+    write_servers(paths, &draft, &shards, &stores)?;
+    old.found(paths, draft)?;
+    fs::remove_file(paths.dir().join(UNFINISHED_FILE))?;
+
+    let dir = paths.dir().display();
+    println!("restored group {old_id:016x} as group {new_id:016x}, in {dir}\n");
+    println!("{}", table(&shards));
+    println!(
+        "Start each server from its folder in {dir}/servers, and run `wrenfield --dir {dir} bootstrap`."
+    );
+    println!(
+        "Withdraw the old group's routes, and never use the root key on it again. Once it has stopped for good, delete \
+         group-{old_id:016x}/ from the store, since no retention or erasure reaches that."
+    );
+    advise_readers();
+    Ok(())
+}
+
+fn old_group(record: &GroupRecord) -> OldGroup<'_> {
+    OldGroup {
+        id: record.id,
+        roots: (record.root, record.successor),
+        signed: &record.signed,
+    }
+}
+
+/// The one group in the stores that has this root key. A group that was restored has it too, so there may be several.
+fn find_group(old: &OldAuthority, sources: &[Source]) -> anyhow::Result<u64> {
+    let mut found = BTreeMap::new();
+    for Source { url, store, .. } in sources {
+        for group in backups::groups(store).with_context(|| url.clone())? {
+            let latest = backups::latest(store, group)?;
+            // Another group's backup may be of a version that we cannot read.
+            let mut readable = latest
+                .into_keys()
+                .filter_map(|shard| backups::read(store, group, shard).ok()?);
+            if let Some(backup) = readable
+                .next()
+                .filter(|it| old.is_of(&old_group(&it.group)))
+            {
+                found.insert(group, backup.date);
+            }
+        }
+    }
+    let describe = |(id, last): (&u64, &_)| format!("{id:016x} (backed up at {})", date(*last));
+    match Vec::from_iter(found.keys())[..] {
+        [&only] => Ok(only),
+        [] => bail!("no group with this root key has a backup there; check --from and --old-dir"),
+        _ => bail!(
+            "several groups there have this root key, so choose one with --group: {}",
+            text::list(found.iter().map(describe))
+        ),
+    }
+}
+
+/// The new group uses the stores that the operator has named, and never one that only a backup does.
+fn stores_by_region<'a>(
+    found: &BTreeMap<ShardId, (Backup, &'a Source)>,
+) -> anyhow::Result<BTreeMap<Region, &'a Source>> {
+    let mut stores = BTreeMap::new();
+    for (shard, (backup, source)) in found {
+        let layout = &backup.group.layout;
+        let listed = layout.shards.get(shard);
+        let home = listed.ok_or_else(|| misfit(*shard))?.placement.home;
+        let region = layout.region_of(home);
+        let first: &Source = stores.entry(region.clone()).or_insert(*source);
+        ensure!(
+            first.url == source.url,
+            "the backups of {region} are in both {} and {}; give only the store that it last used",
+            first.url,
+            source.url
+        );
+    }
+    Ok(stores)
+}
+
+fn take_settings(new: &mut Directory, old: &GroupRecord, stores: &BTreeMap<Region, &Source>) {
+    (new.flush_bytes, new.quota, new.autosplit) = (old.flush_bytes, old.quota, old.autosplit);
+    new.retention = old.retention.map(|it| Retention::new(it.age_s));
+    new.redundancy.scheme = old.redundancy.scheme;
+    new.blocked_names.clone_from(&old.blocked_names);
+    for (region, source) in stores {
+        let mut archive = Archive::with_store(new.archive.as_ref(), region, source.url.clone());
+        archive.after_s = old
+            .archive
+            .as_ref()
+            .map_or(archive.after_s, |it| it.after_s);
+        // `archive set` takes settings of an earlier series for a thief's.
+        archive.epoch = Directory::first_version_of(new.latest_series());
+        new.archive = Some(archive);
+    }
+}
+
+fn restore_shards(
+    salvage: &BTreeMap<ShardId, Salvage>,
+    layout: &mut Layout,
+) -> anyhow::Result<BTreeMap<ShardId, RestoredShard>> {
+    restore::restore(salvage, layout).map_err(|error| match error {
+        RestoreError::Layout(error) => error.into(),
+        RestoreError::Misfit(shard) => misfit(shard),
+    })
+}
+
+fn misfit(shard: ShardId) -> anyhow::Error {
+    anyhow!(
+        "the backup of shard {shard} does not fit with the others; to go on without it, move backups/{shard}/ out of the group's folder"
+    )
+}
+
+fn describe_loss(
+    shards: &BTreeMap<ShardId, RestoredShard>,
+    unknown: &[ShardId],
+    record: &GroupRecord,
+) -> String {
+    let mut loss = format!(
+        "{}\nThe new group would lack each shard's later reports, and any revocation, replaced key or erasure from after \
+         the date of its vehicles.",
+        table(shards)
+    );
+    if !unknown.is_empty() {
+        let stores = record.archive.iter().flat_map(Archive::stores);
+        loss += &format!(
+            "\nThere is NO backup of shards {}. They would begin empty, and accept vehicles that were revoked. Check that \
+             --from names every store, which were {}.",
+            text::list(unknown),
+            text::list(stores.map(|(_, url)| url))
+        );
+    }
+    loss
+}
+
+fn table(shards: &BTreeMap<ShardId, RestoredShard>) -> String {
+    let row = |(id, it): (&ShardId, &RestoredShard)| {
+        let history = match (it.has_backup, it.lost_from.or(it.known_until)) {
+            (true, Some(until)) if until.0 > 0 => date(until),
+            _ => "none".into(),
+        };
+        let as_of = it.known_until.map_or("no backup".into(), date);
+        [
+            id.to_string(),
+            history,
+            text::number(it.sessions as u64),
+            as_of,
+        ]
+    };
+    let rows = Vec::from_iter(shards.iter().map(row));
+    text::table(
+        ["SHARD", "REPORTS UNTIL", "VEHICLES", "VEHICLES AS OF"],
+        &rows,
+    )
+}
+
+fn new_group_id(paths: &Paths, fresh: u64) -> anyhow::Result<u64> {
+    let file = paths.dir().join(UNFINISHED_FILE);
+    if let Some(earlier) = fs::read_to_string(&file)
+        .ok()
+        .and_then(|it| it.parse().ok())
+    {
+        return Ok(earlier);
+    }
+    fs::create_dir_all(paths.dir())
+        .and_then(|()| fs::write(&file, fresh.to_string()))
+        .with_context(|| format!("cannot write {}", file.display()))?;
+    Ok(fresh)
+}
+
+fn copy_objects(
+    found: &BTreeMap<ShardId, (Backup, &Source)>,
+    to: u64,
+) -> anyhow::Result<BTreeMap<ShardId, Salvage>> {
+    let manifests = found.values().filter_map(|(backup, _)| backup.manifest());
+    let bytes = manifests.map(|it| it.objects().map(|(_, bytes)| bytes).sum::<u64>());
+    let style = ProgressStyle::with_template("copying {bytes} of {total_bytes}, {eta} to go")?;
+    let progress = ProgressBar::new(bytes.sum()).with_style(style);
+    let shards = found.iter().map(|(&shard, it)| (shard, it)).collect();
+    let salvage = for_each_shard(shards, |_, (backup, source)| {
+        let progress = |bytes| progress.inc(bytes);
+        Ok(storage::restore::salvage(
+            &source.store,
+            backup.clone(),
+            to,
+            progress,
+        )?)
+    });
+    progress.finish_and_clear();
+    salvage.context("cannot copy the archive; run this again to go on from there")
+}
+
+fn write_servers(
+    paths: &Paths,
+    Draft { founding, plan, .. }: &Draft,
+    shards: &BTreeMap<ShardId, RestoredShard>,
+    stores: &BTreeMap<Region, &Source>,
+) -> anyhow::Result<()> {
+    for (id, shard) in shards {
+        for voter in founding.layout.shards[id].placement.initial_voters {
+            let folder = paths
+                .server_folder(voter)
+                .join(daemon::FIRST_CHECKPOINTS_FOLDER);
+            storage::restore::save_first_checkpoint(&folder, *id, &shard.checkpoint)?;
+        }
+    }
+    for (id, _) in plan.in_service() {
+        fs::create_dir_all(paths.server_folder(id))?;
+    }
+    for (region, source) in stores.iter().filter(|(_, it)| it.url.starts_with("s3:")) {
+        paths.set_archive_credentials(plan, region, source.credentials.as_deref())?;
+    }
+    Ok(())
+}

@@ -1,0 +1,150 @@
+//! Opens a group that has been started from copies of its disks.
+//!
+//! 1. A fresh series *shuts* it. Its logs run, and take commands, but it grants no nonce and serves nobody.
+//! 2. What the copies lack, and must not, is repeated: from the archive's backups, and from the operator's list.
+//! 3. Another fresh series opens it.
+//!
+//! Each step can be repeated, and a group that is left half way stays shut.
+
+use std::{collections::BTreeMap, fs, path::Path};
+
+use anyhow::{Context, ensure};
+use api::{FreshRekey, KeyRecord};
+use authority::{Authority, Name, Paths};
+use directory::{Archive, Restoration, Statements};
+use server::Backup;
+use wire::{KeyId, ShardId};
+
+use super::{Restore, advise_readers, date, read_backups};
+use crate::{commands::keys, group::Group, text};
+
+pub(super) fn run(args: &Restore, paths: &Paths) -> anyhow::Result<()> {
+    let (mut authority, mut group) = (Authority::open(paths.dir())?, args.target.connect(paths)?);
+    let directory = group.latest_directory()?;
+    let urls = directory.archive.iter().flat_map(Archive::stores);
+    let sources = args.sources(urls.map(|(_, url)| url.clone()));
+    let found = sources.and_then(|sources| {
+        let found = read_backups(&sources, directory.group)?.into_iter();
+        Ok(BTreeMap::from_iter(found.map(|(id, it)| (id, it.0))))
+    });
+    let backups = match found {
+        Err(error) if args.revoked.is_some() => {
+            eprintln!("cannot read the archive's backups: {error:#}");
+            BTreeMap::new()
+        }
+        found => found
+            .context("cannot read the archive's backups; to go on without them, give --revoked")?,
+    };
+    let mut roots = backups.values().map(|it| it.group.signed.root_number());
+    ensure!(
+        roots.all(|it| it <= authority.root_number()),
+        "the root was replaced after this copy of the authority's folder was made; first run `wrenfield root roll` as you did then"
+    );
+    let open_shards = || directory.layout.open_shards();
+    let unknown = Vec::from_iter(open_shards().filter(|it| !backups.contains_key(it)));
+    ensure!(
+        unknown.is_empty() || args.revoked.is_some(),
+        "no backup in an archive says which vehicles of shards {} were revoked after the copies were taken, and the \
+         group would accept those again; list them in a file and give it as --revoked, or give /dev/null if there are none",
+        text::list(&unknown)
+    );
+    let revoked = args.revoked.as_deref().map(read_names).transpose()?;
+    args.consent.ask(&describe_loss(&backups, &unknown))?;
+
+    // A command that was interrupted has chosen it already.
+    let signed = authority.verified(&directory.signed);
+    let shut = signed
+        .restoration
+        .map(|it| it.value)
+        .filter(|it| !it.is_open);
+    let history = shut.map_or_else(rand::random, |it| it.history);
+    // What was signed here after the copies were taken, such as the revocation of a reader's credentials.
+    let mut lost = Statements {
+        rollovers: signed.rollovers,
+        credentials: authority.credentials()?,
+        ..Statements::default()
+    };
+    if directory.root != authority.roots().current() {
+        // The copies are from before a rollover.
+        lost = authority
+            .sign_again(std::slice::from_ref(&directory.signed))?
+            .0;
+    }
+    // Vehicles take a key only if it is dated after the last that they saw.
+    let mut last_key = KeyId::default();
+    for backup in backups.values() {
+        let signed = authority.verified(&backup.group.signed);
+        lost.credentials.merge(&signed.credentials);
+        last_key = std::cmp::max_by_key(last_key, signed.key_id(), |it| it.date);
+    }
+    let mut restore = |group: &mut Group, is_open| {
+        let (secret, removed) = keys::begin_series(&authority, group, last_key)?;
+        let key = *secret.handshake_key();
+        last_key = key.id();
+        let restoration = Restoration {
+            history,
+            key: last_key,
+            is_open,
+        };
+        let signed = Statements {
+            restoration: Some(authority.sign(restoration)),
+            series: Some(key),
+            ..lost.clone()
+        };
+        let rekey = FreshRekey {
+            secret,
+            removed,
+            signed,
+        };
+        group.finish(|server| server.rekey_fresh(&rekey))?;
+        anyhow::Ok(authority.adopt_handshake_key(key)?)
+    };
+
+    restore(&mut group, false)?;
+    let mut records = Vec::from_iter(
+        backups
+            .values()
+            .flat_map(|it| server::key_records_at(&it.checkpoint)),
+    );
+    records.retain(|it| directory.layout.shard_of(it.session).is_some());
+    for records in records.chunks(KeyRecord::MAX_IN_A_CALL) {
+        group.finish(|server| server.reinstate(records))?;
+    }
+    for name in revoked.iter().flatten() {
+        keys::revoke(&mut group, paths, name, true)?;
+    }
+    restore(&mut group, true)?;
+
+    println!("restored: the group is open, with new keys, as history {history:016x}");
+    advise_readers();
+    Ok(())
+}
+
+fn read_names(file: &Path) -> anyhow::Result<Vec<Name>> {
+    let text =
+        fs::read_to_string(file).with_context(|| format!("cannot read {}", file.display()))?;
+    let parse = |word: &str| {
+        word.parse()
+            .with_context(|| format!("cannot revoke {word:?}"))
+    };
+    text.split_whitespace().map(parse).collect()
+}
+
+fn describe_loss(backups: &BTreeMap<ShardId, Backup>, unknown: &[ShardId]) -> String {
+    let mut loss = "That would accept the loss of every report since the copies were taken, replace every key, and end \
+                    every cursor. The old servers must be gone for good."
+        .to_string();
+    if let Some(earliest) = backups.values().map(|it| it.date).min() {
+        loss += &format!(
+            " Registrations, replaced keys and revocations are taken from the archive, which has them up to {} or later.",
+            date(earliest)
+        );
+    }
+    if !unknown.is_empty() {
+        loss += &format!(
+            " In shards {} only --revoked is repeated. Put there any vehicle whose key was replaced, and enrol it again.",
+            text::list(unknown)
+        );
+    }
+    loss
+}

@@ -1,0 +1,167 @@
+//! `restore`: going on after every disk has been lost, from the archive or from copies of the disks.
+
+mod from_archive;
+mod in_place;
+
+use std::{
+    collections::BTreeMap,
+    fs,
+    path::{Path, PathBuf},
+    sync::Mutex,
+    thread,
+    time::{SystemTime, UNIX_EPOCH},
+};
+
+use anyhow::{Context, ensure};
+use api::WallTime;
+use archive::{Location, Store};
+use authority::Paths;
+use server::Backup;
+use storage::backups;
+use wire::ShardId;
+
+use crate::{consent::Consent, group::Target};
+
+/// Each waits on the store, which does the work.
+const SHARDS_AT_ONCE: usize = 32;
+
+/// Found a new group from a lost one's archive and root key, or open one that has gone back to copies of its disks
+///
+/// The new group is written into --dir, as by `init`. It serves the same vehicles, and has its own id, secret, keys and
+/// place in the store, so the old one may still be running. Reports that had not been archived are lost. It says up to
+/// when each shard's history goes, and asks first. If it is interrupted, run it again.
+///
+/// A group that is started from copies of its disks waits for --in-place, which replaces every key, and repeats the
+/// revocations that the copies lack before it lets any vehicle in.
+#[derive(clap::Args)]
+pub struct Restore {
+    /// The archive's URL, as given to `archive set`. Give one for each region
+    #[arg(long, value_name = "URL", value_parser = Location::from_operator, required_unless_present = "in_place")]
+    from: Vec<Location>,
+    /// A file like archive.env, for each --from in turn [default: the environment]
+    #[arg(long, value_name = "FILE")]
+    store_credentials: Vec<PathBuf>,
+    /// The directory that has the lost group's authority/ folder. It is only read
+    #[arg(long, value_name = "DIR", required_unless_present = "in_place")]
+    old_dir: Option<PathBuf>,
+    /// The new sites and servers, as for `init` [default: the old ones' addresses]
+    #[arg(long, value_name = "FILE")]
+    plan: Option<PathBuf>,
+    /// The lost group's id, if several in the store have this root key
+    #[arg(long, value_name = "ID", value_parser = parse_group)]
+    group: Option<u64>,
+    /// Open the group in --dir, whose servers have been started from copies of their disks
+    #[arg(long, conflicts_with_all = ["old_dir", "plan", "group"])]
+    in_place: bool,
+    /// With --in-place: the vehicles that were revoked after the copies were taken, one name or session id a line. It is
+    /// required if no archive says which they are. Give /dev/null if there are none
+    #[arg(long, value_name = "FILE", requires = "in_place")]
+    revoked: Option<PathBuf>,
+    #[command(flatten)]
+    consent: Consent,
+    #[command(flatten)]
+    target: Target,
+}
+
+impl Restore {
+    pub fn run(self, paths: &Paths) -> anyhow::Result<()> {
+        match &self.old_dir {
+            Some(old_dir) => from_archive::run(&self, old_dir, paths),
+            None => in_place::run(&self, paths),
+        }
+    }
+
+    /// Those of --from, or else these.
+    fn sources(&self, default: impl Iterator<Item = String>) -> anyhow::Result<Vec<Source>> {
+        let mut urls = Vec::from_iter(self.from.iter().map(Location::to_string));
+        if urls.is_empty() {
+            urls.extend(default);
+        }
+        ensure!(
+            [0, urls.len()].contains(&self.store_credentials.len()),
+            "give --store-credentials once for each store, or not at all"
+        );
+        let open = |(nth, url): (usize, String)| {
+            let file = self.store_credentials.get(nth);
+            let read = |file: &PathBuf| {
+                fs::read_to_string(file).with_context(|| format!("cannot read {}", file.display()))
+            };
+            Ok(Source {
+                store: Store::new(&url, file.map_or(Path::new(""), |it| it))?,
+                credentials: (file.map(read).transpose()?)
+                    .or_else(archive::credentials_in_environment),
+                url,
+            })
+        };
+        urls.into_iter().enumerate().map(open).collect()
+    }
+}
+
+/// One region's store.
+struct Source {
+    url: String,
+    store: Store,
+    credentials: Option<String>,
+}
+
+/// Each shard's latest backup, and the source that has it.
+fn read_backups(
+    sources: &[Source],
+    group: u64,
+) -> anyhow::Result<BTreeMap<ShardId, (Backup, &Source)>> {
+    let mut listed = Vec::new();
+    for source in sources {
+        let latest = backups::latest(&source.store, group).with_context(|| source.url.clone())?;
+        listed.extend(
+            latest
+                .into_iter()
+                .map(|(shard, rank)| (rank, shard, source)),
+        );
+    }
+    // A store that the group has left may still have an earlier one.
+    listed.sort_by_key(|(rank, ..)| *rank);
+    let listed = BTreeMap::from_iter(listed.into_iter().map(|(_, shard, source)| (shard, source)));
+    for_each_shard(listed, |shard, source| {
+        let backup = backups::read(&source.store, group, shard)?;
+        Ok((backup.context("its backup has just been deleted")?, source))
+    })
+}
+
+fn for_each_shard<T: Send, U: Send>(
+    shards: BTreeMap<ShardId, T>,
+    work: impl Fn(ShardId, T) -> anyhow::Result<U> + Sync,
+) -> anyhow::Result<BTreeMap<ShardId, U>> {
+    let waiting = Mutex::new(shards.into_iter());
+    let next = || waiting.lock().expect("no holder panics").next();
+    let keep_working = || -> anyhow::Result<Vec<_>> {
+        let work = |(shard, it)| {
+            let done = work(shard, it).with_context(|| format!("shard {shard}"));
+            Ok((shard, done?))
+        };
+        std::iter::from_fn(next).map(work).collect()
+    };
+    thread::scope(|scope| {
+        let workers = Vec::from_iter((0..SHARDS_AT_ONCE).map(|_| scope.spawn(keep_working)));
+        let mut done = BTreeMap::new();
+        for worker in workers {
+            done.extend(worker.join().expect("a worker does not panic")?);
+        }
+        Ok(done)
+    })
+}
+
+fn parse_group(text: &str) -> anyhow::Result<u64> {
+    Ok(u64::from_str_radix(text.trim_start_matches("group-"), 16)?)
+}
+
+fn date(date: WallTime) -> String {
+    humantime::format_rfc3339_seconds(UNIX_EPOCH + date.since(WallTime(0))).to_string()
+}
+
+fn advise_readers() {
+    let now = humantime::format_rfc3339_seconds(SystemTime::now());
+    println!(
+        "Sequence numbers that were lost are given out again, so the feed refuses every cursor from before now. A reader \
+         that had caught up should go on from {now}, as with `wrenfield feed --since {now}`."
+    );
+}

@@ -1,0 +1,200 @@
+//! Every disk is lost, and the operator follows the guide to disaster recovery.
+
+use std::{env, fs};
+
+use directory::ServerId;
+
+use crate::rig::{Group, Route, Van, assert_mentions, skip, wait_until};
+
+/// Tries for long enough that a group which took the report would have said so.
+fn assert_is_not_heard(van: &mut Van, route: Route) {
+    let acks = van.acks.len();
+    van.queue();
+    let began = std::time::Instant::now();
+    while began.elapsed().as_secs() < 4 {
+        van.step(route);
+    }
+    assert_eq!(van.acks.len(), acks);
+}
+
+/// Until every shard has a backup of an entry from after now. `prompt` is called meanwhile.
+fn wait_for_backups(group: &Group, mut prompt: impl FnMut()) {
+    let since = group.api(1).status().unwrap().date;
+    wait_until("every shard to be backed up", || {
+        prompt();
+        let shards = group.api(1).status().unwrap().logs.into_iter().skip(1);
+        shards.map(|(_, seen)| seen?.archive.backed_up).min() > Some(since)
+    });
+}
+
+fn wait_until_archived(group: &Group) {
+    group.run("compact");
+    wait_until("local disks to be empty", || {
+        let shards = group.api(1).directory().unwrap().layout.shards;
+        (1..=6).all(|id| {
+            shards
+                .keys()
+                .all(|&shard| group.segments(id, shard).is_empty())
+        })
+    });
+}
+
+/// The old group is never stopped, and goes on to delete all that it has archived.
+fn restore_beside_the_old_group(url: &str, credentials: &str) {
+    let old = Group::new();
+    let plan = old.paths.read_plan().unwrap();
+    let set = old
+        .paths
+        .set_archive_credentials(&plan, &Default::default(), Some(credentials));
+    set.unwrap();
+    let (mut van, mut stolen) = (old.enroll("van"), old.enroll("stolen"));
+    old.run(&format!("archive set {url} --after 1s"));
+    van.report(old.router());
+    old.run(&format!("split {}", van.vehicle.session().prefix()));
+    old.run("root roll wrenfield-group/successor/root-1.key");
+    van.report(old.router());
+    stolen.report(old.router());
+    old.run("revoke stolen");
+    old.run("credential issue reader leaked --out leaked");
+    old.run("credential revoke leaked");
+    wait_until_archived(&old);
+    // This report is in a backup's count and in no object. The next is in neither.
+    old.run(&format!("archive set {url} --after 1day"));
+    van.report(old.router());
+    old.run("rekey --fresh");
+    // Any change of settings calls for a backup.
+    let mut days = 1;
+    wait_for_backups(&old, || {
+        days += 1;
+        old.run(&format!("archive set {url} --after {days}days"));
+    });
+    old.run("archive pause");
+    van.report(old.router());
+    old.run("feed --cursors cursors --exec cat");
+
+    // It is founded only for its addresses.
+    let mut new = Group::new();
+    new.stop();
+    fs::rename(
+        new.path("wrenfield-group/authority/plan.toml"),
+        new.path("plan.toml"),
+    )
+    .unwrap();
+    fs::remove_dir_all(new.paths.dir()).unwrap();
+    fs::write(new.path("archive.env"), credentials).unwrap();
+    let restore = format!(
+        "restore --from {url} --store-credentials archive.env --old-dir {} --plan plan.toml",
+        old.paths.dir().display()
+    );
+    assert_mentions(&new.refuse(&restore), &["REPORTS UNTIL", "--yes"]);
+    assert!(!new.paths.dir().exists());
+    let said = new.run(&format!("{restore} --yes"));
+    println!("{said}");
+    old.run(&format!("archive set {url} --after 1s"));
+    old.run("retain 1s --yes");
+    wait_until("the old group to empty its archive", || {
+        old.status()["archive"]["bytes"] == 0
+    });
+    new.resume("--vehicles 0");
+    new.wait_until_healthy();
+
+    van.report(new.router());
+    assert!(van.acks.iter().any(|it| it.renumbered.is_some()));
+    assert_is_not_heard(&mut stolen, new.router());
+    assert_eq!(new.query("stolen"), ["report 0"]);
+    let mut whole = new.start("query van --format text", "");
+    assert_mentions(&whole.fails(), &["abandoned"]);
+    assert_eq!(whole.stdout(), "report 0\nreport 1\n");
+    assert_mentions(&new.refuse("query van --from 2"), &["abandoned"]);
+    assert_eq!(new.query("van --from 3"), ["report 4"]);
+    let feed = new.run("feed --skip-lost");
+    assert_eq!(feed.lines().count(), 4);
+    assert_mentions(&feed, &["\"van\"", "\"stolen\""]);
+    fs::copy(old.path("cursors"), new.path("cursors")).unwrap();
+    assert_mentions(
+        &new.refuse("feed --cursors cursors --exec cat"),
+        &["another history"],
+    );
+
+    let [was, is] = [old.api(1), new.api(7)].map(|it| it.directory().unwrap());
+    assert!(was.group != is.group && was.handshake_key.public != is.handshake_key.public);
+    assert!((1..=6).all(|id| is.layout.removed.contains(&ServerId(id))));
+    let leaked = api::Credentials::load(&old.path("leaked")).unwrap();
+    let refusal = api::Client::new(&leaked, new.api_address(7)).status();
+    assert_mentions(&refusal.unwrap_err().to_string(), &["revoked"]);
+    // It is an ordinary group from here on.
+    new.enroll("later").report(new.router());
+    assert_mentions(&new.refuse("enroll van"), &["already enrolled"]);
+    new.run("rekey --fresh");
+    van.report(new.router());
+}
+
+#[test]
+fn a_group_is_restored_from_a_folder_while_the_old_one_runs() {
+    let lake = tempfile::tempdir().unwrap();
+    restore_beside_the_old_group(&lake.path().display().to_string(), "");
+}
+
+#[test]
+fn a_group_is_restored_from_a_real_s3_server() {
+    let (Ok(url), Some(credentials)) = (
+        env::var("WRENFIELD_TEST_S3"),
+        archive::credentials_in_environment(),
+    ) else {
+        return skip("it needs an S3 server, which tests/s3/check starts");
+    };
+    restore_beside_the_old_group(&url, &credentials);
+}
+
+#[test]
+fn a_cold_copy_waits_for_the_root_key_and_gets_its_revocations_back_from_the_archive() {
+    let mut group = Group::with("--vehicles 0 --archive lake --archive-after 1s");
+    let [mut van, mut stolen, mut old_device] =
+        ["van", "stolen", "swapped"].map(|it| group.enroll(it));
+    van.report(group.router());
+    group.take_cold_copy();
+    van.report(group.router());
+    group.run("revoke stolen");
+    group.run("enroll swapped --replace");
+    let mut later = group.enroll("later");
+    let mut new_device = group.van("swapped");
+    group.run("feed --cursors cursors --exec cat");
+    wait_for_backups(&group, || {});
+
+    group.return_to_cold_copy();
+    assert_is_not_heard(&mut van, group.server(1));
+    group.run("restore --in-place --yes");
+
+    van.flush(group.router());
+    assert_eq!(group.query("van"), ["report 0", "report 2"]);
+    new_device.report(group.router());
+    later.report(group.router());
+    assert_mentions(&group.run("feed"), &["\"later\""]);
+    assert_is_not_heard(&mut stolen, group.router());
+    assert_is_not_heard(&mut old_device, group.router());
+    assert_mentions(
+        &group.refuse("feed --cursors cursors --exec cat"),
+        &["another history"],
+    );
+    group.wait_until_healthy();
+}
+
+#[test]
+fn with_no_archive_a_cold_copy_opens_only_once_the_operator_has_said_who_was_revoked() {
+    let mut group = Group::new();
+    let [mut van, mut stolen] = ["van", "stolen"].map(|it| group.enroll(it));
+    group.take_cold_copy();
+    group.run("revoke stolen");
+    group.return_to_cold_copy();
+
+    assert_mentions(&group.refuse("restore --in-place --yes"), &["--revoked"]);
+    assert_is_not_heard(&mut stolen, group.server(1));
+    fs::write(group.path("revoked"), "stolen\n").unwrap();
+    group.run("restore --in-place --revoked revoked --yes");
+
+    van.report(group.router());
+    assert_is_not_heard(&mut stolen, group.router());
+    group.stop();
+    group.resume("--vehicles 0");
+    van.report(group.router());
+}

@@ -1,0 +1,259 @@
+//! Disasters in which every disk is lost, and the operator's two ways back: the archive, and copies of the disks.
+//!
+//! Either takes sessions back. The promises are then held from there on, and no key from before may seal anything again.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use directory::{Directory, Layout, Restoration, Signed, Statements};
+use keys::{GroupTime, Schedule, Seeds};
+use server::{
+    Answer, Backup, Cursor, Query, Refusal, Request, Start,
+    restore::{self, RestoredShard},
+};
+use wire::ShardId;
+
+use crate::{Fault, OnDisk, World, disk::Disk, promises::report, world::FOUNDED};
+
+const TIMEOUT: Duration = Duration::from_secs(30);
+
+/// A group that `wrenfield restore` has written, and that has yet to run.
+pub struct NewGroup {
+    founding: Directory,
+    secret: keys::GroupSecret,
+    pub shards: BTreeMap<ShardId, RestoredShard>,
+}
+
+/// How many reports each vehicle had had acknowledged.
+pub struct ColdCopy(Vec<u64>);
+
+impl World {
+    /// Copies the objects of these backups, which may be out of date by now, and works out a group on the same machines.
+    pub fn restore_from(&mut self, backups: BTreeMap<ShardId, Backup>) -> NewGroup {
+        let (old, series) = (self.directory().clone(), self.fresh_series());
+        let group = !old.group;
+        let salvage = backups.into_iter().map(|(shard, backup)| {
+            let layout = &backup.group.layout;
+            let region = layout.region_of(layout.shards[&shard].placement.home);
+            let url = old.archive.as_ref().and_then(|it| it.url_in(region));
+            let store = self.store_at(url.expect("it has a backup"));
+            store.mark(group).unwrap();
+            (
+                shard,
+                storage::restore::salvage(&store, backup, group, drop).unwrap(),
+            )
+        });
+        let Layout { sites, members, .. } = self.founding.layout.clone();
+        let mut layout = Layout::found(sites, members).expect("it was before");
+        let shards = restore::restore(&salvage.collect(), &mut layout).unwrap();
+        let schedule = Schedule {
+            founded: GroupTime(0) + FOUNDED + self.now(),
+            ..old.schedule
+        };
+        let founding = Directory {
+            group,
+            layout,
+            schedule,
+            seeds: Seeds::new(
+                series.handshake.clone(),
+                &schedule,
+                schedule.founded,
+                &mut self.rng,
+            ),
+            signed: Statements {
+                series: Some(*series.handshake_key()),
+                ..Statements::default()
+            },
+            archive: old.archive,
+            ..self.founding.clone()
+        };
+        NewGroup {
+            founding,
+            secret: series.secret,
+            shards,
+        }
+    }
+
+    /// Destroys every disk, and starts `new` on empty ones. Vehicles' outboxes must be empty.
+    pub fn start_new_group(&mut self, new: NewGroup) {
+        self.cut_all_power();
+        self.stores.state().group = new.founding.group;
+        (self.founding, self.secret) = (new.founding, new.secret);
+        (self.latest_directory, self.operator) = (None, self.operator.for_a_new_group());
+        let mut counts = BTreeMap::new();
+        for (id, shard) in new.shards {
+            if self.founding.layout.shards[&id].children.is_none() {
+                counts.extend(server::positions_at(&shard.checkpoint));
+            }
+            for voter in self.founding.layout.shards[&id].placement.initial_voters {
+                let checkpoints = &mut self.machine(voter).first_checkpoints;
+                checkpoints.push((id, shard.checkpoint.clone()));
+            }
+        }
+        for vehicle in 0..self.fleet.len() {
+            let session = self.session_of(vehicle);
+            let count = counts.get(&session).map_or(0, |it| it.next);
+            self.take_back(vehicle, count);
+            self.promises.may_have_lost(session, count);
+        }
+        for id in self.servers() {
+            self.machine(id).disk = Disk::new(self.founding.group, id, self.shape.longest_sync_ms);
+            self.start(id);
+        }
+    }
+
+    /// Stops every server, copies its disk, and starts it again. Vehicles' outboxes must be empty.
+    pub fn take_cold_copy(&mut self) -> ColdCopy {
+        self.cut_all_power();
+        for id in self.servers() {
+            self.inflict(Fault::BackUp(id));
+            self.inflict(Fault::Restart(id, OnDisk::Kept));
+        }
+        ColdCopy((0..self.fleet.len()).map(|it| self.acked(it)).collect())
+    }
+
+    /// With `file_by_file`, as `cp` would. Otherwise as a snapshot of each device would.
+    pub fn return_to(&mut self, copy: &ColdCopy, file_by_file: bool) {
+        self.cut_all_power();
+        self.latest_directory = None;
+        for (vehicle, &count) in copy.0.iter().enumerate() {
+            self.take_back(vehicle, count);
+        }
+        for id in self.servers() {
+            self.machine(id).backup.copies += u32::from(file_by_file);
+            self.inflict(Fault::Restart(id, OnDisk::Backup));
+        }
+    }
+
+    /// Stops a server, and starts it again on a copy of its files.
+    pub fn copy_files_of(&mut self, id: directory::ServerId) {
+        self.inflict(Fault::CutPower(id));
+        self.machines[&id].disk.state().image.copies += 1;
+        self.inflict(Fault::Restart(id, OnDisk::Kept));
+    }
+
+    /// Steps 1 and 3 of `wrenfield restore --in-place`.
+    pub fn sign_restoration(&mut self, history: u64, is_open: bool) {
+        let secret = self.fresh_series();
+        let restoration = Restoration {
+            history,
+            key: secret.handshake_key().id(),
+            is_open,
+        };
+        let signed = Box::new(Statements {
+            restoration: Some(Signed::new(restoration, self.founding.group, &self.root)),
+            ..Statements::default()
+        });
+        let removed = Default::default();
+        self.command(Request::FreshRekey {
+            secret,
+            signed,
+            removed,
+        });
+        self.run_until_commands_are_done();
+    }
+
+    /// Its step 2.
+    pub fn reinstate_from_backups(&mut self) {
+        let backups = self.backups();
+        let records = backups
+            .values()
+            .flat_map(|it| server::key_records_at(&it.checkpoint));
+        self.command(Request::Reinstate(records.collect()));
+        self.run_until_commands_are_done();
+    }
+
+    fn run_until_commands_are_done(&mut self) {
+        self.run_until(TIMEOUT, |world| {
+            (!world.has_done_all_commands()).then(|| "a command is unfinished".into())
+        });
+    }
+
+    fn cut_all_power(&mut self) {
+        for id in self.servers() {
+            self.inflict(Fault::CutPower(id));
+        }
+    }
+
+    /// The vehicle is not told. But its next report is the one that belongs at `count`, so the checks still know each.
+    fn take_back(&mut self, vehicle: usize, count: u64) {
+        let van = &mut self.fleet[vehicle];
+        assert!(vehicle::Outbox::is_empty(van.vehicle.outbox()));
+        van.must_be_renumbered |= van.due > count;
+        van.due = count;
+        self.promises.take_back(van.vehicle.session(), count);
+        self.is_reading = false;
+    }
+
+    /// Whether a vehicle has yet to be told that reports which it had had acknowledged are lost.
+    pub fn has_yet_to_hear_of_a_loss(&self, vehicle: usize) -> bool {
+        self.fleet[vehicle].must_be_renumbered
+    }
+
+    /// The numbers of the vehicle's reports that queries give. Each of the others has been refused as lost.
+    pub fn readable(&mut self, vehicle: usize) -> Vec<u64> {
+        let (session, mut seqs, mut from) = (self.session_of(vehicle), Vec::new(), 0);
+        while from < self.acked(vehicle) {
+            let (start, limit) = (Start::From(from), 500);
+            match self.read(Query::Reports {
+                session,
+                start,
+                limit,
+            }) {
+                Ok(Answer::Reports(page)) => {
+                    from = page.kept_from.unwrap_or(from);
+                    assert!(!page.reports.is_empty() || from >= page.end);
+                    for found in page.reports {
+                        assert!(found.seq == from && found.payload == report(session, from));
+                        seqs.push(from);
+                        from += 1;
+                    }
+                }
+                Err(Refusal::Lost { .. }) => from += 1,
+                other => panic!("a query of {session} from {from} gave {other:?}"),
+            }
+        }
+        seqs
+    }
+
+    /// Reads the feed from `cursor` to its end, passing over what is lost. Returns its last cursors too.
+    pub fn feed_from(
+        &mut self,
+        cursor: Cursor,
+    ) -> Result<(Vec<server::ReportKey>, Vec<Cursor>), Refusal> {
+        let (mut reports, mut cursors, mut ends) = (Vec::new(), vec![cursor], Vec::new());
+        while let Some(cursor) = cursors.pop() {
+            let cursor = cursor.to_string().parse().expect("it is a cursor");
+            let max_bytes = u32::MAX;
+            match self.read(Query::feed(cursor, max_bytes)) {
+                Ok(Answer::Feed(page)) => {
+                    reports.extend(page.reports.iter().map(|it| (it.session, it.seq)));
+                    match page.children {
+                        Some(children) => cursors.extend(*children),
+                        None if page.end.is_some_and(|end| page.next.from >= end) => {
+                            ends.push(page.next)
+                        }
+                        None => cursors.push(page.next),
+                    }
+                }
+                Err(Refusal::Lost {
+                    resume: Some(resume),
+                    ..
+                }) => cursors.push(*resume),
+                other => return Err(other.expect_err("the feed was asked for")),
+            }
+        }
+        Ok((reports, ends))
+    }
+
+    fn read(&mut self, query: Query) -> Result<Answer, Refusal> {
+        let until = self.now() + TIMEOUT;
+        loop {
+            match self.answer_to(Request::Query(query)) {
+                Err(refusal) if refusal.is_transient() && self.now() < until => {
+                    self.run_for(Duration::from_millis(100))
+                }
+                answer => return answer,
+            }
+        }
+    }
+}

@@ -1,0 +1,314 @@
+//! Every disk is lost, and the group goes on from its archive or from a cold copy.
+
+use std::{collections::BTreeSet, time::Duration};
+
+use directory::{Archive, LogId, Region, ServerId};
+use keys::GroupTime;
+use server::{Cursor, Refusal, Rollback};
+use wire::ShardId;
+use wrenfield_simulation::{Fault, OnDisk, Shape, SplitStep, StoreFault, World};
+
+const VEHICLES: usize = 12;
+const REVOKED: usize = 5;
+const TIMEOUT: Duration = Duration::from_secs(60);
+
+const fn seconds(seconds: u64) -> Duration {
+    Duration::from_secs(seconds)
+}
+
+fn shape() -> Shape {
+    Shape {
+        flush_bytes: 8 << 10,
+        periods_ms: &[300, 1000],
+        ..Shape::calm(3, 2, VEHICLES)
+    }
+}
+
+fn group(seed: u64, shape: Shape, archive: Option<Archive>) -> World {
+    let mut world = World::new(seed, shape);
+    world.run_until_whole(TIMEOUT);
+    archive.into_iter().for_each(|it| world.set_archive(it));
+    world
+}
+
+fn archiving(seed: u64) -> World {
+    group(seed, shape(), Some(Archive::new("lake".into(), 3)))
+}
+
+fn report_for(world: &mut World, span: Duration) {
+    world.is_reporting = true;
+    world.run_for(span);
+    world.is_reporting = false;
+    world.run_until_acked(TIMEOUT);
+}
+
+/// Its outbox stays empty, as a disaster needs.
+fn revoke(world: &mut World) {
+    world.inflict(Fault::Revoke(REVOKED));
+    world.run_for(seconds(15));
+}
+
+fn acked(world: &World) -> Vec<u64> {
+    (0..VEHICLES).map(|it| world.acked(it)).collect()
+}
+
+fn first_cursor(world: &World, vehicle: usize) -> Cursor {
+    Cursor::new(world.session_of(vehicle).prefix().root(), GroupTime(0))
+}
+
+/// Vehicles report again, and queries and the feed agree on what there is. Returns how many reports are lost.
+fn assert_goes_on(world: &mut World, revoked: &[usize]) -> u64 {
+    world.run_until_whole(TIMEOUT);
+    let restored = acked(world);
+    report_for(world, seconds(10));
+    let (mut lost, mut read) = (0, BTreeSet::new());
+    for (vehicle, &count) in restored.iter().enumerate() {
+        let (acked, seqs) = (world.acked(vehicle), world.readable(vehicle));
+        assert_eq!(acked == count, revoked.contains(&vehicle), "{vehicle}");
+        assert!(acked == count || !world.has_yet_to_hear_of_a_loss(vehicle));
+        assert!(seqs.ends_with(&Vec::from_iter(count..acked)), "{vehicle}");
+        lost += acked - seqs.len() as u64;
+        read.extend(seqs.into_iter().map(|seq| (world.session_of(vehicle), seq)));
+    }
+    let mut fed = Vec::new();
+    for root in Vec::from_iter(world.directory().layout.roots()) {
+        fed.extend(world.feed_from(Cursor::new(root, GroupTime(0))).unwrap().0);
+    }
+    fed.sort();
+    assert_eq!(fed, Vec::from_iter(read));
+    lost
+}
+
+#[test]
+fn a_group_whose_reports_were_all_archived_is_restored_whole_and_keeps_a_revoked_vehicle_out() {
+    let mut world = archiving(1);
+    report_for(&mut world, seconds(20));
+    revoke(&mut world);
+    world.run_for(seconds(60));
+    let (before, (_, cursors)) = (
+        acked(&world),
+        world.feed_from(first_cursor(&world, 0)).unwrap(),
+    );
+
+    let new = world.restore_from(world.backups());
+    assert!(new.shards.values().all(|it| it.lost_from.is_none()));
+    world.start_new_group(new);
+
+    assert_eq!(acked(&world), before);
+    assert_eq!(assert_goes_on(&mut world, &[REVOKED]), 0);
+    assert_eq!(world.feed_from(cursors[0]), Err(Refusal::OtherHistory));
+}
+
+#[test]
+fn reports_that_were_not_archived_are_refused_as_lost_and_the_new_group_archives_and_repairs_past_them()
+ {
+    for seed in 2..5 {
+        let mut world = archiving(seed);
+        report_for(&mut world, seconds(30));
+        let backups = world.backups();
+        report_for(&mut world, seconds(3));
+
+        let new = world.restore_from(backups);
+        assert!(new.shards.values().any(|it| it.lost_from.is_some()));
+        world.start_new_group(new);
+        let restored = acked(&world).iter().sum::<u64>();
+        let lost = assert_goes_on(&mut world, &[]);
+        assert!(0 < lost && lost < restored, "{lost} of {restored}");
+
+        for server in [1, 4].map(ServerId) {
+            world.inflict(Fault::Restart(server, OnDisk::Empty));
+        }
+        world.run_until(seconds(200), |world| {
+            let mut servers = world.servers().into_iter();
+            servers
+                .find(|it| !world.pieces_on(*it).is_empty())
+                .map(|it| format!("{it} has history"))
+        });
+        assert_eq!(assert_goes_on(&mut world, &[]), lost);
+    }
+}
+
+#[test]
+fn a_restore_goes_on_from_a_later_backup_if_the_old_group_has_swept_what_it_was_to_copy() {
+    let mut world = archiving(5);
+    world.retain(seconds(40));
+    report_for(&mut world, seconds(35));
+    let stale = world.backups();
+    report_for(&mut world, seconds(50));
+
+    let new = world.restore_from(stale);
+    // The old group goes on, and deletes all that it has.
+    world.run_for(seconds(90));
+    world.start_new_group(new);
+
+    assert_goes_on(&mut world, &[]);
+    let status = world.status();
+    let mut shards = status.logs.iter().filter_map(|(_, seen)| seen.as_ref());
+    assert!(shards.all(|it| it.archive.damaged.is_empty()));
+    assert!((0..VEHICLES).any(|it| world.readable(it).len() > 60));
+}
+
+/// Each backup is taken from before the splits, from after them or from nowhere.
+#[test]
+fn split_shards_are_restored_from_backups_of_different_moments() {
+    for (seed, parent_is_stale, missing) in [
+        (6, false, &[][..]),
+        (7, true, &[]),
+        (8, false, &[0, 1, 2, 3]),
+        (9, true, &[0, 1, 3]),
+    ] {
+        let mut world = archiving(seed);
+        report_for(&mut world, seconds(15));
+        let (root, before) = (world.shard_of(0), world.backups());
+        let mut descendants = Vec::<ShardId>::new();
+        for _ in 0..2 {
+            let parent = world.shard_of(0);
+            world.is_reporting = true;
+            world.split(parent);
+            assert!(world.run_until_step(parent, *SplitStep::ALL.last().unwrap(), TIMEOUT));
+            report_for(&mut world, seconds(12));
+            descendants.extend(world.children_of(parent).unwrap());
+        }
+        let mut backups = world.backups();
+        if parent_is_stale {
+            backups.insert(root, before[&root].clone());
+        }
+        for &nth in missing {
+            backups.remove(&descendants[nth]).unwrap();
+        }
+
+        let new = world.restore_from(backups);
+        world.start_new_group(new);
+
+        assert_eq!(
+            world.children_of(root),
+            Some([descendants[0], descendants[1]])
+        );
+        assert_goes_on(&mut world, &[]);
+        let leaf = world.shard_of(0);
+        world.split(leaf);
+        assert!(world.run_until_step(leaf, *SplitStep::ALL.last().unwrap(), TIMEOUT));
+        assert_goes_on(&mut world, &[]);
+    }
+}
+
+#[test]
+fn each_restored_shard_stays_in_its_region() {
+    let shape = Shape {
+        servers_in_sites: vec![2, 2, 1, 1, 2, 2],
+        regions: &["eu", "eu", "eu", "us", "us", "us"],
+        ..shape()
+    };
+    let store = |archive: Option<Archive>, name: &str| {
+        let archive =
+            Archive::with_store(archive.as_ref(), &Region(Some(name.into())), name.into());
+        Some(Archive {
+            after_s: 3,
+            ..archive
+        })
+    };
+    let mut world = group(10, shape, store(store(None, "eu"), "us"));
+    report_for(&mut world, seconds(25));
+    let regions = |world: &World| {
+        let layout = &world.directory().layout;
+        let of = |shard| world.holders(LogId::Shard(shard)).into_iter();
+        let of =
+            |shard| BTreeSet::from_iter(of(shard).map(|it| layout.region_of_server(it).cloned()));
+        Vec::from_iter(layout.roots().map(of))
+    };
+    let before = regions(&world);
+
+    let new = world.restore_from(world.backups());
+    world.start_new_group(new);
+
+    assert_goes_on(&mut world, &[]);
+    assert_eq!(regions(&world), before);
+}
+
+/// Returns how `status` explains it.
+fn assert_serves_nobody(world: &mut World) -> BTreeSet<Option<Rollback>> {
+    let before = acked(world);
+    world.is_reporting = true;
+    world.run_for(seconds(40));
+    world.is_reporting = false;
+    assert_eq!(acked(world), before);
+    let shards = world
+        .status()
+        .logs
+        .into_iter()
+        .filter(|(log, _)| *log != LogId::Control);
+    shards.map(|(_, seen)| seen.unwrap().rolled_back).collect()
+}
+
+#[test]
+fn a_group_on_copies_of_its_disks_serves_nobody_until_it_is_restored_and_then_has_no_old_key() {
+    for (seed, file_by_file, has_archive) in
+        [(11, true, false), (12, true, true), (13, false, true)]
+    {
+        let archive = has_archive.then(|| Archive::new("lake".into(), 3));
+        let mut world = group(seed, shape(), archive);
+        report_for(&mut world, seconds(10));
+        let copy = world.take_cold_copy();
+        report_for(&mut world, seconds(20));
+        revoke(&mut world);
+        let (_, cursors) = world.feed_from(first_cursor(&world, 0)).unwrap();
+        let lost_history = world.archived_at("lake");
+
+        world.return_to(&copy, file_by_file);
+        let sign = [Rollback::BehindBackup, Rollback::CopiedDisk][usize::from(file_by_file)];
+        assert_eq!(assert_serves_nobody(&mut world), [Some(sign)].into());
+        // A restart does not make it forget.
+        world
+            .servers()
+            .into_iter()
+            .for_each(|id| world.inflict(Fault::Restart(id, OnDisk::Kept)));
+        assert_eq!(assert_serves_nobody(&mut world), [Some(sign)].into());
+
+        world.sign_restoration(77, false);
+        assert_eq!(
+            assert_serves_nobody(&mut world),
+            [Some(Rollback::Shut)].into()
+        );
+        match has_archive {
+            true => world.reinstate_from_backups(),
+            false => revoke(&mut world),
+        }
+        world.sign_restoration(77, true);
+
+        assert_eq!(assert_goes_on(&mut world, &[REVOKED]), 0);
+        assert_eq!(world.feed_from(cursors[0]), Err(Refusal::OtherHistory));
+        world.run_for(seconds(30));
+        let there = world.archived_at("lake");
+        assert!(lost_history.iter().all(|it| there.contains(it)));
+
+        // It is an original again, and a blackout is only that.
+        world.take_cold_copy();
+        assert_goes_on(&mut world, &[REVOKED]);
+    }
+}
+
+#[test]
+fn a_blackout_ends_by_itself_though_two_disks_are_copies_or_the_store_is_down() {
+    let mut world = archiving(14);
+    // Each pair becomes original as it rejoins, or the next would make four.
+    for pair in [[1, 2], [3, 4], [5, 6]] {
+        report_for(&mut world, seconds(8));
+        world
+            .servers()
+            .into_iter()
+            .for_each(|id| world.inflict(Fault::CutPower(id)));
+        if pair == [3, 4] {
+            world.inflict(Fault::Store(StoreFault::Down, seconds(20)));
+        }
+        for id in world.servers() {
+            match pair.contains(&id.0) {
+                true => world.copy_files_of(id),
+                false => world.inflict(Fault::Restart(id, OnDisk::Kept)),
+            }
+        }
+        world.push_reports(0, 1);
+        world.run_until_acked(seconds(15));
+        world.run_until_whole(TIMEOUT);
+    }
+    world.audit();
+}
