@@ -50,7 +50,7 @@ Nothing on a disk can say that the disk is old. Something outside it has to.
 | **A file that holds its own birth time** | It catches every copy of files, needs no archive, and misses snapshots |
 | **Compare each log with its backup** | It catches snapshots too, if the store answers |
 
-Both of the last two are used. Some details were not obvious:
+Both of the last two are used (`fd2a5f1`). With the first of them switched off, the simulation of a copy with no archive fails at once: a key from before the restore seals an ack. Some details were not obvious:
 
 - The data directory's mark would not do as that file. `rsync` leaves an unchanged file in place, so each process writes a new one.
 - Inode numbers are reused, so the birth time comes first.
