@@ -2,6 +2,9 @@
 
 use std::collections::BTreeSet;
 
+use server::{Answer, Query};
+use wire::SessionId;
+
 use super::*;
 
 /// Every datagram of the last while reaches every server again.
@@ -79,4 +82,34 @@ fn roots_that_have_all_closed_go_on_granting_nonces() {
     black_out(&mut world, seconds(1));
     world.run_for(seconds(2));
     assert_heals(&mut world);
+}
+
+/// A child has drafted its sessions some time before it can look them up.
+#[test]
+fn a_name_that_was_blocked_and_then_given_a_key_is_not_revoked_again_by_a_split() {
+    let mut world = reporting(1, shape(5, 1));
+    let within_prefix = 7;
+    let session = SessionId::new(wire::Prefix(0), within_prefix);
+    let is_revoked = |world: &mut World| {
+        let by_admin = true;
+        match world.answer_to(Request::Query(Query::Summary { session, by_admin })) {
+            Ok(Answer::Summary(Some(summary))) => summary.revoked,
+            other => panic!("{other:?}"),
+        }
+    };
+    world.command(Request::BlockName { within_prefix });
+    world.run_for(seconds(3));
+    assert!(is_revoked(&mut world));
+    world.command(Request::ReplaceKey {
+        session,
+        public_key: wire::Fingerprint(7.try_into().unwrap()),
+    });
+    world.run_for(seconds(3));
+    assert!(!is_revoked(&mut world));
+
+    for _ in 0..3 {
+        let parent = world.directory().layout.shard_of(session).unwrap();
+        split_until(&mut world, parent, SplitStep::Done);
+        assert!(!is_revoked(&mut world));
+    }
 }

@@ -134,7 +134,12 @@ impl Leader {
     /// Comes before any packet is judged. A vehicle that has since been given a new key is left alone.
     pub fn revoke_blocked_names(&mut self, prefix: Prefix, view: &LeaderView<'_>, cx: &Context) {
         let names = &cx.directory().blocked_names;
-        if self.blocked_names_seen != names.count() && matches!(self.stage, Stage::Open { .. }) {
+        // A child can look up its sessions only once its `Open` has been applied.
+        let is_open = |stage| matches!(stage, Stage::Open { .. });
+        if self.blocked_names_seen != names.count()
+            && is_open(self.stage)
+            && is_open(view.state.stage)
+        {
             self.blocked_names_seen = names.count();
             for id in names.sessions_under(prefix) {
                 if self.stage.accepts(id) && !self.session(id, view).is_a_vehicles() {
