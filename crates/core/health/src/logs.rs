@@ -64,7 +64,7 @@ pub fn judge_log(
 }
 
 /// Otherwise no log in the directory stands for some of its sessions, and their reports have nowhere to go.
-fn has_listed_children(seen: &LogStatus, layout: &Layout) -> Shown {
+pub(crate) fn has_listed_children(seen: &LogStatus, layout: &Layout) -> Shown {
     let Some(ShardStage::Closed { children }) = seen.stage else {
         return Ok(());
     };

@@ -10,7 +10,7 @@ use types::{Census, GroupStatus, Health, LogStatus, ServerStatus, Slowness, Spre
 
 use crate::{
     Role, Roles, has_heard_from_control,
-    logs::{halves, is_current, is_sound, is_verified},
+    logs::{halves, has_listed_children, is_current, is_sound, is_verified},
     servers::receivers,
 };
 
@@ -83,12 +83,15 @@ pub fn objections(
         spare,
     };
     let roles = Roles::of_group(status);
-    let concerned = status
-        .logs
-        .iter()
-        .filter(|(log, _)| roles.of(*log) != Role::Pending)
-        .filter(|(log, seen)| question.concerns(*log, seen.as_ref()));
-    let of_logs = concerned.filter_map(|(log, seen)| question.of_log(*log, seen.as_ref()).err());
+    let of_logs = status.logs.iter().filter_map(|(log, seen)| match seen {
+        // Any server may hold those children.
+        Some(seen) if has_listed_children(seen, &status.layout).is_err() => {
+            Some(Objection::Unknown(*log))
+        }
+        _ if !question.concerns(*log, seen.as_ref()) => None,
+        _ if roles.of(*log) == Role::Pending => question.of_pending(*log).err(),
+        _ => question.of_log(*log, seen.as_ref()).err(),
+    });
     of_logs.chain(question.of_receivers().err()).collect()
 }
 
@@ -111,6 +114,13 @@ impl Question<'_> {
             .chain(voters)
             .chain(heard)
             .any(|server| self.going.contains(&server))
+    }
+
+    /// It holds nothing yet, but may be taking reports a second from now. It begins only with five sound voters.
+    fn of_pending(&self, log: LogId) -> Result<(), Objection> {
+        let placement = self.status.layout.placement(log);
+        self.leaves_enough(placement.into_iter().flat_map(|it| it.target), QUORUM)
+            .map_err(|spare| Objection::Voters { spare, log })
     }
 
     fn of_log(&self, log: LogId, seen: Option<&LogStatus>) -> Result<(), Objection> {

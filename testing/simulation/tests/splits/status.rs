@@ -1,6 +1,10 @@
 //! What `status` and `safe-to` say of each step of a split.
 
+use std::collections::BTreeSet;
+
 use health::{Condition, Reason, Removal, Subject, Verdict};
+use rand::{SeedableRng, seq::IndexedRandom};
+use rand_chacha::ChaCha8Rng;
 use server::{GroupStatus, LogStatus, ShardStage};
 
 use super::{
@@ -103,4 +107,37 @@ fn a_split_that_is_stuck_is_stalled_only_if_reports_are_waiting() {
     });
     assert_eq!(orphaned.condition(), Condition::Stalled);
     assert!(has_doubt(&orphaned, parent, Reason::ChildrenUnlisted));
+}
+
+/// A pending child has acknowledged nothing, but will have by the time that anyone acts on the answer.
+#[test]
+fn servers_that_a_child_is_about_to_need_are_not_called_safe_to_wipe() {
+    let mut world = reporting(1, shape(5, 4));
+    let parent = world.shard_of(0);
+    world.check_verdicts();
+    world.run_until_called_healthy(TIMEOUT);
+    let mut status = world.status();
+    let may_go = |status: &GroupStatus, going: &BTreeSet<ServerId>| {
+        health::objections(status, going, Removal::Wipe, 0).is_empty()
+    };
+    let servers = world.servers();
+    let fives = (0..1000).map(|seed| {
+        let mut rng = ChaCha8Rng::seed_from_u64(seed);
+        servers.choose_multiple_array(&mut rng).unwrap()
+    });
+    let three = |five: &[ServerId; 5]| BTreeSet::from_iter(five[..3].iter().copied());
+    let mut fives = fives.filter(|it| status.layout.is_spread(it));
+    let five = fives.find(|it| may_go(&status, &three(it))).unwrap();
+
+    status.layout.begin_split(parent, [five; 2], 0).unwrap();
+    let children = status.layout.shards[&parent].children.unwrap();
+    (status.logs).extend(children.map(|it| (LogId::Shard(it), None)));
+    assert!(!may_go(&status, &three(&five)));
+    assert!(may_go(&status, &[five[0]].into()));
+
+    // Nothing is safe while a shard has closed to children that the server which was asked does not list.
+    status.layout.drop_children(parent);
+    status.logs.truncate(status.logs.len() - 2);
+    seen_of(&mut status, parent).as_mut().unwrap().stage = Some(ShardStage::Closed { children });
+    assert!(!may_go(&status, &[five[0]].into()));
 }
