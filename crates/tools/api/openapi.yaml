@@ -127,6 +127,7 @@ paths:
       description: |
         Follow each one by itself, in parallel if you like. They lead to every shard that a split has made. A site that
         is added later has roots of its own, so ask again now and then, and follow any cursor whose place in the list is new.
+        A server that may have missed such a site answers 503, so the list is never short.
       parameters:
         - name: since_ms
           in: query

@@ -43,6 +43,8 @@ pub enum Query {
         /// The reader has no use for reports with this date or a later one, so the feed may skip them.
         until: Option<WallTime>,
     },
+    /// The shards at which the feed begins. A server that may have missed a new site's refuses.
+    Roots,
 }
 
 /// Where in a session a page of reports begins.
@@ -101,7 +103,7 @@ impl Query {
         match *self {
             Self::Reports { session, .. } | Self::Summary { session, .. } => Some(session),
             Self::Find { within_shard, .. } => Some(SessionId::new(prefix, within_shard)),
-            Self::Feed { .. } => None,
+            Self::Feed { .. } | Self::Roots => None,
         }
     }
 
@@ -120,7 +122,7 @@ impl Query {
                 start: Start::From(_),
                 ..
             } => QueryKind::Older,
-            Self::Feed { .. } => QueryKind::Feed,
+            Self::Feed { .. } | Self::Roots => QueryKind::Feed,
         }
     }
 }

@@ -188,6 +188,8 @@ pub enum Answer {
     Found(Option<SessionId>),
     /// For [`Query::Feed`].
     Feed(FeedPage),
+    /// For [`Query::Roots`], in order.
+    Roots(Vec<ShardId>),
     /// For [`Request::Status`].
     Status(Box<GroupStatus>),
     /// For [`Request::InitialVoters`].

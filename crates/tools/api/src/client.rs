@@ -263,6 +263,12 @@ impl Client {
         }
     }
 
+    /// A cursor at the oldest report of each root. A server that may have missed a new site's refuses.
+    pub fn begin_feed(&self) -> Result<Vec<Cursor>, Error> {
+        let feed::Cursors { cursors } = self.call(self.request(Method::GET, "feed"))?;
+        Ok(cursors.into_iter().map(|it| it.0).collect())
+    }
+
     /// The page of a shard's feed that follows `cursor`.
     pub fn feed(&self, cursor: Cursor) -> Result<FeedPage, Error> {
         self.feed_with(cursor, feed::FeedQuery::default())

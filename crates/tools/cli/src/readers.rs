@@ -60,7 +60,21 @@ pub enum Until {
     Stopped,
 }
 
+/// One server's directory may be old, and a reader that went by it would leave out a whole site without a word.
+fn layout_with_every_root(server: &api::Client) -> Result<Layout, api::Error> {
+    server.begin_feed()?;
+    Ok(server.directory()?.layout)
+}
+
 impl Selection {
+    /// The layout to begin from. A reader that follows the feed finds any other roots as it goes.
+    pub fn layout(&self, group: &mut Group, until: Until) -> anyhow::Result<Layout> {
+        match until == Until::Now && self.shards.is_empty() {
+            true => group.ask(layout_with_every_root),
+            false => Ok(group.ask(api::Client::directory)?.layout),
+        }
+    }
+
     /// Where to start reading. A shard for which `saved` has a cursor, or its descendants', goes on from there.
     pub fn cursors(
         &self,
@@ -157,8 +171,8 @@ impl Reader {
     fn follow_new_roots(mut self, mut known: BTreeSet<ShardId>) {
         loop {
             thread::sleep(LOOK_FOR_ROOTS_EVERY);
-            let layout = match self.ask(api::Client::directory) {
-                Ok(directory) => directory.layout,
+            let layout = match self.ask(layout_with_every_root) {
+                Ok(layout) => layout,
                 Err(error) => return drop(self.pages.send(Err(error))),
             };
             for root in layout.roots().filter(|&root| known.insert(root)) {

@@ -116,10 +116,15 @@ impl Control {
         if !cx.holds_lease(replica) {
             return Err(body);
         }
+        if let Some((id, refusal)) = body.refusal_for_a_missed_root(&committed.layout) {
+            rpc.reply(LogId::Control, requester, id, refusal);
+            return Ok(());
+        }
         let RequestBody::Call { id, call, .. } = body else {
             return Ok(());
         };
         let reply = match call {
+            Call::Query(crate::Query::Roots) => Reply::Done,
             Call::CheckIn(status) => {
                 leader.on_check_in(requester.origin.server, *status, committed, cx.now)
             }

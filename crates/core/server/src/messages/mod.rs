@@ -13,8 +13,8 @@ use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use directory::{
-    CredentialList, Directory, DiskLevel, LogId, LogPosition, Member, Placement, PrefixClaim,
-    ServerId, Signed, Site, SiteId,
+    CredentialList, Directory, DiskLevel, Layout, LogId, LogPosition, Member, Placement,
+    PrefixClaim, ServerId, Signed, Site, SiteId,
 };
 use keys::SeriesSecret;
 use replication::Committed;
@@ -134,6 +134,17 @@ pub(crate) enum RequestBody {
         /// For a call that must reach every session: how many roots the caller knew of as it chose whom to call.
         roots: Option<u16>,
     },
+}
+
+impl RequestBody {
+    /// The call's id and the reply to give, if it must reach every session and `layout` has a root that it will miss.
+    pub fn refusal_for_a_missed_root(&self, layout: &Layout) -> Option<(u64, Reply)> {
+        let Self::Call { id, roots, .. } = *self else {
+            return None;
+        };
+        let missed = LogId::Shard(layout.roots().nth(roots?.into())?);
+        Some((id, Reply::Answer(Err(Refusal::Unavailable(missed)))))
+    }
 }
 
 #[derive(Serialize, Deserialize)]

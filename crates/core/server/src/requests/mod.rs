@@ -199,6 +199,11 @@ impl Requests {
             return;
         }
         open.answered.insert(log);
+        if matches!(open.call, Call::Query(Query::Roots))
+            && (log == LogId::Control || open.unanswered.iter().eq([&LogId::Control]))
+        {
+            open.unanswered.clear();
+        }
         let answer = match reply {
             Reply::Closed { children } if let LogId::Shard(parent) = log => {
                 let heirs = heirs(&open.call, parent, children, cx.layout());
@@ -343,7 +348,7 @@ impl Call {
                 | Self::Flush
                 | Self::Compact { .. }
                 | Self::MarkHistoryLost
-                | Self::Query(Query::Find { .. })
+                | Self::Query(Query::Find { .. } | Query::Roots)
         )
     }
 
@@ -422,6 +427,9 @@ impl Open {
                 .and_then(|trail| trail.page_so_far())
                 .ok_or(Refusal::Unavailable(log)),
             (Call::Query(Query::Find { .. }), None) => Ok(Answer::Found(None)),
+            (Call::Query(Query::Roots), None) => {
+                Ok(Answer::Roots(directory.layout.roots().collect()))
+            }
             // Only a reply that no honest shard gives leaves a read with nobody to ask.
             _ if let Some((log, _)) = self.lane => Err(Refusal::Unavailable(log)),
             // A root may have been added just before, which this server has heard of only from the replies.

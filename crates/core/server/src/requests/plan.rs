@@ -77,6 +77,11 @@ fn plan_as_listed(
                 let logs = layout.roots().map(|root| log_of(session_in(root)));
                 Ok((Call::Query(query), logs.collect::<Result<_, _>>()?))
             }
+            // The control group's word is enough. While it is down, that of all the roots together will do.
+            Query::Roots => {
+                let logs = layout.roots().map(LogId::Shard).chain([LogId::Control]);
+                Ok((Call::Query(query), logs.collect()))
+            }
             Query::Feed { cursor, .. } => {
                 let log = LogId::Shard(cursor.shard);
                 if layout.shards.contains_key(&cursor.shard) {

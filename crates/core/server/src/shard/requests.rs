@@ -1,6 +1,5 @@
 //! Takes each request that reaches a shard's leader to its write path, its history or its reads.
 
-use directory::LogId;
 use replication::Replica;
 
 use super::{
@@ -38,15 +37,8 @@ impl Shard {
         else {
             return Err(body);
         };
-        if let RequestBody::Call {
-            id,
-            roots: Some(known),
-            ..
-        } = body
-            && let Some(missed) = cx.layout().roots().nth(known.into())
-        {
-            let refusal = Refusal::Unavailable(LogId::Shard(missed));
-            rpc.reply(log, requester, id, Reply::Answer(Err(refusal)));
+        if let Some((id, refusal)) = body.refusal_for_a_missed_root(cx.layout()) {
+            rpc.reply(log, requester, id, refusal);
             return Ok(());
         }
         match (view.state.stage, leader.stage.children()) {

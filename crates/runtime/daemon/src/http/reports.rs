@@ -145,16 +145,22 @@ pub async fn feed_cursors(
     Extension(caller): Api,
     Parameters(CursorsQuery { since_ms, shard }): Parameters<CursorsQuery>,
 ) -> Reply {
-    let directory = caller.call(Call::Look).await?.directory;
-    let cursor = |shard| CursorText(Cursor::since(shard, since_ms.unwrap_or_default()));
-    let cursors = match shard {
-        None => directory.layout.roots().map(cursor).collect(),
-        Some(shard) if directory.layout.shards.contains_key(&shard) => vec![cursor(shard)],
-        Some(shard) => {
+    let shards = if let Some(shard) = shard {
+        let directory = caller.call(Call::Look).await?.directory;
+        if !directory.layout.shards.contains_key(&shard) {
             let why = format!("this server knows of no shard {shard}");
             return Err(Failure::new(StatusCode::NOT_FOUND, why));
         }
+        vec![shard]
+    } else {
+        let ask = |responder| Call::Ask(Request::Query(Query::Roots), responder);
+        let Answer::Roots(roots) = caller.call(ask).await?? else {
+            unreachable!("the roots were asked for")
+        };
+        roots
     };
+    let cursor = |shard| CursorText(Cursor::since(shard, since_ms.unwrap_or_default()));
+    let cursors = shards.into_iter().map(cursor).collect();
     Ok(Json(Cursors { cursors }).into_response())
 }
 

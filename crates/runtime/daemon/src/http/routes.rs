@@ -420,7 +420,7 @@ async fn ask(Extension(caller): Api, request: Request) -> Reply {
             .call(|responder| Call::Ask(request, responder))
             .await??
         {
-            Answer::Reports(_) | Answer::Feed(_) => {
+            Answer::Reports(_) | Answer::Feed(_) | Answer::Roots(_) => {
                 unreachable!("the calls that read reports take their own answers")
             }
             Answer::Summary(summary) => Json(summary).into_response(),

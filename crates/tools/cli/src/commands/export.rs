@@ -38,7 +38,7 @@ impl Export {
         let style = ProgressStyle::with_template("{spinner} {human_pos} reports in {elapsed}")?;
         let progress = ProgressBar::no_length().with_style(style);
         let mut group = self.target.connect(paths)?;
-        let layout = group.ask(api::Client::directory)?.layout;
+        let layout = self.selection.layout(&mut group, Until::Now)?;
         let cursors = self.selection.cursors(&layout, &Default::default())?;
         for page in self.selection.read(
             &mut group,

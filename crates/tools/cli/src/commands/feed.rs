@@ -75,14 +75,14 @@ impl Feed {
     fn deliver(&self, delivery: &mut Delivery, paths: &Paths) -> anyhow::Result<()> {
         let mut progress = Progress::load(self.cursors.as_deref())?;
         let mut group = self.target.connect(paths)?;
-        let layout = group.ask(api::Client::directory)?.layout;
-        let starts = self.selection.cursors(&layout, &progress.confirmed)?;
-        // Or a rerun would take `--since 15min` for a later time.
-        progress.save(starts.iter().map(|it| (it.shard, Some(*it))))?;
         let until = match self.follow {
             true => Until::Stopped,
             false => Until::Now,
         };
+        let layout = self.selection.layout(&mut group, until)?;
+        let starts = self.selection.cursors(&layout, &progress.confirmed)?;
+        // Or a rerun would take `--since 15min` for a later time.
+        progress.save(starts.iter().map(|it| (it.shard, Some(*it))))?;
         let pages = self.selection.read(&mut group, &layout, &starts, until);
         let stop = stop_on_signals()?;
 

@@ -1,10 +1,11 @@
 //! New sites get shards of their own, and regions keep their reports.
 
-use std::fs;
+use std::{fs, thread, time::Duration};
 
+use rustix::process::Signal;
 use serde_json::Value;
 
-use crate::rig::{Group, Shell, assert_mentions, wait_until};
+use crate::rig::{Group, Shell, assert_mentions, signal, wait_until};
 
 /// The voters of the shard with this id.
 fn voters(status: &Value, shard: u64) -> Vec<u64> {
@@ -141,4 +142,28 @@ fn a_site_whose_shard_has_split_retires_under_load_and_its_vehicle_never_notices
         &group.run("status"),
         &["us has 5 servers in 3 sites, and 5 shards"],
     );
+}
+
+#[test]
+fn a_server_that_missed_a_new_site_does_not_leave_it_out_of_the_feed() {
+    let group = Group::with("--vehicles 0");
+    group.kill(1);
+    group.run("add --site north --location 2,1");
+    group.run("enroll van --home north");
+    group.van("van").report(group.server(2));
+
+    // Server 1 is the first that a command asks, and comes back while it can hear nobody.
+    let pids = group.pids();
+    let to_the_rest = |what| {
+        let pid = |id: u16| pids["servers"][id.to_string()].as_u64().unwrap() as u32;
+        (2..=7).for_each(|id| signal(pid(id), what));
+    };
+    to_the_rest(Signal::STOP);
+    let _stale = group.start_server(1);
+    wait_until("server 1 to answer", || group.api(1).health().is_ok());
+    let mut feed = group.start("feed", "");
+    thread::sleep(Duration::from_secs(1));
+    to_the_rest(Signal::CONT);
+
+    assert_eq!(feed.succeeds().lines().count(), 1);
 }

@@ -290,6 +290,8 @@ impl Reads {
                     false => self.reply(read, Reply::Done, rpc),
                 }
             }
+            // Its caller would have been refused by now, had it missed any.
+            Query::Roots => self.reply(read, Reply::Done, rpc),
             Query::Feed {
                 cursor,
                 max_bytes,
