@@ -87,10 +87,17 @@ impl Layout {
             let last = self.last_serials.entry(bucket.prefix).or_default();
             *last = child.id.serial().max(*last);
             // A thief can have a parent name any five. Such a child never runs, and `recover` replaces it.
-            let voters = Some(child.initial_voters)
-                .filter(|it| self.is_spread(it) && BTreeSet::from(*it).len() == REPLICAS);
+            let named = Some(child.initial_voters);
+            let named = named.filter(|it| BTreeSet::from(*it).len() == REPLICAS);
             let shard = Shard {
-                placement: Placement::found(home, voters.unwrap_or(target)),
+                // After a `recover`, a real child's first voters may include one that has left no record.
+                placement: Placement {
+                    initial_voters: named.unwrap_or(target),
+                    ..Placement::found(
+                        home,
+                        named.filter(|it| self.is_spread(it)).unwrap_or(target),
+                    )
+                },
                 bucket,
                 parent: Some(parent),
                 children: None,

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use anyhow::{Context, ensure};
 use api::PublicDirectory;
 use authority::{Authority, Paths};
-use directory::{Layout, LogId, Member, ReplicaReports, ServerId, Statements};
+use directory::{Layout, LogId, Member, PrefixClaims, ReplicaReports, ServerId, Statements};
 
 use crate::{
     archiving,
@@ -63,7 +63,7 @@ impl Recover {
 
         let mut layout = list_servers(&authority, &group, &seen)?;
         signed.prefixes.merge(&authority.prefixes());
-        layout.follow_claims(&signed.prefixes);
+        list_added_roots(&mut layout, &signed.prefixes, &seen)?;
         layout.removed.extend(signed.unsafe_recoveries().servers);
         let unexplained: BTreeSet<_> = (seen.iter().flat_map(|it| &it.layout.removed))
             .filter(|id| layout.members.contains_key(id) && !layout.removed.contains(id))
@@ -252,4 +252,41 @@ fn list_servers(
         }
     }
     Ok(layout)
+}
+
+/// A root's claim names its site and its first voters. If the records here are old, those may have come and gone
+/// without them, so they are taken from the group, but only as removed.
+fn list_added_roots(
+    layout: &mut Layout,
+    claims: &PrefixClaims,
+    seen: &[PublicDirectory],
+) -> anyhow::Result<()> {
+    for claim in claims.iter().filter(|it| it.is_confirmed) {
+        for theirs in seen.iter().map(|it| &it.layout) {
+            for id in claim
+                .initial_voters
+                .iter()
+                .filter(|id| theirs.removed.contains(id))
+            {
+                if let Some(member) = theirs.members.get(id)
+                    && !layout.members.contains_key(id)
+                {
+                    layout.add(*id, member.clone(), theirs.sites.get(&member.site).cloned())?;
+                    layout.removed.insert(*id);
+                }
+            }
+            if let Some(home) = theirs.sites.get(&claim.home) {
+                layout.sites.entry(claim.home).or_insert(home.clone());
+            }
+        }
+        layout.follow_claims(claims);
+        ensure!(
+            layout.shards.contains_key(&claim.prefix.root()),
+            "shard {} began on {}, and some of those are not on record here and do not answer. Start them or remove \
+             them, or use a later copy of the authority's folder",
+            claim.prefix.root(),
+            text::servers(&claim.initial_voters)
+        );
+    }
+    Ok(())
 }

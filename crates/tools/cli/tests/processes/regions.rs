@@ -167,3 +167,64 @@ fn a_server_that_missed_a_new_site_does_not_leave_it_out_of_the_feed() {
 
     assert_eq!(feed.succeeds().lines().count(), 1);
 }
+
+/// Runs `change`, and then puts the authority's folder back as it was.
+fn unknown_to_the_authority(group: &Group, change: impl FnOnce()) {
+    let files = || {
+        let entries = fs::read_dir(group.path("wrenfield-group/authority")).unwrap();
+        let paths = entries.map(|it| it.unwrap().path());
+        Vec::from_iter(paths.filter(|it| it.is_file()))
+    };
+    let backup = Vec::from_iter(files().into_iter().map(|it| (fs::read(&it).unwrap(), it)));
+    change();
+    (files().into_iter()).for_each(|it| fs::remove_file(it).unwrap());
+    (backup.into_iter()).for_each(|(bytes, path)| fs::write(path, bytes).unwrap());
+}
+
+#[test]
+fn recover_from_an_old_authority_keeps_the_shards_of_a_site_that_has_come_and_gone() {
+    let group = Group::with("--vehicles 0");
+    let mut van = None;
+    unknown_to_the_authority(&group, || {
+        group.run("add --site north --location 2,1");
+        group.run("enroll van --home north");
+        van.insert(group.van("van")).report(group.router());
+        group.run("split 6");
+        group.run("remove 7");
+    });
+    let mut van = van.unwrap();
+
+    group.run("recover");
+    let layout = group.api(1).directory().unwrap().layout;
+    assert!(layout.roots().any(|it| it.0 == 6));
+    van.report(group.router());
+    group.wait_until_healthy();
+    assert_eq!(group.query("van"), van.acknowledged());
+}
+
+/// A provisioner's servers come and go without the root key's records hearing of them.
+#[test]
+fn recover_keeps_the_place_of_a_child_that_began_on_a_server_which_it_never_knew() {
+    let group = Group::with("--vehicles 0");
+    group.run("credential issue provisioner ops");
+    let mut van = group.enroll("van");
+    unknown_to_the_authority(&group, || {
+        let provisioner = "--provisioner wrenfield-group/credentials/ops.provisioner";
+        group.run(&format!("add --site north --location 2,1 {provisioner}"));
+        let _server = group.start_server(7);
+        group.wait_until_healthy();
+        (0..6).for_each(|root| drop(group.run(&format!("split {root}"))));
+        group.run("remove 7");
+    });
+    let initial_voters = || {
+        let shards = group.api(1).directory().unwrap().layout.shards;
+        Vec::from_iter(shards.values().map(|it| it.placement.initial_voters))
+    };
+    let before = initial_voters();
+    assert!(before.iter().flatten().any(|it| it.0 == 7));
+
+    group.run("recover");
+    van.report(group.router());
+    group.wait_until_healthy();
+    assert_eq!(initial_voters(), before);
+}
