@@ -62,6 +62,25 @@ pub fn add_shard(
         claim.home == site,
         "the group offered a shard of another site"
     );
+    confirm(authority, group, claim)
+}
+
+/// The claims that an interrupted `add` has left, whether or not their sites still have servers.
+pub fn unconfirmed(layout: &Layout, claims: &PrefixClaims) -> Vec<PrefixClaim> {
+    let is_unfinished = |claim: &&PrefixClaim| {
+        let listed = layout.claim_for(claim.prefix.root());
+        listed.is_some_and(|it| it.log_number == claim.log_number)
+            && claims.confirmed(claim.prefix).is_none()
+            && !claims.has_rival_of(claim)
+    };
+    claims.iter().filter(is_unfinished).copied().collect()
+}
+
+pub fn confirm(
+    authority: &mut Authority,
+    group: &mut Group,
+    claim: PrefixClaim,
+) -> anyhow::Result<PrefixClaim> {
     let confirmed = publish(authority, group, claim)?;
     // Waiting for this to spread too means that few servers will have to be told of it by a refusal.
     publish(authority, group, confirmed)?;

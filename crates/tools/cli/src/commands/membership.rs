@@ -137,7 +137,7 @@ impl Add {
             );
             return Ok(());
         }
-        let sites = new_sites::without_a_shard(founding, &layout, &signed.prefixes, region);
+        let mut sites = new_sites::without_a_shard(founding, &layout, &signed.prefixes, region);
         let names = text::list(sites.iter().map(|site| &layout.sites[site].name));
         if self.provisioner.is_some() {
             if !sites.is_empty() {
@@ -148,7 +148,16 @@ impl Add {
             return Ok(());
         }
         let mut authority = Authority::open(paths.dir())?;
-        authority.note_prefixes(&authority.verified(&signed).prefixes)?;
+        let claims = authority.verified(&signed).prefixes;
+        authority.note_prefixes(&claims)?;
+        if self.resume.is_some() {
+            for claim in new_sites::unconfirmed(&layout, &claims) {
+                new_sites::confirm(&mut authority, group, claim)?;
+                sites.remove(&claim.home);
+                let (name, root) = (&layout.sites[&claim.home].name, claim.prefix.root());
+                println!("site {name} has a shard of its own, {root}");
+            }
+        }
         for site in sites {
             let (name, is_starting) = (&layout.sites[&site].name, Pids::read(paths).is_some());
             match new_sites::add_shard(&mut authority, group, site, is_starting) {

@@ -24,7 +24,7 @@ impl Overview {
             .iter()
             .filter(|it| it.role == Role::Ready && it.parent.is_none());
         advice.extend(unopened.map(|it| {
-            format!("A new site's shard awaits the root key: {}. Unless `add` is running, finish it with `wrenfield add --resume`.", it.id)
+            format!("A new site's shard awaits the root key: {}. Unless `add` is running, finish it with `wrenfield add --resume` and any server of site {}.", it.id, it.home)
         }));
         advice.extend(self.about_unlisted_replicas());
         let mut said = BTreeSet::new();

@@ -5,7 +5,7 @@ use std::{fs, thread, time::Duration};
 use rustix::process::Signal;
 use serde_json::Value;
 
-use crate::rig::{Group, Shell, assert_mentions, signal, wait_until};
+use crate::rig::{Group, Shell, assert_mentions, signal, wait_for, wait_until};
 
 /// The voters of the shard with this id.
 fn voters(status: &Value, shard: u64) -> Vec<u64> {
@@ -227,4 +227,31 @@ fn recover_keeps_the_place_of_a_child_that_began_on_a_server_which_it_never_knew
     van.report(group.router());
     group.wait_until_healthy();
     assert_eq!(initial_voters(), before);
+}
+
+#[test]
+fn a_shard_that_was_claimed_for_a_site_which_then_retired_can_be_finished() {
+    let group = Group::with("--vehicles 0");
+    group.run("credential issue provisioner ops");
+    group.run(
+        "add --site north --location 2,1 --provisioner wrenfield-group/credentials/ops.provisioner",
+    );
+    let _server = group.start_server(7);
+    let (server, root) = (group.api(1), wire::ShardId(6));
+    let claim = wait_for("the root's log to start", || {
+        let _progress = server.add_root(directory::SiteId(4)).ok()?;
+        server.directory().ok()?.layout.claim_for(root)
+    });
+    let authority = authority::Authority::open(group.path("wrenfield-group")).unwrap();
+    let claim = authority.sign(claim);
+    drop(authority);
+    wait_until("the claim to be recorded", || {
+        server.claim_prefix(&claim).is_ok_and(|it| it.is_done())
+    });
+    group.run("remove --site north");
+    assert_mentions(&group.run("status"), &["add --resume"]);
+
+    group.run("add --resume 1");
+    group.wait_until_healthy();
+    assert!(!group.run("status").contains("add --resume"));
 }
