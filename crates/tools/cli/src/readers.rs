@@ -9,9 +9,9 @@ use std::{
     time::{Duration, SystemTime},
 };
 
-use anyhow::{Context, bail};
+use anyhow::{Context, bail, ensure};
 use api::{Cursor, FeedPage, GroupTime, Refusal, WallTime, feed::FeedQuery};
-use directory::{Layout, LogId, Phase};
+use directory::{Bucket, Layout, LogId, Phase};
 use wire::ShardId;
 
 use crate::{group::Group, overview::reports_in};
@@ -66,6 +66,13 @@ fn layout_with_every_root(server: &api::Client) -> Result<Layout, api::Error> {
     Ok(server.directory()?.layout)
 }
 
+/// Whether `shard` has sessions to which none of `cursors` leads. A layout that lacks one of them cannot tell.
+fn leave_some_out(shard: ShardId, cursors: &[Cursor], layout: &Layout) -> bool {
+    let share = |id| Some(1u64 << (Bucket::MAX_DEPTH - layout.shards.get(&id)?.bucket.depth));
+    let covered: Option<u64> = cursors.iter().map(|it| share(it.shard)).sum();
+    covered.is_some() && covered < share(shard)
+}
+
 impl Selection {
     /// The layout to begin from. A reader that follows the feed finds any other roots as it goes.
     pub fn layout(&self, group: &mut Group, until: Until) -> anyhow::Result<Layout> {
@@ -101,6 +108,11 @@ impl Selection {
                     "shard {other} has split from shard {shard}, and is read with it; leave it out"
                 );
             } else if cursors.len() > before {
+                ensure!(
+                    !leave_some_out(shard, &cursors[before..], layout),
+                    "these cursors are for only some of the shards that have split from shard {shard}, so the rest \
+                     would never be read; give the --shards that they were made with"
+                );
                 continue;
             } else if layout.phase(shard).is_none_or(|it| it == Phase::Pending) {
                 bail!("there is no shard {shard}; `wrenfield status` lists them");

@@ -109,6 +109,10 @@ fn every_way_of_reading_goes_through_splits_and_the_archive_until_reports_expire
     assert!(has(&group.run("feed"), 0..8));
     let of_its_root = fed(&group.run(&format!("feed --shards {}", session.prefix().root())));
     assert_eq!(of_its_root[&format!("\"{session}\"")].len(), 8);
+    group.run(&format!(
+        "feed --shards {shard} --cursors few --exec ./sink"
+    ));
+    assert_mentions(&group.refuse("feed --cursors few"), &["never be read"]);
     assert_mentions(&group.run("export all.parquet"), &["96 reports"]);
     assert_eq!(group.query("van-0"), vans[0].reports);
     assert_eq!(group.query("van-0 --last 5"), vans[0].reports[3..]);
