@@ -371,3 +371,30 @@ A replica keeps a flush's memtable until an entry marks the flush durable. A fol
 for the 5 s after which a flush is written whole. It was found with flushes of 8 KiB, where two large entries are enough: one vehicle's 2,000 reports took 40 s. A server that holds seven shards can get there at any size.
 A follower now takes entries for as long as its oldest flush is written and waits for its mark, which ends once two more have piled up. Pinned by `followers_that_are_full_of_flushes_take_the_entry_that_marks_one_durable`,
 where a burst took up to 8 s and now takes up to 2.
+
+## Splits and new sites, read by an enemy
+
+Found by reading each new mechanism beside each older one, and then shown by a test that failed. Only the first is in the server's own logic. The rest are
+in what the simulation replaces with an ideal operator, whose records are never old and who always asks the right server.
+
+**`recover` could lose a whole site.** It takes the servers from the authority's records, and an added root is listed again only if the five that its claim names are
+among them. With an old copy of the folder, one of the five that had since been removed was enough: `recover` succeeded, and the root and its reports were no longer listed.
+It now takes such servers from the group, as removed, and refuses to go on without a confirmed root. A child was likewise listed with its parent's first voters if one of its own
+had come and gone by a provisioner. Pinned by `recover_from_an_old_authority_keeps_the_shards_of_a_site_that_has_come_and_gone` and
+`recover_keeps_the_place_of_a_child_that_began_on_a_server_which_it_never_knew`.
+
+**`feed` and `export` could leave out a new site, and succeed.** They took the roots from the first server that answered, as did `/v1/feed`. One that had been down while the site was added gave
+the old list, and `feed` printed none of the site's reports. Rekeys already said how many roots their caller knew, and the list of roots now does too. It needs the word of the control group or of
+every root, so either may be down. Pinned by `a_server_that_missed_a_new_site_does_not_leave_it_out_of_the_feed`.
+
+**A split revoked a good vehicle.** Each leader revokes the blocked names that have no key. A child did so once it had drafted `Open`, when the sessions that it had imported were not yet applied, so
+a name that had since been given a key seemed to have none. Pinned by `a_name_that_was_blocked_and_then_given_a_key_is_not_revoked_again_by_a_split`.
+
+**`safe-to` ignored a pending child,** which holds nothing, but takes reports a second later. It called three of its five servers safe to wipe. It also said nothing of children that the asked server did not list.
+Pinned by `servers_that_a_child_is_about_to_need_are_not_called_safe_to_wipe`.
+
+**A file of cursors that was made for one child passed for its whole root.** Run again without `--shards`, `feed` never read the sibling. It now refuses.
+Pinned by `every_way_of_reading_goes_through_splits_and_the_archive_until_reports_expire`.
+
+**`status` asked for `add --resume` for ever** if a site retired while its root was claimed and not confirmed. That command now finishes every such root.
+Pinned by `a_shard_that_was_claimed_for_a_site_which_then_retired_can_be_finished`.
