@@ -10,5 +10,5 @@ from pathlib import Path
 import duckdb
 
 (query,) = re.findall(r"```sql\n(.*?)```", Path(sys.argv[1]).read_text(), re.DOTALL)
-for row in duckdb.sql(query.replace("s3://lake/eu", "lake")).select("COLUMNS(*)::VARCHAR").fetchall():
+for row in duckdb.sql(query).select("COLUMNS(*)::VARCHAR").fetchall():
     print(*row)

@@ -14,7 +14,7 @@ use std::{
 use bytes::Bytes;
 use futures_util::{FutureExt, TryStreamExt};
 use object_store::{
-    ClientConfigKey, ObjectStore, ObjectStoreExt, RetryConfig,
+    ClientConfigKey, ObjectStore, ObjectStoreExt, PutMode, RetryConfig,
     aws::{AmazonS3ConfigKey, AwsCredentialProvider},
     local::LocalFileSystem,
     memory::InMemory,
@@ -236,6 +236,26 @@ impl Store {
     /// The object appears whole or not at all, and replaces any of the same name.
     pub fn upload(&self, name: &str) -> Upload<'_> {
         Upload::new(self, name.into())
+    }
+
+    /// [Uploads](Self::upload) an object that is all in memory.
+    pub fn put(&self, name: &str, bytes: &[u8]) -> Result<(), Error> {
+        let mut upload = self.upload(name);
+        upload.write(bytes)?;
+        upload.finish()
+    }
+
+    /// Writes an object unless there is one of that name, and says whether it did. Servers never need this, so it is
+    /// only for a table that a store must have conditional writes.
+    pub fn create(&self, name: &str, bytes: Bytes) -> Result<bool, Error> {
+        let objects = self.objects()?;
+        self.request(TRANSFER_TIMEOUT, async {
+            let (name, mode) = (name.into(), PutMode::Create);
+            match objects.put_opts(&name, bytes.into(), mode.into()).await {
+                Err(object_store::Error::AlreadyExists { .. }) => Ok(false),
+                written => written.map(|_| true),
+            }
+        })
     }
 
     pub fn list(&self, folder: &str) -> Result<Vec<Listed>, Error> {

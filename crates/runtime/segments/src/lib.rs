@@ -26,7 +26,9 @@ pub use merge::interleave;
 pub use new_file::{NewFile, create_folder, sync_folder};
 pub use parity::derive;
 pub use piece::CheckedPiece;
-pub use segment::{Part, ROW_GROUP_ROWS, Sink, Whereabouts, Writer};
+pub use segment::{
+    MAX_EMPTY_PART_BYTES, Part, ROW_GROUP_ROWS, Sink, Statistics, Whereabouts, Writer,
+};
 pub use source::{ReadAhead, ReadAt, Source};
 use wire::SessionId;
 

@@ -18,9 +18,11 @@
 mod columns;
 mod index;
 mod reader;
+mod statistics;
 mod writer;
 
 pub(crate) use columns::Page;
 pub(crate) use reader::Pages;
 pub use reader::{Part, Whereabouts};
+pub use statistics::{MAX_EMPTY_PART_BYTES, Statistics};
 pub use writer::{ROW_GROUP_ROWS, Sink, Writer};

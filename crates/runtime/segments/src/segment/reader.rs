@@ -13,6 +13,7 @@ use wire::{SessionId, ShardId};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::{
+    Statistics,
     columns::{COLUMNS, Page},
     index::{
         BadHeader, Extent, HEADER_BYTES, Header, PageEntry, RowGroupEntry, SessionBlockEntry,
@@ -126,6 +127,11 @@ impl<'a> Part<'a> {
 
     pub fn description(&self) -> Description {
         self.header.description()
+    }
+
+    pub fn statistics(&self) -> Result<Statistics, Error> {
+        Statistics::in_footer(&self.read(self.header.footer)?)
+            .map_err(|error| Error::damaged(self.id(), error))
     }
 
     /// What [`open_with_indexes`](Self::open_with_indexes) needs. It is checked as it is used.

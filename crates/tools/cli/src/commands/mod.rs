@@ -29,6 +29,7 @@ mod send;
 mod serve;
 mod split;
 mod status;
+mod table;
 mod unsafe_recovery;
 mod up;
 mod vehicle;
@@ -58,6 +59,7 @@ pub enum Command {
     Redundancy(redundancy::Redundancy),
     Compact(compact::Compact),
     Archive(archive::Archive),
+    Table(table::Table),
     Quota(quota::Quota),
     Autosplit(autosplit::Autosplit),
     Init(init::Init),
@@ -97,6 +99,7 @@ impl Command {
             Self::Redundancy(command) => command.run(paths),
             Self::Compact(command) => command.run(paths),
             Self::Archive(command) => command.run(paths),
+            Self::Table(command) => command.run(),
             Self::Quota(command) => command.run(paths),
             Self::Autosplit(command) => command.run(paths),
             Self::Flap(command) => command.run(paths),

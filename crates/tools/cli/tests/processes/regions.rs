@@ -1,6 +1,6 @@
 //! New sites get shards of their own, and regions keep their reports.
 
-use std::{fs, thread, time::Duration};
+use std::{fs, path::Path, thread, time::Duration};
 
 use rustix::process::Signal;
 use serde_json::Value;
@@ -57,6 +57,14 @@ fn a_group_grows_a_second_region_which_keeps_its_own_reports_and_archive() {
     };
     wait_until("its report to be archived", || has_shard(&far));
     assert!(!has_shard(&near));
+    let table_has_shard = |store: &Path| {
+        let table = group.run(&format!("table {} --once", store.display()));
+        let log = fs::read_dir(Path::new(table.trim()).join("_delta_log")).unwrap();
+        let mut commits = log.map(|it| fs::read_to_string(it.unwrap().path()).unwrap());
+        commits.any(|commit| commit.contains("shard-6/"))
+    };
+    wait_until("it to be in that region's table", || table_has_shard(&far));
+    assert!(!table_has_shard(&near));
 
     assert_mentions(&group.refuse("drain 11"), &["region us would have only 4"]);
     group.kill(11);

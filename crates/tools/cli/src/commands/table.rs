@@ -1,0 +1,92 @@
+//! `table`: keeps an archive readable as a Delta Lake table.
+
+use std::{collections::BTreeMap, path::PathBuf, thread, time::Duration};
+
+use anyhow::{Context, ensure};
+use archive::{Location, Store};
+use storage::backups;
+use table::Keeper;
+
+use crate::{archiving::parse_age, logging::Logging};
+
+/// Keep an archive readable as a Delta Lake table, for DuckDB, Polars and the like
+///
+/// Run one of these for each store, on any machine. It needs the store, and nothing of the group's. It copies no
+/// report, and may be killed at any time. It prints where each group's table is, once that is up to date.
+#[derive(clap::Args)]
+pub struct Table {
+    /// The store, as it was given to `archive set`
+    url: String,
+    /// The store's keys, as in a server's archive.env [default: the environment's, or the machine's role]
+    #[arg(long, value_name = "FILE")]
+    archive_env: Option<PathBuf>,
+    /// Keep only the table of the group with this id, if several share the store
+    #[arg(long, value_name = "ID", value_parser = parse_group)]
+    group: Option<u64>,
+    /// How long to rest between rounds
+    #[arg(long, value_name = "TIME", default_value = "1min", value_parser = humantime::parse_duration)]
+    every: Duration,
+    /// How long a version stays readable after the next has replaced it. Make it longer than any query
+    #[arg(long, value_name = "TIME", default_value = "1h", value_parser = parse_age)]
+    keep: Duration,
+    /// Stop after one round, and fail if it did
+    #[arg(long)]
+    once: bool,
+    #[command(flatten)]
+    logging: Logging,
+}
+
+impl Table {
+    pub fn run(self) -> anyhow::Result<()> {
+        self.logging.start()?;
+        let location = Location::from_operator(&self.url)?;
+        if let Some(file) = &self.archive_env {
+            ensure!(file.is_file(), "there is no file {}", file.display());
+        }
+        let keys = self.archive_env.clone().unwrap_or_default();
+        let store = Store::new(&location.to_string(), &keys)?;
+        let mut groups = backups::groups(&store)?;
+        groups.retain(|group| self.group.is_none_or(|only| only == *group));
+        ensure!(
+            !groups.is_empty(),
+            "{location} is not that group's archive, or not yet; `wrenfield archive` says where that is"
+        );
+        let keeper = |group| (group, (Keeper::new(&store, group, self.keep), false));
+        let mut keepers = BTreeMap::from_iter(groups.into_iter().map(keeper));
+        loop {
+            let mut failure = None;
+            for (group, (keeper, is_announced)) in &mut keepers {
+                let table = root_of(&location, *group);
+                match keeper.round() {
+                    Ok(()) if *is_announced => {}
+                    Ok(()) => {
+                        println!("{table}");
+                        *is_announced = true;
+                    }
+                    Err(error) if self.once => failure = Some((table, error)),
+                    Err(error) => tracing::warn!("{table} is not up to date: {error:#}"),
+                }
+            }
+            match failure {
+                Some((table, error)) => {
+                    return Err(error).context(format!("{table} is not up to date"));
+                }
+                None if self.once => return Ok(()),
+                None => thread::sleep(self.every),
+            }
+        }
+    }
+}
+
+/// As a reader would name it.
+fn root_of(store: &Location, group: u64) -> String {
+    let store = match store {
+        Location::Folder(folder) => folder.display().to_string(),
+        Location::S3 { bucket, prefix, .. } => format!("s3://{bucket}/{prefix}"),
+    };
+    format!("{}/group-{group:016x}", store.trim_end_matches('/'))
+}
+
+fn parse_group(text: &str) -> anyhow::Result<u64> {
+    u64::from_str_radix(text.trim_start_matches("group-"), 16).context("an id is 16 hex digits")
+}

@@ -1,0 +1,122 @@
+//! Brings a group's two tables up to date with its shards' backups, one round at a time.
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use anyhow::{Context, Result, bail};
+use archive::Store;
+use directory::Manifest;
+use rand::seq::SliceRandom;
+use server::{Checkpoint, Rank};
+use storage::backups;
+use wire::{Prefix, ShardId};
+
+use crate::{reports::Reports, vehicles::Vehicles};
+
+const PING_TIMEOUT: Duration = Duration::from_secs(10);
+/// A shard makes two backups a second at most, and a try takes a few requests.
+const MAX_TRIES: usize = 5;
+
+pub struct Keeper<'a> {
+    store: &'a Store,
+    group: u64,
+    keep: Duration,
+    reports: Reports<'a>,
+    vehicles: Vehicles<'a>,
+    /// The latest backups that have been listed. A listing can miss one as it is replaced, so none is forgotten.
+    latest: BTreeMap<Prefix, Ranks>,
+    /// Those that the tables agree with.
+    followed: BTreeMap<Prefix, Ranks>,
+}
+
+/// Of the shards of one prefix. A parent comes before its children.
+type Ranks = BTreeMap<ShardId, Rank>;
+
+/// What the tables take from a backup.
+pub(crate) struct Shard {
+    pub id: ShardId,
+    pub rank: Rank,
+    pub manifest: Arc<Manifest>,
+    pub checkpoint: Checkpoint,
+}
+
+impl<'a> Keeper<'a> {
+    /// A version can be read for at least `keep` after the next has replaced it, unless a purge needs it gone.
+    pub fn new(store: &'a Store, group: u64, keep: Duration) -> Self {
+        Self {
+            store,
+            group,
+            keep,
+            reports: Reports::new(store, group),
+            vehicles: Vehicles::new(store, group),
+            latest: BTreeMap::new(),
+            followed: BTreeMap::new(),
+        }
+    }
+
+    /// A round that fails leaves both tables readable, and the next takes up what it left.
+    /// A prefix with a damaged backup or object does not hold up the others.
+    pub fn round(&mut self) -> Result<()> {
+        self.store.ping(self.group, PING_TIMEOUT)?;
+        // The logs are read before the backups, and a commit fails if its log has moved on since.
+        // So even a second keeper cannot put an older backup's files in the place of a newer one's.
+        if self.reports.refresh()? {
+            self.followed.clear();
+        }
+        if self.vehicles.refresh()? {
+            self.followed.clear();
+        }
+        for (shard, rank) in backups::latest(self.store, self.group)? {
+            let ranks = self.latest.entry(shard.prefix()).or_default();
+            ranks.insert(shard, rank);
+        }
+
+        self.reports.create()?;
+        self.vehicles.create()?;
+
+        let mut failures = Vec::new();
+        // In a new order each time, so that keepers which never finish a round still serve every prefix.
+        let mut prefixes = Vec::from_iter(self.latest.clone());
+        prefixes.shuffle(&mut rand::rng());
+        for (prefix, ranks) in prefixes {
+            if self.followed.get(&prefix) != Some(&ranks) {
+                self.followed.remove(&prefix);
+                match self.follow(prefix, &ranks) {
+                    Ok(()) => drop(self.followed.insert(prefix, ranks)),
+                    Err(error) => failures.push(error),
+                }
+            }
+        }
+        let shards = self.latest.values().flat_map(Ranks::keys).copied();
+        failures.extend(self.reports.tidy(self.keep, shards).err());
+        failures.extend(self.vehicles.tidy(self.keep).err());
+        let count = failures.len();
+        match failures.into_iter().next() {
+            None => Ok(()),
+            Some(only) if count == 1 => Err(only),
+            Some(first) => Err(first.context(format!("the first of {count} failures"))),
+        }
+    }
+
+    fn follow(&mut self, prefix: Prefix, ranks: &Ranks) -> Result<()> {
+        let shards = ranks.keys().map(|shard| self.follow_reports(*shard));
+        let shards = shards.collect::<Result<Vec<_>>>()?;
+        self.vehicles.follow(prefix, &shards)
+    }
+
+    fn follow_reports(&mut self, id: ShardId) -> Result<Shard> {
+        for _ in 0..MAX_TRIES {
+            let backup = backups::read(self.store, self.group, id)?;
+            let backup = backup.with_context(|| format!("the backup of shard {id} has gone"))?;
+            let shard = Shard {
+                id,
+                rank: backup.rank,
+                manifest: backup.manifest().expect("it was checked as it was read"),
+                checkpoint: backup.checkpoint,
+            };
+            if self.reports.follow(&shard)? {
+                return Ok(shard);
+            }
+        }
+        bail!("the backup of shard {id} is replaced faster than it can be read")
+    }
+}

@@ -1,0 +1,100 @@
+//! Writes JSON objects as the rows of a Parquet file.
+
+use anyhow::Result;
+use parquet::{
+    basic::Compression,
+    column::writer::ColumnWriter,
+    data_type::ByteArray,
+    file::{properties::WriterProperties, writer::SerializedFileWriter},
+    schema::{parser::parse_message_type, types::ColumnDescriptor},
+};
+use serde_json::Value;
+
+/// This many are held in memory, as JSON.
+const ROW_GROUP_ROWS: usize = 16 << 10;
+
+/// Only the fields at the top of `schema` may be optional, and a list or a map may have one entry at most.
+/// So no value repeats, and its definition level is all that Parquet needs to place it.
+pub fn to_parquet(schema: &str, rows: impl Iterator<Item = Value>) -> Result<Vec<u8>> {
+    let properties = WriterProperties::builder()
+        .set_compression(Compression::ZSTD(Default::default()))
+        .set_dictionary_enabled(false);
+    let (schema, properties) = (parse_message_type(schema)?, properties.build());
+    let mut file = SerializedFileWriter::new(Vec::new(), schema.into(), properties.into())?;
+    let (columns, mut rows) = (file.schema_descr().columns().to_vec(), rows.peekable());
+    while rows.peek().is_some() {
+        let rows = Vec::from_iter(rows.by_ref().take(ROW_GROUP_ROWS));
+        let mut row_group = file.next_row_group()?;
+        for column in &columns {
+            let mut writer = row_group.next_column()?.expect("they are the schema's");
+            write_column(writer.untyped(), column, &rows)?;
+            writer.close()?;
+        }
+        row_group.close()?;
+    }
+    Ok(file.into_inner()?)
+}
+
+fn write_column(
+    writer: &mut ColumnWriter,
+    column: &ColumnDescriptor,
+    rows: &[Value],
+) -> Result<()> {
+    let (path, mut values) = (column.path().parts(), Vec::new());
+    let levels = Vec::from_iter(rows.iter().map(|row| match value_at(path, row) {
+        Some(value) => {
+            values.push(value);
+            column.max_def_level()
+        }
+        None if row[&path[0]].is_null() => 0,
+        // An empty list or map.
+        None => column.max_def_level() - 1,
+    }));
+    let repetitions = vec![0; rows.len()];
+    let (levels, repetitions) = (Some(&levels[..]), Some(&repetitions[..]));
+    let text = |value: &Value| Some(ByteArray::from(value.as_str()?));
+    let int = |value: &Value| value.as_i64()?.try_into().ok();
+    match writer {
+        ColumnWriter::BoolColumnWriter(it) => {
+            it.write_batch(&all(&values, Value::as_bool), levels, repetitions)
+        }
+        ColumnWriter::Int32ColumnWriter(it) => {
+            it.write_batch(&all(&values, int), levels, repetitions)
+        }
+        ColumnWriter::Int64ColumnWriter(it) => {
+            it.write_batch(&all(&values, Value::as_i64), levels, repetitions)
+        }
+        ColumnWriter::ByteArrayColumnWriter(it) => {
+            it.write_batch(&all(&values, text), levels, repetitions)
+        }
+        _ => unreachable!("no schema has another type"),
+    }?;
+    Ok(())
+}
+
+fn all<T>(values: &[Value], convert: impl Fn(&Value) -> Option<T>) -> Vec<T> {
+    let convert = |value| convert(value).expect("a row fits its schema");
+    values.iter().map(convert).collect()
+}
+
+/// Parquet names the levels of a list `list.element`, and those of a map `key_value.key` and `key_value.value`.
+fn value_at(path: &[String], within: &Value) -> Option<Value> {
+    match (path, within) {
+        (_, Value::Null) => None,
+        ([], value) => Some(value.clone()),
+        ([_, _], Value::Array(list)) => only(list.iter()).cloned(),
+        ([level, side], Value::Object(map)) if level == "key_value" => {
+            let (key, value) = only(map.iter())?;
+            Some(match side.as_str() {
+                "key" => key.as_str().into(),
+                _ => value.clone(),
+            })
+        }
+        ([field, rest @ ..], object) => value_at(rest, &object[field]),
+    }
+}
+
+fn only<T>(mut entries: impl ExactSizeIterator<Item = T>) -> Option<T> {
+    assert!(entries.len() <= 1, "the other entries would be lost");
+    entries.next()
+}

@@ -1,0 +1,221 @@
+"""What `check` does to a running group and its table. Usage: story.py WRENFIELD STORE"""
+
+import base64
+import itertools
+import json
+import random
+import re
+import subprocess
+import sys
+import tempfile
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
+from pathlib import Path
+
+import duckdb
+import polars
+from deltalake import DeltaTable
+from pyarrow import fs
+
+from readers import EVERYTHING, READERS, connect, with_duckdb
+
+WRENFIELD, STORE = sys.argv[1:]
+KEEP_S = 5
+GUIDE = Path(__file__).parents[2] / "docs/table.md"
+files = connect(STORE)
+
+
+def run(*arguments, input=None):
+    done = subprocess.run([WRENFIELD, *map(str, arguments)], input=input, text=True, capture_output=True)
+    assert done.returncode == 0, done.stderr
+    return done.stdout
+
+
+def wait_until(what, is_so):
+    deadline = time.monotonic() + 180
+    while not (found := is_so()):
+        assert time.monotonic() < deadline, f"gave up waiting until {what}"
+        time.sleep(0.3)
+    return found
+
+
+def send(vehicle, numbers):
+    run("send", vehicle, input="".join(f"{vehicle} says {number}\n" for number in numbers))
+
+
+def session_of(vehicle):
+    rows = with_duckdb(f"{table}/vehicles", *EVERYTHING).filter(name=vehicle)
+    return rows["session"].item() if rows.height else None
+
+
+def has(vehicle, numbers, read=with_duckdb):
+    session = wait_until(f"{vehicle} has a name", lambda: session_of(vehicle))
+    found = read(table, "session", session, session).sort("seq").select("seq", "payload").rows()
+    return found == [(number, f"{vehicle} says {number}".encode()) for number in numbers]
+
+
+def paths_in():
+    return {"/".join(uri.split("/")[-2:]) for uri in DeltaTable(table).file_uris()}
+
+
+def stored():
+    found = files.get_file_info(fs.FileSelector(group, recursive=True))
+    return {it.path.removeprefix(f"{group}/") for it in found if it.is_file}
+
+
+def objects():
+    return {it for it in stored() if re.fullmatch(r"shard-.*\.parquet", it)}
+
+
+@contextmanager
+def beside(work):
+    """Runs `work` on another thread until the block ends, and fails if it did."""
+    stop = threading.Event()
+    with ThreadPoolExecutor() as pool:
+        running = pool.submit(work, stop)
+        try:
+            yield
+        finally:
+            stop.set()
+            running.result()
+
+
+def kill_keepers(stop):
+    """Most die in their first round, which has the most to do. Two are often alive at once."""
+    command = [WRENFIELD, "table", STORE, "--every", "50ms", "--keep", f"{KEEP_S}s"]
+    kills = 0
+    with open("keeper.log", "a") as log:
+        while not stop.is_set():
+            keepers = [subprocess.Popen(command, stdout=log, stderr=log) for _ in range(1 + kills % 2)]
+            for keeper in keepers:
+                time.sleep(random.expovariate(1 / 0.1))
+                keeper.kill()
+                assert keeper.wait() == -9, "a keeper stopped by itself"
+                kills += 1
+    print(f"killed {kills} keepers")
+
+
+def read_all_the_time(stop):
+    reads = 0
+    for read in itertools.cycle(READERS):
+        began = time.monotonic()
+        try:
+            reports, vehicles = read(table, *EVERYTHING), read(f"{table}/vehicles", *EVERYTHING)
+        except Exception:
+            if time.monotonic() - began > KEEP_S:
+                continue
+            raise
+        assert reports.select("session", "seq").is_unique().all(), f"{read.__name__} saw a report twice"
+        assert vehicles["session"].is_unique().all(), f"{read.__name__} saw a vehicle twice"
+        reads += 1
+        if stop.wait(0.1):
+            break
+    assert reads >= len(READERS)
+    print(f"{reads} reads saw nothing twice")
+
+
+def it_has_what_the_feed_has():
+    saved = set()
+    for report in map(json.loads, run("feed").splitlines()):
+        session = int.from_bytes(bytes.fromhex(report["session"]), signed=True)
+        saved.add((session, report["seq"], report["received_ms"], base64.b64decode(report["payload"])))
+
+    def rows(read):
+        return set(read(table, *EVERYTHING).select("session", "seq", "received_ms", "payload").rows())
+
+    wait_until("the table has caught up", lambda: saved <= rows(with_duckdb))
+    assert all(saved <= rows(read) for read in READERS)
+    print(f"each reader found all {len(saved)} of the feed's reports")
+
+
+def leave_an_overtaken_upload():
+    """A second copy of the van's first reports, which the sweep will spare for an hour."""
+    session = session_of("van")
+    uris = DeltaTable(table).file_uris(file_pruning_predicate=f"session = {session}")
+    original = uris[0].split(f"{group}/")[1]
+    copy = re.sub(r"[0-9a-f]{16}\.parquet", f"{1:016x}.parquet", original)
+    files.copy_file(f"{group}/{original}", f"{group}/{copy}")
+    return int(re.match(r"shard-(\d+)", original)[1])
+
+
+def filters_skip_files():
+    """In a copy of the table, the files that a filter should skip are spoilt. To open one is to fail."""
+    session, newest = session_of("van"), with_duckdb(table, *EVERYTHING)["received_ms"].max()
+    for column, low, high in [("session", session, session), ("received_ms", newest - 1000, newest)]:
+        with tempfile.TemporaryDirectory() as copy:
+            paths = paths_in()
+            for path in paths | {it for it in stored() if it.startswith("_delta_log/")}:
+                Path(copy, path).parent.mkdir(exist_ok=True)
+                Path(copy, path).write_bytes(files.open_input_file(f"{group}/{path}").read())
+            expected, needed = with_duckdb(copy, column, low, high).sort("session", "seq"), 0
+            for path in paths:
+                values = polars.read_parquet(Path(copy, path))[column]
+                if values.min() <= high and low <= values.max():
+                    needed += 1
+                else:
+                    Path(copy, path).write_bytes(b"spoilt")
+            for read in READERS:
+                assert read(copy, column, low, high).sort("session", "seq").equals(expected)
+            assert expected.height and needed < len(paths)
+            print(f"for a filter on {column}, no reader opened more than {needed} of {len(paths)} files")
+
+
+def the_guide_is_right():
+    guide = GUIDE.read_text().replace("s3://lake/eu/group-5f0c3a9e71d2b846", table).replace("van-7", "van")
+    for query in re.findall(r"```sql\n(.*?)```", guide, re.DOTALL):
+        assert duckdb.sql(query).fetchall(), query
+    for program in re.findall(r"```python\n(.*?)```", guide, re.DOTALL):
+        exec(program, scope := {})
+        assert scope["van"].height == 1500
+
+
+def other_writers_are_refused():
+    for write in [
+        lambda it: it.vacuum(retention_hours=0, enforce_retention_duration=False, dry_run=False, full=True),
+        lambda it: it.optimize.compact(),
+        lambda it: it.delete("seq = 0"),
+    ]:
+        try:
+            write(DeltaTable(table))
+        except Exception as error:
+            assert "wrenfieldArchive" in str(error), error
+        else:
+            sys.exit("deltalake changed the table")
+
+
+run("archive", "set", STORE, "--after", "1s")
+for vehicle, reports in [("van", 1000), ("leaver", 300)]:
+    run("enroll", vehicle)
+    send(vehicle, range(reports))
+table = run("table", STORE, "--once").strip()
+group = table.rsplit("/", 1)[1]
+
+with beside(read_all_the_time):
+    with beside(kill_keepers):
+        wait_until("the table has the van's reports", lambda: has("van", range(1000)))
+        run("split", leave_an_overtaken_upload())
+        send("van", range(1000, 1500))
+        run("revoke", "leaver")
+        wait_until("it has those from after the split", lambda: has("van", range(1500)))
+        it_has_what_the_feed_has()
+        wait_until("its first version has gone", lambda: f"_delta_log/{0:020}.json" not in stored())
+
+    run("table", STORE, "--once")
+    filters_skip_files()
+    the_guide_is_right()
+    other_writers_are_refused()
+
+    # With no keeper, the table falls behind and stays whole. The sweep deletes only what it does not have.
+    before, held, rows = objects(), paths_in(), with_duckdb(table, *EVERYTHING).height
+    unheld = wait_until("more is archived", lambda: objects() - before)
+    run("retain", "1s", "--yes")
+    wait_until("the sweep has deleted what the table lacks", lambda: not unheld & objects())
+    assert held <= stored() and all(read(table, *EVERYTHING).height == rows for read in READERS)
+    print("while no keeper ran, expiry took nothing from the table")
+
+    with beside(kill_keepers):
+        wait_until("expired objects have gone", lambda: not held & stored())
+        assert all(has("van", [], read) for read in READERS)
+        print("expired reports have left the table and the store")
