@@ -385,7 +385,8 @@ had come and gone by a provisioner. Pinned by `recover_from_an_old_authority_kee
 
 **`feed` and `export` could leave out a new site, and succeed.** They took the roots from the first server that answered, as did `/v1/feed`. One that had been down while the site was added gave
 the old list, and `feed` printed none of the site's reports. Rekeys already said how many roots their caller knew, and the list of roots now does too. It needs the word of the control group or of
-every root, so either may be down. Pinned by `a_server_that_missed_a_new_site_does_not_leave_it_out_of_the_feed`.
+every root. The price is that a new reader waits while both the control group and a root are down, and at the founding those two share their servers. `feed --follow` does not wait.
+Pinned by `a_server_that_missed_a_new_site_does_not_leave_it_out_of_the_feed`.
 
 **A split revoked a good vehicle.** Each leader revokes the blocked names that have no key. A child did so once it had drafted `Open`, when the sessions that it had imported were not yet applied, so
 a name that had since been given a key seemed to have none. Pinned by `a_name_that_was_blocked_and_then_given_a_key_is_not_revoked_again_by_a_split`.

@@ -265,3 +265,25 @@ fn a_query_starts_in_the_child_once_only_the_parent_has_expired() {
     let refusal = fed_from(&mut world, caught_up).unwrap_err();
     assert!(matches!(refusal, Refusal::Expired { shard, .. } if shard != parent));
 }
+
+#[test]
+fn the_feed_can_begin_while_a_root_is_down() {
+    let mut world = World::new(1, Shape::calm(5, 2, 1));
+    world.run_until_whole(TIMEOUT);
+    let control = world.holders(LogId::Control);
+    let mut down = world.servers();
+    down.retain(|it| !control.contains(it));
+    let layout = world.directory().layout.clone();
+    assert!(
+        layout
+            .roots()
+            .any(|it| world.holders(LogId::Shard(it)) == down)
+    );
+    down.iter().for_each(|&id| world.inflict(Fault::Kill(id)));
+    world.run_for(5 * SECOND);
+    let answer = world.answer_at(control[0], Request::Query(Query::Roots));
+    assert!(
+        matches!(&answer, Ok(Answer::Roots(roots)) if layout.roots().eq(roots.clone())),
+        "{answer:?}"
+    );
+}
