@@ -18,6 +18,32 @@ security: [{ certificate: [] }]
 
 paths:
   /v1/vehicles:
+    get:
+      operationId: listVehicles
+      summary: Every vehicle that has been registered or has connected, and if you like its latest report
+      description: |
+        Call it with no cursor, and then with each cursor in each answer's `next`, in parallel if you like, until there are none
+        left. That gives every vehicle once, through any split. Each counts all its reports that were acknowledged before its
+        page was asked for. A page has at most 1,024 vehicles and about 256 KiB of payloads, and may be empty with more to come.
+
+        With `Accept: application/x-ndjson` the server follows the cursors itself, and streams one vehicle a line. The stream is
+        broken off, never ended cleanly, if a shard fails part of the way through.
+      parameters:
+        - { name: cursor, in: query, schema: { type: string, description: "Opaque, safe in a URL, and good on any server." } }
+        - { name: latest, in: query, description: "Give each vehicle's latest report.", schema: { type: boolean, default: false } }
+      responses:
+        "200":
+          description: The vehicles.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [vehicles, next]
+                properties:
+                  vehicles: { type: array, items: { $ref: "#/components/schemas/Vehicle" } }
+                  next: { type: array, items: { type: string } }
+            application/x-ndjson: { schema: { $ref: "#/components/schemas/Vehicle" } }
+        default: { $ref: "#/components/responses/Problem" }
     post:
       operationId: registerVehicles
       summary: Tell the group of enrolled vehicles. From then on no other key opens their sessions
@@ -94,11 +120,16 @@ paths:
         Sees every report acknowledged before the call. The answer is one page, of at most 4,096 reports and about 256 KiB;
         ask for the next with `from`. With `Accept: application/x-ndjson` it is instead the whole range as a stream,
         which is broken off, never ended cleanly, if a shard fails part of the way through.
+
+        `since_ms` and `until_ms` narrow it to the shortest run that has every report dated between them. If dates have stepped
+        back, that run may have others too. Give them again with each page.
       parameters:
         - $ref: "#/components/parameters/session"
         - { name: from, in: query, description: Start at this sequence number. The first is 0., schema: { type: integer, minimum: 0 } }
         - { name: last, in: query, description: "Start this many before the end. Not with `from`.", schema: { type: integer, minimum: 0 } }
         - { name: until, in: query, description: Stop before this sequence number., schema: { type: integer, minimum: 0 } }
+        - { name: since_ms, in: query, description: "The earliest date. Not with `last`.", schema: { $ref: "#/components/schemas/Time" } }
+        - { name: until_ms, in: query, description: "Stop before this date. Not with `last`.", schema: { $ref: "#/components/schemas/Time" } }
         - { name: limit, in: query, description: The most reports in the answer., schema: { type: integer, minimum: 1 } }
       responses:
         "200":
@@ -110,7 +141,7 @@ paths:
                 required: [reports, end]
                 properties:
                   reports: { type: array, items: { $ref: "#/components/schemas/Report" } }
-                  end: { type: integer, description: How many reports the session has saved. }
+                  end: { type: integer, description: "How many reports the session has saved or, if this page has reached `until_ms`, the number of the first beyond it." }
                   kept_from: { $ref: "#/components/schemas/KeptFrom" }
             application/x-ndjson:
               schema:
@@ -599,6 +630,20 @@ components:
     Time: { type: integer, minimum: 0 }
     Cursor: { type: string, description: "Opaque, and safe in a URL. Good on any server while the reports after it are kept." }
     KeptFrom: { type: integer, description: "Where the session's history now starts. Given only if the reports first asked for have expired." }
+    Vehicle:
+      type: object
+      required: [name, session, reports, last_heard_ms, connected, revoked]
+      properties:
+        name: { $ref: "#/components/schemas/Name" }
+        session: { $ref: "#/components/schemas/Session" }
+        reports: { type: integer, description: "How many it has saved, counting any that are no longer kept." }
+        last_heard_ms: { type: [integer, "null"], description: "When its last report came, to the second." }
+        connected: { type: boolean }
+        revoked: { type: boolean }
+        latest: { $ref: "#/components/schemas/Report" }
+        missing:
+          description: Why `latest` was asked for and is not given, if it has any reports. Only `unavailable` is worth asking again.
+          enum: [expired, erased, lost, unavailable]
     Report:
       type: object
       required: [seq, received_ms, payload]

@@ -152,6 +152,15 @@ impl Group {
                 names: true,
                 until: None,
             }),
+            Request::Query(Query::Vehicles {
+                cursor: SHARD.into(),
+                latest: true,
+            }),
+            Request::Query(Query::Between {
+                session,
+                since: keys::WallTime(1),
+                until: keys::WallTime(u64::MAX),
+            }),
             Request::Status,
             Request::Rekey { id: 1 },
             Request::Register {

@@ -559,6 +559,23 @@ impl World {
         self.promises.expired(self.fleet[vehicle].vehicle.session())
     }
 
+    /// Holds a report that a test has read to the promises.
+    pub fn check_report(
+        &mut self,
+        vehicle: usize,
+        seq: u64,
+        received: keys::WallTime,
+        payload: &[u8],
+    ) {
+        let session = self.session_of(vehicle);
+        assert_eq!(
+            payload,
+            crate::promises::report(session, seq),
+            "report {seq} of {session}"
+        );
+        self.promises.was_read(session, seq, received);
+    }
+
     pub fn session_of(&self, vehicle: usize) -> SessionId {
         self.fleet[vehicle].vehicle.session()
     }

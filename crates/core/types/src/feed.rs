@@ -107,7 +107,7 @@ impl fmt::Display for Cursor {
 /// Text that is not a [`Cursor`].
 #[derive(Debug, thiserror::Error)]
 #[error(
-    "this is not a cursor of version {CURSOR_VERSION}; use one that the feed gave, exactly as it was given"
+    "this is not a cursor of version {CURSOR_VERSION}; use one that the group gave, exactly as it was given"
 )]
 pub struct BadCursor;
 

@@ -16,6 +16,7 @@ mod retry_budget;
 mod status;
 mod storage;
 mod throttle;
+mod vehicles;
 
 pub use counters::{Counters, Dropped};
 pub use evidence::{Census, Check, HeardFrom, ProbeRefusal, Scrub, ShardEvidence, Spread};
@@ -26,14 +27,17 @@ pub use latencies::{Histogram, Latencies};
 pub use name::{BadName, Name, Names};
 pub use query::{Query, QueryKind, Start};
 pub use raft::{FollowerStatus, Incarnation, RaftStatus};
-pub use request::{Answer, KeyRecord, Page, Refusal, Refused, Report, Request, RequestId, Summary};
+pub use request::{
+    Answer, KeyRecord, Page, Refusal, Refused, Report, Request, RequestId, Span, Summary,
+};
 pub use retry_budget::RetryBudget;
 pub use status::{
     ArchiveProgress, Gap, GroupStatus, Health, HistoryStatus, LogStatus, Rollback, ServerStatus,
-    ShardStage, Slowness,
+    ShardStage, Slowness, TurnedAway,
 };
 pub use storage::{
     ArchiveProbe, ArchiveStatus, CopyProgress, DiskStatus, ProbeStep, Probed, ReplicaStatus,
     StorageStatus, Traffic,
 };
 pub use throttle::Throttle;
+pub use vehicles::{LatestReport, ListedVehicle, Missing, VehicleCursor, VehiclePage};

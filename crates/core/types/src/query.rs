@@ -2,9 +2,9 @@
 
 use keys::WallTime;
 use serde::{Deserialize, Serialize};
-use wire::{Prefix, SessionId};
+use wire::{Prefix, SessionId, ShardId};
 
-use crate::Cursor;
+use crate::{Cursor, VehicleCursor};
 
 /// Each is linearizable, and each may be refused in an overload.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -45,6 +45,23 @@ pub enum Query {
     },
     /// The shards at which the feed begins. A server that may have missed a new site's refuses.
     Roots,
+    /// The shortest run of a session's reports that has all those with these dates. If dates have stepped back, it may
+    /// have others among them.
+    Between {
+        /// Whose reports.
+        session: SessionId,
+        /// The earliest date.
+        since: WallTime,
+        /// The date just after the latest.
+        until: WallTime,
+    },
+    /// One page of a shard's vehicles: at most 1,024, and about 256 KiB.
+    Vehicles {
+        /// Where the page begins. It also names the shard.
+        cursor: VehicleCursor,
+        /// Whether to give each one's latest report.
+        latest: bool,
+    },
 }
 
 /// Where in a session a page of reports begins.
@@ -69,13 +86,19 @@ pub enum QueryKind {
     Feed,
     /// An admin's summary or search. Revoking a vehicle begins with one.
     Admin,
+    /// A page of the list of vehicles.
+    Vehicles,
 }
 
 impl QueryKind {
-    /// Whether it counts against the rate of queries that reports leave a server time for. Readers must not be
+    /// How many queries it counts for against the rate of queries that reports leave a server time for. Readers must not be
     /// able to hold up the feed or an operator, and the callers of those wait for each answer.
-    pub fn is_rate_limited(self) -> bool {
-        !matches!(self, Self::Feed | Self::Admin)
+    pub fn cost(self) -> u32 {
+        match self {
+            Self::Feed | Self::Admin => 0,
+            Self::Session | Self::Latest | Self::Older => 1,
+            Self::Vehicles => 100,
+        }
     }
 }
 
@@ -101,9 +124,20 @@ impl Query {
     /// The session that it is about, when it is put to a shard of `prefix`.
     pub fn session(&self, prefix: Prefix) -> Option<SessionId> {
         match *self {
-            Self::Reports { session, .. } | Self::Summary { session, .. } => Some(session),
+            Self::Reports { session, .. }
+            | Self::Summary { session, .. }
+            | Self::Between { session, .. } => Some(session),
             Self::Find { within_shard, .. } => Some(SessionId::new(prefix, within_shard)),
-            Self::Feed { .. } | Self::Roots => None,
+            Self::Feed { .. } | Self::Vehicles { .. } | Self::Roots => None,
+        }
+    }
+
+    /// The shard that its cursor is a place in, if it has one.
+    pub fn shard(&self) -> Option<ShardId> {
+        match self {
+            Self::Feed { cursor, .. } => Some(cursor.shard),
+            Self::Vehicles { cursor, .. } => Some(cursor.shard),
+            _ => None,
         }
     }
 
@@ -121,7 +155,9 @@ impl Query {
             Self::Reports {
                 start: Start::From(_),
                 ..
-            } => QueryKind::Older,
+            }
+            | Self::Between { .. } => QueryKind::Older,
+            Self::Vehicles { .. } => QueryKind::Vehicles,
             Self::Feed { .. } | Self::Roots => QueryKind::Feed,
         }
     }

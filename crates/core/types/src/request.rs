@@ -12,7 +12,7 @@ use keys::{GroupTime, WallTime};
 use serde::{Deserialize, Serialize};
 use wire::{Fingerprint, SessionId, ShardId};
 
-use crate::{Cursor, Dropped, FeedPage, Gap, GroupStatus, Incarnation, Name, Query};
+use crate::{Cursor, Dropped, FeedPage, Gap, GroupStatus, Incarnation, Name, Query, VehiclePage};
 
 /// Chosen by the caller, to match an answer to its request.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -196,6 +196,21 @@ pub enum Answer {
     InitialVoters(Vec<Incarnation>),
     /// The logs that have yet to carry out a command. Empty means done.
     WaitingFor(Vec<LogId>),
+    /// For [`Query::Between`].
+    Span(Span),
+    /// For [`Query::Vehicles`].
+    Vehicles(VehiclePage),
+}
+
+/// A run of one session's reports, which [`Query::Reports`] can read.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Span {
+    /// The sequence number to read from. If the run's first reports may be gone, a query from here is told so.
+    pub first: u64,
+    /// Reports that come meanwhile are left out if their positions are before this.
+    pub from: GroupTime,
+    /// The run ends before the first report that has this position or a later one.
+    pub until: GroupTime,
 }
 
 /// Consecutive reports of one session.

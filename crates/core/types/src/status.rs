@@ -152,6 +152,19 @@ pub struct LogStatus {
     pub evidence: Option<ShardEvidence>,
     /// Set while it waits for `wrenfield restore --in-place`.
     pub rolled_back: Option<Rollback>,
+    /// A few of the vehicles that it has turned away in the last minute, the latest first.
+    pub turned_away: Vec<TurnedAway>,
+}
+
+/// A vehicle that is sending although it is revoked or over its quota.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TurnedAway {
+    /// The vehicle's.
+    pub session: SessionId,
+    /// `None` if it has never been registered.
+    pub name: Option<crate::Name>,
+    /// Which of the two it is.
+    pub why: crate::Dropped,
 }
 
 /// How a shard knows that it has gone back to a copy of its disks.

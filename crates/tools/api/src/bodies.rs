@@ -32,6 +32,10 @@ pub struct ReportsQuery {
     pub until: Option<u64>,
     /// The most reports in all. A page also ends at about 256 KiB.
     pub limit: Option<u32>,
+    /// Leave out the reports before the first that has this date or a later one.
+    pub since_ms: Option<WallTime>,
+    /// Leave out the reports after the last that has an earlier date than this.
+    pub until_ms: Option<WallTime>,
 }
 
 impl ReportsQuery {
@@ -65,7 +69,8 @@ impl From<Start> for ReportsQuery {
 pub struct Page {
     /// In sequence order, with no gaps.
     pub reports: Vec<Report>,
-    /// How many reports the session had saved. There is another page if this one stops short of it.
+    /// How many reports the session had saved or, if the page has reached `until_ms`, the number of the first beyond it.
+    /// There is another page if this one stops short of it.
     pub end: u64,
     /// Where the session's history now starts, if the reports first asked for have expired.
     #[serde(skip_serializing_if = "Option::is_none")]

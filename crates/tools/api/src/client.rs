@@ -4,7 +4,7 @@ use std::{io, iter, num::NonZeroU64, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use directory::{CredentialList, Member, PrefixClaim, ServerId, Signed, Site, SiteId};
-use keys::GroupTime;
+use keys::{GroupTime, WallTime};
 use reqwest::{Method, RequestBuilder, StatusCode, header::ACCEPT};
 use serde::de::{DeserializeOwned, Error as _};
 use tokio::runtime::{self, Runtime};
@@ -19,6 +19,7 @@ use crate::{
     any_server::AnyServer,
     feed,
     limiter::{Lane, Limiter, lane_of},
+    vehicles::{VehiclePage, VehiclesQuery},
 };
 
 /// Longer than a server takes to give up on a shard, so that its reason is heard.
@@ -202,11 +203,25 @@ impl Client {
         session: SessionId,
         start: Start,
     ) -> impl Iterator<Item = Result<Page, Error>> {
+        self.pages_between(session, start, None, None)
+    }
+
+    /// Likewise, but only the run of them that has all those dated from `since_ms` and before `until_ms`.
+    pub fn pages_between(
+        &self,
+        session: SessionId,
+        start: Start,
+        since_ms: Option<WallTime>,
+        until_ms: Option<WallTime>,
+    ) -> impl Iterator<Item = Result<Page, Error>> {
         let mut paging = Paging::from(start);
         iter::from_fn(move || {
-            let page = paging
-                .client(self)
-                .page(session, paging.next.take()?.into());
+            let query = ReportsQuery {
+                since_ms,
+                until_ms,
+                ..paging.next.take()?.into()
+            };
+            let page = paging.client(self).page(session, query);
             Some(page.inspect(|page| paging.advance(page)))
         })
     }
@@ -267,6 +282,16 @@ impl Client {
     pub fn begin_feed(&self) -> Result<Vec<Cursor>, Error> {
         let feed::Cursors { cursors } = self.call(self.request(Method::GET, "feed"))?;
         Ok(cursors.into_iter().map(|it| it.0).collect())
+    }
+
+    /// One page of the list of vehicles.
+    pub fn vehicles(&self, query: VehiclesQuery) -> Result<VehiclePage, Error> {
+        let lane = (QueryKind::Vehicles, query.cursor.map(|it| it.0.shard));
+        self.read(
+            lane,
+            || self.request(Method::GET, "vehicles").query(&query),
+            from_json,
+        )
     }
 
     /// The page of a shard's feed that follows `cursor`.
@@ -599,7 +624,7 @@ impl Paging {
     }
 
     fn advance(&mut self, page: &Page) {
-        let end = *self.first_end.get_or_insert(page.end);
+        let end = page.end.min(*self.first_end.get_or_insert(page.end));
         let after = page
             .reports
             .last()

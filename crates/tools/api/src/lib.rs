@@ -16,6 +16,7 @@ pub mod credentials;
 pub mod feed;
 mod limiter;
 mod trust;
+pub mod vehicles;
 
 pub use bodies::{
     Compact, FreshRekey, InitialVoters, NewServer, Page, Problem, Progress, PublicDirectory,
@@ -30,8 +31,8 @@ pub use keys::{GroupTime, WallTime};
 pub use trust::{Ended, Holder, Revoked, serial_number};
 pub use types::{
     ArchiveProbe, BadName, BatchedReport, Cursor, Dropped, FeedPage, Gap, GroupStatus, Health,
-    HistoryStatus, KeyRecord, LogStatus, Name, Names, ProbeStep, Probed, Refusal, Rollback, Scrub,
-    ServerStatus, Slowness, Start, Summary,
+    HistoryStatus, KeyRecord, LogStatus, Missing, Name, Names, ProbeStep, Probed, Refusal,
+    Rollback, Scrub, ServerStatus, Slowness, Start, Summary, TurnedAway,
 };
 
 /// The API's description, which every server gives at `/v1/openapi.yaml`.

@@ -235,6 +235,14 @@ impl Group {
         }
     }
 
+    /// Prefers the server that should lead `log`. Pages then need not cross the links between servers, which reports need.
+    pub fn near(&self, log: directory::LogId, layout: &directory::Layout) -> Self {
+        match layout.placement(log) {
+            Some(placement) => self.preferring(&layout.members[&placement.target[0]]),
+            None => self.clone(),
+        }
+    }
+
     /// Asks `member` no more, unless it is the only one to ask.
     pub fn avoid(&mut self, member: &Member) {
         if self.servers.len() > 1 {

@@ -51,6 +51,12 @@ pub fn moment(text: &str) -> anyhow::Result<WallTime> {
     ))
 }
 
+pub fn ensure_in_order(since: Option<WallTime>, until: Option<WallTime>) -> anyhow::Result<()> {
+    let is_in_order = until.is_none_or(|until| until > since.unwrap_or_default());
+    anyhow::ensure!(is_in_order, "--until must be later than --since");
+    Ok(())
+}
+
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Until {
     /// Every report that was acknowledged before the reading began, and perhaps a few later ones.
@@ -168,10 +174,7 @@ impl Reader {
     /// Reads from `cursor` on a thread of its own.
     fn start(&self, cursor: Cursor, layout: &Layout) {
         let mut reader = self.clone();
-        // Pages then need not cross the links between servers, which reports need.
-        if let Some(placement) = layout.placement(LogId::Shard(cursor.shard)) {
-            reader.group = self.group.preferring(&layout.members[&placement.target[0]]);
-        }
+        reader.group = self.group.near(LogId::Shard(cursor.shard), layout);
         thread::spawn(move || {
             if let Err(error) = reader.read(cursor) {
                 reader.pages.send(Err(error)).ok();

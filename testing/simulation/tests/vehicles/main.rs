@@ -1,5 +1,7 @@
 //! What readers ask about vehicles, wherever their history has got to.
 
+mod between;
+mod latest;
 mod names;
 
 use std::time::Duration;

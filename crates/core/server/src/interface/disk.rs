@@ -204,7 +204,7 @@ pub enum Lookup {
         kept: Kept,
         max_bytes: usize,
     },
-    /// Every session's reports, for the feed.
+    /// Many sessions' reports: all of them for the feed, or each one's latest for the list of vehicles.
     Scan(Scan),
 }
 
@@ -224,16 +224,27 @@ pub struct Scan {
     pub after: Option<ReportKey>,
     /// Having found this much, or having looked at very many reports, it stops.
     pub max_bytes: usize,
+    /// If given, it wants these reports alone, which are in order, and seeks past any long stretch of others.
+    pub only: Option<Vec<ReportKey>>,
 }
 
 impl Scan {
     /// The first key that it has yet to look at.
     pub fn first_key(&self) -> ReportKey {
-        match self.after {
+        self.first_key_after(self.after)
+    }
+
+    /// The first that it would look at, if it had got as far as `last`.
+    pub fn first_key_after(&self, last: Option<ReportKey>) -> ReportKey {
+        let next = match last {
             None => (SessionId(0), 0),
             Some((session, u64::MAX)) => (SessionId(session.0.saturating_add(1)), 0),
             Some((session, seq)) => (session, seq + 1),
-        }
+        };
+        let only = self.only.as_deref().unwrap_or_default();
+        *only
+            .get(only.partition_point(|key| *key < next))
+            .unwrap_or(&next)
     }
 
     /// The part that it has got to. It stops at the end of that, since the next may be on another server.

@@ -232,6 +232,9 @@ pub(crate) enum Call {
     },
     /// Each shard takes the records that are its own.
     Reinstate(Vec<crate::KeyRecord>),
+
+    /// To a shard that has closed, on the word of its child.
+    Onward(Onward),
 }
 
 /// Reports that a session had before it came to some shard. The answer is a page whose `end` means nothing, and which
@@ -241,6 +244,22 @@ pub(crate) struct Inherited {
     pub session: SessionId,
     pub from: u64,
     pub until: u64,
+}
+
+/// A read that a shard has done its part of. Its parent's answer is the whole answer.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) enum Onward {
+    Seek(Seek),
+    /// Some of its vehicles have yet to be given their latest reports.
+    Vehicles(Box<crate::VehiclePage>),
+}
+
+/// For the run of a session's reports that have these positions.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct Seek {
+    pub session: SessionId,
+    pub from: keys::GroupTime,
+    pub until: keys::GroupTime,
 }
 
 /// An operator's change to the directory.
@@ -306,6 +325,11 @@ pub(crate) enum Reply {
         may_leave_routes: bool,
         /// `None` unless most wall clocks agree.
         date: Option<Reading>,
+    },
+    /// The rest of the answer is in an ancestor.
+    Onward {
+        parent: ShardId,
+        onward: Onward,
     },
 }
 

@@ -22,3 +22,5 @@ pub(crate) use waitlist::Waitlist;
 
 /// What a report that a query handles counts for besides its payload, which may be a single byte.
 pub(crate) const BYTES_A_REPORT: usize = 64;
+/// Likewise for a vehicle in a page of the list, with a name of the usual length.
+pub(crate) const BYTES_A_VEHICLE: usize = 64;

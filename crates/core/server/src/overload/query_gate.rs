@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, time::Duration};
 use directory::LogId;
 use types::{Answer, QueryKind, Refusal, Throttle};
 
-use super::BYTES_A_REPORT;
+use super::{BYTES_A_REPORT, BYTES_A_VEHICLE};
 
 /// Of the pages that one shard owes this server, for one kind of query. They share a link with the log, and this
 /// is about the most that they put ahead of an entry: 17 ms at 1 Gbit/s. At 45 ms a round trip it allows 46 MB/s.
@@ -51,6 +51,11 @@ impl QueryGate {
                 .map(|it| BYTES_A_REPORT + it.payload.len())
                 .sum(),
             Ok(Answer::Feed(page)) => page.reports.0.len().min(MAX_FEED_PAGE_BYTES),
+            Ok(Answer::Vehicles(page)) => page
+                .vehicles
+                .iter()
+                .map(|it| BYTES_A_VEHICLE + it.payload_bytes())
+                .sum(),
             _ => 0,
         };
         lane.throttle.on_accepted();

@@ -53,6 +53,7 @@ pub(crate) struct Rate {
     floor_per_s: f64,
     per_s: f64,
     tokens: f64,
+    tokens_for_large: f64,
     filled_at: Duration,
     /// Since the last reading, and a moving average up to it.
     admitted: u32,
@@ -111,6 +112,7 @@ impl Rate {
             floor_per_s,
             per_s: MAX_PER_S,
             tokens: floor_per_s,
+            tokens_for_large: floor_per_s,
             filled_at: Duration::ZERO,
             admitted: 0,
             admitted_per_s: 0.0,
@@ -118,12 +120,25 @@ impl Rate {
     }
 
     pub fn admits(&mut self, now: Duration) -> bool {
+        self.admits_for(1, now)
+    }
+
+    /// A query that costs more than 1 may overdraw its bucket. So those have one of their own, or the ordinary ones would
+    /// wait for that to be made up.
+    pub fn admits_for(&mut self, cost: u32, now: Duration) -> bool {
         let earned = now.saturating_sub(self.filled_at).as_secs_f64() * self.per_s;
-        (self.tokens, self.filled_at) = ((self.tokens + earned).min(self.per_s * SAVED_S), now);
-        let has_one = self.tokens >= 1.0;
-        self.tokens -= f64::from(u8::from(has_one));
-        self.admitted += u32::from(has_one);
-        has_one
+        self.filled_at = now;
+        let mut buckets = [&mut self.tokens, &mut self.tokens_for_large];
+        for tokens in &mut buckets {
+            **tokens = (**tokens + earned).min(self.per_s * SAVED_S);
+        }
+        let tokens = &mut *buckets[usize::from(cost > 1)];
+        let has_one = *tokens >= 1.0;
+        if has_one {
+            *tokens -= f64::from(cost);
+            self.admitted += cost;
+        }
+        has_one || cost == 0
     }
 
     fn measure(&mut self, span: Duration) {
@@ -142,7 +157,7 @@ impl Rate {
     }
 
     fn is_binding(&self) -> bool {
-        self.tokens < 2.0
+        self.tokens.min(self.tokens_for_large) < 2.0
     }
 }
 

@@ -80,6 +80,7 @@ impl RaftGroup {
     pub fn status(&self, cx: &Context) -> LogStatus {
         let (seen_by, replica) = (cx.me, self.replica.status(cx.now));
         let mut log = LogStatus {
+            turned_away: Vec::new(),
             seen_by,
             replica,
             stage: None,

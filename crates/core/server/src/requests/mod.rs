@@ -142,7 +142,7 @@ impl Requests {
             MAX_OPEN / 2
         };
         if self.open.len() >= max_open
-            || kind.is_rate_limited() && !self.limits.from_callers.admits(now)
+            || !self.limits.from_callers.admits_for(kind.cost(), now)
             || !self.gate.opens(log, kind, now)
         {
             return Err(Refusal::OVERLOADED);
@@ -223,6 +223,9 @@ impl Requests {
                     None => Step::Finish(Err(Refusal::Unavailable(log))),
                 };
                 return self.take_step(id, step, cx, rpc, out);
+            }
+            Reply::Onward { parent, onward } if open.lane.is_some() => {
+                return self.take_step(id, Step::Call(parent, Call::Onward(onward)), cx, rpc, out);
             }
             Reply::Answer(answer) if let Some(trail) = &mut open.trail => {
                 let step = trail.on_answer(answer);
@@ -355,7 +358,7 @@ impl Call {
     fn query_kind(&self) -> Option<QueryKind> {
         match self {
             Self::Query(query) => Some(query.kind()),
-            Self::Inherited(_) => Some(QueryKind::Older),
+            Self::Inherited(_) | Self::Onward(_) => Some(QueryKind::Older),
             _ => None,
         }
     }
@@ -422,7 +425,7 @@ impl Open {
                     .map(|(log, _)| (log, self.logs.remove(&log)))
                     .collect(),
             }))),
-            (Call::Query(_) | Call::Inherited(_), Some(&log)) => self
+            (Call::Query(_) | Call::Inherited(_) | Call::Onward(_), Some(&log)) => self
                 .trail
                 .and_then(|trail| trail.page_so_far())
                 .ok_or(Refusal::Unavailable(log)),

@@ -7,7 +7,7 @@ use keys::SeriesSecret;
 use wire::{SessionId, ShardId};
 
 use crate::{
-    Query, Refusal, Request,
+    Cursor, Query, Refusal, Request, VehicleCursor,
     context::{Gossip, Redirects},
     messages::{Call, Change},
 };
@@ -19,7 +19,7 @@ pub(super) fn plan(
     redirects: &Redirects,
 ) -> Result<(Call, BTreeSet<LogId>), Refusal> {
     let of_cursor = match &request {
-        Request::Query(Query::Feed { cursor, .. }) => Some(cursor.shard.prefix()),
+        Request::Query(query) => query.shard().map(ShardId::prefix),
         _ => None,
     };
     plan_as_listed(request, gossip, redirects).or_else(|refusal| {
@@ -69,9 +69,9 @@ fn plan_as_listed(
     let to_control = |change| Ok((Call::Change(Box::new(change)), [LogId::Control].into()));
     match request {
         Request::Query(query) => match query {
-            Query::Reports { session, .. } | Query::Summary { session, .. } => {
-                to_shard(session, Call::Query(query))
-            }
+            Query::Reports { session, .. }
+            | Query::Summary { session, .. }
+            | Query::Between { session, .. } => to_shard(session, Call::Query(query)),
             Query::Find { within_shard, .. } => {
                 let session_in = |root: ShardId| SessionId::new(root.prefix(), within_shard);
                 let logs = layout.roots().map(|root| log_of(session_in(root)));
@@ -82,13 +82,22 @@ fn plan_as_listed(
                 let logs = layout.roots().map(LogId::Shard).chain([LogId::Control]);
                 Ok((Call::Query(query), logs.collect()))
             }
-            Query::Feed { cursor, .. } => {
-                let log = LogId::Shard(cursor.shard);
-                if layout.shards.contains_key(&cursor.shard) {
+            Query::Feed {
+                cursor: Cursor { shard, .. },
+                ..
+            }
+            | Query::Vehicles {
+                cursor: VehicleCursor { shard, .. },
+                ..
+            } => {
+                let log = LogId::Shard(shard);
+                if layout.shards.contains_key(&shard) {
                     Ok((Call::Query(query), [log].into()))
-                } else if ![0, gossip.directory().history()].contains(&cursor.history) {
+                } else if let Query::Feed { cursor, .. } = query
+                    && ![0, gossip.directory().history()].contains(&cursor.history)
+                {
                     Err(Refusal::OtherHistory)
-                } else if layout.may_yet_list(cursor.shard, gossip.directory().seeds.series()) {
+                } else if layout.may_yet_list(shard, gossip.directory().seeds.series()) {
                     Err(Refusal::Unavailable(log))
                 } else {
                     Err(Refusal::ForeignCursor)

@@ -190,12 +190,15 @@ impl Server {
             call: Call::Query(query),
             ..
         } = body
-            && query.kind().is_rate_limited()
             && self
                 .raft_groups
                 .get(&log)
                 .is_some_and(|it| it.replica.leading().is_some())
-            && !self.requests.limits.from_peers.admits(self.cx.now)
+            && !self
+                .requests
+                .limits
+                .from_peers
+                .admits_for(query.kind().cost(), self.cx.now)
         {
             return self
                 .rpc

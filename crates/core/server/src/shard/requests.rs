@@ -11,7 +11,7 @@ use crate::{
     HistoryRead, Query, QueryKind, Refusal,
     context::Context,
     load::Load,
-    messages::{Call, Reply, RequestBody, Requester, ResponseBody},
+    messages::{Call, Onward, Reply, RequestBody, Requester, ResponseBody},
     rpc::Rpc,
 };
 
@@ -75,6 +75,7 @@ impl Shard {
             Some(children) => Reply::Closed { children },
             None => Reply::Done,
         };
+        let mut page = None;
         let wanted = match call {
             Call::Query(Query::Feed { cursor, .. })
                 if ![0, cx.directory().history()].contains(&cursor.history) =>
@@ -89,6 +90,11 @@ impl Shard {
             }
             Call::Query(query) => Wanted::Query(query),
             Call::Inherited(inherited) => Wanted::Inherited(inherited),
+            Call::Onward(Onward::Seek(seek)) => Wanted::Seek(seek),
+            Call::Onward(Onward::Vehicles(unfinished)) => {
+                page = Some(*unfinished);
+                Wanted::Latest
+            }
             Call::Flush => {
                 leader.command(Command::Flush, &view);
                 leader.withhold(requester, ResponseBody::Reply { id, reply: done });
@@ -154,18 +160,18 @@ impl Shard {
                 .unwrap_or_default()
                 .min(HistoryRead::MAX_TIME_LEFT);
         self.reads.history = cx.directory().history();
-        self.reads.admit(
-            Read {
-                requester,
-                call: id,
-                wanted,
-                last_refusal,
-                kept_from: None,
-                deadline,
-            },
-            &self.state,
-            rpc,
-        );
+        let read = Read {
+            requester,
+            call: id,
+            wanted,
+            last_refusal,
+            kept_from: None,
+            deadline,
+        };
+        match page {
+            Some(page) => self.reads.admit_unfinished(read, page, rpc),
+            None => self.reads.admit(read, &self.state, rpc),
+        }
         // Someone is waiting for a query. The feed's readers ask again at once, so they keep to the batch interval.
         if !matches!(wanted, Wanted::Query(Query::Feed { .. })) {
             self.reads.request_read_index(replica);
@@ -195,7 +201,7 @@ fn is_for_vehicles_or_readers(body: &RequestBody) -> bool {
         RequestBody::Verdicts(_) => true,
         RequestBody::Call { call, .. } => match call {
             Call::Query(query) => query.kind() != QueryKind::Session,
-            Call::GrantNonces | Call::Inherited(_) => true,
+            Call::GrantNonces | Call::Inherited(_) | Call::Onward(_) => true,
             _ => false,
         },
     }

@@ -10,7 +10,9 @@ use super::{
     state::{self, Index, Stage},
     write::epochs::Epochs,
 };
-use crate::{ArchiveProgress, LogStatus, Rollback, ShardEvidence, ShardStage, context::Context};
+use crate::{
+    ArchiveProgress, LogStatus, Rollback, ShardEvidence, ShardStage, TurnedAway, context::Context,
+};
 
 impl Shard {
     pub fn describe(&self, status: &mut LogStatus, replica: &Replica, cx: &Context) {
@@ -49,6 +51,18 @@ impl Shard {
             ),
         ];
         status.rolled_back = signs.into_iter().find(|it| it.0).map(|it| it.1);
+        status.turned_away = self.turned_away(cx).unwrap_or_default();
+    }
+
+    fn turned_away(&self, cx: &Context) -> Option<Vec<TurnedAway>> {
+        let (leader, index) = (self.leader.as_ref()?, self.index.as_ref()?);
+        let lately = leader.refusals.lately_turned_away(cx.clock.date(cx.now)?);
+        let describe = |(session, why)| TurnedAway {
+            session,
+            name: index.name(session).and_then(|it| it.parse().ok()),
+            why,
+        };
+        Some(lately.into_iter().map(describe).collect())
     }
 
     fn stage_status(&self, cx: &Context) -> ShardStage {

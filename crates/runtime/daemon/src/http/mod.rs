@@ -10,6 +10,7 @@ mod routes;
 mod shares;
 #[cfg(test)]
 mod tests;
+mod vehicles;
 
 use std::{
     io,

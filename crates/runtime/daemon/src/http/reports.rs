@@ -1,7 +1,9 @@
 //! The calls that read reports: one session's, as a page or a stream, and the whole fleet's feed.
 
+use std::ops::Range;
+
 use api::{
-    Cursor, Page, ReportsQuery, Start,
+    Cursor, GroupTime, Page, ReportsQuery, Start, WallTime,
     feed::{self, BINARY_PAGE, CursorText, Cursors, CursorsQuery, FeedQuery, JsonFeedPage},
 };
 use axum::{
@@ -25,9 +27,9 @@ use super::{
 };
 
 /// One JSON object a line.
-const STREAM: &str = "application/x-ndjson";
+pub const STREAM: &str = "application/x-ndjson";
 /// A stream that has begun cannot be refused, so in an overload it waits as a client would, up to this many times a page.
-const MAX_WAITS: usize = 40;
+pub const MAX_WAITS: usize = 40;
 
 pub async fn of_session(
     Extension(caller): Api,
@@ -36,7 +38,7 @@ pub async fn of_session(
     headers: HeaderMap,
 ) -> Reply {
     let invalid = |why| Failure::new(StatusCode::BAD_REQUEST, why);
-    let start = query
+    let mut start = query
         .start()
         .ok_or_else(|| invalid("give `from` or `last`, but not both"))?;
     if query.limit == Some(0) {
@@ -46,11 +48,37 @@ pub async fn of_session(
         query.until.unwrap_or(u64::MAX),
         query.limit.map_or(u64::MAX, u64::from),
     );
+    let mut positions = GroupTime(0)..GroupTime(u64::MAX);
+    if query.since_ms.is_some() || query.until_ms.is_some() {
+        let Start::From(from) = &mut start else {
+            return Err(invalid("give `last` or times, but not both"));
+        };
+        let since = query.since_ms.unwrap_or_default();
+        let until = query.until_ms.unwrap_or(WallTime(u64::MAX));
+        if until <= since {
+            return Err(invalid("give an `until_ms` that is later than `since_ms`"));
+        }
+        let Answer::Span(span) = ask(
+            &caller,
+            Query::Between {
+                session,
+                since,
+                until,
+            },
+            0,
+        )
+        .await?
+        else {
+            unreachable!("a span was asked for")
+        };
+        (*from, positions) = (span.first.max(*from), span.from..span.until);
+    }
     let mut pages = Pages {
         caller,
         session,
         next: Some(start),
         until,
+        positions,
         left,
     };
     // Read before the status is sent, so that a shard that is down is a 503 and not a broken stream.
@@ -78,12 +106,13 @@ struct Pages {
     session: SessionId,
     next: Option<Start>,
     until: u64,
+    positions: Range<GroupTime>,
     /// How many more reports the caller's limit allows.
     left: u64,
 }
 
 impl Pages {
-    async fn next(&mut self, mut waits_left: usize) -> Result<Option<Page>, Failure> {
+    async fn next(&mut self, waits: usize) -> Result<Option<Page>, Failure> {
         let Some(start) = self.next.take() else {
             return Ok(None);
         };
@@ -93,39 +122,49 @@ impl Pages {
             u64::MAX
         };
         let limit = self.left.min(in_range).try_into().unwrap_or(u32::MAX);
-        let request = Request::Query(Query::Reports {
-            session: self.session,
-            start,
-            limit,
-        });
-        let answer = loop {
-            let answer = self
-                .caller
-                .call(|responder| Call::Ask(request.clone(), responder))
-                .await?;
-            match answer
-                .as_ref()
-                .err()
-                .and_then(Refusal::retry_after)
-                .filter(|_| waits_left > 0)
-            {
-                Some(wait) => time::sleep(wait).await,
-                None => break answer?,
-            }
-            waits_left -= 1;
-        };
+        let session = self.session;
+        let answer = ask(
+            &self.caller,
+            Query::Reports {
+                session,
+                start,
+                limit,
+            },
+            waits,
+        )
+        .await?;
         let Answer::Reports(mut page) = answer else {
             unreachable!("reports were asked for")
         };
+        let beyond = page
+            .reports
+            .iter()
+            .find(|it| it.position >= self.positions.end);
+        page.end = beyond.map_or(page.end, |report| report.seq);
         // It stops at the end that the first page gave, or it could chase a busy vehicle for ever.
         self.until = self.until.min(page.end);
-        page.reports.retain(|report| report.seq < self.until);
+        page.reports
+            .retain(|report| report.seq < self.until && report.position >= self.positions.start);
         self.left = self.left.saturating_sub(page.reports.len() as u64);
         let after = page.reports.last().map(|report| report.seq + 1);
         self.next = after
             .filter(|after| *after < self.until && self.left > 0)
             .map(Start::From);
         Ok(Some(page.into()))
+    }
+}
+
+/// In an overload it waits for as long as it is told to, and asks again, up to `waits_left` times.
+pub async fn ask(caller: &Caller, query: Query, mut waits_left: usize) -> Result<Answer, Failure> {
+    loop {
+        let call = |responder| Call::Ask(Request::Query(query), responder);
+        let answer = caller.call(call).await?;
+        let wait = answer.as_ref().err().and_then(Refusal::retry_after);
+        match wait.filter(|_| waits_left > 0) {
+            Some(wait) => time::sleep(wait).await,
+            None => return Ok(answer?),
+        }
+        waits_left -= 1;
     }
 }
 
@@ -196,7 +235,7 @@ pub async fn feed_page(
     })
 }
 
-fn accepts(headers: &HeaderMap, media_type: &str) -> bool {
+pub fn accepts(headers: &HeaderMap, media_type: &str) -> bool {
     headers
         .get_all(ACCEPT)
         .iter()

@@ -23,7 +23,7 @@ use wire::{Fingerprint, SessionId};
 
 use super::{
     call::{Call, Caller, Snapshot, Unavailable},
-    metrics, reports, roles,
+    metrics, reports, roles, vehicles,
 };
 
 /// The longest usual body describes one server.
@@ -200,7 +200,9 @@ pub fn routes() -> Vec<(&'static str, MethodRouter)> {
         ),
         (
             "/v1/vehicles",
-            post(register).layer(DefaultBodyLimit::max(MAX_BATCH_BYTES)),
+            get(vehicles::list)
+                .post(register)
+                .layer(DefaultBodyLimit::max(MAX_BATCH_BYTES)),
         ),
         (
             "/v1/key-records",
@@ -420,7 +422,11 @@ async fn ask(Extension(caller): Api, request: Request) -> Reply {
             .call(|responder| Call::Ask(request, responder))
             .await??
         {
-            Answer::Reports(_) | Answer::Feed(_) | Answer::Roots(_) => {
+            Answer::Reports(_)
+            | Answer::Feed(_)
+            | Answer::Roots(_)
+            | Answer::Span(_)
+            | Answer::Vehicles(_) => {
                 unreachable!("the calls that read reports take their own answers")
             }
             Answer::Summary(summary) => Json(summary).into_response(),

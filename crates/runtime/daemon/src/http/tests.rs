@@ -15,8 +15,11 @@ use rustls::{
     ClientConfig, ClientConnection, RootCertStore, StreamOwned,
     pki_types::{CertificateDer, pem::PemObject},
 };
-use server::{Answer, Page, Query, Refusal, Report, Request};
-use wire::SessionId;
+use server::{
+    Answer, ListedVehicle, Missing, Page, Query, Refusal, Report, Request, VehicleCursor,
+    VehiclePage,
+};
+use wire::{SessionId, ShardId};
 
 use super::*;
 use crate::{
@@ -502,6 +505,68 @@ fn a_stream_spans_pages_and_keeps_to_the_range_that_was_asked_for() {
     assert_eq!(stream("from=3&until=8"), lines(3..8));
     assert_eq!(stream("last=7&limit=5"), lines(3..8));
     assert_eq!(stream("from=5&until=5"), "");
+}
+
+#[test]
+fn a_stream_of_vehicles_follows_every_cursor_and_waits_out_an_overload() {
+    let group = TestGroup::found();
+    let served = Served::by(&group.server(1));
+    let mut is_overloaded = false;
+    // Shard 0 has split, and each of its children has two pages of one vehicle.
+    let shards = |call| {
+        let Call::Ask(
+            Request::Query(Query::Vehicles {
+                cursor,
+                latest: true,
+            }),
+            responder,
+        ) = call
+        else {
+            panic!()
+        };
+        let VehicleCursor { shard, after } = cursor;
+        let session = SessionId(shard.0 * 2 + u64::from(after.is_some()));
+        let next = match (shard.0, after) {
+            (0, _) => vec![ShardId(1).into(), ShardId(2).into()],
+            (_, None) => vec![VehicleCursor {
+                shard,
+                after: Some(session),
+            }],
+            _ => Vec::new(),
+        };
+        let summary = r#"{"reports":1,"erased":0,"connected":true,"revoked":false,"supports":0}"#;
+        let vehicle = ListedVehicle {
+            session,
+            summary: serde_json::from_str(summary).unwrap(),
+            latest: Some(Err(Missing::Lost)),
+        };
+        let vehicles = Vec::from_iter((shard.0 > 0).then_some(vehicle));
+        responder.answer(
+            match shard.0 == 2 && !std::mem::replace(&mut is_overloaded, true) {
+                true => Err(Refusal::OVERLOADED),
+                false => Ok(Answer::Vehicles(VehiclePage {
+                    shard,
+                    vehicles,
+                    next,
+                })),
+            },
+        );
+    };
+
+    let (_, body) = served.raw(
+        &group.reader(),
+        "GET /v1/vehicles?cursor=0&latest=true",
+        shards,
+    );
+
+    let mut lines = Vec::from_iter(body.lines());
+    lines.sort();
+    let line = |id| {
+        format!(
+            r#"{{"name":null,"session":"{id:016x}","reports":1,"last_heard_ms":null,"connected":true,"revoked":false,"missing":"lost"}}"#
+        )
+    };
+    assert_eq!(lines, [2, 3, 4, 5].map(line));
 }
 
 #[test]

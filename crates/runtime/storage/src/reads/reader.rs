@@ -27,6 +27,10 @@ use crate::{
     pieces::{cache::Cache, sources::Sources},
 };
 
+/// A scan that has passed over this many unwanted reports seeks the next that it wants. A seek decodes one page
+/// again, and this is half a page.
+const SEEK_AFTER_PASSING: usize = 256;
+
 /// The part that a lookup reads, and the flushes that it may need that part of.
 pub fn scope(lookup: &Lookup, shard: ShardId) -> (Piece, Range<u64>) {
     match lookup {
@@ -322,27 +326,35 @@ impl<'a> Reader<'a> {
             scanned_last,
             ..
         } = gathered;
-        let from = Scan {
-            after: scanned_last.or(scan.after),
-            ..scan.clone()
-        }
-        .first_key();
-        let visited = interleave(&parts, from, |report| {
-            let report = as_logged(report);
-            if scan.positions.contains(&report.position) {
-                Batch::put(&report, batch);
-            }
-            (*scanned, *scanned_last) = (*scanned + 1, Some(report.key()));
-            Ok(
-                match batch.len() >= scan.max_bytes || *scanned == max_scanned {
-                    true => ControlFlow::Break(report.key()),
+        let stopped_after = loop {
+            let from = scan.first_key_after(scanned_last.or(scan.after));
+            let (mut wanted, mut passed) = (scan.only.as_deref(), 0);
+            let visited = interleave(&parts, from, |report| {
+                let (report, mut is_wanted) = (as_logged(report), true);
+                if let Some(keys) = &mut wanted {
+                    let (reached, rest) =
+                        keys.split_at(keys.partition_point(|it| *it <= report.key()));
+                    (is_wanted, *keys) = (reached.last() == Some(&report.key()), rest);
+                    passed = if is_wanted { 0 } else { passed + 1 };
+                }
+                if is_wanted && scan.positions.contains(&report.position) {
+                    Batch::put(&report, batch);
+                }
+                (*scanned, *scanned_last) = (*scanned + 1, Some(report.key()));
+                let is_done = batch.len() >= scan.max_bytes
+                    || *scanned >= max_scanned
+                    || wanted.is_some_and(<[_]>::is_empty);
+                Ok(match is_done || passed == SEEK_AFTER_PASSING {
+                    true => ControlFlow::Break(is_done),
                     false => ControlFlow::Continue(()),
-                },
-            )
-        });
-        let stopped_after = visited?
-            .break_value()
-            .or(Scan::end_of(self.piece, self.shard));
+                })
+            });
+            match visited? {
+                ControlFlow::Break(true) => break *scanned_last,
+                ControlFlow::Break(false) => *scanned += SEEK_AFTER_PASSING,
+                ControlFlow::Continue(()) => break Scan::end_of(self.piece, self.shard),
+            }
+        };
         Ok(Found::Scanned {
             reports: Batch(mem::take(batch).into()),
             stopped_after,

@@ -8,7 +8,7 @@ use indicatif::{ProgressBar, ProgressStyle};
 use crate::{
     atomic_file::AtomicFile,
     group::Target,
-    readers::{Selection, Until, moment},
+    readers::{Selection, Until, ensure_in_order, moment},
     text::count,
 };
 
@@ -29,11 +29,7 @@ pub struct Export {
 
 impl Export {
     pub fn run(self, paths: &Paths) -> anyhow::Result<()> {
-        anyhow::ensure!(
-            self.until
-                .is_none_or(|until| Some(until) > self.selection.since),
-            "--until must be later than --since"
-        );
+        ensure_in_order(self.selection.since, self.until)?;
         let mut export = segments::Export::new(AtomicFile::of(&self.file)?)?;
         let style = ProgressStyle::with_template("{spinner} {human_pos} reports in {elapsed}")?;
         let progress = ProgressBar::no_length().with_style(style);

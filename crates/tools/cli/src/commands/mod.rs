@@ -33,6 +33,7 @@ mod table;
 mod unsafe_recovery;
 mod up;
 mod vehicle;
+mod vehicles;
 
 use std::process::ExitCode;
 
@@ -51,6 +52,7 @@ pub enum Command {
     Status(status::Status),
     SafeTo(safe_to::SafeTo),
     Vehicle(vehicle::Vehicle),
+    Vehicles(vehicles::Vehicles),
     Page(page::Page),
     Rekey(keys::Rekey),
     Revoke(keys::Revoke),
@@ -106,6 +108,7 @@ impl Command {
             Self::Status(command) => return command.run(paths),
             Self::SafeTo(command) => return command.run(paths),
             Self::Vehicle(command) => command.run(paths),
+            Self::Vehicles(command) => command.run(paths),
             Self::Health(command) => command.run(),
             Self::Completions(command) => command.run(),
             Self::Page(command) => command.run(paths),

@@ -2,11 +2,15 @@
 
 use std::io::{self, BufWriter, IsTerminal, Write};
 
-use api::{Report, Start};
+use api::{Report, Start, WallTime};
 use authority::{Name, Paths};
 use serde::Serialize;
 
-use crate::{escape, group::Target};
+use crate::{
+    escape,
+    group::Target,
+    readers::{ensure_in_order, moment},
+};
 
 /// Print a vehicle's reports in order: all that were acknowledged before the query began
 #[derive(clap::Args)]
@@ -19,6 +23,12 @@ pub struct Query {
     /// Print only the newest N
     #[arg(long, value_name = "N")]
     last: Option<u64>,
+    /// Start at this time, like 2027-01-04T16:00:00Z or a `received_ms`, or this long ago, like 15min
+    #[arg(long, value_name = "WHEN", value_parser = moment, conflicts_with = "last")]
+    since: Option<WallTime>,
+    /// Stop before this time
+    #[arg(long, value_name = "WHEN", value_parser = moment, conflicts_with = "last")]
+    until: Option<WallTime>,
     #[arg(long, value_enum, default_value_t = Format::Text)]
     format: Format,
     #[command(flatten)]
@@ -43,6 +53,7 @@ struct JsonReport<'a> {
 
 impl Query {
     pub fn run(self, paths: &Paths) -> anyhow::Result<()> {
+        ensure_in_order(self.since, self.until)?;
         let mut group = self.target.connect(paths)?;
         let session = group.find_session(paths, &self.name)?;
         let mut printer = Printer {
@@ -55,7 +66,7 @@ impl Query {
         // If a server fails half way, the next one carries on from the last report printed.
         let mut start = self.last.map_or(Start::From(self.from), Start::Last);
         group.ask(|server| {
-            for page in server.pages(session, start) {
+            for page in server.pages_between(session, start, self.since, self.until) {
                 let page = page?;
                 if let Some(seq) = page.kept_from {
                     eprintln!(

@@ -21,7 +21,8 @@ use crate::{
 ///
 /// Under COPIES, (4) is a replica that is down or behind, and +7 one that is still being copied. SAVED,
 /// HANDSHAKES and REFUSED count what reached each server since it started. LASTS is how long its free
-/// disk space would last at the rate at which its data has lately grown, once that is known.
+/// disk space would last at the rate at which its data has lately grown, once that is known. The line `refusing` names
+/// up to three of each shard's vehicles that have sent in the last minute while revoked or over their quota.
 #[derive(clap::Args)]
 pub struct Status {
     /// Print everything as JSON, with each server's counters

@@ -121,6 +121,7 @@ struct Log {
     sessions: u64,
     reports: u64,
     history: HistoryStatus,
+    turned_away: Vec<api::TurnedAway>,
 }
 
 #[derive(Clone, Copy, PartialEq, Serialize)]
@@ -383,6 +384,9 @@ impl Log {
             epoch: None,
             sessions: 0,
             reports: 0,
+            turned_away: seen
+                .map(|seen| seen.turned_away.clone())
+                .unwrap_or_default(),
             history: seen.map(|seen| seen.history.clone()).unwrap_or_default(),
         };
         let Some(seen) = seen else { return log };

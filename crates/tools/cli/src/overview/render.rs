@@ -108,6 +108,10 @@ impl Overview {
         )];
         lines.extend(self.claim_lines());
         lines.push(("saved".into(), format!("{reports} from {sessions}")));
+        lines.extend(
+            self.turned_away_line()
+                .map(|line| ("refusing".into(), line)),
+        );
         lines.push(("keys".into(), format!("epoch {epochs}{keys_last}")));
         lines.extend(self.regions_line().map(|line| ("regions".into(), line)));
         lines.extend(self.versions_line().map(|line| ("versions".into(), line)));
@@ -119,6 +123,19 @@ impl Overview {
                 .map(|router| ("router".into(), router.line())),
         );
         lines
+    }
+
+    fn turned_away_line(&self) -> Option<String> {
+        let describe = |it: &api::TurnedAway| {
+            let name = it.name.as_ref().map(ToString::to_string);
+            let why = match it.why {
+                api::Dropped::Revoked => "revoked",
+                _ => "over its quota",
+            };
+            format!("{} ({why})", name.unwrap_or(it.session.to_string()))
+        };
+        let vehicles = self.shards.iter().flat_map(|shard| &shard.turned_away);
+        Some(text::list(vehicles.map(describe))).filter(|list| !list.is_empty())
     }
 
     /// Only if some site names one.

@@ -40,3 +40,4 @@ mod separate_machines;
 mod splits;
 mod theft;
 mod unsafe_recovery;
+mod vehicles;

@@ -86,6 +86,7 @@ impl Sampler {
         };
         let (first, last) = part.sessions(self.shard).into_inner();
         let scan = Scan {
+            only: None,
             flushes: segment.id.flushes(),
             positions: GroupTime(0)..GroupTime(u64::MAX),
             after: Some((SessionId(rng.random_range(first.0..=last.0)), 0)),

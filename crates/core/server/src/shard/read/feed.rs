@@ -131,6 +131,7 @@ impl Feed<'_> {
                 positions: cursor.from..until,
                 after,
                 max_bytes,
+                only: None,
             };
             Next::OnDisk(self.window(cursor, until), scan)
         };

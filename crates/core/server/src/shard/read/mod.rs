@@ -3,6 +3,8 @@
 
 pub mod feed;
 mod lineage;
+mod listing;
+mod seek;
 
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
@@ -16,12 +18,16 @@ use rand_chacha::ChaCha12Rng;
 use replication::Replica;
 use wire::{SessionId, ShardId};
 
-use self::feed::{Feed, Next, Window};
+use self::{
+    feed::{Feed, Next, Window},
+    listing::{Search, Step},
+    seek::Sought,
+};
 use crate::{
     Answer, Batch, Cursor, FeedPage, Found, HistoryRead, Job, Kept, Lookup, Outbox, Page, Query,
-    Refusal, Refused, Scan, Start, Summary,
+    Refusal, Refused, Scan, Span, Start, Summary, VehiclePage,
     context::Context,
-    messages::{Inherited, Origin, Reply, Requester},
+    messages::{Inherited, Onward, Origin, Reply, Requester, Seek},
     overload::{BYTES_A_REPORT, Queue},
     rpc::Rpc,
     shard::state::{Stage, State, index::Index},
@@ -34,10 +40,13 @@ const LOCAL_FEED_PAGE_BYTES: usize = 1 << 20;
 /// Bounds on memory, beyond which reads are refused. It is delay that usually refuses them, well before.
 const MAX_WAITING: usize = 4096;
 const MAX_CATCHING_UP: usize = 256;
+const MAX_SEARCHES: usize = 64;
 /// Pages from memory are copied on the loop, between reports. This much takes a millisecond or two.
 const BYTES_A_TURN: usize = 2 << 20;
 /// What a read counts for, besides its page.
 const BYTES_A_READ: usize = 2 << 10;
+/// What a vehicle in a page of the list counts for. It takes far longer than its bytes take to copy.
+const BYTES_A_LISTING: usize = 1 << 10;
 /// How long a read that has its index may wait for its turn during an overload, and during a burst.
 const TARGET_DELAY: Duration = Duration::from_millis(50);
 const MAX_DELAY: Duration = Duration::from_millis(500);
@@ -64,6 +73,9 @@ pub(crate) struct Read {
 pub(crate) enum Wanted {
     Query(Query),
     Inherited(Inherited),
+    Seek(Seek),
+    /// The latest reports that a child's page of vehicles lacks.
+    Latest,
 }
 
 /// What to do with the disk's answer.
@@ -75,6 +87,9 @@ enum OnDisk {
         first_in_memory: u64,
     },
     Feed(Window),
+    /// This is the answer, unless the disk has an earlier report.
+    Seek(Span),
+    Search(Search, Scan),
 }
 
 pub(crate) struct Reads {
@@ -88,6 +103,9 @@ pub(crate) struct Reads {
     /// These have their index, and are waiting for a turn with time to spare.
     ready: Queue<Read>,
     catching_up: VecDeque<Read>,
+    /// Pages of vehicles that a child has left unfinished, and those that the disk has just added to.
+    unfinished: VecDeque<(Read, VehiclePage)>,
+    searches: VecDeque<(Read, Search)>,
     /// Of the pages given in this turn.
     bytes_given: usize,
     /// The token of the last ReadIndex requested.
@@ -109,6 +127,8 @@ impl Reads {
             waiting: VecDeque::new(),
             ready: Queue::new(TARGET_DELAY, MAX_DELAY),
             catching_up: VecDeque::new(),
+            unfinished: VecDeque::new(),
+            searches: VecDeque::new(),
             bytes_given: 0,
             token: 0,
             read_index: (0, 0),
@@ -139,6 +159,28 @@ impl Reads {
             _ if state.stage.children().is_some() => self.waiting.push_front((0, read)),
             _ => self.push(read),
         }
+    }
+
+    /// Only a shard that has closed is asked for this, so it needs no ReadIndex.
+    pub fn admit_unfinished(&mut self, read: Read, page: VehiclePage, rpc: &mut Rpc) {
+        if self
+            .calls_on_disk
+            .contains(&(read.requester.origin, read.call))
+        {
+        } else if self.has_room_for_a_search() {
+            self.unfinished.push_back((read, page));
+        } else {
+            self.answer(read, Err(Refusal::OVERLOADED), rpc);
+        }
+    }
+
+    /// Each holds a page, of up to twice [`PAGE_BYTES`].
+    fn has_room_for_a_search(&self) -> bool {
+        let on_disk = self
+            .on_disk
+            .values()
+            .filter(|(_, it)| matches!(it, OnDisk::Search(..)));
+        self.unfinished.len() + self.searches.len() + on_disk.count() < MAX_SEARCHES
     }
 
     fn push(&mut self, read: Read) {
@@ -178,13 +220,18 @@ impl Reads {
 
     /// Whether [`Self::serve`] has left some for the next turn.
     pub fn has_more_to_serve(&self) -> bool {
-        !self.ready.is_empty() || !self.catching_up.is_empty()
+        !self.ready.is_empty()
+            || !self.catching_up.is_empty()
+            || !self.unfinished.is_empty()
+            || !self.searches.is_empty()
     }
 
     pub fn abandon(&mut self) {
         self.waiting.clear();
         self.ready.clear();
         self.catching_up.clear();
+        self.unfinished.clear();
+        self.searches.clear();
     }
 
     pub fn serve(
@@ -207,6 +254,16 @@ impl Reads {
             self.answer(read, Err(Refusal::OVERLOADED), rpc);
         }
         self.bytes_given = 0;
+        // One a turn, so that they neither starve nor hold up the reads that are new.
+        if let Some((read, search)) = self.searches.pop_front() {
+            self.go_on_with(read, search, feed.state, cx, rpc, out);
+        } else if let Some((read, page)) = self.unfinished.pop_front()
+            // A parent that has lost its closing is about to close again.
+            && feed.state.stage.children().is_some()
+        {
+            let search = Search::begin(page, index, feed, cx.now);
+            self.go_on_with(read, search, feed.state, cx, rpc, out);
+        }
         while self.bytes_given < BYTES_A_TURN
             && let Some(read) = self.ready.pop()
         {
@@ -245,7 +302,9 @@ impl Reads {
             _ if cx.now >= read.deadline || *stage == Stage::Importing => return,
             Wanted::Query(query) => query,
             // A parent that has lost its closing is about to close again.
-            Wanted::Inherited(_) if stage.children().is_none() => return,
+            Wanted::Inherited(_) | Wanted::Seek(_) if stage.children().is_none() => return,
+            Wanted::Seek(seek) => return self.serve_seek(read, seek, index, feed, cx, rpc, out),
+            Wanted::Latest => unreachable!("it is admitted with its page"),
             Wanted::Inherited(Inherited {
                 session,
                 from,
@@ -264,6 +323,42 @@ impl Reads {
             return;
         }
         match query {
+            Query::Between {
+                session,
+                since,
+                until,
+            } => {
+                let Range {
+                    start: from,
+                    end: until,
+                } = feed.state.calendar.dated_within(since..until);
+                self.serve_seek(
+                    read,
+                    Seek {
+                        session,
+                        from,
+                        until,
+                    },
+                    index,
+                    feed,
+                    cx,
+                    rpc,
+                    out,
+                );
+            }
+            Query::Vehicles { latest: true, .. } if !self.has_room_for_a_search() => {
+                self.answer(read, Err(Refusal::OVERLOADED), rpc)
+            }
+            Query::Vehicles { cursor, latest } => {
+                let page = listing::page_after(cursor, index, feed, cx);
+                if latest {
+                    let search = Search::begin(page, index, feed, cx.now);
+                    self.go_on_with(read, search, feed.state, cx, rpc, out);
+                } else {
+                    self.bytes_given += page.vehicles.len() * BYTES_A_LISTING;
+                    self.answer(read, Ok(Answer::Vehicles(page)), rpc);
+                }
+            }
             Query::Reports {
                 session,
                 start,
@@ -318,6 +413,59 @@ impl Reads {
                     Err(refusal) => self.answer(read, Err(refusal), rpc),
                 }
             }
+        }
+    }
+
+    #[expect(clippy::too_many_arguments)]
+    fn serve_seek(
+        &mut self,
+        read: Read,
+        seek: Seek,
+        index: &Index,
+        feed: &Feed,
+        cx: &Context,
+        rpc: &mut Rpc,
+        out: &mut Outbox,
+    ) {
+        let Seek { from, until, .. } = seek;
+        let span = |first| Span { first, from, until };
+        match seek::seek(seek, index, feed) {
+            Sought::At(first) => self.answer(read, Ok(Answer::Span(span(first))), rpc),
+            Sought::InParent(parent) => {
+                let onward = Onward::Seek(seek);
+                self.reply(read, Reply::Onward { parent, onward }, rpc)
+            }
+            Sought::OnDisk {
+                lookup,
+                first_in_memory,
+            } => self.look_up(lookup, read, OnDisk::Seek(span(first_in_memory)), cx, out),
+        }
+    }
+
+    fn go_on_with(
+        &mut self,
+        read: Read,
+        search: Search,
+        state: &State,
+        cx: &Context,
+        rpc: &mut Rpc,
+        out: &mut Outbox,
+    ) {
+        self.bytes_given += search.len() * BYTES_A_LISTING;
+        match search.step(state, cx.now) {
+            _ if cx.now >= read.deadline => {}
+            Step::Scan(search, scan) => self.look_up(
+                Lookup::Scan(scan.clone()),
+                read,
+                OnDisk::Search(search, scan),
+                cx,
+                out,
+            ),
+            Step::InParent(parent, page) => {
+                let onward = Onward::Vehicles(page.into());
+                self.reply(read, Reply::Onward { parent, onward }, rpc)
+            }
+            Step::Finish(page) => self.answer(read, Ok(Answer::Vehicles(page)), rpc),
         }
     }
 
@@ -404,6 +552,13 @@ impl Reads {
             .insert((read.requester.origin, read.call))
         {
             let (id, time_left) = (rand::Rng::random(&mut self.rng), read.deadline - cx.now);
+            // A scan that fails leaves the rest of its page still to be answered.
+            let time_left = time_left
+                / if matches!(on_disk, OnDisk::Search(..)) {
+                    2
+                } else {
+                    1
+                };
             self.on_disk.insert(id, (read, on_disk));
             let read = HistoryRead {
                 shard: self.shard,
@@ -431,6 +586,14 @@ impl Reads {
         };
         self.calls_on_disk
             .remove(&(read.requester.origin, read.call));
+        if let OnDisk::Search(mut search, scan) = on_disk {
+            let is_overloaded = matches!(found, Some(Found::Overloaded));
+            return match search.on_scanned(&scan, found, state) {
+                true => self.searches.push_back((read, search)),
+                false if is_overloaded => self.answer(read, Err(Refusal::OVERLOADED), rpc),
+                false => {}
+            };
+        }
         let Some(found) = found.filter(|_| cx.now < read.deadline) else {
             return;
         };
@@ -456,8 +619,8 @@ impl Reads {
                 };
                 match &mut read.wanted {
                     Wanted::Query(Query::Reports { start, .. }) => *start = Start::From(first),
-                    Wanted::Query(_) => {}
                     Wanted::Inherited(wanted) => wanted.from = first,
+                    _ => {}
                 }
                 self.push(read);
             }
@@ -468,6 +631,14 @@ impl Reads {
                     stopped_after,
                 },
             ) => self.answer_feed(read, window.page(reports, stopped_after), state, index, rpc),
+            (OnDisk::Seek(span), Found::Reports(reports)) if !reports.is_empty() => {
+                let first = reports[0].seq;
+                self.answer(read, Ok(Answer::Span(Span { first, ..span })), rpc)
+            }
+            (OnDisk::Seek(span), Found::Expired { first_kept }) => {
+                let first = first_kept.unwrap_or(span.first);
+                self.answer(read, Ok(Answer::Span(Span { first, ..span })), rpc)
+            }
             (_, Found::Overloaded) => self.answer(read, Err(Refusal::OVERLOADED), rpc),
             (_, Found::ArchiveUnavailable) => {
                 self.answer(read, Err(Refusal::ArchiveUnavailable), rpc)
@@ -484,7 +655,7 @@ impl Reads {
                             .page(Batch::default(), Scan::end_of(part, self.shard))
                             .next,
                     ),
-                    OnDisk::Reports { .. } => None,
+                    _ => None,
                 };
                 let gap = state.gap(self.shard, part, segment.flushes());
                 self.answer(

@@ -279,6 +279,9 @@ mod tests {
                 leader.release(&memtable);
             }
             let successor = Index::of(&memtable);
+            let mut ids = Vec::from_iter(leader.ids());
+            ids.sort();
+            assert_eq!(leader.ids_after(None, usize::MAX, &memtable), ids);
             (0..SESSIONS).map(SessionId).for_each(|id| {
                 assert_eq!(successor.session(id), leader.session(id));
                 assert_eq!(successor.name(id), leader.name(id));

@@ -7,7 +7,7 @@
 use std::{
     collections::{BTreeMap, VecDeque},
     iter,
-    ops::Range,
+    ops::{Bound, Range},
     sync::Arc,
 };
 
@@ -55,6 +55,8 @@ pub(crate) struct Index {
     /// The counts of the sessions that were imported after the snapshot that this was built from. They do not fit
     /// in a session's cache line, and only queries need them.
     imported: BTreeMap<SessionId, u64>,
+    /// Those that the memtable's snapshot lacks, each with the number of its first entry.
+    new_sessions: BTreeMap<SessionId, u32>,
     /// Those of the memtable's snapshot, and those that its entries have added.
     names: Arc<Names>,
     new_names: BTreeMap<SessionId, Box<str>>,
@@ -73,6 +75,7 @@ impl Index {
             imported: BTreeMap::new(),
             names: memtable.names().clone(),
             new_names: BTreeMap::new(),
+            new_sessions: BTreeMap::new(),
             places: VecDeque::new(),
             shortcuts: BTreeMap::new(),
             released: 0,
@@ -103,7 +106,9 @@ impl Index {
             Some((offset, id, judged(id), record))
         }));
         for (offset, id, judged, record) in records {
-            let (session, last) = self.sessions.get_or_add(id);
+            let (session, last) = self.sessions.get_or_add_and(id, || {
+                self.new_sessions.insert(id, number);
+            });
             session.apply_judged(&record, time, judged);
             if let Record::Reports { first_seq, .. } = record {
                 self.places.push_back(Place {
@@ -133,6 +138,8 @@ impl Index {
         self.released += gone as u64;
         self.shortcuts
             .retain(|_, link| link.place() > self.released);
+        self.new_sessions
+            .retain(|_, entry| memtable.entry(*entry).is_some());
         self.names = memtable.names().clone();
         self.new_names.retain(|id, _| self.names.get(*id).is_none());
     }
@@ -144,6 +151,26 @@ impl Index {
     /// In no order.
     pub fn ids(&self) -> impl Iterator<Item = SessionId> {
         self.sessions.ids()
+    }
+
+    /// The first `count` that come after `after`, in order.
+    pub fn ids_after(
+        &self,
+        after: Option<SessionId>,
+        count: usize,
+        memtable: &Memtable,
+    ) -> Vec<SessionId> {
+        let rows = session_snapshot::rows(memtable.session_snapshot());
+        let passed = rows.partition_point(|row| Some(session_snapshot::id_in(row)) <= after);
+        let old = rows[passed..].iter().map(session_snapshot::id_in);
+        let new = self.new_sessions.range((
+            after.map_or(Bound::Unbounded, Bound::Excluded),
+            Bound::Unbounded,
+        ));
+        let mut ids = Vec::from_iter(old.take(count).chain(new.map(|(id, _)| *id).take(count)));
+        ids.sort();
+        ids.truncate(count);
+        ids
     }
 
     /// These sessions, as a session snapshot would have them.

@@ -115,15 +115,21 @@ impl Session {
         ({ self.public_key }).is_some() || self.has_connected()
     }
 
+    /// Its last report was received no earlier than this.
+    pub fn heard_from(&self) -> GroupTime {
+        GroupTime(u64::from(self.heard_s) * 1000)
+    }
+
     /// None of its reports was received after this.
     pub fn heard_by(&self) -> GroupTime {
         GroupTime(u64::from(self.heard_s) * 1000 + 999)
     }
 
     pub fn summary(&self, calendar: &Calendar) -> Summary {
-        let second = GroupTime(u64::from(self.heard_s) * 1000);
         let heard = (
-            calendar.offset_at(self.heard_by()).date_at(second),
+            calendar
+                .offset_at(self.heard_by())
+                .date_at(self.heard_from()),
             ServerId(self.via),
         );
         Summary {

@@ -59,12 +59,20 @@ impl<T: Copy + Default> Table<T> {
 
     /// Adds the session if it is new.
     pub fn get_or_add(&mut self, id: SessionId) -> &mut T {
+        self.get_or_add_and(id, || {})
+    }
+
+    #[inline]
+    pub fn get_or_add_and(&mut self, id: SessionId, on_added: impl FnOnce()) -> &mut T {
         if (self.len + 1) * 100 > self.slots.len() * MAX_PERCENT_FULL {
             self.grow();
         }
         let place = self.place(id);
         let slot = &mut self.slots[place].0;
-        self.len += usize::from(slot.is_none());
+        if slot.is_none() {
+            self.len += 1;
+            on_added();
+        }
         &mut slot.get_or_insert((id, T::default())).1
     }
 

@@ -3,6 +3,8 @@
 //! It is a diagnosis and not a promise: it is in one leader's memory, so a failover forgets it, and a
 //! session's entry gives way to that of any other that shares its slot.
 
+use std::{cmp::Reverse, time::Duration};
+
 use directory::ServerId;
 use keys::WallTime;
 use wire::SessionId;
@@ -11,6 +13,10 @@ use crate::{Dropped, Refused};
 
 /// About as many as a shard of the full fleet has sessions: 96 KiB, taken only at the first refusal.
 const SLOTS: usize = 4096;
+/// A vehicle that is over its quota may be told to wait this long.
+const LATELY: Duration = Duration::from_secs(60);
+/// In one shard's status. They are examples, and the counters say how many there are.
+const MAX_NAMED: usize = 3;
 
 #[derive(Default)]
 pub(crate) struct Refusals(Vec<Option<(SessionId, Refused)>>);
@@ -27,6 +33,16 @@ impl Refusals {
     pub fn last(&self, session: SessionId) -> Option<Refused> {
         let (holder, refused) = (*self.0.get(slot(session))?)?;
         (holder == session).then_some(refused)
+    }
+
+    /// The latest few that were the vehicle's own doing, and that last until an operator acts.
+    pub fn lately_turned_away(&self, now: WallTime) -> Vec<(SessionId, Dropped)> {
+        let mut lately = Vec::from_iter(self.0.iter().flatten().filter(|(_, it)| {
+            matches!(it.why, Dropped::Revoked | Dropped::OverQuota) && now.since(it.at) <= LATELY
+        }));
+        lately.sort_by_key(|(_, it)| Reverse(it.at));
+        lately.truncate(MAX_NAMED);
+        lately.iter().map(|(id, it)| (*id, it.why)).collect()
     }
 }
 

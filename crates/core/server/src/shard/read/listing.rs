@@ -1,0 +1,268 @@
+//! A page of a shard's vehicles, and the search for each one's latest report.
+//!
+//! A moving vehicle's is nearly always in memory. For the rest, the second at which each was last heard names a segment
+//! or two, and one scan of a segment's part fetches all that the page needs of it. Those from before a split are left
+//! for the parent, to which the page then goes. A page that is taking long is cut short, so each one makes progress.
+
+use std::{ops::Range, time::Duration};
+
+use directory::Piece;
+use keys::GroupTime;
+use wire::{SessionId, ShardId};
+
+use super::{PAGE_BYTES, feed::Feed};
+use crate::{
+    Found, LatestReport, ListedVehicle, Missing, ReportKey, Scan, VehicleCursor, VehiclePage,
+    context::Context,
+    overload::BYTES_A_VEHICLE,
+    shard::state::{State, index::Index},
+};
+
+/// No more scans are begun for a page after this long, unless it has nothing to give yet.
+const PAGE_TIMEOUT: Duration = Duration::from_millis(700);
+
+/// A full page takes the loop about a millisecond. A small one takes a simulated group, whose flushes are small too,
+/// down the same paths as a large shard.
+fn vehicles_a_page(cx: &Context) -> usize {
+    (cx.directory().flush_bytes / 2048).clamp(1, 1024)
+}
+
+/// The vehicles after `cursor`, without their latest reports.
+pub(super) fn page_after(
+    cursor: VehicleCursor,
+    index: &Index,
+    feed: &Feed,
+    cx: &Context,
+) -> VehiclePage {
+    let (shard, state) = (cursor.shard, feed.state);
+    // A closed shard's counts are frozen, and its children's are not.
+    if let Some(children) = state.stage.children() {
+        let next = children.map(|shard| VehicleCursor { shard, ..cursor });
+        return VehiclePage {
+            shard,
+            vehicles: Vec::new(),
+            next: next.into(),
+        };
+    }
+    let ids = index.ids_after(cursor.after, vehicles_a_page(cx), feed.memtable);
+    ids.iter().for_each(|&id| index.prefetch(id));
+    let describe = |&id: &SessionId| {
+        let session = index.session(id).filter(|it| it.is_a_vehicles())?;
+        Some(ListedVehicle {
+            session: id,
+            summary: state.summary(id, &session, index.name(id)),
+            latest: None,
+        })
+    };
+    let after = ids.last().copied();
+    let next = (ids.len() == vehicles_a_page(cx)).then_some(VehicleCursor { shard, after });
+    VehiclePage {
+        shard,
+        vehicles: ids.iter().filter_map(describe).collect(),
+        next: next.into_iter().collect(),
+    }
+}
+
+/// A page whose latest reports are being looked for in one shard.
+pub(super) struct Search {
+    page: VehiclePage,
+    /// Those that this shard's segments should have, in the page's order.
+    sought: Vec<Sought>,
+    due: Duration,
+}
+
+struct Sought {
+    /// In the page.
+    place: usize,
+    key: ReportKey,
+    /// The start of the second in which it was saved.
+    saved_from: GroupTime,
+    /// Those that may hold it, and have yet to be scanned. The newest go first.
+    flushes: Range<u64>,
+    /// Why a segment that may have held it could not be read.
+    obstacle: Option<Missing>,
+}
+
+pub(super) enum Step {
+    Scan(Search, Scan),
+    InParent(ShardId, VehiclePage),
+    Finish(VehiclePage),
+}
+
+/// The key of a vehicle's latest report, if that has yet to be accounted for.
+fn outstanding(vehicle: &ListedVehicle) -> Option<ReportKey> {
+    let seq = vehicle.summary.reports.checked_sub(1)?;
+    vehicle.latest.is_none().then_some((vehicle.session, seq))
+}
+
+impl Search {
+    /// Takes what is in memory. A vehicle may report again at any time, so this is also when its segments are chosen.
+    pub fn begin(mut page: VehiclePage, index: &Index, feed: &Feed, now: Duration) -> Self {
+        let Feed {
+            state, memtable, ..
+        } = *feed;
+        let (timeline, mut sought) = (&state.timeline, Vec::new());
+        for (place, vehicle) in page.vehicles.iter_mut().enumerate() {
+            let Some(key @ (id, seq)) = outstanding(vehicle) else {
+                continue;
+            };
+            let session = index.session(id).unwrap_or_default();
+            vehicle.latest = if seq >= session.position.next {
+                // See `lineage::lost_with_the_log`.
+                Some(Err(Missing::Lost))
+            } else if let Some(report) = index.read(id, seq..seq + 1, memtable).0.pop() {
+                Some(Ok(LatestReport {
+                    received: report.received,
+                    payload: report.payload,
+                }))
+            } else if seq < index.inherited(id, memtable) {
+                // See `lineage::in_parent`.
+                timeline.has_expired_any().then_some(Err(Missing::Expired))
+            } else {
+                let saved_from = session.heard_from();
+                let end = memtable
+                    .flushes_written()
+                    .min(timeline.flush_after(session.heard_by()));
+                let flushes = timeline.flush_at(saved_from)..end;
+                sought.push(Sought {
+                    place,
+                    key,
+                    saved_from,
+                    flushes,
+                    obstacle: None,
+                });
+                None
+            };
+        }
+        Self {
+            page,
+            sought,
+            due: now + PAGE_TIMEOUT,
+        }
+    }
+
+    pub fn len(&self) -> usize {
+        self.page.vehicles.len()
+    }
+
+    pub fn step(mut self, state: &State, now: Duration) -> Step {
+        self.give_up_on_the_unfound(state);
+        self.cut_to_size();
+        if now >= self.due {
+            self.cut_short();
+        }
+        if let Some(scan) = self.next_scan(state) {
+            return Step::Scan(self, scan);
+        }
+        let needs_parent = self
+            .page
+            .vehicles
+            .iter()
+            .any(|it| outstanding(it).is_some());
+        match state.stage.parent().filter(|_| needs_parent) {
+            Some(parent) => Step::InParent(parent, self.page),
+            None => Step::Finish(self.page),
+        }
+    }
+
+    fn give_up_on_the_unfound(&mut self, state: &State) {
+        let timeline = &state.timeline;
+        self.sought.retain_mut(|it| {
+            let latest = &mut self.page.vehicles[it.place].latest;
+            it.flushes.start = it.flushes.start.max(timeline.expired_flushes);
+            if latest.is_none() && it.flushes.is_empty() {
+                let expiry = (it.saved_from < timeline.starts).then_some(Missing::Expired);
+                *latest = Some(Err(it.obstacle.or(expiry).unwrap_or(Missing::Unavailable)));
+            }
+            latest.is_none()
+        });
+    }
+
+    /// For the first vehicle that is still sought, and all others whose turn it is in the same part.
+    fn next_scan(&self, state: &State) -> Option<Scan> {
+        let first = self.sought.first()?;
+        let last_flush = first.flushes.end - 1;
+        let segment = state.manifest.segment_of(last_flush);
+        let segment = segment.map_or(last_flush..last_flush + 1, |it| it.id.flushes());
+        let alike = self.sought.iter().filter(|it| {
+            segment.contains(&(it.flushes.end - 1)) && Piece::of(it.key.0) == Piece::of(first.key.0)
+        });
+        let end = alike.clone().map(|it| it.flushes.end).max()?;
+        let start = alike.clone().map(|it| it.flushes.start).min()?;
+        Some(Scan {
+            flushes: start.max(segment.start)..end,
+            positions: state.timeline.starts..GroupTime(u64::MAX),
+            after: None,
+            max_bytes: PAGE_BYTES,
+            only: Some(alike.map(|it| it.key).collect()),
+        })
+    }
+
+    /// Returns false if the page has nothing to give yet. Then it fails as a query for its first vehicle would, and is
+    /// asked for again: disks are soon repaired, whereas the archive may be down for hours.
+    pub fn on_scanned(&mut self, scan: &Scan, found: Option<Found>, state: &State) -> bool {
+        let segment = state.manifest.segment_of(scan.flushes.start);
+        let (looked_until, obstacle) = match found {
+            Some(Found::Scanned {
+                reports,
+                stopped_after,
+            }) => {
+                for report in reports.iter() {
+                    if let Some(it) = self.find((report.session, report.seq)) {
+                        let (place, payload) = (it.place, reports.0.slice_ref(report.payload));
+                        self.page.vehicles[place].latest = Some(Ok(LatestReport {
+                            received: report.received,
+                            payload,
+                        }));
+                    }
+                }
+                (stopped_after, None)
+            }
+            Some(Found::Lost { .. }) => (None, Some(Missing::Lost)),
+            Some(Found::Overloaded) => return self.cut_short(),
+            // It may only have lacked time, and the next page will begin with it.
+            None if self.cut_short() => return true,
+            None if segment.is_some_and(|it| it.archived.is_none()) => return false,
+            _ => (None, Some(Missing::Unavailable)),
+        };
+        let keys = scan.only.iter().flatten();
+        for key in keys.filter(|key| looked_until.is_none_or(|last| **key <= last)) {
+            if let Some(it) = self.find(*key) {
+                (it.flushes.end, it.obstacle) = (scan.flushes.start, it.obstacle.max(obstacle));
+            }
+        }
+        true
+    }
+
+    fn find(&mut self, key: ReportKey) -> Option<&mut Sought> {
+        let nth = self.sought.binary_search_by_key(&key, |it| it.key).ok()?;
+        Some(&mut self.sought[nth])
+    }
+
+    /// Ends the page before the first vehicle that is still sought, unless that would leave it empty.
+    fn cut_short(&mut self) -> bool {
+        let place = self.sought.first().map_or(0, |it| it.place);
+        self.cut_at(place);
+        place > 0
+    }
+
+    fn cut_to_size(&mut self) {
+        let mut bytes = 0;
+        let is_beyond = |it: &ListedVehicle| {
+            bytes += BYTES_A_VEHICLE + it.payload_bytes();
+            bytes > PAGE_BYTES
+        };
+        let place = self.page.vehicles.iter().position(is_beyond);
+        self.cut_at(place.unwrap_or(0));
+    }
+
+    /// At 0 it does nothing.
+    fn cut_at(&mut self, place: usize) {
+        if let Some(last) = place.checked_sub(1) {
+            let (shard, after) = (self.page.shard, Some(self.page.vehicles[last].session));
+            self.page.next = vec![VehicleCursor { shard, after }];
+            self.page.vehicles.truncate(place);
+            self.sought.retain(|it| it.place < place);
+        }
+    }
+}

@@ -1,0 +1,88 @@
+//! Finds where a span of dates begins among a session's reports. From there on it is an ordinary query.
+//!
+//! The open shard's calendar turns the dates into positions, which never fall along a session. The first report at the
+//! earlier one is then in an ancestor, in a segment or in memory.
+
+use std::ops::Range;
+
+use keys::GroupTime;
+use wire::ShardId;
+
+use super::feed::Feed;
+use crate::{Kept, Lookup, messages::Seek, shard::state::index::Index};
+
+pub(super) enum Sought {
+    At(u64),
+    InParent(ShardId),
+    /// The lookup takes the reports before the span for expired, and so names the first that is not. If it finds
+    /// none, the answer is `first_in_memory`.
+    OnDisk {
+        lookup: Lookup,
+        first_in_memory: u64,
+    },
+}
+
+pub(super) fn seek(
+    Seek {
+        session: id,
+        from,
+        until,
+    }: Seek,
+    index: &Index,
+    feed: &Feed,
+) -> Sought {
+    let Feed {
+        state, memtable, ..
+    } = *feed;
+    let (session, timeline) = (index.session(id).unwrap_or_default(), &state.timeline);
+    let (end, inherited) = (session.position.next, index.inherited(id, memtable));
+    if from >= until || from > session.heard_by() {
+        return Sought::At(end);
+    } else if from < timeline.starts.max(GroupTime(1)) {
+        // A query from there is told where the session's history now starts.
+        return Sought::At(0);
+    } else if let Some(parent) = state.stage.parent()
+        && from < state.inherited_until
+        && inherited > 0
+    {
+        return Sought::InParent(parent);
+    }
+    let first_in_memory = index.read(id, 0..0, memtable).1.unwrap_or(end);
+    let first = partition_point(first_in_memory..end, |seq| {
+        let (reports, _) = index.read(id, seq..seq + 1, memtable);
+        reports.iter().all(|report| report.position < from)
+    });
+    let last_wanted = session.heard_by().min(GroupTime(until.0 - 1));
+    let flushes = timeline.flush_at(from)
+        ..memtable
+            .flushes_written()
+            .min(timeline.flush_after(last_wanted));
+    if first > first_in_memory || inherited >= first_in_memory || flushes.is_empty() {
+        return Sought::At(first);
+    }
+    let lookup = Lookup::Session {
+        session: id,
+        seqs: inherited..inherited + 1,
+        kept: Kept {
+            flushes,
+            since: from,
+        },
+        max_bytes: 1,
+    };
+    Sought::OnDisk {
+        lookup,
+        first_in_memory,
+    }
+}
+
+/// The first of `seqs` that is not early, or their end.
+fn partition_point(mut seqs: Range<u64>, is_early: impl Fn(u64) -> bool) -> u64 {
+    while !seqs.is_empty() {
+        let middle = seqs.start.midpoint(seqs.end);
+        match is_early(middle) {
+            true => seqs.start = middle + 1,
+            false => seqs.end = middle,
+        }
+    }
+    seqs.start
+}

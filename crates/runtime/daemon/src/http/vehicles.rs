@@ -1,0 +1,97 @@
+//! The list of vehicles, as a page of one shard's or a stream of the whole fleet's.
+
+use std::collections::BTreeSet;
+
+use api::vehicles::{VehicleCursorText, VehiclePage, VehiclesQuery};
+use axum::{
+    Extension, Json,
+    body::Body,
+    extract::Query as Parameters,
+    http::{HeaderMap, header::CONTENT_TYPE},
+    response::IntoResponse,
+};
+use futures_util::{StreamExt, stream, stream::FuturesUnordered};
+use server::{Answer, Query};
+
+use super::{
+    call::{Call, Caller},
+    reports::{MAX_WAITS, STREAM, accepts, ask},
+    routes::{Api, Failure, Reply},
+};
+
+/// Enough to hide the round trips to far shards. Their pages come to 4 MiB at most.
+const MAX_PAGES_AWAITED: usize = 16;
+
+pub async fn list(
+    Extension(caller): Api,
+    Parameters(VehiclesQuery { cursor, latest }): Parameters<VehiclesQuery>,
+    headers: HeaderMap,
+) -> Reply {
+    let first = match cursor {
+        Some(cursor) => page(caller.clone(), cursor, latest, 0).await?,
+        None => first_page(&caller).await?,
+    };
+    if !accepts(&headers, STREAM) {
+        return Ok(Json(first).into_response());
+    }
+    let start = (Some(first), Vec::new(), FuturesUnordered::new());
+    let lines = stream::try_unfold(start, move |(first, mut cursors, mut awaited)| {
+        let caller = caller.clone();
+        async move {
+            while awaited.len() < MAX_PAGES_AWAITED
+                && let Some(cursor) = cursors.pop()
+            {
+                awaited.push(page(caller.clone(), cursor, latest, MAX_WAITS));
+            }
+            let page: Option<VehiclePage> = match first {
+                Some(first) => Some(first),
+                None => awaited.next().await.transpose()?,
+            };
+            Ok::<_, Failure>(page.map(|page| {
+                cursors.extend(&page.next);
+                (as_lines(&page), (None, cursors, awaited))
+            }))
+        }
+    });
+    Ok(([(CONTENT_TYPE, STREAM)], Body::from_stream(lines)).into_response())
+}
+
+/// This server's directory may be stale. A shard that has split since leads to its children, but nothing would lead
+/// to a new site's root, so the group is asked for those.
+async fn first_page(caller: &Caller) -> Result<VehiclePage, Failure> {
+    let Answer::Roots(roots) = ask(caller, Query::Roots, 0).await? else {
+        unreachable!("the roots were asked for")
+    };
+    let directory = caller.call(Call::Look).await?.directory;
+    let mut shards = Vec::from_iter(directory.layout.open_shards());
+    let known = BTreeSet::from_iter(shards.iter().map(|it| it.prefix().root()));
+    shards.extend(roots.into_iter().filter(|it| !known.contains(it)));
+    Ok(VehiclePage {
+        vehicles: Vec::new(),
+        next: shards
+            .into_iter()
+            .map(|it| VehicleCursorText(it.into()))
+            .collect(),
+    })
+}
+
+async fn page(
+    caller: Caller,
+    VehicleCursorText(cursor): VehicleCursorText,
+    latest: bool,
+    waits: usize,
+) -> Result<VehiclePage, Failure> {
+    match ask(&caller, Query::Vehicles { cursor, latest }, waits).await? {
+        Answer::Vehicles(page) => Ok(page.into()),
+        _ => unreachable!("vehicles were asked for"),
+    }
+}
+
+fn as_lines(page: &VehiclePage) -> Vec<u8> {
+    let mut lines = Vec::new();
+    for vehicle in &page.vehicles {
+        serde_json::to_writer(&mut lines, vehicle).expect("every field has a JSON form");
+        lines.push(b'\n');
+    }
+    lines
+}

@@ -1,0 +1,90 @@
+//! The bodies of the list of vehicles.
+
+use keys::WallTime;
+use serde::{Deserialize, Serialize};
+use types::{Missing, Name, VehicleCursor};
+use wire::SessionId;
+
+use crate::{Report, bodies::as_text};
+
+/// The query string of a call for a page of the list.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct VehiclesQuery {
+    /// With none, the page is empty and names a cursor for each shard.
+    pub cursor: Option<VehicleCursorText>,
+    /// Whether to give each vehicle's latest report.
+    #[serde(default)]
+    pub latest: bool,
+}
+
+/// A cursor as JSON has it: one string, which readers need not look inside.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct VehicleCursorText(#[serde(with = "as_text")] pub VehicleCursor);
+
+/// Some of one shard's vehicles.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct VehiclePage {
+    /// In order of session. It may be empty with more to come.
+    pub vehicles: Vec<ListedVehicle>,
+    /// Go on from each of these, in parallel if you like.
+    pub next: Vec<VehicleCursorText>,
+}
+
+/// A vehicle that has been registered or has connected.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ListedVehicle {
+    /// `None` if it has never been registered.
+    pub name: Option<Name>,
+    /// The one session that it has for life.
+    #[serde(with = "as_text")]
+    pub session: SessionId,
+    /// How many it has saved, counting any that are no longer kept.
+    pub reports: u64,
+    /// When its last report came, to the second.
+    pub last_heard_ms: Option<WallTime>,
+    /// Whether any packet of it has been accepted.
+    pub connected: bool,
+    /// An operator has revoked it, and has not given it a new key since.
+    pub revoked: bool,
+    /// The last of its `reports`, if that was asked for.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub latest: Option<Report>,
+    /// Why that is not given, if there is one.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub missing: Option<Missing>,
+}
+
+impl From<types::VehiclePage> for VehiclePage {
+    fn from(page: types::VehiclePage) -> Self {
+        Self {
+            vehicles: page.vehicles.into_iter().map(Into::into).collect(),
+            next: page.next.into_iter().map(VehicleCursorText).collect(),
+        }
+    }
+}
+
+impl From<types::ListedVehicle> for ListedVehicle {
+    fn from(
+        types::ListedVehicle {
+            session,
+            summary,
+            latest,
+        }: types::ListedVehicle,
+    ) -> Self {
+        Self {
+            name: summary.name,
+            session,
+            reports: summary.reports,
+            last_heard_ms: summary.last_heard.map(|(date, _)| date),
+            connected: summary.connected,
+            revoked: summary.revoked,
+            missing: latest.as_ref().and_then(|it| it.as_ref().err().copied()),
+            latest: latest.and_then(Result::ok).map(|it| Report {
+                seq: summary.reports.saturating_sub(1),
+                received: it.received,
+                payload: it.payload,
+            }),
+        }
+    }
+}

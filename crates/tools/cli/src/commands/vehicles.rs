@@ -1,0 +1,161 @@
+//! `vehicles`: lists the fleet, and where each vehicle has got to.
+
+use std::{
+    io::{self, Write},
+    sync::{
+        Mutex,
+        mpsc::{self, SyncSender},
+    },
+    thread,
+    time::{Duration, SystemTime},
+};
+
+use api::{
+    Missing,
+    vehicles::{ListedVehicle, VehicleCursorText, VehiclesQuery},
+};
+use authority::Paths;
+use directory::{Layout, LogId};
+
+use crate::{
+    group::{Group, Target},
+    text::count,
+    vehicle_status::excerpt,
+};
+
+/// Shards that are read at once. Each reader has one page under way, and one waiting to be printed.
+const READERS: usize = 32;
+
+/// List every vehicle that has been registered or has connected, in no particular order
+///
+/// Each line counts every report that its vehicle had acknowledged before the command began. If some latest
+/// reports cannot be read just now, their vehicles are still listed, and the command then fails.
+#[derive(clap::Args)]
+pub struct Vehicles {
+    /// Give each one's latest report too
+    #[arg(long)]
+    latest: bool,
+    /// Print lines of {name, session, reports, last_heard_ms, connected, revoked}. --latest adds `latest`:
+    /// {seq, received_ms, payload (base64)}, or `missing`: expired, erased, lost or unavailable
+    #[arg(long)]
+    json: bool,
+    #[command(flatten)]
+    target: Target,
+}
+
+/// A page as it is to be printed, and how many of its latest reports could not be read.
+type Lines = anyhow::Result<(Vec<u8>, usize)>;
+
+impl Vehicles {
+    pub fn run(self, paths: &Paths) -> anyhow::Result<()> {
+        let mut group = self.target.connect(paths)?;
+        let layout = group.ask(api::Client::directory)?.layout;
+        let first = group.ask(|server| server.vehicles(VehiclesQuery::default()))?;
+        let (mut out, mut unavailable) = (io::stdout().lock(), 0);
+        if !self.json {
+            let last = if self.latest { "LATEST" } else { "" };
+            out.write_all(
+                row(["NAME", "SESSION", "STATE", "REPORTS", "LAST HEARD", last]).as_bytes(),
+            )?;
+        }
+        let (this, layout, unread) = (&self, &layout, &Mutex::new(first.next));
+        thread::scope(|scope| {
+            let (sender, pages) = mpsc::sync_channel(0);
+            for _ in 0..READERS {
+                let (group, sender) = (group.clone(), sender.clone());
+                scope.spawn(move || {
+                    let take = || unread.lock().expect("no holder panics").pop();
+                    std::iter::from_fn(take)
+                        .try_for_each(|cursor| this.read(cursor, &group, layout, &sender))
+                });
+            }
+            drop(sender);
+            for page in pages {
+                let (lines, unread) = page?;
+                out.write_all(&lines)?;
+                unavailable += unread;
+            }
+            anyhow::Ok(())
+        })?;
+        anyhow::ensure!(
+            unavailable == 0,
+            "the latest report of {} could not be read; try again, and see `wrenfield status` if this lasts",
+            count(unavailable, "vehicle")
+        );
+        Ok(())
+    }
+
+    /// Follows `cursor` to the end of its shard, or of all that have split from it. `None` if the command is over.
+    fn read(
+        &self,
+        cursor: VehicleCursorText,
+        group: &Group,
+        layout: &Layout,
+        out: &SyncSender<Lines>,
+    ) -> Option<()> {
+        let mut group = group.near(LogId::Shard(cursor.0.shard), layout);
+        let mut cursors = vec![cursor];
+        while let Some(cursor) = cursors.pop() {
+            let query = VehiclesQuery {
+                cursor: Some(cursor),
+                latest: self.latest,
+            };
+            let fetch = |server: &api::Client| server.patient().vehicles(query);
+            // Asking the group costs a second call, to check on the server first.
+            let page = fetch(&group.last_to_answer()).or_else(|_| group.ask(fetch));
+            let lines = page.and_then(|page| {
+                cursors.extend(page.next);
+                self.lines(&page.vehicles)
+            });
+            out.send(lines).ok()?;
+        }
+        Some(())
+    }
+
+    fn lines(&self, vehicles: &[ListedVehicle]) -> Lines {
+        let mut lines = Vec::new();
+        for vehicle in vehicles {
+            match self.json {
+                true => {
+                    serde_json::to_writer(&mut lines, vehicle)?;
+                    lines.push(b'\n');
+                }
+                false => lines.extend(for_people(vehicle).as_bytes()),
+            }
+        }
+        let is_unread = |it: &&ListedVehicle| it.missing == Some(Missing::Unavailable);
+        Ok((lines, vehicles.iter().filter(is_unread).count()))
+    }
+}
+
+fn for_people(vehicle: &ListedVehicle) -> String {
+    let state = match (vehicle.revoked, vehicle.connected) {
+        (true, _) => "revoked",
+        (false, true) => "in service",
+        (false, false) => "never connected",
+    };
+    let heard = vehicle.last_heard_ms.map_or("-".into(), |date| {
+        humantime::format_rfc3339_seconds(SystemTime::UNIX_EPOCH + Duration::from_millis(date.0))
+            .to_string()
+    });
+    let latest = match (&vehicle.latest, vehicle.missing) {
+        (Some(report), _) => excerpt(report),
+        (None, Some(why)) => format!("({why:?})").to_lowercase(),
+        (None, None) => String::new(),
+    };
+    let name = vehicle.name.as_ref().map_or("-", |it| it.as_str());
+    row([
+        name,
+        &vehicle.session.to_string(),
+        state,
+        &vehicle.reports.to_string(),
+        &heard,
+        &latest,
+    ])
+}
+
+/// Rows are printed as they come, so the columns cannot be fitted to them.
+fn row([name, session, state, reports, heard, latest]: [&str; 6]) -> String {
+    let row = format!("{name:20}  {session:16}  {state:15}  {reports:>9}  {heard:20}  {latest}");
+    row.trim_end().to_owned() + "\n"
+}

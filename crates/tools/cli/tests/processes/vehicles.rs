@@ -1,0 +1,97 @@
+//! The usual questions about vehicles, from a machine that has only a reader's credentials.
+
+use std::{collections::BTreeMap, thread, time::Duration};
+
+use base64::{Engine, engine::general_purpose::STANDARD};
+use serde_json::Value;
+
+use crate::rig::{Group, assert_mentions};
+
+const READER: &str = "wrenfield-group/reader";
+
+/// Each vehicle's latest payload, by name.
+fn latest(lines: &str) -> BTreeMap<String, Option<String>> {
+    let parse = |line| {
+        let vehicle: Value = serde_json::from_str(line).unwrap();
+        let payload = vehicle["latest"]["payload"].as_str();
+        let payload = payload.map(|it| String::from_utf8(STANDARD.decode(it).unwrap()).unwrap());
+        (vehicle["name"].as_str().unwrap().to_owned(), payload)
+    };
+    lines.lines().map(parse).collect()
+}
+
+#[test]
+fn status_names_a_revoked_vehicle_that_goes_on_sending() {
+    let group = Group::new();
+    group.enroll("stolen-van").report(group.router());
+    group.run("revoke stolen-van");
+    let status = || {
+        let mut process = group.start(&format!("status {}", group.away(READER, 1)), "");
+        process.wait();
+        process.stdout()
+    };
+    assert!(!status().contains("stolen-van"));
+
+    group.start("send stolen-van", "one more\n").fails();
+    assert_mentions(&status(), &["stolen-van (revoked)"]);
+}
+
+#[test]
+fn the_list_the_latest_reports_and_a_span_of_time_are_right_after_a_split_and_a_kill() {
+    let group = Group::new();
+    let (mut parked, mut moving, _idle) = (
+        group.enroll("parked"),
+        group.enroll("moving"),
+        group.enroll("idle"),
+    );
+    parked.report(group.router());
+    let shard = moving.vehicle.session().prefix().root();
+    for nth in 0..9 {
+        moving.report(group.router());
+        // So that no two share a date.
+        thread::sleep(Duration::from_millis(3));
+        match nth {
+            2 => group.flush(1),
+            4 => drop(group.run(&format!("split {shard}"))),
+            6 => group.flush(1),
+            _ => {}
+        }
+    }
+    group.kill(2);
+    let away = group.away(READER, 1);
+
+    let expected = [
+        ("idle", None),
+        ("moving", moving.reports.last()),
+        ("parked", parked.reports.last()),
+    ];
+    let expected = BTreeMap::from(expected.map(|(name, it)| (name.to_owned(), it.cloned())));
+    assert_eq!(
+        latest(&group.run(&format!("vehicles --latest --json {away}"))),
+        expected
+    );
+    let table = group.run(&format!("vehicles {away}"));
+    assert_eq!(table.lines().count(), 4);
+    assert_mentions(&table, &["parked", "never connected"]);
+
+    let all: Value =
+        serde_json::from_str(&group.run(&format!("query moving --format json {away}"))).unwrap();
+    let date = |seq: usize| &all[seq]["received_ms"];
+    for (first, end) in [(0, 1), (1, 7), (4, 5), (5, 8), (7, 8)] {
+        let span = format!("--since {} --until {} {away}", date(first), date(end));
+        assert_eq!(
+            group.query(&format!("moving {span}")),
+            moving.reports[first..end]
+        );
+        let exported = group.run(&format!("export span.parquet {span}"));
+        assert_mentions(&exported, &[&format!("exported {} report", end - first)]);
+    }
+    assert_eq!(
+        group.query(&format!("moving --since {} {away}", date(8))),
+        moving.reports[8..]
+    );
+    assert_mentions(
+        &group.refuse("query moving --since 1min --until 2min"),
+        &["later than --since"],
+    );
+}
