@@ -3,7 +3,7 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    thread,
+    mem, thread,
     time::{Duration, Instant},
 };
 
@@ -37,7 +37,8 @@ impl Bootstrap {
     pub fn run(self, paths: &Paths) -> anyhow::Result<()> {
         let (authority, group) = (Authority::open(paths.dir())?, self.target.connect(paths)?);
         let (began, mut said_at) = (Instant::now(), Instant::now());
-        while let Some(awaited) = advance(&authority, &group)? {
+        let mut progress = Progress::default();
+        while let Some(awaited) = advance(&authority, &group, &mut progress)? {
             ensure!(
                 began.elapsed() < self.timeout,
                 "gave up {awaited}; start them, or `wrenfield remove` any that will never run, and try again"
@@ -53,8 +54,22 @@ impl Bootstrap {
     }
 }
 
+/// What servers have said in earlier rounds. Among hundreds, some are slow in every one.
+#[derive(Default)]
+pub(super) struct Progress {
+    offers: Answers<InitialVoters>,
+    /// Whether it has saved its part.
+    is_done: Answers<bool>,
+}
+
+type Answers<T> = BTreeMap<ServerId, Result<T, api::Error>>;
+
 /// Takes the bootstrap as far as it can go now, and says what it is waiting for if it has not finished.
-pub(super) fn advance(authority: &Authority, group: &Group) -> anyhow::Result<Option<String>> {
+pub(super) fn advance(
+    authority: &Authority,
+    group: &Group,
+    Progress { offers, is_done }: &mut Progress,
+) -> anyhow::Result<Option<String>> {
     let layout = &authority.directory().layout;
     let mut servers = authority.plan().members_in_service()?;
     servers.retain(|id, _| layout.members.contains_key(id));
@@ -69,9 +84,10 @@ pub(super) fn advance(authority: &Authority, group: &Group) -> anyhow::Result<Op
     let mut record = authority.bootstrap()?;
     if record == Record::NotBegun {
         let (mut initial_voters, mut silent) = (BTreeMap::new(), Vec::new());
-        for (id, answer) in ask_each(&servers, |_, server| server.initial_voters()) {
+        ask_each(&servers, offers, |_, server| server.initial_voters());
+        for (&id, answer) in &*offers {
             match answer {
-                Ok(replicas) => drop(initial_voters.insert(id, replicas)),
+                Ok(replicas) => drop(initial_voters.insert(id, replicas.clone())),
                 Err(error) if error.is_transient() => silent.push(id),
                 Err(error) => bail!("server {id} refuses: {error}"),
             }
@@ -89,12 +105,14 @@ pub(super) fn advance(authority: &Authority, group: &Group) -> anyhow::Result<Op
         incarnations: Vec::new(),
     };
     let (mut unfinished, mut taking_part) = (Vec::new(), BTreeSet::new());
-    for (id, answer) in ask_each(&servers, |id, server| {
-        server.bootstrap(initial_voters.get(&id).unwrap_or(&nobody))
-    }) {
+    ask_each(&servers, is_done, |id, server| {
+        let progress = server.bootstrap(initial_voters.get(&id).unwrap_or(&nobody))?;
+        Ok(progress.is_done())
+    });
+    for (&id, answer) in &*is_done {
         match answer {
-            Ok(progress) if progress.is_done() => drop(taking_part.insert(id)),
-            Ok(_) => unfinished.push(id),
+            Ok(true) => drop(taking_part.insert(id)),
+            Ok(false) => unfinished.push(id),
             Err(api::Error::Refused(Refusal::NotAnInitialVoter)) => {}
             Err(error) if error.is_transient() => unfinished.push(id),
             Err(error) => bail!("server {id} refuses: {error}"),
@@ -116,26 +134,30 @@ pub(super) fn advance(authority: &Authority, group: &Group) -> anyhow::Result<Op
     Ok(None)
 }
 
+/// A server that is too slow this time keeps its last answer. One that refuses the connection does not, and nobody
+/// is left unasked, because a restart voids a server's offer.
 fn ask_each<T: Send>(
     servers: &[(ServerId, Client)],
-    call: impl Fn(ServerId, &Client) -> T + Sync,
-) -> Vec<(ServerId, T)> {
-    let ask_at_once = |servers: &[(ServerId, Client)]| {
+    answers: &mut Answers<T>,
+    call: impl Fn(ServerId, &Client) -> Result<T, api::Error> + Sync,
+) {
+    let mut earlier = mem::take(answers);
+    for servers in servers.chunks(CALLS_AT_ONCE) {
         thread::scope(|scope| {
-            let calls = Vec::from_iter(
-                servers
-                    .iter()
-                    .map(|(id, server)| scope.spawn(|| (*id, call(*id, server)))),
-            );
-            Vec::from_iter(
-                calls
-                    .into_iter()
-                    .map(|call| call.join().expect("a call does not panic")),
-            )
-        })
-    };
-    servers
-        .chunks(CALLS_AT_ONCE)
-        .flat_map(ask_at_once)
-        .collect()
+            let calls = Vec::from_iter(servers.iter().map(|(id, server)| {
+                scope.spawn(|| {
+                    let began = Instant::now();
+                    (*id, call(*id, server), began.elapsed())
+                })
+            }));
+            for call in calls {
+                let (id, answer, took) = call.join().expect("a call does not panic");
+                let is_slow = answer.is_err() && took >= PROBE_TIMEOUT;
+                answers.insert(
+                    id,
+                    earlier.remove(&id).filter(|_| is_slow).unwrap_or(answer),
+                );
+            }
+        });
+    }
 }

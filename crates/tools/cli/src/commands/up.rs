@@ -216,6 +216,7 @@ impl Running<'_> {
     fn wait_until_ready(&mut self, authority: &Authority) -> anyhow::Result<bool> {
         let mut group = Target::default().connect(self.paths)?;
         let (began, mut said_at) = (Instant::now(), Instant::now());
+        let mut progress = bootstrap::Progress::default();
         while self.rest() {
             if let Some(&(role, status)) = self.processes.reap()?.first() {
                 let log = self.processes.log_file(role);
@@ -225,7 +226,7 @@ impl Running<'_> {
             }
             let awaited = match authority.bootstrap()? {
                 Bootstrap::Finished => None,
-                _ => bootstrap::advance(authority, &group)?,
+                _ => bootstrap::advance(authority, &group, &mut progress)?,
             };
             let advice = match awaited {
                 Some(awaited) => awaited,

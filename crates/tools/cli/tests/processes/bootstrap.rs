@@ -4,8 +4,9 @@ use std::{collections::BTreeMap, fs};
 
 use authority::Authority;
 use directory::ServerId;
+use rustix::process::Signal;
 
-use crate::rig::{INITIAL_VOTERS, ManualGroup, assert_mentions, wait_until};
+use crate::rig::{INITIAL_VOTERS, ManualGroup, assert_mentions, signal, wait_until};
 
 /// Servers 6 to 10 hold everything, including one report. The initial voters are drained.
 fn moved() -> ManualGroup {
@@ -55,6 +56,23 @@ fn a_new_group_waits_for_bootstrap_which_works_only_once() {
     group.restart_empty(&INITIAL_VOTERS);
     assert_mentions(&group.shell.refuse("bootstrap"), &["has run before"]);
     group.assert_acknowledges_nothing("third");
+}
+
+#[test]
+fn bootstrap_needs_no_round_in_which_every_server_answers() {
+    let group = ManualGroup::init();
+    signal(group.pid(5), Signal::STOP);
+    let mut bootstrap = group.shell.start("bootstrap", "");
+    // Each has its turn at the first question, and then at the second.
+    for (awaited, other) in [(5, 4), (4, 5)] {
+        let words = format!("waiting for servers {awaited}\n");
+        wait_until(&words, || bootstrap.stderr().contains(&words));
+        signal(group.pid(other), Signal::STOP);
+        signal(group.pid(awaited), Signal::CONT);
+    }
+    bootstrap.succeeds();
+    signal(group.pid(5), Signal::CONT);
+    group.send("first", 1, 100).succeeds();
 }
 
 #[test]

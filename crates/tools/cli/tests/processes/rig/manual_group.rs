@@ -113,6 +113,10 @@ impl ManualGroup {
         });
     }
 
+    pub fn pid(&self, id: u16) -> u32 {
+        self.servers[&id].pid()
+    }
+
     pub fn kill(&mut self, ids: &[u16]) {
         self.servers.retain(|id, _| !ids.contains(id));
     }
