@@ -53,8 +53,8 @@ pub struct ShardLoad {
     pub may_split: bool,
     /// The planner has known its rate for a window, and has left it where it is.
     pub is_at_rest: bool,
-    /// Each child would get at least a quarter of its reports. One hot vehicle cannot be divided.
-    pub is_divisible: bool,
+    /// What the quieter of its children would take, of the least of its rate.
+    pub lesser_half: u64,
     /// Like a [`LoadSample`]'s, but only what has held for a long time.
     pub sites: Vec<SiteId>,
     pub has_left_home: bool,
@@ -195,7 +195,7 @@ impl Watched {
                 && self.is_current(now)
                 && now >= self.split_again_at,
             is_at_rest: self.has_a_whole_window() && now >= self.rests_from,
-            is_divisible: halves.iter().all(|half| 4 * half >= self.latest_rate()),
+            lesser_half: least.unwrap_or(0) * halves[0].min(halves[1]) / self.latest_rate().max(1),
             sites: sites.map(|(&site, _)| site).collect(),
             has_left_home: self.left_home_since.is_some_and(has_lasted),
         }

@@ -125,8 +125,21 @@ impl Planner<'_> {
             let gap = busier.saturating_sub(self.servers[&to].load.most);
             let is_unsettled = self.unsettled.contains(&from) || self.unsettled.contains(&to);
             let gap = if is_unsettled { gap } else { 3 * gap / 4 };
-            2 * gap >= 3 * self.weight(rate, slot).least && 6 * gap >= busier
+            2 * gap >= 3 * self.weight(rate, slot).least
+                && 6 * gap >= busier
+                && self.is_either_an_outlier(from, to)
         })
+    }
+
+    /// Whether `busy` has over 5/4 of its site's mean load, or `quiet` under 3/5. A move between two ordinary servers
+    /// relieves nobody who needs it, and unsettles ten, so one late split could set off a chain of them.
+    fn is_either_an_outlier(&self, busy: ServerId, quiet: ServerId) -> bool {
+        let site = self.site(busy);
+        let mean = self.sites[&site]
+            .load
+            .map(|it| it / self.takers_in(site).max(1));
+        4 * self.servers[&busy].load.least > 5 * mean.most
+            || 5 * self.servers[&quiet].load.most < 3 * mean.least
     }
 
     /// The best server for `slot` that is not in the target yet.

@@ -110,7 +110,7 @@ impl Planner<'_> {
             let site = self.site(server);
             (self.sites[&site].open_replicas as u64) < self.takers_in(site)
         };
-        load.is_divisible && self.is_hot(home, load)
+        self.is_hot(home, load)
             || target.into_iter().any(has_too_few_replicas)
             || id.is_root() && self.better_home(home, load.rate, load).is_some()
     }
@@ -129,6 +129,8 @@ impl Planner<'_> {
         let share = self.fair_share.max(led / servers.max(1));
         load.rate.least >= self.observed.autosplit.min_reports_per_min()
             && 4 * load.rate.least > HOT_QUARTERS * share
+            // One hot vehicle cannot be divided. But a lopsided split will do, if it sheds a third of a server's share.
+            && 3 * load.lesser_half >= share
     }
 
     /// Counts them in place of their parent. `None` if too few servers have room for them.

@@ -214,7 +214,7 @@ fn five_servers_grow_to_a_thousand_in_the_sites_that_their_vehicles_reach() {
     let (splits, moves) = group.run(30 * MINUTE);
     let ratio = group.busiest_over_mean();
     println!("{splits} splits, {moves} moves, {ratio:.2}");
-    assert!(ratio < 2.0 && splits < 1500);
+    assert!(ratio < 1.7 && splits < 1500);
     assert_eq!(group.run(5 * MINUTE), (0, 0));
 }
 
@@ -255,6 +255,14 @@ fn one_hot_vehicle_splits_nothing_and_its_leader_is_relieved_of_other_work() {
     group.hot_vehicle = 50e3;
     assert_eq!(group.run(60 * MINUTE).0, 0);
     assert_eq!(shards_aimed_at(&group.layout, ServerId(1)), 1);
+}
+
+#[test]
+fn a_lopsided_shard_splits_if_its_lesser_half_is_worth_shedding() {
+    let mut group = Group::new(&[1; 5], &[20e3, 0.0, 0.0, 0.0, 0.0]);
+    group.hot_vehicle = 30e3;
+    group.grow(&[4]);
+    assert!(group.run(10 * MINUTE).0 > 0);
 }
 
 #[test]
