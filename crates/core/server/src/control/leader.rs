@@ -29,6 +29,7 @@ pub(super) struct Leader {
     pub draft: Directory,
     /// The next entry is proposed only once this one has been applied.
     pub proposed: Index,
+    pub next_proposal: Duration,
     check_ins: BTreeMap<ServerId, (Duration, ServerStatus)>,
     /// What most of their wall clocks said at the last plan.
     date: Option<Reading>,
@@ -55,6 +56,7 @@ impl Leader {
             since: now,
             draft,
             proposed: 0,
+            next_proposal: now,
             check_ins: BTreeMap::new(),
             date: None,
             slow_cap: Cap::default(),

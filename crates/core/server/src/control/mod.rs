@@ -27,6 +27,15 @@ use crate::{
     rpc::Rpc,
 };
 
+/// Every server copies and saves each directory whole. So after one of this size, changes are left to gather for as long
+/// as 100 kB a second would take, and at most a second. One of about 200 servers or fewer is not worth any delay.
+fn pause_after(bytes: usize) -> Duration {
+    match bytes {
+        ..20_000 => Duration::ZERO,
+        _ => Duration::from_millis((bytes as u64 / 100).min(1000)),
+    }
+}
+
 pub(crate) struct Control {
     /// `None` until the log's first entry.
     committed: Option<Directory>,
@@ -193,7 +202,10 @@ impl Control {
             draft.seeds.erase_ended(&draft.schedule, stamp.time());
         }
         leader.tick(cx, rpc);
-        if replica.applied() >= leader.proposed && self.committed.as_ref() != Some(&leader.draft) {
+        if replica.applied() >= leader.proposed
+            && cx.now >= leader.next_proposal
+            && self.committed.as_ref() != Some(&leader.draft)
+        {
             let series = leader.draft.latest_series();
             let is_new_series = self
                 .committed
@@ -208,10 +220,13 @@ impl Control {
                 ..leader.draft.clone()
             };
             // It is not valid if a thief has left a counter at its ceiling. A fresh rekey raises that.
+            let encoded = encoding::to_bytes(&next);
+            let pause = pause_after(encoded.len());
             if cx.directory().check(&next).is_ok()
-                && let Some(index) = replica.propose(encoding::to_bytes(&next))
+                && let Some(index) = replica.propose(encoded)
             {
                 (leader.draft, leader.proposed) = (next, index);
+                leader.next_proposal = cx.now + pause;
             }
         }
     }
