@@ -1,6 +1,6 @@
 //! A file's bytes: those that a read sees, and those that a power cut would leave.
 
-use std::{collections::BTreeMap, io, ops::Range};
+use std::{collections::BTreeMap, io, ops::Range, sync::Arc};
 
 use rand::Rng;
 
@@ -21,6 +21,8 @@ pub(crate) struct File {
     bad_pages: BTreeMap<usize, i32>,
     /// Once it has been damaged, what it would otherwise hold. No server can see that.
     pub undamaged: Option<Vec<u8>>,
+    /// Whoever has it open holds a clone.
+    pub handles: Arc<()>,
 }
 
 fn sectors(bytes: &Range<usize>) -> Range<usize> {

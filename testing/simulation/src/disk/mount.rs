@@ -44,6 +44,7 @@ struct Opened {
     mounted: Mounted,
     inode: Inode,
     path: String,
+    _handle: Option<Arc<()>>,
 }
 
 impl Mounted {
@@ -175,6 +176,7 @@ impl FileSystem for Mounted {
             mounted: self.clone(),
             inode,
             path: path.to_owned(),
+            _handle: tree.file(inode).map(|file| file.handles.clone()),
         }))
     }
 

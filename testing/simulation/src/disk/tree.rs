@@ -6,6 +6,7 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     io,
+    sync::Arc,
 };
 
 use rand::Rng;
@@ -206,12 +207,27 @@ impl Tree {
         Ok(folder)
     }
 
+    /// Frees the files that this leaves with no name, unless they are open.
     pub fn sync_folder(&mut self, inode: Inode) {
         let folder = self.folders.get_mut(&inode).expect("it is a folder");
-        folder
-            .unsynced
-            .drain(..)
-            .for_each(|change| apply(&mut folder.durable, &change));
+        let mut displaced = BTreeSet::new();
+        for change in folder.unsynced.drain(..) {
+            displaced.extend(
+                change
+                    .iter()
+                    .filter_map(|(name, _)| folder.durable.get(name)),
+            );
+            apply(&mut folder.durable, &change);
+        }
+        for named in folder.durable.values().chain(folder.cached.values()) {
+            displaced.remove(named);
+        }
+        for inode in displaced {
+            let is_closed = |file: &File| Arc::strong_count(&file.handles) == 1;
+            if self.file(inode).is_some_and(is_closed) {
+                self.files.remove(&inode);
+            }
+        }
     }
 
     /// As the kernel does by itself within half a minute.
