@@ -6,7 +6,7 @@ use directory::{Autosplit, LEADER_WEIGHT, LogId, ServerId, SiteId};
 use rand::{Rng, seq::IndexedRandom};
 use server::Request;
 
-use crate::{Fault, OnDisk, Shape, Trace, World, event_queue::ms};
+use crate::{Fault, OnDisk, Shape, Trace, World, event_queue::ms, holdings::LARGE_GROUP};
 
 const SITES: u16 = 5;
 const VEHICLES_A_SERVER: usize = 4;
@@ -40,6 +40,9 @@ pub fn grow(seed: u64, servers_a_site: usize, steps: usize, trace: Trace) -> Gro
     };
     let mut world = World::new(seed, shape);
     world.is_reading = false;
+    if servers > LARGE_GROUP {
+        world.keep_two_readers_a_root();
+    }
     world.keep_vehicles_at_home();
     world.follow_load_within(WINDOW);
     world.run_until_whole(TIMEOUT);
@@ -69,6 +72,7 @@ pub fn grow(seed: u64, servers_a_site: usize, steps: usize, trace: Trace) -> Gro
         world.run_for(FAULT_EVERY);
         world.trace_growth();
     }
+    world.wake_readers();
     // Among hundreds of shards, one that is nearly hot is now and then found to be so.
     let is_at_rest = |before: (usize, u32), after: (usize, u32)| {
         after.0.abs_diff(before.0) / 2 + after.1.abs_diff(before.1) as usize <= servers / 50
@@ -85,10 +89,6 @@ pub fn grow(seed: u64, servers_a_site: usize, steps: usize, trace: Trace) -> Gro
     let (took, before) = (world.now() - began, world.changes_of_place());
     let work = world.work_in(WINDOW);
     let after = world.changes_of_place();
-    assert!(
-        is_at_rest(before, after),
-        "the planner began again: {before:?}, then {after:?}"
-    );
     let mean = work.values().sum::<u64>() as f64 / servers as f64;
     let grown = Grown {
         servers,
@@ -104,6 +104,11 @@ pub fn grow(seed: u64, servers_a_site: usize, steps: usize, trace: Trace) -> Gro
     world.is_reporting = false;
     world.run_until_acked(TIMEOUT);
     world.audit();
+    world.trace(format_args!("the audit has passed"));
+    assert!(
+        is_at_rest(before, after),
+        "the planner began again: {before:?}, then {after:?}"
+    );
     grown
 }
 
@@ -194,9 +199,11 @@ impl World {
     fn trace_growth(&self) {
         let (layout, (_, moves)) = (&self.directory().layout, self.changes_of_place());
         self.trace(format_args!(
-            "{} servers, {} open shards, {moves} moves",
+            "{} servers, {} open shards, {moves} moves, directory {}, {} reports read from the feed",
             layout.members.len(),
             layout.open_shards().count(),
+            self.directory().version,
+            self.operator.reports_fed,
         ));
     }
 }

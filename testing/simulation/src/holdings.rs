@@ -21,7 +21,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use crate::{World, disk::Image, promises::report, written::reports_in};
 
 /// More servers than any storm has.
-const LARGE_GROUP: usize = 100;
+pub(crate) const LARGE_GROUP: usize = 100;
 
 /// An intact piece of history.
 #[derive(Default)]

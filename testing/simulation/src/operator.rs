@@ -39,6 +39,8 @@ pub(crate) struct Operator {
     pub queries_answered: u64,
     queries: Queries,
     pub reports_fed: u64,
+    /// Whether every reader asks for more each second.
+    pub follows_feed: bool,
     /// For [`World::answer_to`].
     answer: Option<Result<Answer, Refusal>>,
     /// Those that have refused a query until they know who has been revoked.
@@ -132,6 +134,9 @@ impl World {
 
         if self.is_reading {
             self.read_at_random();
+        }
+        if self.operator.follows_feed && now.subsec_millis() < ROUND.subsec_millis() {
+            self.follow_feed();
         }
         self.event_queue.after(ROUND, Event::Operator);
     }

@@ -97,6 +97,30 @@ impl World {
         }
     }
 
+    /// In place of one for each vehicle, all of which would read a whole root: two for each root. One follows the feed from
+    /// now on, and the other starts from the oldest report after [`Self::wake_readers`].
+    pub(crate) fn keep_two_readers_a_root(&mut self) {
+        let roots = self.founding.layout.roots();
+        let pair = |root: ShardId| {
+            [Duration::ZERO, Duration::MAX].map(|naps_until| Reader {
+                naps_until,
+                ..Reader::new(root.prefix())
+            })
+        };
+        self.readers = roots.flat_map(pair).collect();
+        self.operator.follows_feed = true;
+    }
+
+    pub(crate) fn wake_readers(&mut self) {
+        for reader in &mut self.readers {
+            reader.naps_until = Duration::ZERO;
+        }
+    }
+
+    pub(crate) fn follow_feed(&mut self) {
+        (0..self.readers.len()).for_each(|index| self.read_feed(index));
+    }
+
     fn read_feed(&mut self, index: usize) {
         for shard in Vec::from_iter(self.readers[index].places.keys().copied()) {
             self.read_feed_of(index, shard);

@@ -487,7 +487,7 @@ impl World {
         let layout = &self.directory().layout;
         for id in self.servers() {
             let mut shards = self.machines[&id].disk.state().image.shards();
-            let is_held = |it: &ShardId| self.holders(LogId::Shard(*it)).contains(&id);
+            let is_held = |it: &ShardId| layout.shards[it].placement.holders.contains(&id);
             shards.extend(layout.shard_ids().filter(is_held));
             for shard in shards {
                 if let Some(root) = layout.shards.get(&shard.prefix().root()) {
