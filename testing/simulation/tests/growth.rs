@@ -56,10 +56,10 @@ fn a_shard_splits_for_steady_reports_but_not_for_one_vehicles_or_for_backlogs() 
 }
 
 /// The reports saved in each second, while one shard's vehicles offer the group twice what it can take, and how many
-/// shards there are by then.
-fn overload_one_shard(window: Duration) -> (Vec<u64>, usize) {
+/// shards there are by then. Runs are the same until the split, since the vehicles' routes matter more than it does.
+fn overload_one_shard(split_at_s: Option<u32>) -> (Vec<u64>, usize) {
     let mut world = following_load(3, &[1000]);
-    world.follow_load_within(window);
+    world.follow_load_within(100 * WINDOW);
     let vehicles = largest_shard(&world);
     let capacity = Capacity {
         packets_per_s: 16,
@@ -72,7 +72,10 @@ fn overload_one_shard(window: Duration) -> (Vec<u64>, usize) {
     }
     // With the usual 100 a second, that is 500 against a capacity of 15 times 16.
     let mut senders = vehicles.iter().cycle();
-    let saved = Vec::from_iter((0..30).map(|_| {
+    let saved = Vec::from_iter((0..30).map(|second| {
+        if split_at_s == Some(second) {
+            world.split(world.shard_of(vehicles[0]));
+        }
         let before = world.count(|it| it.reports_saved);
         for &vehicle in senders.by_ref().take(400) {
             world.push_reports(vehicle, 1);
@@ -90,8 +93,8 @@ fn overload_one_shard(window: Duration) -> (Vec<u64>, usize) {
 #[test]
 fn a_split_in_the_middle_of_an_overload_does_not_deepen_it() {
     // A simulated leader costs nothing, so this can show only the harm of a split, and none of its good.
-    let (unsplit, before) = overload_one_shard(100 * WINDOW);
-    let (split, after) = overload_one_shard(WINDOW);
+    let (unsplit, before) = overload_one_shard(None);
+    let (split, after) = overload_one_shard(Some(12));
     println!("{before} shards saved {unsplit:?}\n{after} shards saved {split:?}");
     assert!(after > before);
     let total = |saved: &[u64]| saved.iter().sum::<u64>();
