@@ -127,15 +127,32 @@ fn splits_and_failovers_between_its_pages_neither_repeat_nor_skip_a_vehicle() {
     world.audit();
 }
 
+/// A new leader reads nothing from a holder that it has yet to hear from.
 #[test]
-fn a_flush_that_lacks_a_dead_servers_part_is_waited_for() {
-    for victim in 1..=5 {
-        let mut world = World::new(14, Shape::calm(5, 1, VEHICLES));
+fn disks_that_cannot_be_read_just_after_a_failover_are_waited_for() {
+    for vehicle in 0..8 {
+        let mut world = World::new(14 + vehicle as u64, Shape::calm(5, 1, VEHICLES));
         world.run_until_whole(TIMEOUT);
         drive(&mut world, 0, 1);
-        world.inflict(Fault::Kill(directory::ServerId(victim)));
         carry_out(&mut world, Request::Flush);
-        assert_eq!(missing(&mut world), [None; VEHICLES]);
+        world.run_for(seconds(5));
+        let log = LogId::Shard(world.shard_of(vehicle));
+        let leader = world.leader_of(log).unwrap();
+        world.inflict(Fault::Kill(leader));
+        while world.leader_of(log).is_none_or(|it| it == leader) {
+            world.run_for(Duration::from_millis(1));
+        }
+        let cursor = world.shard_of(vehicle).into();
+        let query = Request::Query(Query::Vehicles {
+            cursor,
+            latest: true,
+        });
+        let answer = world.answer_at(world.leader_of(log).unwrap(), query);
+        let Ok(Answer::Vehicles(page)) = answer else {
+            panic!("{answer:?}")
+        };
+        let mut latest = page.vehicles.iter().map(|it| &it.latest);
+        assert!(latest.all(|it| matches!(it, Some(Ok(_)))));
     }
 }
 
