@@ -18,6 +18,19 @@ a later version.
 | While a dead site is replaced | 9.4 | 2.1, 1.3 |
 | That replacement, the 10 s of waiting included | 14.25 s | 13.5 s, 12.75 s |
 
+## While it grows
+
+[Growing to 1,000](placement.md#to-a-thousand-in-simulation) changes the directory all the time, since each split takes several versions. The leader proposed the next as soon as the last
+was applied, and every server asked for up to five a second, each to be decoded, checked and synced to its disk. After a directory of 20 kB or more, the leader now
+lets changes gather for a time that grows with its size, up to a second (f6e9703). A change that comes alone does not wait.
+
+| From 65.75 s to 77.75 s of seed 1 | Versions | Open shards |
+|---|---|---|
+| Without the pause | 117 | 72 to 204 |
+| With it | 13 | 74 to 264 |
+
+Handling directories is still about half of that simulation's time while shards split.
+
 ## Left as it is
 
 - Each version is the whole directory, in the control group's log, on every link and on every disk. That keeps gossip to one rule, take the later,

@@ -14,7 +14,7 @@ Each cell gives splits, moves, and the busiest server's work over the mean. A le
 
 | Rule | 5 servers to 20, in 2 min | Splits and moves in the next hour | 5 to 1,000, in 30 min | In the next 5 min | An hour of a group created with 15 |
 |---|---|---|---|---|---|
-| **As built:** split at 1.75 times a nearby server's share | 11, 9, 1.28 | 0, 0 | 635, 316, 1.79 | 0, 0 | 0, 0 |
+| **As first built:** split at 1.75 times a nearby server's share | 11, 9, 1.28 | 0, 0 | 635, 316, 1.79 | 0, 0 | 0, 0 |
 | Moves alone | 0, 18, 3.47 | 0, 0 | 0, 22, 171 | 0, 0 | 0, 0 |
 | No moves for load | 11, 0, 1.35 | 0, 0 | 635, 46, 1.56 | 0, 0 | 0, 0 |
 | Split at 1.25 | 19, 12, 1.31 | 0, 0 | 1,275, 525, 1.56 | 0, 0 | 0, 0 |
@@ -29,8 +29,7 @@ and shards are in that ratio sits on the threshold, and noise splits it later. A
 no server to lead the children. Moving without a margin never stops.
 
 **Moves made the thousand less even, not more,** which we did not expect. They stay, because nothing else relieves a server after a repair, or uses one
-that is added when no shard is hot. Our guess is that moves between two rounds of splits take the idle servers that the next children needed. Holding
-moves back until the splits have ended has not been tried.
+that is added when no shard is hot. [A later rule](#to-a-thousand-in-simulation) removed the harm.
 
 Without the limit of four open shards a server, a hot spot that wanders split a shard each of the 100 times that it moved. With it, 15 servers stop at 60.
 
@@ -47,25 +46,56 @@ Without the limit of four open shards a server, a hot spot that wanders split a 
 ## Overload
 
 Overload does not hold a split back, since a split may be its cure. In the simulation, one shard's vehicles offered 15 servers twice their capacity for 30 s.
-They saved 7,783 reports without a split and 8,346 with one. A simulated leader costs nothing, so that shows only that the split did no harm.
+With a split by command, 12 seeds saved between 2% less and 5% more than without. A simulated leader costs nothing, so that shows only that the split did no harm.
+
+**But that shard split by itself in only 4 of the 12 seeds,** and we have not mended it. The likely cause is that its vehicles fall behind, and their reports then count as backlogs.
+Our first test passed by the luck of its seed. Its two runs also diverged before the split, and differed by up to 30% when neither had one (4b1cef9).
+
 A whole fleet that doubles its rate splits nothing, since every share doubles too.
 
 ## Measured
 
-The runs on real processes shared 32 cores with builds that kept the load average near 100, and had their disks in memory. Their waits measure that machine.
+The first two runs shared 32 cores with builds that kept the load average near 100, and had their disks in memory. Their waits measure that machine.
 
 | Run | Busiest over the mean | Worst second's p99 | Handshakes | Promises |
 |---|---|---|---|---|
 | `growth.toml`, starved of CPU throughout, with up to 2 million reports queued | 2.00 | 164 s | 0 | Kept |
 | The same with a quarter of the vehicles. It made 11 splits, and was at rest from 82 s | 1.37 | 224 ms until 137 s, which covers every split. Then 5.4 s, while servers were starved | 0 | Kept |
-| The simulation, 5 servers to 200 under 21 rounds of faults: 131 splits and 170 moves | **2.34**, against a target of 2 | | | None broken, but the last audit did not finish |
+| `growth.toml` at 6e7a8df, once, on a quiet machine of 32 cores | **1.20**, against 1.6 | 328 ms, against 500. One other second was over 250 | 0 | Kept |
 
-That audit read the disks and every session, and then gave up on the feed after its 60 s. Its reader had passed two splits and about half of the run, and had not been
-refused. It takes small pages on purpose, so it may only have been slow. We have not shown that.
+That last run came before the two changes to the rules below, and has not been repeated.
 
-We have not found the cause of the 2.34. A simulated server has only four vehicles, so we suspect a hot shard whose halves were too unequal to be split. Splitting
-whenever the lesser half is a third of a server's share made 9 more splits. That run then failed before it was measured, when a late split ended its rest, so the rule is unchanged.
+## To a thousand, in simulation
 
-The simulation of 1,000 servers (`cargo run --profile simulation -p wrenfield-simulation --example growth`) **has not been run to its end.** We stopped it at 86 simulated seconds,
-with 1,000 servers, over 300 open shards and no promise broken, when it had used 12 minutes of CPU and 30 GB. About half of its time goes on every server decoding,
-merging and saving each new directory.
+```sh
+cargo run --profile simulation -p wrenfield-simulation --example growth 200 SEED
+```
+
+Five servers grow to 1,000 in 64 s, under 10,000 reports a second. Every 4 s, one server in fifty is killed, paused, cut off or loses its power, until there are 500 open shards.
+The planner must then come to rest, with the busiest server within 2 of the mean, and every report must be found on the disks, by query and in the feed.
+These ran 5c53edd to 0904253 as applied to 09d64ca, and are all the seeds that we tried.
+
+| Seed | Rounds of faults | Open shards | Moves | At rest after | Busiest over the mean | Promises | Minutes of one core |
+|---|---|---|---|---|---|---|---|
+| 1 | 22 | 717 | 308 | 120 s | **1.53** | Kept | 23 |
+| 2 | 22 | 712 | 283 | 120 s | **1.55** | Kept | 29 |
+| 3 | 27 | 710 | 273 | 140 s | **1.52** | None broken, but we stopped it in the feed's audit | Over 30 |
+
+Each took 10 to 12 GB. The first tries missed, or could not finish, for five reasons.
+
+- **A lopsided shard never split.** At 200 servers the busiest had **2.34** times the mean. It led one shard of 22 vehicles, where the next largest had 12, and each half
+  had to have a quarter of the reports. Now the lesser half need only be a third of a server's share (5c53edd), and that run gives 1.42.
+- **One late split set off a chain of moves.** With that rule, 200 servers had been still for 16 s when a split and five moves followed. Each move unsettles its servers,
+  which lowers the bar for the next. Now one of the two servers must also stand out in its site, at over 5/4 of the mean or under 3/5 (5c53edd). The table below compares them.
+  A shard that is almost hot can still split late, so a small group may fail the test of rest on some seed.
+- **The feed's audit timed out,** at 200 servers. The simulation had a reader for each vehicle, so 160 read the whole of each root at once.
+  With two a root, one of which follows through all the faults, the whole audit of 1,000 servers took 3 simulated seconds in seeds 1 and 2 (0904253). No server was changed for it.
+- **The simulated disk never freed a file** until its power was cut, so it kept every directory that its server had saved. That run had reached 30 GB by 86 s, where it now has 6 (6391979).
+- **Every server copied and saved each of ten directories a second,** or as many of them as it could ask for. [That was the product's fault](a-thousand-servers.md#while-it-grows).
+
+| Moves for load | The planner alone, 5 to 1,000 | Simulation, 5 to 60, four seeds: moves | Busiest over the mean | Stayed at rest |
+|---|---|---|---|---|
+| Whenever the gap is clear | 316 moves, 1.79 | 56 to 80 | 1.21 to 1.44 | 3 of 4 |
+| **Only for a server that stands out** | 254 moves, 1.56 | 46 to 60 | 1.36 to 1.50 | 4 of 4 |
+
+So a small group is left a little less even, for a fifth fewer copies. Bounds of 1.15 and 0.7, or 1.25 and 0.5, also gave the planner 1.56.
