@@ -79,7 +79,7 @@ These ran 5c53edd to 0904253 as applied to 09d64ca, and are all the seeds that w
 |---|---|---|---|---|---|---|---|
 | 1 | 22 | 717 | 308 | 120 s | **1.53** | Kept | 23 |
 | 2 | 22 | 712 | 283 | 120 s | **1.55** | Kept | 29 |
-| 3 | 27 | 710 | 273 | 140 s | **1.52** | None broken, but we stopped it in the feed's audit | Over 30 |
+| 3 | 27 | 710 | 273 | 140 s | **1.52** | Kept | 37 |
 
 Each took 10 to 12 GB. The first tries missed, or could not finish, for five reasons.
 
@@ -90,6 +90,7 @@ Each took 10 to 12 GB. The first tries missed, or could not finish, for five rea
   A shard that is almost hot can still split late, so a small group may fail the test of rest on some seed.
 - **The feed's audit timed out,** at 200 servers. The simulation had a reader for each vehicle, so 160 read the whole of each root at once.
   With two a root, one of which follows through all the faults, the whole audit of 1,000 servers took 3 simulated seconds in seeds 1 and 2 (0904253). No server was changed for it.
+  Seed 3's took 63 s, most of it in the feed, whose limit is 60. Its shards split later, so its late reader probably had more to read in sequence. Another seed may run out of time.
 - **The simulated disk never freed a file** until its power was cut, so it kept every directory that its server had saved. That run had reached 30 GB by 86 s, where it now has 6 (6391979).
 - **Every server copied and saved each of ten directories a second,** or as many of them as it could ask for. [That was the product's fault](a-thousand-servers.md#while-it-grows).
 

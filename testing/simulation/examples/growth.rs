@@ -5,7 +5,7 @@
 //! ```
 //!
 //! There are five sites. Every promise is checked throughout, and the load must end within 2 of even.
-//! A thousand take about half an hour of one core, and 12 GB.
+//! A thousand take 20 to 40 minutes of one core, and 12 GB.
 
 use std::env;
 
