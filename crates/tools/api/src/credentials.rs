@@ -144,7 +144,15 @@ impl Credentials {
 
     /// For dialling a server by the DNS name of its [`Identity`].
     pub fn dialling(&self) -> ClientConfig {
-        let mut config = ClientConfig::builder_with_provider(self.provider.clone())
+        // Every server takes these. By default rustls also makes a P-384 key for each handshake, and throws it away.
+        let provider = CryptoProvider {
+            kx_groups: vec![
+                aws_lc_rs::kx_group::X25519MLKEM768,
+                aws_lc_rs::kx_group::X25519,
+            ],
+            ..CryptoProvider::clone(&self.provider)
+        };
+        let mut config = ClientConfig::builder_with_provider(provider.into())
             .with_protocol_versions(&[&TLS13])
             .expect("the provider has TLS 1.3")
             .with_webpki_verifier(self.server_verifier())
