@@ -122,10 +122,11 @@ impl BatchTimer {
         if going.near {
             self.near_from = next(self.intervals.forward_near, Duration::ZERO, cx);
         }
-        if waiting.far {
+        // Congestion delays them far more than rests do.
+        if waiting.far && !cx.congestion.is_severe() {
             self.far_until = now + FAR_LATELY;
         }
-        if (self.far_from..self.far_until).contains(&now) {
+        if going.far || (self.far_from..self.far_until).contains(&now) {
             self.far_from = next(self.intervals.forward_far, Duration::ZERO, cx);
         }
         going
@@ -209,7 +210,9 @@ impl BatchTimer {
         let reports = load.reports_applied / directory::REPLICAS as u64;
         let (since, reports_then) = mem::replace(&mut self.measured, (cx.now, reports));
         let a_second = (reports - reports_then) * 1000 / (cx.now - since).as_millis().max(1) as u64;
-        self.is_idle = a_second == 0;
+        // Congestion leaves empty ticks, and brings a vehicle's reports together. Shorter intervals would only add to it.
+        let is_congested = cx.congestion.is_severe();
+        self.is_idle = a_second == 0 && !is_congested;
         // A tick holds few reports at a low load, and one late batch must not change the intervals.
         self.load = if a_second >= SUDDEN_LOAD {
             a_second
@@ -221,9 +224,10 @@ impl BatchTimer {
             .rfind(|(load, _)| self.load >= *load)
             .expect("the first is for no load")
             .1;
-        if load
-            .saw_stop_and_wait_at
-            .is_some_and(|at| cx.now < at + STOP_AND_WAIT_LASTS)
+        if !is_congested
+            && load
+                .saw_stop_and_wait_at
+                .is_some_and(|at| cx.now < at + STOP_AND_WAIT_LASTS)
         {
             self.intervals.propose = self.intervals.propose.min(STOP_AND_WAIT_PROPOSE);
         }

@@ -320,7 +320,11 @@ impl<'p> Service<'p> {
         for (to, frame) in frames.drain(..) {
             self.mesh.send(to, frame.into(), now);
         }
+        self.mesh.allow(self.server.congestion_allowance());
         self.mesh.flush(now);
+        for peer in self.mesh.take_first_dials() {
+            self.server.on_connecting(now, peer);
+        }
         self.process.vehicles.send(replies);
 
         for job in jobs.drain(..) {

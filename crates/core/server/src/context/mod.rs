@@ -18,6 +18,7 @@ pub(crate) use self::{
 };
 use crate::{
     messages::Origin,
+    slow::Congestion,
     time::{Clock, Stamp},
 };
 
@@ -41,6 +42,8 @@ pub(crate) struct Context {
     pub redirects: Redirects,
     pub disk_levels: DiskLevels,
     pub disk: DiskState,
+    /// As of the last tick.
+    pub congestion: Congestion,
 }
 
 /// This server's own disk.
@@ -75,6 +78,7 @@ impl Context {
             redirects: Redirects::default(),
             disk_levels: DiskLevels::default(),
             disk: DiskState::default(),
+            congestion: Congestion::default(),
         }
     }
 

@@ -2,7 +2,8 @@
 //!
 //! It is judged much sooner than whether shards answer, because no failover can be mistaken for it.
 //! Time is counted in ticks, so that a pause of this process is not taken for the others' silence. Nor is
-//! overload, or its routes would move the load to the next server: ticks do not count while the loop is behind.
+//! overload, or its routes would move the load to the next server: ticks do not count while the loop is behind,
+//! or the group is congested.
 
 use directory::{LogId, ServerId};
 use rand::SeedableRng;
@@ -63,7 +64,7 @@ impl Isolation {
     }
 
     pub fn tick(&mut self, nearby: &[ShardId], cx: &Context, rpc: &mut Rpc, shedder: &Shedder) {
-        let passed = u32::from(!shedder.is_behind(cx.now));
+        let passed = u32::from(!shedder.is_behind(cx.now) && !cx.congestion.is_severe());
         self.silent_ticks = self.silent_ticks.saturating_add(passed);
         self.unanswered_ticks = self.unanswered_ticks.saturating_add(passed);
         let is_overdue = self.silent_ticks >= SILENCE.probe_from_ticks

@@ -10,7 +10,7 @@ use wire::ShardId;
 
 use self::isolation::Isolation;
 use crate::{
-    Health, ServerStatus,
+    Health,
     context::Context,
     control::CHECK_IN_INTERVAL,
     messages::{Call, Message},
@@ -76,20 +76,18 @@ impl HealthMonitor {
 
     pub fn tick(
         &mut self,
-        status: ServerStatus,
+        health: Health,
         is_behind: bool,
         cx: &Context,
         rpc: &mut Rpc,
         shedder: &Shedder,
     ) {
-        self.catch_up_ticks = match status.health {
+        self.catch_up_ticks = match health {
             Health::NoTime | Health::NoNonces | Health::CutOff => MAX_CATCH_UP_TICKS,
             _ if is_behind => self.catch_up_ticks.saturating_sub(1),
             _ => 0,
         };
         let now = cx.now;
-        let is_due =
-            |next: &mut Duration, every| (now >= *next).then(|| *next = now + every).is_some();
         // The answers also show whether our list of revocations is current.
         if cx.stamp().is_none() || !cx.gossip.may_serve_data() {
             let mut peers = cold_start::servers_to_ask(cx.me, cx.layout());
@@ -102,9 +100,8 @@ impl HealthMonitor {
             cx.layout().placement(log).is_some() && !rpc.answered_within(log, now - *since, now)
         });
         // Routes wait for the first answers, and after a blackout the first pings find no leaders.
-        let is_starting =
-            status.health != Health::Healthy && now < self.started + UNREACHABLE_AFTER;
-        if is_due(&mut self.next_ping, PING_INTERVAL) || is_starting {
+        let is_starting = health != Health::Healthy && now < self.started + UNREACHABLE_AFTER;
+        if is_due(&mut self.next_ping, PING_INTERVAL, now) || is_starting {
             let is_quiet = |shard: &ShardId| {
                 !rpc.answered_within(LogId::Shard(*shard), PING_INTERVAL / 2, now)
             };
@@ -116,6 +113,10 @@ impl HealthMonitor {
                 .keys()
                 .for_each(|&shard| rpc.notify(cx, LogId::Shard(shard), Call::Ping));
         }
+    }
+
+    /// If so, it is taken to have been made.
+    pub fn is_check_in_due(&mut self, is_slow: bool, now: Duration) -> bool {
         // The first answer lets this server give out reports.
         let every = if self.current_version.is_some() {
             CHECK_IN_INTERVAL
@@ -123,10 +124,8 @@ impl HealthMonitor {
             ASK_TIME_INTERVAL
         };
         // The control group must hear of slowness at once, to keep to its cap.
-        let is_news = std::mem::replace(&mut self.was_slow, status.slow.is_some()) != self.was_slow;
-        if is_due(&mut self.next_check_in, every) || is_news {
-            rpc.notify(cx, LogId::Control, Call::CheckIn(Box::new(status)));
-        }
+        let is_news = std::mem::replace(&mut self.was_slow, is_slow) != self.was_slow;
+        is_due(&mut self.next_check_in, every, now) || is_news
     }
 
     /// They are pinged until they answer.
@@ -166,7 +165,8 @@ impl HealthMonitor {
     pub fn health(&self, has_nonces: bool, cx: &Context, rpc: &Rpc) -> Health {
         let directory = cx.directory();
         let is_reachable = |shard: &&ShardId| {
-            rpc.answered_within(LogId::Shard(**shard), UNREACHABLE_AFTER, cx.now)
+            let span = UNREACHABLE_AFTER + cx.congestion.allowance();
+            rpc.answered_within(LogId::Shard(**shard), span, cx.now)
         };
         match cx.stamp() {
             _ if directory.layout.removed.contains(&cx.me) => Health::Removed,
@@ -207,4 +207,8 @@ impl HealthMonitor {
                 .current_version
                 .is_some_and(|version| version <= cx.directory().version)
     }
+}
+
+fn is_due(next: &mut Duration, every: Duration, now: Duration) -> bool {
+    (now >= *next).then(|| *next = now + every).is_some()
 }

@@ -4,8 +4,6 @@
 
 mod nonces;
 
-use std::time::Duration;
-
 use bytes::Bytes;
 use directory::LogId;
 use keys::NonceRange;
@@ -18,9 +16,9 @@ use crate::{
     Counters, OpenedBatch, Opener, Outbox, WorkedHandshake,
     context::Context,
     load::Load,
-    messages::{Call, RequestBody, Verdict},
+    messages::{RequestBody, Verdict},
     receiver::{Config, Destinations, Now, Output, Receiver},
-    rpc::Rpc,
+    rpc::{self, Rpc},
     shard::state::KeyStep,
 };
 
@@ -121,8 +119,9 @@ impl Ingress {
         }
     }
 
-    pub fn overdue_shards(&self, now: Duration) -> impl Iterator<Item = ShardId> {
-        self.receiver.overdue_shards(now)
+    pub fn overdue_shards(&self, cx: &Context) -> impl Iterator<Item = ShardId> {
+        self.receiver
+            .owed_since(cx.now.saturating_sub(rpc::request_timeout(cx)))
     }
 
     pub fn tick(
@@ -138,8 +137,8 @@ impl Ingress {
         let output = &mut Output::new(&mut out.replies, counters);
         self.receiver.tick(now, is_isolated, output);
         // If no other report comes for a silent shard, this is what finds its new leader.
-        for shard in self.overdue_shards(cx.now) {
-            rpc.notify(cx, LogId::Shard(shard), Call::Ping);
+        for shard in self.overdue_shards(cx) {
+            rpc.ping_unless_waiting(cx, LogId::Shard(shard));
         }
         self.nonces
             .tick(self.receiver.nonces_left(), nearby, cx, rpc);

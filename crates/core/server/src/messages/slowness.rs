@@ -16,6 +16,8 @@ pub(crate) struct LatencyProbe {
     pub is_slow: bool,
     /// No round trip of the sender's to another site has lately been on time.
     pub sees_only_lag: bool,
+    /// Most of the sender's links lag by at least this.
+    pub usual_lag_ms: u32,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]

@@ -33,7 +33,6 @@ use crate::{
     Counters, Dropped, ReturnPath, encoding,
     messages::{Forwarded, Packet, Verdict},
     overload::Shedder,
-    rpc::REQUEST_TIMEOUT,
     shard::state::{KeyStep, Run},
 };
 
@@ -401,9 +400,9 @@ impl Receiver {
         }
     }
 
-    pub fn overdue_shards(&self, now: Duration) -> impl Iterator<Item = ShardId> {
-        self.unanswered
-            .owed_since(now.saturating_sub(REQUEST_TIMEOUT))
+    /// The shards that have yet to answer a batch from before `time`.
+    pub fn owed_since(&self, time: Duration) -> impl Iterator<Item = ShardId> {
+        self.unanswered.owed_since(time)
     }
 
     /// Forgets the packets that need no more answers, or have waited too long for one.

@@ -7,8 +7,12 @@ use std::{collections::BTreeMap, time::Duration};
 
 use directory::{Layout, LogId, Placement, ServerId};
 
+use crate::context::Context;
+
 /// Longer than a far round trip and a commit, and no longer than it takes replicas to miss their leader.
-pub(crate) const REQUEST_TIMEOUT: Duration = Duration::from_millis(300);
+const REQUEST_TIMEOUT: Duration = Duration::from_millis(300);
+/// Three far round trips.
+const CONNECTING_TAKES: Duration = Duration::from_millis(300);
 /// How long to keep going through another replica to a leader that we could not reach ourselves.
 const VIA_REPLICA_FOR: Duration = Duration::from_secs(3);
 /// Likewise through a neighbour. It is longer, because finding that way again takes several timeouts.
@@ -18,6 +22,11 @@ const VIA_NEIGHBOUR_FOR: Duration = Duration::from_secs(30);
 const STALE_MESSAGES_LAST: Duration = Duration::from_secs(3);
 /// A log that refuses requests for longer than this is not just changing its leader.
 const FAILOVER_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// After this, a request that has had no answer takes another way.
+pub(crate) fn request_timeout(cx: &Context) -> Duration {
+    REQUEST_TIMEOUT + cx.congestion.allowance()
+}
 
 #[derive(Default)]
 pub(super) struct Leaders(BTreeMap<LogId, Route>);
@@ -87,15 +96,15 @@ impl Leaders {
         &mut self,
         log: LogId,
         placement: &Placement,
-        now: Duration,
+        cx: &Context,
         neighbour: impl FnOnce() -> Option<ServerId>,
     ) -> ServerId {
-        let route = self.0.entry(log).or_default();
+        let (route, now) = (self.0.entry(log).or_default(), cx.now);
         let mut to = route
             .to
             .filter(|to| placement.holders.contains(to))
             .unwrap_or(placement.target[0]);
-        let is_silent = now >= *route.waiting_since.get_or_insert(now) + REQUEST_TIMEOUT;
+        let is_silent = now >= *route.waiting_since.get_or_insert(now) + request_timeout(cx);
         if route
             .neighbour
             .take_if(|(_, since)| is_silent || now >= *since + VIA_NEIGHBOUR_FOR)
@@ -128,6 +137,10 @@ impl Leaders {
         {
             return false;
         }
+        // It was only late.
+        route
+            .avoided
+            .take_if(|(avoided, _)| *avoided == leader && through == leader);
         let unreachable = route
             .avoided
             .is_some_and(|(avoided, since)| avoided == leader && now < since + VIA_REPLICA_FOR);
@@ -166,6 +179,15 @@ impl Leaders {
             + FAILOVER_TIMEOUT
     }
 
+    /// Gives the requests that wait for a new connection to `peer` time for its handshakes. To move on
+    /// would only begin those again, with another replica.
+    pub fn connecting(&mut self, peer: ServerId, now: Duration) {
+        let affected = self.0.values_mut().filter(|route| route.to == Some(peer));
+        for since in affected.filter_map(|route| route.waiting_since.as_mut()) {
+            *since = now + CONNECTING_TAKES;
+        }
+    }
+
     /// Moves every route off `peer`, whose connection has closed. Returns the logs to resend to.
     pub fn disconnected(&mut self, peer: ServerId, layout: &Layout, now: Duration) -> Vec<LogId> {
         let affected = self
@@ -180,6 +202,12 @@ impl Leaders {
             Some(log)
         };
         affected.filter_map(move_on).collect()
+    }
+
+    /// Whether a request is out that has yet to time out.
+    pub fn is_waiting(&self, log: LogId, cx: &Context) -> bool {
+        let since = self.0.get(&log).and_then(|route| route.waiting_since);
+        since.is_some_and(|since| cx.now < since + request_timeout(cx))
     }
 
     pub fn answered_within(&self, log: LogId, span: Duration, now: Duration) -> bool {

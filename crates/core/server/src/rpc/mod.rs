@@ -14,7 +14,7 @@ use rand::{SeedableRng, seq::IteratorRandom};
 use rand_chacha::ChaCha12Rng;
 use replication::Replica;
 
-pub(crate) use self::{frame::Frame, leaders::REQUEST_TIMEOUT};
+pub(crate) use self::{frame::Frame, leaders::request_timeout};
 use self::{frame::PeerOutbox, leaders::Leaders, relays::Relays};
 use crate::{
     context::Context,
@@ -72,6 +72,13 @@ impl Rpc {
     /// Makes a call whose reply, if any, says all by itself.
     pub fn notify(&mut self, cx: &Context, log: LogId, call: Call) {
         self.call(cx, log, 0, call);
+    }
+
+    /// Does nothing while an earlier request still has time to be answered.
+    pub fn ping_unless_waiting(&mut self, cx: &Context, log: LogId) {
+        if !self.leaders.is_waiting(log, cx) {
+            self.notify(cx, log, Call::Ping);
+        }
     }
 
     /// Answers as `log`'s leader.
@@ -189,7 +196,7 @@ impl Rpc {
             others.map(|(id, _)| id).choose(&mut self.rng)
         };
         let placement = layout.placement(log)?;
-        Some(self.leaders.route(log, placement, cx.now, neighbour))
+        Some(self.leaders.route(log, placement, cx, neighbour))
     }
 
     /// Brings the header of the frames yet to be begun up to date.
@@ -218,6 +225,10 @@ impl Rpc {
     pub fn on_frame(&mut self, from: ServerId, now: Duration) {
         self.relays.on_frame(from, now);
         self.closed_peers.remove(&from);
+    }
+
+    pub fn on_connecting(&mut self, peer: ServerId, now: Duration) {
+        self.leaders.connecting(peer, now);
     }
 
     /// Returns the logs whose requests may have been lost with it.

@@ -60,6 +60,11 @@ impl Server {
         }
     }
 
+    /// Frames for `peer` are waiting for a connection, though there is no reason to think that it is down.
+    pub fn on_connecting(&mut self, now: Duration, peer: ServerId) {
+        self.rpc.on_connecting(peer, now);
+    }
+
     /// `peer` has closed its last connection, as a process does when it ends. It comes after that
     /// connection's frames, and may be a false alarm.
     pub fn on_connection_closed(&mut self, now: Duration, peer: ServerId) {

@@ -6,7 +6,7 @@ use directory::LogId;
 use replication::Replica;
 
 use super::Server;
-use crate::{Job, LogBatch, Outbox, raft_group::RaftGroup, shard::Shard};
+use crate::{Job, LogBatch, Outbox, messages::Call, raft_group::RaftGroup, shard::Shard};
 
 impl Server {
     /// Finishes the turn, and returns when the next is due if nothing arrives first. `wall` is the
@@ -70,6 +70,11 @@ impl Server {
             .rests_until(self.ingress.waiting(), self.cx.now)
     }
 
+    /// How much longer than usual a peer may take to answer, because the whole group's frames are late.
+    pub fn congestion_allowance(&self) -> Duration {
+        self.cx.congestion.allowance()
+    }
+
     fn has_proposal(&self) -> bool {
         self.shards().any(Shard::has_proposal)
     }
@@ -115,7 +120,11 @@ impl Server {
     }
 
     fn tick(&mut self, out: &mut Outbox) {
-        let status = self.status();
+        self.cx.congestion = self.slow.congestion(self.cx.now);
+        let health = self.health();
+        let is_slow = self.slowness().is_some();
+        let checks_in = self.health_monitor.is_check_in_due(is_slow, self.cx.now);
+        let status = checks_in.then(|| Box::new(self.status()));
         if self.cx.stamp().is_none() {
             let led = self
                 .raft_groups
@@ -139,14 +148,18 @@ impl Server {
             .values()
             .any(|raft_group| raft_group.replica.is_catching_up());
         self.health_monitor
-            .await_answers(self.ingress.overdue_shards(self.cx.now), self.cx.now);
+            .await_answers(self.ingress.overdue_shards(&self.cx), self.cx.now);
         self.health_monitor.tick(
-            status,
+            health,
             is_behind,
             &self.cx,
             &mut self.rpc,
             &self.load.shedder,
         );
+        if let Some(status) = status {
+            self.rpc
+                .notify(&self.cx, LogId::Control, Call::CheckIn(status));
+        }
         let is_isolated = self.health_monitor.isolation.is_isolated();
         self.ingress.tick(
             is_isolated,

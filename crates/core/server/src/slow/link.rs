@@ -21,7 +21,7 @@ const IDLE_PROBE_INTERVAL: Duration = Duration::from_secs(1);
 const FRESH_FOR: Duration = ms(250);
 
 /// A report crosses a leader's link twice, so less lag than this leaves a near one's wait under 250 ms.
-const MIN_LAG: Duration = ms(75);
+pub(super) const MIN_LAG: Duration = ms(75);
 /// At this lag, evidence gathers as fast as time passes. At twice the lag it gathers twice as fast.
 const SERIOUS_LAG: Duration = ms(150);
 /// A neighbour that was silent for this long was taken for dead. To come back late, once, is not slowness.
@@ -48,7 +48,7 @@ pub(super) struct Link {
     /// When a round trip was last on time.
     pub prompt_at: Duration,
     /// Of the last round trip. A link that has not been timed since is not thereby prompt.
-    last_lag: Duration,
+    pub last_lag: Duration,
     /// The worst lag since it was last judged, and in the span before that.
     lags: [Duration; 2],
     /// What the lags since then amount to, if they turn out to be unusual.
@@ -135,6 +135,7 @@ impl Link {
         own: &SelfChecks,
         is_slow: bool,
         sees_only_lag: bool,
+        usual_lag: Duration,
         now: Duration,
     ) -> LatencyProbe {
         self.sent_at = now;
@@ -149,6 +150,7 @@ impl Link {
             is_busy: own.is_busy(now),
             is_slow,
             sees_only_lag,
+            usual_lag_ms: usual_lag.as_millis().try_into().unwrap_or(u32::MAX),
         }
     }
 
@@ -269,6 +271,13 @@ impl Link {
 
     fn lag(&self) -> Duration {
         self.lags[0].max(self.lags[1])
+    }
+
+    /// What the neighbour has lately said of its own links.
+    pub fn its_usual_lag(&self, now: Duration) -> Option<Duration> {
+        self.heard
+            .filter(|_| self.is_heard(now))
+            .map(|(probe, _)| ms(probe.usual_lag_ms.into()))
     }
 
     pub fn disk_lag(&self, now: Duration) -> Option<DiskLag> {

@@ -9,8 +9,11 @@
 //! 3. A server that enough neighbours suspect leaves the routes, until it has passed a trial ([`ejection`]).
 //! 4. The control group limits how many may be out at once (`control/slow_cap.rs`).
 //!
+//! The same round trips measure [`congestion`], which lengthens timeouts.
+//!
 //! All that it can do is drop Raft messages and change a server's health, so no promise rests on it.
 
+mod congestion;
 mod disk;
 mod ejection;
 mod link;
@@ -23,6 +26,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use directory::{Layout, LogId, ServerId};
 
+pub(crate) use congestion::Congestion;
 use ejection::{Ejection, Standing};
 
 use link::{Link, Usual};
@@ -48,6 +52,8 @@ const CHOKED_AFTER: Duration = Duration::from_millis(400);
 /// Time spent choked is banked up to this, and spent afterwards. So one prompt round trip on a link that
 /// is still choked brings no routes back, and the lag that follows a healed partition costs only a moment.
 const MAX_CHOKED_CREDIT: Duration = Duration::from_secs(3);
+/// A server whose heartbeats already time this many links needs no others to compare a lagging one with.
+const ENOUGH_TO_COMPARE: usize = 8;
 /// A majority of five: those that can elect a leader by themselves.
 const QUORUM: usize = directory::REPLICAS / 2 + 1;
 
@@ -74,6 +80,8 @@ pub(crate) struct SlowServers {
     /// The control group's last word on whether the cap has room for this server.
     pub may_leave_routes: bool,
     compared_at: Duration,
+    /// Of most of its links, as of the last tick.
+    usual_lag: Duration,
 }
 
 impl SlowServers {
@@ -88,6 +96,7 @@ impl SlowServers {
             choked_credit: Duration::ZERO,
             may_leave_routes: true,
             compared_at: now,
+            usual_lag: Duration::ZERO,
         }
     }
 
@@ -96,6 +105,11 @@ impl SlowServers {
         self.ejection
             .cause()
             .or((!self.choked_credit.is_zero()).then_some(Slowness::Network))
+    }
+
+    pub fn congestion(&self, now: Duration) -> Congestion {
+        let said = |link: &Link| Some((link.site, link.its_usual_lag(now)?));
+        Congestion::among(self.links.values().filter_map(said))
     }
 
     pub fn follow_layout(&mut self, me: ServerId, layout: &Layout, now: Duration) {
@@ -175,8 +189,10 @@ impl SlowServers {
             let heard_at = self.links.get(by).and_then(|link| link.heard_at(now));
             heard_at.unwrap_or(now) < *repeated_at + SUSPICION_TIMEOUT
         });
+        let heard = self.links.values().filter(|link| link.is_heard(now));
+        self.usual_lag = congestion::reached_by_most(heard.map(|link| (link.site, link.last_lag)));
         self.check_for_choking(cx);
-        self.judge_neighbours(replicas, cx, rpc);
+        self.judge_neighbours(replicas.clone(), cx, rpc);
         self.judge_self(cx);
 
         let padding = self.ejection.tick(&load.counters, now);
@@ -184,9 +200,17 @@ impl SlowServers {
         if let Some(bytes @ 1..) = padding.checked_div(heard().count()) {
             heard().for_each(|(&to, _)| rpc.send(to, Message::Padding(vec![0; bytes].into())));
         }
-        // A lagging link is judged against the others, so all of them must then be timed afresh.
-        let is_urgent = self.links.values().any(Link::is_lagging);
-        self.send_latency_probes(cx, rpc, |link, _| link.is_owed_a_frame(is_urgent, now));
+        // A lagging link is judged against others, so enough of those must then be timed afresh too.
+        let heartbeat_links = replicas.map(|(_, replica)| match replica.leading() {
+            Some(_) => directory::REPLICAS - 1,
+            None => 1,
+        });
+        let needs_all = heartbeat_links.sum::<usize>() < ENOUGH_TO_COMPARE
+            && self.links.values().any(Link::is_lagging);
+        self.send_latency_probes(cx, rpc, |link, _| {
+            let is_urgent = !cx.congestion.is_severe() && (needs_all || link.is_lagging());
+            link.is_owed_a_frame(is_urgent, now)
+        });
     }
 
     /// Adds latency probes to the frames that are about to go.
@@ -243,10 +267,8 @@ impl SlowServers {
         let sees_only_lag = self.compared_at >= self.prompt_at + REPORT_ONLY_LAG_AFTER;
         for (&to, link) in &mut self.links {
             if is_due(link, rpc.has_frame_for(to)) {
-                rpc.send(
-                    to,
-                    Message::LatencyProbe(link.probe(&self.checks, is_slow, sees_only_lag, now)),
-                );
+                let probe = link.probe(&self.checks, is_slow, sees_only_lag, self.usual_lag, now);
+                rpc.send(to, Message::LatencyProbe(probe));
             }
         }
     }
@@ -265,8 +287,7 @@ impl SlowServers {
             let is_slow = |lag: DiskLag| {
                 lag.is_far_beyond(DiskLag::default()) && lag.is_far_beyond(usual_disk())
             };
-            let usual = link
-                .is_lagging()
+            let usual = (link.is_lagging() && !cx.congestion.is_severe())
                 .then(|| Usual::among(others(), home, now))
                 .flatten();
             (usual, link.disk_lag(now).is_some_and(is_slow))
@@ -292,6 +313,7 @@ impl SlowServers {
             .is_some_and(|since| now >= since + CHOKED_AFTER)
             && ours_alone >= 2
             && 2 * ours_alone > late().count()
+            && !cx.congestion.is_severe()
             && !(self.checks.is_busy(now) || self.checks.is_starved(now));
         self.choked_credit = match is_choked {
             true => MAX_CHOKED_CREDIT.min(self.choked_credit + replication::TICK),

@@ -68,8 +68,11 @@ pub struct Mesh {
     ready: Vec<LinkKey>,
     unflushed: Vec<ServerId>,
     hung_up: Vec<ServerId>,
+    first_dials: Vec<ServerId>,
 
     scratch: Box<[u8]>,
+    /// See [`Mesh::allow`].
+    allowance: Duration,
     sweep_at: Duration,
     warm_at: Duration,
     last_warmed: ServerId,
@@ -100,7 +103,9 @@ impl Mesh {
             ready: Vec::new(),
             unflushed: Vec::new(),
             hung_up: Vec::new(),
+            first_dials: Vec::new(),
             scratch: vec![0; BATCH_BYTES].into(),
+            allowance: Duration::ZERO,
             sweep_at: Duration::ZERO,
             warm_at: Duration::ZERO,
             counters: PeerCounters::default(),
@@ -127,6 +132,12 @@ impl Mesh {
             self.links[key].discard_unsent();
             self.close(key, &why, now);
         }
+    }
+
+    /// Gives every peer this much longer to answer. To replace links that are only late would take a handshake
+    /// for each, when there is least time for them.
+    pub fn allow(&mut self, allowance: Duration) {
+        self.allowance = allowance;
     }
 
     pub fn counters(&self) -> PeerCounters {
@@ -168,6 +179,11 @@ impl Mesh {
     /// The peers whose last link has been closed from the far end since the last call.
     pub fn take_hung_up(&mut self) -> Vec<ServerId> {
         mem::take(&mut self.hung_up)
+    }
+
+    /// The peers that have been dialled since the last call, but for those whose last link or dial failed.
+    pub fn take_first_dials(&mut self) -> Vec<ServerId> {
+        mem::take(&mut self.first_dials)
     }
 
     /// Whether peers have sent more than the last turn could read.
@@ -269,10 +285,11 @@ impl Mesh {
     }
 
     fn sweep(&mut self, now: Duration) {
+        let allowance = self.allowance.max(self.allowance_for_dials());
         let mut silent = Vec::new();
         for (&id, peer) in &mut self.peers {
             self.counters.messages_dropped += peer.drop_stale(now) as u64;
-            if peer.is_silent(now) {
+            if peer.is_silent(allowance, now) {
                 silent.push(id);
             } else if peer.is_owed_receipt(now) {
                 peer.enqueue(Bytes::new(), now);
@@ -285,7 +302,7 @@ impl Mesh {
             self.cut(id, "it has gone silent", now);
         }
         self.copies.cut(|_| false);
-        self.abandon_slow_handshakes(now);
+        self.abandon_slow_handshakes(allowance, now);
         self.warm(now);
     }
 

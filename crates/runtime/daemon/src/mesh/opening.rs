@@ -25,6 +25,10 @@ const ACCEPTS_PER_TURN: usize = 4;
 pub(super) const MAX_OPENING: usize = 512;
 /// Several round trips across the world, yet short enough that a heal is soon noticed.
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_millis(1500);
+/// Enough for all of a server's neighbours. Each dial under way beyond these lengthens the timeouts.
+const FEW_DIALS: usize = 24;
+const ALLOWANCE_PER_DIAL: Duration = Duration::from_millis(100);
+const MAX_ALLOWANCE_FOR_DIALS: Duration = Duration::from_secs(8);
 /// Both ends warm, so 480 servers are fully connected after four minutes. From then on a route flap
 /// finds every connection that it needs already open.
 const WARM_EVERY: Duration = Duration::from_secs(1);
@@ -81,6 +85,8 @@ impl Mesh {
         peer.dialling = begun;
         if !begun {
             peer.back_off(now);
+        } else if !peer.has_failed() {
+            self.first_dials.push(to);
         }
     }
 
@@ -185,9 +191,19 @@ impl Mesh {
             .start(peer, StreamOwned::new(tls, socket.into()))
     }
 
-    pub(super) fn abandon_slow_handshakes(&mut self, now: Duration) {
+    /// A server with no links cannot hear of congestion. If it is its handshakes that are too many to finish in time,
+    /// to begin them all again would keep that so. Callers do not count, since anyone can call.
+    pub(super) fn allowance_for_dials(&self) -> Duration {
+        let dials = self
+            .opening
+            .iter()
+            .filter(|(key, _)| self.links[*key].was_dialled());
+        MAX_ALLOWANCE_FOR_DIALS.min(ALLOWANCE_PER_DIAL * dials.skip(FEW_DIALS).count() as u32)
+    }
+
+    pub(super) fn abandon_slow_handshakes(&mut self, allowance: Duration, now: Duration) {
         while let Some(&(key, began)) = self.opening.front()
-            && began + HANDSHAKE_TIMEOUT <= now
+            && began + HANDSHAKE_TIMEOUT + allowance <= now
         {
             self.close(key, &ErrorKind::TimedOut.into(), now);
         }

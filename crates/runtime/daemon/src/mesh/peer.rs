@@ -91,9 +91,9 @@ impl Peer {
         }
     }
 
-    pub fn is_silent(&self, now: Duration) -> bool {
+    pub fn is_silent(&self, allowance: Duration, now: Duration) -> bool {
         self.unanswered_since
-            .is_some_and(|since| since + SILENCE <= now)
+            .is_some_and(|since| since + SILENCE + allowance <= now)
     }
 
     pub fn is_owed_receipt(&self, now: Duration) -> bool {
@@ -128,6 +128,11 @@ impl Peer {
 
     pub fn may_dial(&self, now: Duration) -> bool {
         self.links.is_empty() && !self.dialling && now >= self.dial_not_before
+    }
+
+    /// Whether a link or a dial has failed since it was last heard.
+    pub fn has_failed(&self) -> bool {
+        !self.backoff.is_zero()
     }
 
     pub fn back_off(&mut self, now: Duration) {

@@ -232,12 +232,55 @@ fn a_silent_peer_is_dialled_again_and_reached_when_it_returns() {
 }
 
 #[test]
+fn a_link_that_is_late_in_a_congested_group_is_kept() {
+    let (mut one, _late) = connected_pair(&TestGroup::found());
+    one.mesh.allow(Duration::from_secs(3));
+
+    one.after(4_750);
+    assert_eq!(one.mesh.counters().connected, 1);
+    one.after(250);
+    assert_eq!(one.mesh.counters().connected, 0);
+}
+
+#[test]
+fn many_dials_at_once_get_longer_than_a_few() {
+    let group = TestGroup::found();
+    let mute = TcpListener::bind("127.0.0.1:0").unwrap();
+    let left_after_two_seconds = |peers: u16| {
+        let (mut one, ids) = (Node::new(1, &group.server(1)), 2..2 + peers);
+        let address = |id| (ServerId(id), mute.local_addr().unwrap().to_string());
+        let members = Members {
+            addresses: ids.clone().map(address).collect(),
+            ..Members::default()
+        };
+        one.mesh.set_members(members, one.now);
+        ids.for_each(|id| one.send(id, "hello"));
+        one.turn();
+        one.after(2_000);
+        one.mesh.opening.len()
+    };
+    assert_eq!([10, 50].map(left_after_two_seconds), [0, 50]);
+}
+
+#[test]
+fn a_dial_earns_patience_only_if_the_peer_has_not_failed() {
+    let (mut one, _silent) = connected_pair(&TestGroup::found());
+    assert_eq!(one.mesh.take_first_dials(), [ServerId(2)]);
+
+    one.after(2_000);
+    one.send(2, "again");
+    one.after(250);
+    assert_eq!(one.mesh.counters().dials, 2);
+    assert_eq!(one.mesh.take_first_dials(), []);
+}
+
+#[test]
 fn a_peer_with_nothing_to_say_is_not_taken_for_silent() {
     let (mut one, mut two) = connected_pair(&TestGroup::found());
 
     two.after(1_000);
     run_until(&mut one, &mut two, |one, _| {
-        !one.mesh.peers[&ServerId(2)].is_silent(Duration::MAX)
+        !one.mesh.peers[&ServerId(2)].is_silent(Duration::ZERO, Duration::MAX)
     });
     one.after(10_000);
     two.after(10_000);

@@ -1,0 +1,53 @@
+//! How late frames are everywhere, as when the whole network or every machine is overloaded.
+//!
+//! Silence and lag then say nothing about any one server. To act on them would add connections, elections and
+//! resends, which make frames later still. So timeouts grow with congestion, and nobody is suspected during it.
+//!
+//! Each server tells its neighbours the median lag of its links, and congestion is the median of what they tell it.
+//! So a slow server or site is not congestion, to itself or to anyone else, and nor is a dead one.
+
+use std::time::Duration;
+
+use directory::SiteId;
+
+use super::link::MIN_LAG;
+
+/// A request to a new peer takes this many round trips, with the handshakes of TCP and TLS, and the commit.
+const ROUND_TRIPS: u32 = 4;
+/// So no timeout grows by more than 8 s, whatever neighbours say.
+const MAX_LAG: Duration = Duration::from_secs(2);
+
+/// The lag that most servers see on most of their links.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Congestion(Duration);
+
+impl Congestion {
+    pub(super) fn among(neighbours: impl Iterator<Item = (SiteId, Duration)>) -> Self {
+        Self(reached_by_most(neighbours).min(MAX_LAG))
+    }
+
+    /// What to add to a timeout that waits for a peer.
+    pub fn allowance(self) -> Duration {
+        self.0 * ROUND_TRIPS
+    }
+
+    /// Whether the usual link lags enough to be called slow.
+    pub fn is_severe(self) -> bool {
+        self.0 > MIN_LAG
+    }
+}
+
+/// The lag that most sites reach. One site may hold most of a server's neighbours, and its uplink would speak for all of them.
+pub(super) fn reached_by_most(lags: impl Iterator<Item = (SiteId, Duration)>) -> Duration {
+    let mut lags = Vec::from_iter(lags);
+    lags.sort_unstable();
+    let sites = lags.chunk_by(|a, b| a.0 == b.0);
+    let mut by_site = Vec::from_iter(sites.filter_map(lower_median).map(|&(_, lag)| lag));
+    by_site.sort_unstable();
+    lower_median(&by_site).copied().unwrap_or_default()
+}
+
+/// Half is not most.
+fn lower_median<T>(sorted: &[T]) -> Option<&T> {
+    sorted.get(sorted.len().checked_sub(1)? / 2)
+}

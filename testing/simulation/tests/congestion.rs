@@ -1,0 +1,99 @@
+//! Groups in which every server's frames are late. That must not make much more work, or it would feed itself.
+
+use std::time::Duration;
+
+use wrenfield_simulation::{Fault, Shape, SlowNet, World};
+
+const fn seconds(seconds: u64) -> Duration {
+    Duration::from_secs(seconds)
+}
+
+const fn ms(ms: u64) -> Duration {
+    Duration::from_millis(ms)
+}
+
+/// Wide enough that most of a server's peers are strangers to it, with every vehicle far from home.
+fn after_a_flap(seed: u64) -> World {
+    let shape = Shape {
+        periods_ms: &[5_000],
+        ..Shape::calm(20, 3, 900)
+    };
+    let vehicles = shape.vehicles;
+    let mut world = World::new(seed, shape);
+    world.is_reading = false;
+    world.run_until_whole(seconds(20));
+    (0..vehicles).for_each(|vehicle| world.push_reports(vehicle, 1));
+    world.run_until_acked(seconds(10));
+    world.is_reporting = true;
+    world.inflict(Fault::Flap);
+    world.run_for(seconds(6));
+    world
+}
+
+/// What the group did in ten seconds.
+#[derive(Debug)]
+struct Work {
+    frames: u64,
+    /// Each costs a real server a TLS handshake, unless the link is warm.
+    links: usize,
+    elections: u64,
+    most_unhealthy: usize,
+}
+
+fn work(world: &mut World) -> Work {
+    world.take_traffic();
+    let (elections, mut most_unhealthy) = (world.elections(), 0);
+    for _ in 0..100 {
+        world.run_for(ms(100));
+        let unhealthy = world
+            .servers()
+            .into_iter()
+            .filter(|&id| !world.is_healthy(id));
+        most_unhealthy = most_unhealthy.max(unhealthy.count());
+    }
+    let traffic = world.take_traffic();
+    Work {
+        frames: traffic.values().map(|it| it.frames_sent).sum(),
+        links: traffic.values().map(|it| it.peers.len()).sum(),
+        elections: world.elections() - elections,
+        most_unhealthy,
+    }
+}
+
+/// As with any real queues, some servers are several times as late as others.
+#[test]
+fn late_frames_make_few_more_frames_and_move_little() {
+    for seed in 1..=2 {
+        let mut world = after_a_flap(seed);
+        let before = work(&mut world);
+        for quarters in 1..=4 {
+            for id in world.servers() {
+                let delay =
+                    ms([40, 60, 80, 100, 120, 160, 400][usize::from(id.0) % 7]) * quarters / 4;
+                world.inflict(Fault::SlowNet(
+                    id,
+                    SlowNet {
+                        delay,
+                        ..SlowNet::default()
+                    },
+                ));
+            }
+            world.run_for(ms(500));
+        }
+        let during = work(&mut world);
+        let seen = format!("seed {seed}: {before:?}, and then {during:?}");
+        assert!(during.frames < before.frames * 5 / 4, "{seen}");
+        assert!(during.links < before.links * 5 / 4, "{seen}");
+        // Congestion is heard of one trip late, and a server may be judged before then.
+        assert!(
+            during.elections <= 2 && during.most_unhealthy <= 3,
+            "{seen}"
+        );
+
+        for id in world.servers() {
+            world.inflict(Fault::SlowNet(id, SlowNet::default()));
+        }
+        world.run_for(seconds(3));
+        world.run_until_acked(seconds(5));
+    }
+}
