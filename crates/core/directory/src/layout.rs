@@ -333,6 +333,17 @@ impl Layout {
         Ok(())
     }
 
+    /// Lists a server that has some of a log's history, until the log next settles. No other region's can have any.
+    pub fn add_holder(&mut self, log: LogId, revision: u32, server: ServerId) {
+        let region_of = |id| self.region_of_server(id);
+        let may_hold = self.placement(log).is_some_and(|it| {
+            it.revision == revision && region_of(server) == region_of(it.target[0])
+        });
+        if may_hold && self.members.contains_key(&server) && !self.removed.contains(&server) {
+            self.placement_mut(log).map(|it| it.holders.insert(server));
+        }
+    }
+
     /// The removed holders of `log`, if there are more than it can spare.
     pub fn lost_holders(&self, log: LogId) -> Option<BTreeSet<ServerId>> {
         let is_pending = matches!(log, LogId::Shard(id) if self.phase(id) == Some(Phase::Pending));

@@ -147,6 +147,17 @@ impl Control {
                 }
                 Reply::Done
             }
+            Call::StillHolds {
+                shard,
+                revision,
+                server,
+            } => {
+                leader
+                    .draft
+                    .layout
+                    .add_holder(LogId::Shard(shard), revision, server);
+                Reply::Done
+            }
             Call::SplitProgress { shard, progress } => {
                 leader.splits.on_progress(
                     requester.origin.server,

@@ -220,6 +220,12 @@ pub(crate) enum Call {
         revision: u32,
         at: LogPosition,
     },
+    /// The placement of that revision leaves out a server that has some of the shard's history.
+    StillHolds {
+        shard: ShardId,
+        revision: u32,
+        server: ServerId,
+    },
     Change(Box<Change>),
     /// For a request under a prefix that the caller does not know. If it has a root, the caller is told to try again.
     RefuseUnlessAdded {

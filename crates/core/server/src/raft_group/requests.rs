@@ -45,6 +45,8 @@ impl RaftGroup {
             } if cx.holds_lease(&self.replica) => {
                 if !self.needs(requester.origin.server, cx.now) {
                     rpc.reply(self.log, requester, *id, Reply::NotAMember);
+                } else if let Some(shard) = self.shard() {
+                    shard.reclaim_holder(requester.origin.server, cx, rpc);
                 }
                 return Ok(());
             }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use directory::LogId;
+use directory::{LogId, ServerId};
 use replication::Replica;
 
 use super::{Shard, state::ledger::TargetConfiguration};
@@ -12,6 +12,32 @@ use crate::{context::Context, messages::Call, rpc::Rpc};
 const REPORT_SETTLED_INTERVAL: Duration = Duration::from_secs(1);
 
 impl Shard {
+    /// Has the directory list `server` again, if the manifest has pieces there. Only listed holders are read from, and
+    /// `recover` leaves out those that the shard has moved to since it asked where the shard was.
+    pub fn reclaim_holder(&self, server: ServerId, cx: &Context, rpc: &mut Rpc) {
+        let mut marks = self
+            .state
+            .manifest
+            .local()
+            .iter()
+            .filter_map(|it| it.durable);
+        if let Some(placement) = cx.layout().placement(self.log())
+            && !placement.holders.contains(&server)
+            && marks.any(|it| !it.holders.of(server).is_empty())
+        {
+            let (shard, revision) = (self.id, placement.revision);
+            rpc.notify(
+                cx,
+                LogId::Control,
+                Call::StillHolds {
+                    shard,
+                    revision,
+                    server,
+                },
+            );
+        }
+    }
+
     /// Moves the membership towards the committed target. Not while another target is on its way, or a
     /// change made for the old one could land after the new one had been reported reached.
     pub fn reconfigure(&mut self, replica: &mut Replica, cx: &Context, rpc: &mut Rpc) {
