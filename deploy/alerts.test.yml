@@ -395,6 +395,21 @@ tests:
           - { labels: '{alertname="WrenfieldArchiveBehind"}', value: 1 }
           - { labels: '{alertname="WrenfieldArchiveDamaged", log="1"}', value: 1 }
 
+  - name: an erasure that is late, but not one that is waiting for its purge
+    interval: 1m
+    input_series:
+      - *shards
+      - *acknowledging
+      - *control
+      - { series: 'wrenfield_shard_erasure_age_seconds{instance="a", log="0"}', values: 1300000x40 }
+      - { series: 'wrenfield_shard_erasure_age_seconds{instance="a", log="1"}', values: 1300000x10 2000000x30 }
+    promql_expr_test:
+      - *quiet
+      - expr: *firing
+        eval_time: 30m
+        exp_samples:
+          - { labels: '{alertname="WrenfieldErasureLate", log="1"}', value: 1 }
+
   - name: a server that keeps falling slow, but not one that did so once
     interval: 1m
     input_series:

@@ -190,6 +190,12 @@ groups:
         annotations:
           summary: "Shard {{ $labels.log }} has objects missing from the archive or damaged. `wrenfield status` names them."
 
+      - alert: WrenfieldErasureLate
+        expr: max by (log) (wrenfield_shard_erasure_age_seconds) > 23 * 86400
+        labels: { severity: ticket }
+        annotations:
+          summary: "Shard {{ $labels.log }} has a week at most to destroy reports that were erased. `wrenfield status` says what it is waiting for."
+
       - alert: WrenfieldUnreadableFrames
         expr: rate(wrenfield_dropped_total{reason="bad_frame"}[5m]) > 0
         for: 10m

@@ -92,9 +92,10 @@ paths:
             application/json:
               schema:
                 type: [object, "null"]
-                required: [reports, name, last_heard, connected, revoked, supports, last_refusal]
+                required: [reports, erased, name, last_heard, connected, revoked, supports, last_refusal]
                 properties:
-                  reports: { type: integer, description: "How many it has saved, expired ones included." }
+                  reports: { type: integer, description: "How many it has saved, expired and erased ones included." }
+                  erased: { type: integer, description: How many of the first of those have been erased. }
                   name: { $ref: "#/components/schemas/Name" }
                   last_heard:
                     description: When its last saved packet came, to the second, and to which server.
@@ -143,12 +144,13 @@ paths:
                   reports: { type: array, items: { $ref: "#/components/schemas/Report" } }
                   end: { type: integer, description: "How many reports the session has saved or, if this page has reached `until_ms`, the number of the first beyond it." }
                   kept_from: { $ref: "#/components/schemas/KeptFrom" }
+                  erased: &erased { const: true, description: Present if some of the reports asked for have been erased. }
             application/x-ndjson:
               schema:
                 description: Each line is one of these.
                 oneOf:
                   - $ref: "#/components/schemas/Report"
-                  - { type: object, required: [kept_from], properties: { kept_from: { $ref: "#/components/schemas/KeptFrom" } } }
+                  - { type: object, required: [kept_from], properties: { kept_from: { $ref: "#/components/schemas/KeptFrom" }, erased: *erased } }
         default: { $ref: "#/components/responses/Problem" }
 
   /v1/feed:
@@ -494,6 +496,35 @@ paths:
       summary: Have the shard of every site that is added from now on revoke this name
       description: "`wrenfield revoke --unregistered` calls this, and revokes the name's session under each present prefix."
       parameters: [{ name: name, in: path, required: true, schema: { type: string } }]
+      responses: *command
+
+  /v1/sessions/{session}/erase:
+    post:
+      operationId: erase
+      summary: Erase a vehicle's reports, for good
+      description: |
+        Once this is done, no query and no page of the feed has them. Their bytes are destroyed within 30 days. A session
+        that the group does not know is answered with 404, and a `below` that is more than it has saved with 409.
+      parameters:
+        - $ref: "#/components/parameters/session"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [below]
+              properties:
+                below: { type: integer, description: "Reports with lower sequence numbers go. To erase them all, give the session's `reports`." }
+      responses: *command
+
+  /v1/sessions/{session}/purge:
+    post:
+      operationId: purge
+      summary: Destroy the bytes of a vehicle's erased reports now
+      description: It writes the history of the vehicle's shards again, and is done once they have left their holders' disks and the archive.
+      parameters:
+        - $ref: "#/components/parameters/session"
       responses: *command
 
   /v1/flush:

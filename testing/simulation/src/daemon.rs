@@ -194,6 +194,7 @@ impl World {
             give_way_for: Duration::from_millis(200),
             first_scrub_after: REST_BETWEEN_SCRUBS,
             rest_between_scrubs: REST_BETWEEN_SCRUBS,
+            wipe_after_move: Duration::from_secs(10),
         };
         let notices = Notices(me, pid, self.inbox.clone());
         let mounted = Mounted::new(

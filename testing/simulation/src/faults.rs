@@ -158,9 +158,10 @@ impl World {
                     }
                     OnDisk::Backup => Some(machine.backup.clone()),
                 };
-                image
-                    .into_iter()
-                    .for_each(|image| self.replace_disk(id, image));
+                if let Some(image) = image {
+                    self.erased.excuse(id);
+                    self.replace_disk(id, image);
+                }
                 self.start(id);
             }
             Fault::BackUp(id) => {

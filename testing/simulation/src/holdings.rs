@@ -25,10 +25,10 @@ pub(crate) const LARGE_GROUP: usize = 100;
 
 /// An intact piece of history.
 #[derive(Default)]
-struct Decoded {
+pub(crate) struct Decoded {
     description: Description,
     /// The run of each session's reports. Empty for parity.
-    seqs: BTreeMap<SessionId, Range<u64>>,
+    pub seqs: BTreeMap<SessionId, Range<u64>>,
     reports: usize,
 }
 
@@ -39,7 +39,7 @@ pub(crate) struct Decoder(RefCell<BTreeMap<(ShardId, PieceId), Versions>>);
 type Versions = BTreeMap<u64, Option<Rc<Decoded>>>;
 
 impl Decoder {
-    fn decode(&self, shard: ShardId, id: PieceId, bytes: &[u8]) -> Option<Rc<Decoded>> {
+    pub fn decode(&self, shard: ShardId, id: PieceId, bytes: &[u8]) -> Option<Rc<Decoded>> {
         let mut seen = self.0.borrow_mut();
         let known = seen.entry((shard, id)).or_default().entry(xxh3_64(bytes));
         known
@@ -52,7 +52,7 @@ impl Decoder {
     }
 
     /// Builds may encode a part differently, and one that was abandoned is empty.
-    fn versions_of(&self, shard: ShardId, id: PieceId) -> Vec<Rc<Decoded>> {
+    pub fn versions_of(&self, shard: ShardId, id: PieceId) -> Vec<Rc<Decoded>> {
         let seen = self.0.borrow();
         let intact = seen
             .get(&(shard, id))
@@ -249,7 +249,7 @@ impl Stripe {
 }
 
 impl World {
-    fn image_of<T>(&self, server: ServerId, look: impl FnOnce(&Image) -> T) -> T {
+    pub(crate) fn image_of<T>(&self, server: ServerId, look: impl FnOnce(&Image) -> T) -> T {
         look(&self.machines[&server].disk.state().image)
     }
 

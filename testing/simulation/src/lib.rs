@@ -13,6 +13,7 @@ mod bootstrap;
 mod capacity;
 mod daemon;
 mod disk;
+mod erasures;
 mod event_queue;
 mod faults;
 mod fleet;

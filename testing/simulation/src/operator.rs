@@ -292,6 +292,9 @@ impl World {
                 "server {server} refused a query of {session} {start:?}: {refusal:?}"
             ));
         }
+        if let Ok(answer) = &answer {
+            self.check_hidden(id, &purpose, answer);
+        }
         match (purpose, answer) {
             (
                 Purpose::Query {
@@ -370,6 +373,10 @@ impl World {
                 self.promises.rekeyed(issued, now)
             }
             Request::Revoke { session } => self.promises.revoked(session, now),
+            Request::Erase { session, below } => {
+                self.on_erased(session, below, RequestId(self.operator.last_id))
+            }
+            Request::Purge { session } => self.on_purged(session),
             Request::Drain { id } => {
                 let process = self.machines[&through]
                     .process

@@ -87,6 +87,8 @@ struct Session {
     acked: u64,
     /// How many some server has said have expired.
     expired: u64,
+    /// How many an operator has asked to erase.
+    erasable: u64,
     /// The positions that it must go through, after the first.
     positions: Vec<Position>,
     saved_now: BTreeSet<u64>,
@@ -372,6 +374,15 @@ impl Promises {
             .get_or_insert(now);
     }
 
+    pub fn may_erase(&mut self, session: SessionId, below: u64) {
+        let erasable = &mut self.sessions.entry(session).or_default().erasable;
+        *erasable = below.max(*erasable);
+    }
+
+    pub fn erasable(&self, session: SessionId) -> u64 {
+        self.sessions.get(&session).map_or(0, |it| it.erasable)
+    }
+
     pub fn acked(&self, session: SessionId) -> u64 {
         self.sessions
             .get(&session)
@@ -502,11 +513,14 @@ impl Promises {
     }
 
     /// It takes both a leap of group time and most wall clocks ahead. Two are a minority of the smallest group.
+    /// A report that is being erased counts too.
     pub fn may_have_expired(&self, session: SessionId, seq: u64, now: Duration) -> bool {
         let is_excused = self.clocks_ahead.len() > 2 && self.a_clock_has_leapt;
         let due = self.sessions[&session].due[seq as usize];
-        self.retention
-            .is_some_and(|age| is_excused || now + GROUP_TIME_ERROR >= due + age)
+        seq < self.erasable(session)
+            || self
+                .retention
+                .is_some_and(|age| is_excused || now + GROUP_TIME_ERROR >= due + age)
     }
 
     /// The first of a session's acknowledged reports that retention cannot have taken yet.
@@ -521,7 +535,10 @@ impl Promises {
 
     /// A server has said that the session's first `reports` have expired.
     pub fn has_expired(&mut self, session: SessionId, reports: u64, now: Duration) {
-        if let Some(last) = reports.checked_sub(1) {
+        if let Some(last) = reports
+            .checked_sub(1)
+            .filter(|last| *last >= self.erasable(session))
+        {
             assert!(
                 self.may_have_expired(session, last, now),
                 "report {last} of {session} expired too soon"

@@ -188,6 +188,9 @@ impl World {
                 self.promises.has_expired(session, first, now);
                 first
             });
+            if seq <= self.promises.erasable(session) {
+                *next = seq.max(*next);
+            }
             assert_eq!(
                 seq, *next,
                 "after {cursor}, the feed skipped or repeated in {session}"
@@ -206,7 +209,7 @@ impl World {
                 match reader.next.get(&session) {
                     None if began_late => self.promises.has_expired(session, acked, now),
                     read => assert!(
-                        *read.unwrap_or(&0) >= acked,
+                        self.promises.erasable(session).max(*read.unwrap_or(&0)) >= acked,
                         "the feed ended early in {session}"
                     ),
                 }

@@ -1,6 +1,7 @@
 //! One run from one seed: a random group, two spells of overlapping faults, and healing after each.
 //! In one run of four, a long history of membership takes the first spell's place. A lull with a single fault ends each.
 //! In one of three, shards split all the while. In two of seven, sites come and go, and half of those have two regions.
+//! In three of seven, vehicles are erased.
 //!
 //! The faults stay within what the promises assume: at most two disks lost before the group is whole
 //! again, and always five members in a region, counting two a site. `docs/limits.md` lists all that is left out.
@@ -38,6 +39,8 @@ const ACKED_WITHIN: Duration = Duration::from_secs(15);
 const WHOLE_WITHIN: Duration = Duration::from_secs(90);
 /// From when the group is whole.
 const HEALTHY_WITHIN: Duration = Duration::from_secs(60);
+/// Likewise, for what an old disk has brought back, or a shard has left behind.
+const PURGED_WITHIN: Duration = Duration::from_secs(60);
 
 /// Evidence that a run did something.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -53,6 +56,8 @@ pub struct Tally {
     pub queries: u64,
     pub reports_fed: u64,
     pub expiries_seen: u64,
+    /// Those that were said to be done, and were held to it.
+    pub purges: u64,
     pub objects_uploaded: u64,
     /// Times that `status` said `healthy`, and was held to it.
     pub healthy_looks: u64,
@@ -79,6 +84,7 @@ pub fn storms(seeds: Range<u64>, trace: Trace) -> (Tally, BTreeMap<u64, String>)
                 total.queries += tally.queries;
                 total.reports_fed += tally.reports_fed;
                 total.expiries_seen += tally.expiries_seen;
+                total.purges += tally.purges;
                 total.objects_uploaded += tally.objects_uploaded;
                 total.healthy_looks += tally.healthy_looks;
                 total.frames += tally.frames;
@@ -128,6 +134,8 @@ pub fn storm(seed: u64, trace: Trace) -> Tally {
     let mut tally = Tally::default();
     let has_generations = seed % 4 == 1;
     let has_splits = seed.is_multiple_of(3);
+    // Its own, so that a seed draws the same faults with erasures as without.
+    let mut erasing = matches!(seed % 7, 0 | 1 | 6).then(|| ChaCha8Rng::seed_from_u64(seed));
     if has_generations {
         tally.former_voters = generations::run(&mut world, &mut rng, has_splits);
     }
@@ -149,6 +157,9 @@ pub fn storm(seed: u64, trace: Trace) -> Tally {
             if has_new_sites && spell.rng.random_bool(0.15) {
                 spell.add_or_retire_a_site();
             }
+            if let Some(rng) = &mut erasing {
+                erase_at_random(spell.world, rng);
+            }
             kind(&mut spell);
             spell.attack();
             spell.trouble_the_archive();
@@ -168,6 +179,7 @@ pub fn storm(seed: u64, trace: Trace) -> Tally {
         }
         world.run_until_called_healthy(HEALTHY_WITHIN);
         world.audit();
+        world.run_until_purged_everywhere(PURGED_WITHIN);
     }
     lull::run(&mut world, &mut rng);
     world.run_until_whole(WHOLE_WITHIN);
@@ -190,11 +202,22 @@ pub fn storm(seed: u64, trace: Trace) -> Tally {
         queries: world.operator.queries_answered,
         reports_fed: world.operator.reports_fed,
         expiries_seen: world.promises.expiries_seen,
+        purges: world.erased.purges,
         objects_uploaded: world.objects_and_uploads().1,
         healthy_looks: world.verdicts.healthy_looks,
         frames: traffic.values().map(|it| it.frames_sent).sum(),
         frames_hash: traffic.values().fold(0, |hash, it| hash ^ it.hash),
         ..tally
+    }
+}
+
+/// Only of the first few vehicles, so that the others' reports must all stay.
+fn erase_at_random(world: &mut World, rng: &mut ChaCha8Rng) {
+    let vehicle = rng.random_range(0..3);
+    match rng.random_range(0..10) {
+        0 if world.operator.commands.len() < 3 => world.erase(vehicle),
+        1..4 if !world.is_purging() => world.erase_now(vehicle),
+        _ => {}
     }
 }
 

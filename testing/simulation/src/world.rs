@@ -20,6 +20,7 @@ use wire::{RootKey, Secret, SessionId, ShardId};
 use crate::{
     daemon::Inbox,
     disk::Disk,
+    erasures::Erased,
     event_queue::{Event, EventQueue, ms},
     fleet::Van,
     holdings::Decoder,
@@ -156,6 +157,7 @@ pub struct World {
     pub(crate) operator: Operator,
     pub(crate) readers: Vec<Reader>,
     pub(crate) promises: Promises,
+    pub(crate) erased: Erased,
     pub(crate) verdicts: Verdicts,
 }
 
@@ -272,6 +274,7 @@ impl World {
                 redundancy: Default::default(),
             },
             promises: Promises::default(),
+            erased: Erased::default(),
             verdicts: Verdicts::default(),
             event_queue: EventQueue::default(),
             network: Network::default(),

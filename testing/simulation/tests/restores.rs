@@ -129,6 +129,25 @@ fn reports_that_were_not_archived_are_refused_as_lost_and_the_new_group_archives
 }
 
 #[test]
+fn an_erasure_that_only_a_childs_backup_has_holds_in_its_parent_too() {
+    let mut world = archiving(11);
+    report_for(&mut world, seconds(15));
+    let (parent, erased) = (world.shard_of(0), world.acked(0));
+    world.split(parent);
+    world.run_for(seconds(40));
+    let stale = world.backups().remove(&parent).unwrap();
+    world.erase(0);
+    world.run_for(seconds(10));
+    let mut backups = world.backups();
+    backups.insert(parent, stale);
+
+    let new = world.restore_from(backups);
+    world.start_new_group(new);
+
+    assert_eq!(assert_goes_on(&mut world, &[]), erased);
+}
+
+#[test]
 fn a_restore_goes_on_from_a_later_backup_if_the_old_group_has_swept_what_it_was_to_copy() {
     let mut world = archiving(5);
     world.retain(seconds(40));

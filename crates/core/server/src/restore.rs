@@ -2,12 +2,13 @@
 //!
 //! The backups are of different moments, so a split may show in some and not in others. Any sign of a split counts.
 //! A parent whose backup is from before it closed is closed, and a child that has no backup is made from its parent.
+//! An erasure that any backup has holds in every shard that its session has been in.
 
 use std::collections::BTreeMap;
 
 use directory::{Bucket, Child, Layout, LayoutError, Milestone, Object, Phase, Shard, Site};
 use keys::WallTime;
-use wire::{Prefix, ShardId};
+use wire::{Prefix, SessionId, ShardId};
 
 use crate::{
     Backup, Checkpoint,
@@ -61,6 +62,18 @@ pub fn roots_without_backup<'a>(backups: impl Iterator<Item = &'a Backup> + Clon
     roots.into_iter().collect()
 }
 
+/// How many of each session's first reports some backup says are erased.
+pub fn erased_in<'a>(backups: impl IntoIterator<Item = &'a Backup>) -> BTreeMap<SessionId, u64> {
+    let mut erased = BTreeMap::new();
+    for manifest in backups.into_iter().filter_map(Backup::manifest) {
+        for erasure in manifest.erasures.all() {
+            let below = erased.entry(erasure.session).or_default();
+            *below = erasure.below.max(*below);
+        }
+    }
+    erased
+}
+
 /// Replaces the shards of a newly founded `layout`. There must be a backup.
 pub fn restore(
     salvage: &BTreeMap<ShardId, Salvage>,
@@ -109,7 +122,9 @@ pub fn restore(
     layout.shards.clear();
     layout.founding_prefixes = prefixes;
     let mut restored = BTreeMap::new();
-    for (id, (node, bucket, parent)) in nodes {
+    let erased = erased_in(backups());
+    for (id, (mut node, bucket, parent)) in nodes {
+        node.erase(&erased);
         // The group is new, so no other log has ever had this number under this id.
         let log_number = |id: ShardId| (!id.is_root()).then_some(id.0);
         let child = |id| Child {

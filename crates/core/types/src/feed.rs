@@ -191,6 +191,25 @@ impl Batch {
         out.extend_from_slice(report.payload);
     }
 
+    /// Drops the reports that are not wanted. If all are, nothing is copied.
+    pub fn retain(&mut self, is_wanted: impl Fn(&BatchedReport<'_>) -> bool) {
+        if self.iter().all(|it| is_wanted(&it)) {
+            return;
+        }
+        let mut kept = Vec::with_capacity(self.0.len());
+        for it in self.iter().filter(is_wanted) {
+            let report = LoggedReport {
+                session: it.session,
+                seq: it.seq,
+                position: GroupTime(0),
+                received: it.received,
+                payload: it.payload,
+            };
+            Self::put(&report, &mut kept);
+        }
+        self.0 = kept.into();
+    }
+
     /// Its reports in order. It stops at one that is cut short.
     pub fn iter(&self) -> impl Iterator<Item = BatchedReport<'_>> {
         let mut rest = &self.0[..];

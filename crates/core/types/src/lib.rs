@@ -32,8 +32,8 @@ pub use request::{
 };
 pub use retry_budget::RetryBudget;
 pub use status::{
-    ArchiveProgress, Gap, GroupStatus, Health, HistoryStatus, LogStatus, Rollback, ServerStatus,
-    ShardStage, Slowness, TurnedAway,
+    ArchiveProgress, ErasureStatus, Gap, GroupStatus, Health, HistoryStatus, LogStatus,
+    OutstandingErasure, Rollback, ServerStatus, ShardStage, Slowness, TurnedAway,
 };
 pub use storage::{
     ArchiveProbe, ArchiveStatus, CopyProgress, DiskStatus, ProbeStep, Probed, ReplicaStatus,

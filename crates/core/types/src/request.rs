@@ -80,6 +80,18 @@ pub enum Request {
         /// The session that may save nothing more.
         session: SessionId,
     },
+    /// Once this is done, no reader is given those reports again. Their bytes go within 30 days.
+    Erase {
+        /// It keeps its count and its key, so replays stay refused and later reports are saved.
+        session: SessionId,
+        /// Those of its reports that have been saved, and have lower sequence numbers than this.
+        below: u64,
+    },
+    /// Destroys a session's erased reports now, with all others that wait in its shards. Done once they are gone.
+    Purge {
+        /// If none of its reports is erased, nothing happens.
+        session: SessionId,
+    },
     /// Moves all reports saved so far from the log into segments.
     Flush,
     /// Puts all reports saved so far in their long-term form, once for each `id`.
@@ -220,8 +232,10 @@ pub struct Page {
     pub reports: Vec<Report>,
     /// How many reports the session had saved. There is another page if this one stops short of it.
     pub end: u64,
-    /// Where the session's history now starts, if the reports first asked for have expired.
+    /// Where the session's history now starts, if the reports first asked for have expired or been erased.
     pub kept_from: Option<u64>,
+    /// Some of the reports asked for have been erased.
+    pub erased: bool,
 }
 
 /// One saved report of a session.
@@ -240,8 +254,10 @@ pub struct Report {
 /// What a shard knows of one session, apart from its reports.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Summary {
-    /// How many it has saved, counting any that have since expired.
+    /// How many it has saved, counting any that have since expired or been erased.
     pub reports: u64,
+    /// How many of the first of those have been erased.
+    pub erased: u64,
     /// When its last saved packet came, and to which server.
     pub last_heard: Option<(WallTime, ServerId)>,
     /// Whether any packet of it has been accepted.

@@ -238,6 +238,35 @@ pub struct HistoryStatus {
     pub unreadable: Vec<Gap>,
     /// What an operator has abandoned.
     pub lost: Vec<Gap>,
+    /// The erased reports whose bytes may still be somewhere.
+    pub erasures: ErasureStatus,
+}
+
+/// What a shard has yet to do about its erasures. Only its leader knows of `servers` and `archive`.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ErasureStatus {
+    /// How many are unfinished.
+    pub outstanding: u64,
+    /// The first few of those.
+    pub oldest: Vec<OutstandingErasure>,
+    /// The segments that the present purge has yet to write again.
+    pub segments: u64,
+    /// The holders that have yet to show that their disks are clean of what has been purged from the segments.
+    /// One that has come back on an old disk is here even if no erasure is unfinished.
+    pub servers: Vec<ServerId>,
+    /// The store may still have objects that a purge has replaced, or a backup from before an erasure.
+    pub archive: bool,
+}
+
+/// One whose reports are hidden, but may not be gone.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct OutstandingErasure {
+    /// Whose reports.
+    pub session: SessionId,
+    /// Since it was asked for.
+    pub age_s: u64,
+    /// Its purge has begun.
+    pub is_due: bool,
 }
 
 /// All the reports of a range of sessions that were received in a span of time.

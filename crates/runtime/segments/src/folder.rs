@@ -213,6 +213,22 @@ impl Folder {
         Ok(())
     }
 
+    /// Deletes, for good, the unlisted files of some segments: unfinished copies, and what is unreadable or set aside.
+    pub fn delete_strays(&self, is_doomed: impl Fn(SegmentId) -> bool) -> Result<(), WriteError> {
+        let _changing = locked(&self.changing);
+        for path in fs::read_dir(&self.path).map_err(WriteError::at(&self.path))? {
+            let name = path.file_name().and_then(|it| it.to_str());
+            if let Some(id) = name.and_then(piece_named_in)
+                && is_doomed(id.segment)
+                && self.description(id).is_none()
+            {
+                locked(&self.unreadable).remove(&id);
+                unless_gone(fs::remove_file(&path)).map_err(WriteError::at(&path))?;
+            }
+        }
+        sync_folder(&self.path)
+    }
+
     /// Returns how many bytes that freed. The piece is reported gone even if it was never here.
     pub fn delete(&self, id: PieceId) -> Result<u64, WriteError> {
         let mut on_change = locked(&self.changing);
@@ -304,33 +320,26 @@ fn open_piece(folder: &Path, shard: ShardId, id: PieceId) -> Result<CheckedPiece
     CheckedPiece::open(source_in(folder, id)?, shard, id)
 }
 
-pub fn file_name(
-    PieceId {
-        segment: SegmentId { first, last, term },
-        piece,
-    }: PieceId,
-) -> String {
+pub fn file_name(PieceId { segment, piece }: PieceId) -> String {
     let kind = if piece.is_part() { "parquet" } else { "parity" };
-    format!("{first:010}-{last:010}-{term}-{}.{kind}", piece.index())
+    format!("{segment}-{}.{kind}", piece.index())
 }
 
 /// The piece that a file of this name holds.
 pub fn id_of(name: &str) -> Option<PieceId> {
-    let mut numbers = name
-        .split_once('.')?
-        .0
-        .split('-')
-        .map(|number| number.parse::<u64>().ok());
-    let segment = SegmentId {
-        first: numbers.next()??,
-        last: numbers.next()??,
-        term: numbers.next()??,
+    piece_named_in(name).filter(|id| file_name(*id) == name)
+}
+
+/// Likewise, even if the file is only an unfinished copy of it, or has been set aside.
+fn piece_named_in(name: &str) -> Option<PieceId> {
+    let fields = Vec::from_iter(name.split_once('.')?.0.split('-'));
+    let [.., first, last, term, piece] = fields[..] else {
+        return None;
     };
-    let id = PieceId {
-        segment,
-        piece: Piece::try_from(u8::try_from(numbers.next()??).ok()?).ok()?,
-    };
-    (file_name(id) == name).then_some(id)
+    Some(PieceId {
+        segment: SegmentId::from_fields([first, last, term])?,
+        piece: Piece::try_from(piece.parse::<u8>().ok()?).ok()?,
+    })
 }
 
 fn move_aside(path: &Path, why: &str) -> Result<(), WriteError> {

@@ -3,10 +3,11 @@
 //! The shard's [manifest](directory::Manifest) lists its segments. Each has three [`Part`]s, which are
 //! Parquet files sorted by session, and two pieces of parity can be [derived](derive()) from those.
 //! A server's [`Folder`] holds its share of them, named by their first
-//! and last flush, the term of the last, and the number of the piece.
+//! and last flush, the term of the last, and the number of the piece. One that has been purged of erased reports
+//! also says of how many erasures.
 //!
 //! ```text
-//! 0000000000-0000000031-2-0.parquet   0000000032-0000000032-2-0.parquet
+//! 0000000000-0000000031-2-0.parquet   0000000032-0000000032-2-0.parquet   0000000033-0000000033-2p1-0.parquet
 //! ```
 
 mod error;

@@ -6,9 +6,10 @@ use std::{
     sync::atomic::{AtomicU64, Ordering},
 };
 
+use directory::PieceId;
 use host::fs::{self, File};
 
-use crate::WriteError;
+use crate::{Error, Source, WriteError, source::LocalFile};
 
 /// Left to itself the kernel saves a big file up for the final sync, and every sync of the log then
 /// queues behind all of it. This is the most that we let wait.
@@ -123,6 +124,11 @@ impl NewFile {
     pub fn append(&mut self, bytes: &[u8]) -> Result<(), WriteError> {
         self.write_all(bytes)
             .map_err(WriteError::at(&self.temporary))
+    }
+
+    /// What has been written so far, which is the piece `id`.
+    pub fn source(&self, id: PieceId) -> Result<Source<'static>, Error> {
+        LocalFile::open(&self.temporary, id)
     }
 
     pub(crate) fn file(&self) -> &File {

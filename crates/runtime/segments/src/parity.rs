@@ -19,7 +19,7 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 use crate::{Error, ReadAt, Source};
 
 const MAGIC: &[u8; 4] = b"WRRS";
-const VERSION: u32 = 1;
+const VERSION: u32 = 2;
 const CHECKSUM_BYTES: usize = size_of::<u64>();
 const HEADER_BYTES: u64 = PARITY_FILE.header_bytes;
 const BLOCK_BYTES: u64 = PARITY_FILE.block_bytes;

@@ -15,6 +15,7 @@ fn id(piece: Piece) -> PieceId {
             first: 4,
             last: 9,
             term: 2,
+            purged: 0,
         },
         piece,
     }
@@ -98,7 +99,7 @@ fn parity_is_what_it_has_always_been() {
     }));
     assert_eq!(
         [3, 4].map(|piece| xxh3_64(&stripe.files[piece])),
-        [3659646422910510121, 1448974383464336981]
+        [1305263172551879784, 972319068579102702]
     );
 }
 

@@ -43,6 +43,7 @@ fn id(flush: u64) -> PieceId {
             first: flush,
             last: flush,
             term: 1,
+            purged: 0,
         },
         piece: Piece::PARTS[0],
     }

@@ -268,7 +268,7 @@ impl Inspection {
             on_disk.pieces.insert(id, piece.description());
         }
 
-        // The hash of reports that have expired cannot be worked out again, nor that of an unread archive.
+        // The hash of reports that have expired or been erased cannot be worked out again, nor that of an unread archive.
         let is_archived = on_disk
             .manifest
             .segments()
@@ -279,8 +279,11 @@ impl Inspection {
             .manifest
             .covering(0..on_disk.manifest.flushes())
             .is_none();
-        let is_here =
-            Piece::PARTS.map(|part| !has_expired && !lacks_archive && on_disk.has_all_of(part));
+        // The erasure itself may be only in the log.
+        let has_erased = on_disk.manifest.erasures.count() > 0
+            || on_disk.pieces.keys().any(|it| it.segment.purged > 0);
+        let is_here = Piece::PARTS
+            .map(|part| !has_expired && !has_erased && !lacks_archive && on_disk.has_all_of(part));
         let listed = || checkpoint.iter().flat_map(server::positions_at);
         on_disk
             .checkpointed

@@ -86,6 +86,7 @@ impl Jobs {
                 lock(&shared.tasks).replace(shard, tasks, silent);
                 shared.wake_upkeep();
             }
+            Job::Wipe { shard, erasures } => lock(&shared.wipes).want(shard, erasures),
             Job::Transfer(transfer) => archive::transfer(shared, transfer),
             Job::Sweep(sweep) => archive::sweep(shared, sweep),
             Job::Sample(sample) => archive::sample(shared, sample),
@@ -240,6 +241,7 @@ fn carry_out(
         | Job::Receive { .. }
         | Job::Manifest { .. }
         | Job::Make { .. }
+        | Job::Wipe { .. }
         | Job::Transfer(_)
         | Job::Sweep(_)
         | Job::BackUp { .. }

@@ -19,6 +19,7 @@
 //! | `restore` | Copies a lost group's objects, and gives a new one its first checkpoints |
 //! | `copy` | Asks peers' disks for checkpoints and pieces, and answers them |
 //! | `scrub` | Reads everything back, to find damage while it can be repaired |
+//! | `wipe` | Destroys what is left of erased reports once their segments have been purged |
 //! | `pacing` | Keeps background work out of the log's way |
 //! | `disk` | The data directory, its small files and its free space |
 //! | `outage` | Tries a disk again after it has failed |
@@ -31,10 +32,12 @@
 //! directory                       the group's directory, as last heard
 //! origin                          tells this folder from a copy of it
 //! scrubbed                        how far the scrubber has got, and whether the server stopped cleanly
+//! wipe-due                        an empty file, while the log has entries of a shard that has moved away
 //! log/                            the write-ahead log, shared by all replicas
 //! log/synced.0, log/synced.1      how much of each of its files has been synced
 //! control/checkpoint
 //! shards/12/checkpoint
+//! shards/12/wiped                 how many of its erasures this disk is clean of
 //! shards/12/*.parquet             this server's pieces of that shard's history
 //! shards/12/indexes/              copies of the indexes of its archived parts
 //! ```
@@ -60,6 +63,7 @@ mod scrub;
 mod shared;
 mod status;
 mod tuning;
+mod wipe;
 
 use std::{
     io,

@@ -24,6 +24,7 @@ use crate::{
     pacing::IoPacer,
     pieces::{cache::Cache, flush::Buffers, tasks::Tasks},
     scrub,
+    wipe::Wipes,
 };
 
 const DECODED_BYTES: usize = 64 << 20;
@@ -37,6 +38,7 @@ pub struct Shared {
     /// Of parts that queries have read from peers.
     pub decoded: Mutex<Cache>,
     pub tasks: Mutex<Tasks>,
+    pub wipes: Mutex<Wipes>,
     pub copy_limits: Limits,
     pub measured: Mutex<Measured>,
     pub scrub: Mutex<scrub::Progress>,
@@ -65,6 +67,7 @@ impl Shared {
             buffers: Buffers::default(),
             decoded: Mutex::new(Cache::new(DECODED_BYTES)),
             tasks: Mutex::default(),
+            wipes: Mutex::default(),
             copy_limits,
             measured: Mutex::default(),
             scrub: Mutex::default(),

@@ -24,6 +24,8 @@ pub struct Tuning {
     /// Soon, since a start is the likeliest time for a disk to have changed.
     pub first_scrub_after: Duration,
     pub rest_between_scrubs: Duration,
+    /// From when a shard leaves this server until the log is wiped of it. Shards tend to move together.
+    pub wipe_after_move: Duration,
 }
 
 impl Default for Tuning {
@@ -39,6 +41,7 @@ impl Default for Tuning {
             give_way_for: Duration::from_secs(300),
             first_scrub_after: Duration::from_secs(30),
             rest_between_scrubs: Duration::from_secs(6 * 3600),
+            wipe_after_move: Duration::from_secs(600),
         }
     }
 }

@@ -72,9 +72,12 @@ pub struct Page {
     /// How many reports the session had saved or, if the page has reached `until_ms`, the number of the first beyond it.
     /// There is another page if this one stops short of it.
     pub end: u64,
-    /// Where the session's history now starts, if the reports first asked for have expired.
+    /// Where the session's history now starts, if the reports first asked for have expired or been erased.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub kept_from: Option<u64>,
+    /// Some of the reports asked for have been erased.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub erased: bool,
 }
 
 /// One saved report of a session.
@@ -106,6 +109,7 @@ impl From<types::Page> for Page {
             reports: page.reports.into_iter().map(convert).collect(),
             end: page.end,
             kept_from: page.kept_from,
+            erased: page.erased,
         }
     }
 }
@@ -204,6 +208,14 @@ impl From<&Directory> for PublicDirectory {
 pub struct Compact {
     /// Chosen by the caller, at random. Calls with the same id are one compaction.
     pub id: u64,
+}
+
+/// The body of a call to erase a vehicle's reports.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Erase {
+    /// Those with lower sequence numbers go. To erase them all, give the count in the session's summary.
+    pub below: u64,
 }
 
 /// The body of a call to move every shard to a new key.

@@ -12,7 +12,7 @@ use types::QueryKind;
 use wire::{SessionId, ShardId};
 
 use crate::{
-    Compact, Counters, Credentials, Cursor, FeedPage, FreshRekey, GroupStatus, Health,
+    Compact, Counters, Credentials, Cursor, Erase, FeedPage, FreshRekey, GroupStatus, Health,
     InitialVoters, NewServer, Page, Problem, Progress, PublicDirectory, Recover, Refusal,
     Registration, Rekey, Replicas, Report, ReportsQuery, Retain, RevokeQuery, ServerStatus, Start,
     Summary, UnsafeRecovery, Vehicle,
@@ -412,6 +412,17 @@ impl Client {
     pub fn revoke_unregistered(&self, session: SessionId) -> Result<Progress, Error> {
         let request = self.request(Method::POST, &format!("sessions/{session}/revoke"));
         self.call(request.query(&RevokeQuery { unregistered: true }))
+    }
+
+    /// Once this is done, no reader is given the session's reports before `below`. Their bytes go within 30 days.
+    pub fn erase(&self, session: SessionId, below: u64) -> Result<Progress, Error> {
+        let request = self.request(Method::POST, &format!("sessions/{session}/erase"));
+        self.call(request.json(&Erase { below }))
+    }
+
+    /// Destroys the bytes of a session's erased reports now. Repeat it until it is done.
+    pub fn purge(&self, session: SessionId) -> Result<Progress, Error> {
+        self.call(self.request(Method::POST, &format!("sessions/{session}/purge")))
     }
 
     /// Moves all reports saved so far from the log into segments.

@@ -19,7 +19,7 @@ mod trust;
 pub mod vehicles;
 
 pub use bodies::{
-    Compact, FreshRekey, InitialVoters, NewServer, Page, Problem, Progress, PublicDirectory,
+    Compact, Erase, FreshRekey, InitialVoters, NewServer, Page, Problem, Progress, PublicDirectory,
     Recover, Registration, Rekey, Replicas, Report, ReportsQuery, Retain, RevokeQuery,
     UnsafeRecovery, Vehicle,
 };
@@ -30,9 +30,9 @@ pub use directory::Identity;
 pub use keys::{GroupTime, WallTime};
 pub use trust::{Ended, Holder, Revoked, serial_number};
 pub use types::{
-    ArchiveProbe, BadName, BatchedReport, Cursor, Dropped, FeedPage, Gap, GroupStatus, Health,
-    HistoryStatus, KeyRecord, LogStatus, Missing, Name, Names, ProbeStep, Probed, Refusal,
-    Rollback, Scrub, ServerStatus, Slowness, Start, Summary, TurnedAway,
+    ArchiveProbe, BadName, BatchedReport, Cursor, Dropped, ErasureStatus, FeedPage, Gap,
+    GroupStatus, Health, HistoryStatus, KeyRecord, LogStatus, Missing, Name, Names, ProbeStep,
+    Probed, Refusal, Rollback, Scrub, ServerStatus, Slowness, Start, Summary, TurnedAway,
 };
 
 /// The API's description, which every server gives at `/v1/openapi.yaml`.

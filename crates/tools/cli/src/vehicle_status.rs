@@ -91,6 +91,10 @@ impl VehicleStatus {
                 text::count(summary.reports, "report")
             ),
         ));
+        if summary.erased > 0 {
+            let reports = text::count(summary.erased, "report");
+            lines.push(("erased", format!("its first {reports}")));
+        }
         if summary.supports != 0 {
             lines.push(("supports", format!("{:#06x}", summary.supports)));
         }

@@ -5,7 +5,8 @@ use std::{collections::BTreeMap, ops::Range};
 use serde::{Deserialize, Serialize};
 
 use super::{
-    Description, Holders, Object, ObjectFault, PARTS, PieceId, Pieces, RedundancySetting, SegmentId,
+    Description, Erasures, Holders, Object, ObjectFault, PARTS, PieceId, Pieces, RedundancySetting,
+    SegmentId,
 };
 use crate::{ChunkedVec, Milestone, ServerId, Slice};
 
@@ -36,6 +37,7 @@ pub struct Manifest {
     pub archive_epoch: u64,
     /// The objects that a leader has failed to read, so that the next does not have to find them again.
     pub bad_objects: BTreeMap<Object, ObjectFault>,
+    pub erasures: Erasures,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -97,6 +99,7 @@ pub enum ManifestChange {
     Lose(SegmentId, Pieces),
     ArchiveEpoch(u64),
     /// These `parts` were uploaded under the settings of `epoch`, and read back. That marks a segment durable too.
+    /// If `id` is a purge of an archived segment, it takes that one's place.
     Archived {
         id: SegmentId,
         epoch: u64,
@@ -105,6 +108,8 @@ pub enum ManifestChange {
     },
     /// With `None`, the object has been read again, or is no longer needed.
     BadObject(Object, Option<ObjectFault>),
+    /// No holder's disk, and no object, has a report of the first this many erasures.
+    ErasuresFinished(u32),
 }
 
 impl ManifestChange {
@@ -120,7 +125,8 @@ impl ManifestChange {
             | Self::Compact(_)
             | Self::CompactBefore(_)
             | Self::ArchiveEpoch(_)
-            | Self::BadObject(..) => 0..0,
+            | Self::BadObject(..)
+            | Self::ErasuresFinished(_) => 0..0,
         }
     }
 }
@@ -231,6 +237,7 @@ impl Manifest {
             first: self.flushes,
             last: self.flushes,
             term: at.term,
+            purged: 0,
         };
         self.segments.push(Segment {
             id,
@@ -250,22 +257,38 @@ impl Manifest {
             .partition_point(|segment| segment.id.last < flushes);
         self.segments.remove_first(expired);
         self.compacting = self.compacting.filter(|id| self.inputs_of(*id).is_some());
+        self.note_purged();
     }
 
     /// The segments that compaction into `id` would replace, if they are exactly its flushes and intact.
+    /// A purge has a single input, which may lack some parts.
     pub fn inputs_of(&self, id: SegmentId) -> Option<Segments<'_>> {
         let inputs = self.overlapping(id.flushes());
-        let (first, last) = (inputs.first()?, inputs.last().filter(|_| inputs.len() > 1)?);
+        let (first, last) = (inputs.first()?, inputs.last()?);
         let is_exact = id
             == SegmentId {
                 first: first.id.first,
+                purged: id.purged,
                 ..last.id
             };
-        (is_exact
-            && inputs.iter().all(|input| {
-                input.durable.is_some() && input.lost.is_empty() && input.archived.is_none()
-            }))
-        .then_some(inputs)
+        let fits = |input: &Segment| {
+            let is_merged = inputs.len() > 1 && input.lost.is_empty();
+            input.durable.is_some()
+                && input.archived.is_none()
+                && (is_merged && input.id.purged <= id.purged || id.is_purge_of(input.id))
+        };
+        (is_exact && id.purged <= self.erasures.count() && inputs.iter().all(fits))
+            .then_some(inputs)
+    }
+
+    /// The segment that is being made, as it will be listed but for its durable mark.
+    pub fn compaction_output(&self) -> Option<Segment> {
+        let id = self.compacting?;
+        Some(Segment {
+            id,
+            durable: None,
+            ..*self.segment_of(id.last)?
+        })
     }
 
     pub fn apply(&mut self, change: ManifestChange) {
@@ -299,6 +322,21 @@ impl Manifest {
             }
             ManifestChange::ArchiveEpoch(epoch) => {
                 self.archive_epoch = self.archive_epoch.max(epoch)
+            }
+            ManifestChange::Archived {
+                id,
+                epoch,
+                parts,
+                checksums,
+            } if let Some(&listed) = self.segment_of(id.last)
+                && listed.archived.is_some() =>
+            {
+                if epoch == self.archive_epoch && id.is_purge_of(listed.id) {
+                    self.change(listed.id, |segment| {
+                        (segment.id, segment.archived) = (id, Some(checksums));
+                        segment.durable = listed.durable.map(|it| Durable { parts, ..it });
+                    });
+                }
             }
             ManifestChange::Archived {
                 id,
@@ -341,7 +379,9 @@ impl Manifest {
                 });
                 self.compacting = None;
             }
+            ManifestChange::ErasuresFinished(count) => self.erasures.finish(count),
         }
+        self.note_purged();
     }
 
     /// For a new group, which has the archive and none of the disks. Every other segment is lost, and so are the

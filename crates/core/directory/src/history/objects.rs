@@ -40,11 +40,7 @@ impl Object {
         let [first, last, term, piece, fingerprint] = fields[..] else {
             return None;
         };
-        let segment = SegmentId {
-            first: first.parse().ok()?,
-            last: last.parse().ok()?,
-            term: term.parse().ok()?,
-        };
+        let segment = SegmentId::from_fields([first, last, term])?;
         let id = PieceId {
             segment,
             piece: *Piece::PARTS.get(piece.parse::<usize>().ok()?)?,
@@ -59,13 +55,10 @@ impl Object {
 
 impl fmt::Display for Object {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let PieceId {
-            segment: SegmentId { first, last, term },
-            piece,
-        } = self.id;
+        let PieceId { segment, piece } = self.id;
         write!(
             f,
-            "{first:010}-{last:010}-{term}-{}-{:016x}.parquet",
+            "{segment}-{}-{:016x}.parquet",
             piece.index(),
             self.fingerprint
         )
@@ -138,8 +131,15 @@ impl Manifest {
         object.id.segment.last < self.first_kept()
     }
 
-    /// Whether other objects hold all of this one's reports, as they do when a compaction overtook its upload.
-    /// Archived segments never change, so no later manifest can name it, however old this one is.
+    /// Whether a purge has yet to put this object in the place of the one that is listed.
+    pub fn awaits(&self, object: Object) -> bool {
+        let id = object.id.segment;
+        self.segment_of(id.last)
+            .is_some_and(|listed| id.is_purge_of(listed.id))
+    }
+
+    /// Whether other objects stand in for this one, as they do when a compaction overtook its upload.
+    /// Only a purge changes an archived segment, so no later manifest can name it, however old this one is.
     /// It goes by flushes' numbers, and so does not hold across an unsafe recovery.
     pub fn is_superseded(&self, object: Object) -> bool {
         let PieceId { segment: id, piece } = object.id;
@@ -149,6 +149,8 @@ impl Manifest {
                     .object(piece)
                     .is_some_and(|(other, _)| other != object)
         };
-        id.last < self.flushes() && self.overlapping(id.flushes()).iter().all(stands_in)
+        id.last < self.flushes()
+            && !self.awaits(object)
+            && self.overlapping(id.flushes()).iter().all(stands_in)
     }
 }

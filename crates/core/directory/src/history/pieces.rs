@@ -42,11 +42,42 @@ pub struct SegmentId {
     /// Of the log entry that ended the last flush. An unsafe recovery can roll a log back, so that a flush's
     /// number is used again for other reports. That happens in a new term.
     pub term: u64,
+    /// It leaves out the reports of this many of the shard's [erasures](super::Erasures), and no others. So all
+    /// its holders write the same bytes, and a segment that is purged takes a new name.
+    pub purged: u32,
 }
 
 impl SegmentId {
+    /// Whether this is what a purge makes of `earlier`.
+    pub fn is_purge_of(self, earlier: Self) -> bool {
+        let purged = earlier.purged;
+        self.purged > purged && Self { purged, ..self } == earlier
+    }
+
+    /// Reads what [`Display`](fmt::Display) writes, from the fields of a file's name.
+    pub fn from_fields([first, last, term]: [&str; 3]) -> Option<Self> {
+        let (term, purged) = term.split_once('p').unwrap_or((term, "0"));
+        Some(Self {
+            first: first.parse().ok()?,
+            last: last.parse().ok()?,
+            term: term.parse().ok()?,
+            purged: purged.parse().ok()?,
+        })
+    }
+
     pub fn flushes(self) -> Range<u64> {
         self.first..self.last.saturating_add(1)
+    }
+}
+
+/// How the names of its files and objects begin.
+impl fmt::Display for SegmentId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{:010}-{:010}-{}", self.first, self.last, self.term)?;
+        match self.purged {
+            0 => Ok(()),
+            purged => write!(f, "p{purged}"),
+        }
     }
 }
 

@@ -24,8 +24,8 @@ use crate::{
 
 /// A leader decides from its own memory only if a quorum has answered heartbeats sent this recently.
 /// Nothing relies on there being no other leader meanwhile: a deposed one's verdicts rest on committed
-/// entries, which stay true. The lease only bounds how late it can be to hear of a rekey or a revoke.
-const LEASE: Duration = Duration::from_secs(1);
+/// entries, which stay true. The lease only bounds how late it can be to hear of a rekey, a revoke or an erasure.
+pub(crate) const LEASE: Duration = Duration::from_secs(1);
 
 /// Facts, which the parts of a server read and the [`Server`](crate::Server) keeps up to date. Two other things
 /// write here: a committed entry, which can bring a later time or directory, and an operator's signed change.

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use directory::{Manifest, Object};
+use directory::{Description, Manifest, Object};
 use serde::{Deserialize, Serialize};
 use wire::ShardId;
 
@@ -26,6 +26,8 @@ pub enum TransferStep {
     /// Counts only if that upload's receipt is there too. The object alone could be one that this server
     /// itself once wrote, to a folder that no other can see.
     ReadBack { upload: u64 },
+    /// Reads an archived object, and uploads what is left of it without the first `erasures`, with a receipt.
+    Purge { erasures: u32 },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -35,6 +37,8 @@ pub enum Transferred {
     /// There was no receipt, or no object to read back.
     Missing,
     Failed(String),
+    /// The part that a purge has uploaded, and its XXH3.
+    Purged(Description, u64),
 }
 
 /// Compares a shard's objects with its manifest, and deletes those that have expired or been superseded.
@@ -48,12 +52,19 @@ pub struct Sweep {
     pub to_read: Vec<Object>,
 }
 
-/// The archive's epoch, the first flush that had not expired, and the generation. Any change calls for a sweep.
-pub type SweptAsOf = (u64, u64, u32);
+/// The archive's epoch, the first flush that had not expired, the generation, and how many erasures had been purged
+/// from the segments. Any change calls for a sweep.
+pub type SweptAsOf = (u64, u64, u32, u32);
 
 impl Sweep {
     pub fn as_of(&self) -> SweptAsOf {
-        (self.epoch, self.manifest.first_kept(), self.generation)
+        let (first_kept, erasures) = (self.manifest.first_kept(), &self.manifest.erasures);
+        (
+            self.epoch,
+            first_kept,
+            self.generation,
+            erasures.rewritten(),
+        )
     }
 }
 

@@ -107,6 +107,13 @@ pub enum Job {
         shard: ShardId,
         pieces: Vec<PieceId>,
     },
+    /// Rids the disk of what is left of a shard's first `erasures`, once its segments have been purged of them: dead
+    /// entries in the write-ahead log, and files that were set aside or left unfinished. It is dropped while the
+    /// replica still has pieces or entries with those reports, so it is repeated until it is answered.
+    Wipe {
+        shard: ShardId,
+        erasures: u32,
+    },
     /// Reads history from whichever servers have it. `id` must be random.
     Read {
         id: u64,
@@ -189,7 +196,7 @@ impl Task {
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub enum TaskKind {
-    /// From the same part of the segments that its own is to replace.
+    /// From the same part of the segments that its own is to replace, less the reports that it is purged of.
     Compact,
     /// From other copies of a segment whose parts are these.
     Rebuild([Description; PARTS]),
@@ -273,7 +280,10 @@ pub enum Done {
         checkpoint: Checkpoint,
     },
     /// This checkpoint, or a later one, is durable.
-    Checkpointed { log: LogId, checkpoint: Checkpoint },
+    Checkpointed {
+        log: LogId,
+        checkpoint: Checkpoint,
+    },
     /// `None` if no peer could give one this time. The server asks again if it still needs one.
     Fetched {
         log: LogId,
@@ -291,7 +301,10 @@ pub enum Done {
         found: Option<Found>,
     },
     /// For a peer's disk.
-    Send { to: ServerId, message: ReadMessage },
+    Send {
+        to: ServerId,
+        message: ReadMessage,
+    },
     Transferred {
         shard: ShardId,
         id: u64,
@@ -308,6 +321,12 @@ pub enum Done {
         undeleted: Option<String>,
         /// Garbage that was left because the shard's backup still names it, or a hold does.
         held: Vec<Object>,
+        /// How many erasures the store has no report of, and the shard's backup knows of.
+        purged: u32,
+    },
+    Wiped {
+        shard: ShardId,
+        erasures: u32,
     },
     FoundBackup {
         shard: ShardId,

@@ -78,6 +78,8 @@ pub(crate) struct ReplicaProgress {
     pub is_deleting: bool,
     /// Its disk is [verified](crate::Scrub). This goes with the list, so that what a scrub found is never late.
     pub is_verified: bool,
+    /// Its disk has been [wiped](crate::Job::Wipe) of this many erasures.
+    pub wiped: u32,
 }
 
 /// The answer to an [`Inventory`].

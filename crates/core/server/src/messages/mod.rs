@@ -199,6 +199,16 @@ pub(crate) enum Call {
     Revoke {
         session: SessionId,
     },
+    /// It goes to the root first, and from each closed shard to its child. So if a shard has an erasure, all its
+    /// ancestors do, wherever the caller stops.
+    Erase {
+        session: SessionId,
+        below: u64,
+    },
+    /// Answered once it is done.
+    Purge {
+        session: SessionId,
+    },
     Flush,
     /// Answered once it is done.
     Compact {
@@ -304,6 +314,8 @@ pub(crate) enum Reply {
         parent: ShardId,
         wanted: Inherited,
         end: u64,
+        /// Set if `wanted` begins here because the reports first asked for are erased.
+        erased: Option<u64>,
     },
     Nonces {
         grant: u32,

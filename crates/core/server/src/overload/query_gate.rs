@@ -98,6 +98,7 @@ mod tests {
                 reports: vec![report; reports],
                 end: 1,
                 kept_from: None,
+                erased: false,
             }));
             for _ in 0..100 {
                 assert!(gate.opens(log, kind, Duration::ZERO));

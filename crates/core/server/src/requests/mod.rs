@@ -215,11 +215,12 @@ impl Requests {
                 parent,
                 wanted,
                 end,
+                erased,
             } if let LogId::Shard(child) = log => {
                 let begin = || Trail::begin(&open.call, child, end).map(Box::new);
                 open.trail = open.trail.take().or_else(begin);
                 let step = match &mut open.trail {
-                    Some(trail) => trail.on_sent_to_parent(child, parent, wanted),
+                    Some(trail) => trail.on_sent_to_parent(child, parent, wanted, erased),
                     None => Step::Finish(Err(Refusal::Unavailable(log))),
                 };
                 return self.take_step(id, step, cx, rpc, out);

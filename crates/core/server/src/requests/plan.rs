@@ -127,6 +127,15 @@ fn plan_as_listed(
             },
         ),
         Request::Revoke { session } => to_shard(session, Call::Revoke { session }),
+        Request::Erase { session, below } => log_of(session).map(|_| {
+            let root = LogId::Shard(session.prefix().root());
+            (Call::Erase { session, below }, [root].into())
+        }),
+        Request::Purge { session } => log_of(session).map(|_| {
+            let latest = layout.shard_of(session).unwrap_or(session.prefix().root());
+            let logs = layout.ancestry(latest).map(LogId::Shard);
+            (Call::Purge { session }, logs.collect())
+        }),
         Request::InitialVoters | Request::Bootstrap { .. } => {
             unreachable!("a server answers these by itself")
         }
@@ -221,7 +230,10 @@ pub(super) fn heirs(
 ) -> BTreeSet<LogId> {
     let session = match call {
         Call::Query(query) => query.session(parent.prefix()),
-        Call::Revoke { session } | Call::ReplaceKey { session, .. } => Some(*session),
+        Call::Revoke { session }
+        | Call::ReplaceKey { session, .. }
+        | Call::Erase { session, .. }
+        | Call::Purge { session } => Some(*session),
         _ => None,
     };
     match (session, layout.shards.get(&parent)) {

@@ -52,11 +52,23 @@ impl Trail {
                 reports: Vec::new(),
                 end,
                 kept_from: None,
+                erased: false,
             },
         })
     }
 
-    pub fn on_sent_to_parent(&mut self, by: ShardId, parent: ShardId, wanted: Inherited) -> Step {
+    pub fn on_sent_to_parent(
+        &mut self,
+        by: ShardId,
+        parent: ShardId,
+        wanted: Inherited,
+        erased: Option<u64>,
+    ) -> Step {
+        if erased.is_some() && !self.page.reports.is_empty() {
+            return self.finish();
+        } else if erased.is_some() {
+            (self.page.kept_from, self.page.erased) = (erased, true);
+        }
         if self.asked.replace(wanted).is_none() {
             self.open_shard = by;
         }
@@ -73,13 +85,14 @@ impl Trail {
             other => return Step::Finish(other),
         };
         self.page.kept_from = page.kept_from.or(self.page.kept_from);
+        self.page.erased |= page.erased;
         let before_end = page.reports.into_iter().filter(|it| it.seq < self.end);
         self.page.reports.extend(before_end);
         let Some(asked) = asked else {
             return self.finish();
         };
         match (self.page.reports.last(), page.kept_from) {
-            // All that this ancestor had has expired.
+            // All that this ancestor had has expired or been erased.
             (None, Some(first)) => self.ask_again_from(first),
             // Whoever asks for the last few expects them in one page, wherever a split fell among them.
             (Some(last), _) if last.seq + 1 == asked.until && self.wants_more() => {
@@ -121,6 +134,7 @@ impl Trail {
             reports: std::mem::take(&mut self.page.reports),
             end: self.end.max(self.page.kept_from.unwrap_or(0)),
             kept_from: self.page.kept_from,
+            erased: self.page.erased,
         })
     }
 }

@@ -37,6 +37,7 @@ impl Server {
             Done::Flushed { shard, .. }
             | Done::Pieces { shard, .. }
             | Done::Transferred { shard, .. }
+            | Done::Wiped { shard, .. }
             | Done::Swept { shard, .. }
             | Done::BackedUp { shard, .. }
             | Done::FoundBackup { shard, .. }

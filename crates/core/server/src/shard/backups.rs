@@ -76,7 +76,14 @@ impl Backups {
         // These are long, so each is compared only once for each change.
         if !Arc::ptr_eq(&last.manifest, &state.manifest) {
             let (old, new) = (&last.manifest, &state.manifest);
-            if (old.first_local(), old.archived()) != (new.first_local(), new.archived()) {
+            let marks = |it: &Manifest| {
+                (
+                    it.first_local(),
+                    it.erasures.count(),
+                    it.erasures.rewritten(),
+                )
+            };
+            if marks(old) != marks(new) || !old.archived().iter().eq(new.archived().iter()) {
                 return false;
             }
             last.manifest = state.manifest.clone();

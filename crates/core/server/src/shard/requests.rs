@@ -134,6 +134,16 @@ impl Shard {
                 }
                 return Ok(());
             }
+            Call::Purge { session } => {
+                let erasures = &view.state.manifest.erasures;
+                let count = erasures.count_through(session);
+                if erasures.due() < count {
+                    leader.command(Command::Purge, &view);
+                } else if self.history.has_purged(count, &self.state, cx.layout()) {
+                    rpc.reply(log, requester, id, done);
+                }
+                return Ok(());
+            }
             Call::MarkHistoryLost => {
                 if self.mark_history_lost(replica, cx, rpc) {
                     rpc.reply(log, requester, id, done);
@@ -166,6 +176,7 @@ impl Shard {
             wanted,
             last_refusal,
             kept_from: None,
+            erased: false,
             deadline,
         };
         match page {
@@ -200,7 +211,7 @@ fn is_for_vehicles_or_readers(body: &RequestBody) -> bool {
     match body {
         RequestBody::Verdicts(_) => true,
         RequestBody::Call { call, .. } => match call {
-            Call::Query(query) => query.kind() != QueryKind::Session,
+            Call::Query(query) => !matches!(query.kind(), QueryKind::Session | QueryKind::Admin),
             Call::GrantNonces | Call::Inherited(_) | Call::Onward(_) => true,
             _ => false,
         },

@@ -427,6 +427,16 @@ impl Page {
                     .map(|_| it.history.spare_disks.unwrap_or(2).into())
             },
         );
+        of_each(
+            "shard_erasure_age_seconds",
+            "Of the oldest erasure whose bytes may not be gone, or 0. Only from a leader.",
+            |it| {
+                let oldest = it.history.erasures.oldest.first();
+                it.stage
+                    .filter(|_| it.is_leading())
+                    .map(|_| oldest.map_or(0, |it| it.age_s))
+            },
+        );
         of_each("shard_sessions", "Vehicles that have connected.", |it| {
             it.epoch.map(|_| it.sessions)
         });

@@ -169,9 +169,10 @@ pub async fn ask(caller: &Caller, query: Query, mut waits_left: usize) -> Result
 }
 
 fn as_lines(page: &Page) -> Vec<u8> {
+    let erased = if page.erased { ",\"erased\":true" } else { "" };
     let expiry = page
         .kept_from
-        .map(|seq| format!("{{\"kept_from\":{seq}}}\n"));
+        .map(|seq| format!("{{\"kept_from\":{seq}{erased}}}\n"));
     let mut lines = expiry.unwrap_or_default().into_bytes();
     for report in &page.reports {
         serde_json::to_writer(&mut lines, report).expect("every field has a JSON form");

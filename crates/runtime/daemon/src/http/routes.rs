@@ -1,8 +1,8 @@
 //! The calls that the `api` crate's `openapi.yaml` describes.
 
 use api::{
-    Compact, FreshRekey, Identity, InitialVoters, NewServer, Problem, Progress, PublicDirectory,
-    Recover, Registration, Rekey, Retain, RevokeQuery, UnsafeRecovery, Vehicle,
+    Compact, Erase, FreshRekey, Identity, InitialVoters, NewServer, Problem, Progress,
+    PublicDirectory, Recover, Registration, Rekey, Retain, RevokeQuery, UnsafeRecovery, Vehicle,
 };
 use axum::{
     Extension, Json, Router, body,
@@ -211,6 +211,11 @@ pub fn routes() -> Vec<(&'static str, MethodRouter)> {
         ),
         ("/v1/sessions/{session}/key", put(replace_key)),
         ("/v1/sessions/{session}/revoke", post(revoke)),
+        ("/v1/sessions/{session}/erase", post(erase)),
+        (
+            "/v1/sessions/{session}/purge",
+            post(async |api, Session(session)| ask(api, Request::Purge { session }).await),
+        ),
         (
             "/v1/flush",
             post(async |api| ask(api, Request::Flush).await),
@@ -414,6 +419,24 @@ async fn ensure_known(caller: &Caller, session: SessionId) -> Result<(), Failure
         Answer::Summary(None) => Err(Refusal::UnknownSession(session).into()),
         _ => Ok(()),
     }
+}
+
+async fn erase(api: Api, Session(session): Session, Json(Erase { below }): Json<Erase>) -> Reply {
+    let by_admin = api.is_admin();
+    let request = Request::Query(Query::Summary { session, by_admin });
+    let look_up = |responder| Call::Ask(request, responder);
+    let Answer::Summary(Some(summary)) = api.call(look_up).await?? else {
+        return Err(Refusal::UnknownSession(session).into());
+    };
+    // Otherwise a repeat, or a late copy of this call, would erase reports that were saved after it.
+    if below > summary.reports {
+        let why = format!(
+            "session {session} has saved only {} reports",
+            summary.reports
+        );
+        return Err(Failure::new(StatusCode::CONFLICT, why));
+    }
+    ask(api, Request::Erase { session, below }).await
 }
 
 async fn ask(Extension(caller): Api, request: Request) -> Reply {

@@ -295,6 +295,7 @@ fn a_client_follows_pages_but_does_not_chase_a_growing_session() {
             reports: (first..first + 2).map(report).collect(),
             end,
             kept_from: None,
+            erased: false,
         })));
     };
     let reports = served
@@ -335,6 +336,7 @@ fn a_query_that_has_had_its_first_page_outlasts_refusals_of_the_next() {
             reports: vec![report],
             end: 2,
             kept_from: None,
+            erased: false,
         })));
     };
 
@@ -481,6 +483,7 @@ fn a_stream_spans_pages_and_keeps_to_the_range_that_was_asked_for() {
             .map(report)
             .collect();
         responder.answer(Ok(Answer::Reports(Page {
+            erased: false,
             reports,
             end: 10,
             kept_from,

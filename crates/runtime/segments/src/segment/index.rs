@@ -11,7 +11,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::columns::{COLUMNS, Codec};
 use crate::Key;
 
-pub const VERSION: u32 = 5;
+pub const VERSION: u32 = 6;
 pub const MAGIC: &[u8; 4] = b"PAR1";
 
 /// The magic, then the version, the fields padded with zeros, and a checksum of all those. Every

@@ -18,9 +18,9 @@ use std::{
 use bytes::Bytes;
 use directory::{DiskLevel, Manifest, Object, ServerId};
 use host::{fs, sync::Mutex, thread, time::Instant};
-use segments::{Folder, Part, ReadAt, Source};
+use segments::{Folder, Part, Source};
 
-use super::{Connection, connect};
+use super::{connect, object::Remote};
 use crate::{
     copy::{Reply, Request},
     disk::replica::Replica,
@@ -76,8 +76,11 @@ pub fn keep_fetching(shared: &Shared) {
             let Some(manifest) = shared.manifest(folder.shard()) else {
                 continue;
             };
-            let ends = [manifest.archived().first(), manifest.archived().last()]
-                .map(|end| end.map(|it| it.id));
+            let ends = [manifest.archived().first(), manifest.archived().last()];
+            let ends = (
+                ends.map(|end| end.map(|it| it.id)),
+                manifest.erasures.rewritten(),
+            );
             let is_fresh =
                 |(as_of, at): &(_, Instant)| *as_of == ends && at.elapsed() < PASS_INTERVAL;
             if !last_passes.get(&replica.log).is_some_and(is_fresh)
@@ -210,29 +213,4 @@ fn from_a_peer(
         .ok()?;
         Some(copy)
     })
-}
-
-/// An object that is read without the readers' cache, and whose failures say nothing about the store's health.
-#[derive(Clone)]
-struct Remote<'a> {
-    connection: &'a Connection,
-    object: Object,
-    path: String,
-    bytes: u64,
-}
-
-impl ReadAt for Remote<'_> {
-    fn bytes(&self) -> u64 {
-        self.bytes
-    }
-
-    fn read_at(&self, offset: u64, len: usize) -> Result<Bytes, segments::Error> {
-        let read = self
-            .connection
-            .store
-            .read(&self.path, offset..offset + len as u64);
-        read.ok()
-            .filter(|bytes| bytes.len() == len)
-            .ok_or(segments::Error::Unavailable(self.object.id))
-    }
 }

@@ -8,6 +8,7 @@ pub mod indexes;
 mod inspect;
 mod object;
 mod probe;
+mod purge;
 mod sample;
 mod sweep;
 mod transfer;
@@ -66,6 +67,7 @@ pub struct Connection {
 pub enum Work {
     Probe,
     Transfer(ShardId, directory::Piece),
+    Purge(ShardId, directory::Piece),
     Sweep(ShardId),
     Sample(ShardId),
     BackUp(ShardId),
@@ -117,7 +119,11 @@ impl ArchiveClient {
 pub fn spawn(shared: &Arc<Shared>, work: Work, job: impl FnOnce(&Shared) + Send + 'static) -> bool {
     let limit = match work {
         Work::Probe | Work::FindBackup(_) => MAX_PROBES,
-        Work::Transfer(..) | Work::Sweep(_) | Work::Sample(_) | Work::BackUp(_) => 1,
+        Work::Transfer(..)
+        | Work::Purge(..)
+        | Work::Sweep(_)
+        | Work::Sample(_)
+        | Work::BackUp(_) => 1,
     };
     let (mut threads, mut running) = (lock(&shared.archive.threads), lock(&shared.archive.running));
     let count = running.entry(work).or_default();

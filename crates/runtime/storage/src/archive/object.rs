@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, ops::Range, sync::Arc};
 
 use bytes::Bytes;
 use directory::{Object, PieceId};
-use segments::Error;
+use segments::{Error, ReadAt};
 use wire::ShardId;
 
 use super::{BRIEF_PING_TIMEOUT, Connection, PING_TIMEOUT};
@@ -116,5 +116,30 @@ fn missing(id: PieceId) -> Error {
     Error::Damaged {
         id,
         why: "its object is missing or cut short".into(),
+    }
+}
+
+/// An object that is read without the readers' cache, and whose failures say nothing about the store's health.
+#[derive(Clone)]
+pub(super) struct Remote<'a> {
+    pub connection: &'a Connection,
+    pub object: Object,
+    pub path: String,
+    pub bytes: u64,
+}
+
+impl ReadAt for Remote<'_> {
+    fn bytes(&self) -> u64 {
+        self.bytes
+    }
+
+    fn read_at(&self, offset: u64, len: usize) -> Result<Bytes, Error> {
+        let read = self
+            .connection
+            .store
+            .read(&self.path, offset..offset + len as u64);
+        read.ok()
+            .filter(|bytes| bytes.len() == len)
+            .ok_or(Error::Unavailable(self.object.id))
     }
 }

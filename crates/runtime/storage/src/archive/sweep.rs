@@ -63,17 +63,22 @@ fn carry_out(shared: &Shared, sweep: &Sweep) -> Result<Done, Error> {
 
     // An orphan may be the best that is left of a damaged object's reports. Or an unsafe recovery may have taken
     // the log back, and given its flushes' numbers to other reports. So may a fork, or a restore.
-    let keeps_orphans = !is_latest(&connection.store, group, *shard, *generation)
-        || !damaged.is_empty()
+    // Erased reports must go even so, unless they are in another log's objects or beside those last copies.
+    let is_sound = is_latest(&connection.store, group, *shard, *generation) && damaged.is_empty();
+    let keeps_orphans = !is_sound
         || shared
             .directory()
             .is_none_or(|it| it.layout.unsafe_recoveries.count > 0 || it.restoration().is_some());
     // An upload that a new leader or a compaction has overtaken is never read back, and so leaves its receipt.
     let first_local = manifest.first_local();
-    let is_spent =
-        |name: &str| receipted_by(name).is_some_and(|object| object.id.segment.last < first_local);
+    let is_spent = |name: &str| {
+        receipted_by(name)
+            .is_some_and(|object| object.id.segment.last < first_local && !manifest.awaits(object))
+    };
     let is_garbage = |found: &&Listed| match Object::from_name(&found.name) {
-        Some(object) if manifest.has_expired(object) => true,
+        Some(object) if manifest.has_expired(object) || is_sound && manifest.has_purged(object) => {
+            true
+        }
         Some(object) => {
             found.modified <= orphaned_before && !keeps_orphans && manifest.is_superseded(object)
         }
@@ -101,6 +106,13 @@ fn carry_out(shared: &Shared, sweep: &Sweep) -> Result<Done, Error> {
         .find_map(|name| delete(format!("{folder}/{name}")))
         .or(unknown.map(|error| format!("nothing can be deleted: {error}")));
     connection.store.delete_unfinished_uploads(&folder, late);
+    let (rewritten, finished) = (manifest.erasures.rewritten(), manifest.erasures.finished());
+    let is_clean =
+        is_sound && undeleted.is_none() && !held.iter().any(|object| manifest.has_purged(*object));
+    let purged = match finished < rewritten && is_clean {
+        true => rewritten.min(backed_up_erasures(shared, *epoch, *shard)?),
+        false => finished,
+    };
     let intact = to_read
         .iter()
         .copied()
@@ -113,7 +125,16 @@ fn carry_out(shared: &Shared, sweep: &Sweep) -> Result<Done, Error> {
         intact,
         undeleted,
         held,
+        purged,
     })
+}
+
+/// How many erasures a restore would keep. This fails if the archive has been paused, so that deletions were skipped.
+fn backed_up_erasures(shared: &Shared, epoch: u64, shard: ShardId) -> Result<u32, Error> {
+    let connection = connect(shared, Some(epoch))?;
+    let backup = backups::read(&connection.store, connection.group, shard)?;
+    let manifest = backup.and_then(|it| it.manifest());
+    Ok(manifest.map_or(0, |it| it.erasures.count()))
 }
 
 /// Leaves in `garbage` only what is held, or what the latest backup or one that is still on its way may name.
@@ -131,7 +152,8 @@ fn retain_needed(
     let held = backups::held(store, group, shard)?;
     garbage.retain(|&object| {
         let may_name = |it: &Arc<Manifest>| {
-            it.checksum_of(object).is_some() || object.id.segment.last >= it.first_local()
+            it.checksum_of(object).is_some()
+                || object.id.segment.last >= it.first_local() && !it.has_purged(object)
         };
         held.contains(&object) || backup.as_ref().is_some_and(may_name)
     });

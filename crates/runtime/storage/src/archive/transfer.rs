@@ -1,41 +1,40 @@
-//! Uploads a part, or reads back one that another server has uploaded.
+//! Uploads a part, or a purged copy of an archived one, or reads back one that another server has uploaded.
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use directory::{LogId, Object, Piece};
+use directory::{LogId, Object, PieceId, SegmentId};
 use segments::{CheckedPiece, Folder, ReadAhead, ReadAt, Source};
 use server::{Done, Transfer, TransferStep, Transferred};
-use wire::ShardId;
 use xxhash_rust::xxh3::Xxh3;
 
-use super::{Connection, Work, connect, indexes, spawn};
+use super::{Connection, Work, connect, indexes, purge, spawn};
 use crate::{lock, pieces::sources::Sources, shared::Shared};
 
 pub(super) const RECEIPT_SUFFIX: &str = ".receipt";
 const READ_BYTES: u64 = 1 << 20;
 
 /// The last transfer of each part of each shard. Its leader repeats the request until it hears the outcome.
-pub type Recent = BTreeMap<(ShardId, Piece), (u64, Transferred)>;
+pub type Recent = BTreeMap<Work, (u64, Transferred)>;
 
 pub fn transfer(shared: &Arc<Shared>, transfer: Transfer) {
     let Transfer {
         id, shard, object, ..
     } = transfer;
-    spawn(
-        shared,
-        Work::Transfer(shard, object.id.piece),
-        move |shared| {
-            let (recent, key) = (&shared.archive.transfers, (shard, object.id.piece));
-            let known = lock(recent)
-                .get(&key)
-                .filter(|(done, _)| *done == id)
-                .map(|(_, outcome)| outcome.clone());
-            let outcome = known
-                .unwrap_or_else(|| carry_out(shared, transfer).unwrap_or_else(Transferred::Failed));
-            lock(recent).insert(key, (id, outcome.clone()));
-            shared.done(Done::Transferred { shard, id, outcome });
-        },
-    );
+    let key = match transfer.step {
+        TransferStep::Purge { .. } => Work::Purge(shard, object.id.piece),
+        _ => Work::Transfer(shard, object.id.piece),
+    };
+    spawn(shared, key, move |shared| {
+        let recent = &shared.archive.transfers;
+        let known = lock(recent)
+            .get(&key)
+            .filter(|(done, _)| *done == id)
+            .map(|(_, outcome)| outcome.clone());
+        let outcome = known
+            .unwrap_or_else(|| carry_out(shared, transfer).unwrap_or_else(Transferred::Failed));
+        lock(recent).insert(key, (id, outcome.clone()));
+        shared.done(Done::Transferred { shard, id, outcome });
+    });
 }
 
 fn carry_out(shared: &Shared, transfer: Transfer) -> Result<Transferred, String> {
@@ -48,11 +47,14 @@ fn carry_out(shared: &Shared, transfer: Transfer) -> Result<Transferred, String>
     } = transfer;
     let connection = connect(shared, Some(epoch)).map_err(|error| error.to_string())?;
     let path = object.path(connection.group, shard);
-    let receipt = |upload: u64| format!("{path}.{upload:016x}{RECEIPT_SUFFIX}");
     let replace = match step {
         TransferStep::Upload { replace } => replace,
         TransferStep::ReadBack { upload } => {
-            return read_back(shared, &connection, &path, &receipt(upload))
+            return read_back(shared, &connection, &path, &receipt(&path, upload))
+                .map_err(|error| error.to_string());
+        }
+        TransferStep::Purge { erasures } => {
+            return upload_purged(shared, &connection, transfer, erasures)
                 .map_err(|error| error.to_string());
         }
     };
@@ -72,12 +74,7 @@ fn carry_out(shared: &Shared, transfer: Transfer) -> Result<Transferred, String>
             false => Err(Failed::Here(segments::Error::Unavailable(object.id))),
         }
     });
-    let sign = |checksum| {
-        let mut upload = connection.store.upload(&receipt(id));
-        upload.write(path.as_bytes())?;
-        Ok(upload.finish().map(|()| checksum)?)
-    };
-    match uploaded.and_then(sign) {
+    match uploaded.and_then(|checksum| leave_receipt(&connection, &path, id).map(|()| checksum)) {
         Ok(checksum) => {
             // Otherwise it is fetched later, like any other.
             let _ = indexes::copy_from_disk(shared, folder, object);
@@ -90,6 +87,42 @@ fn carry_out(shared: &Shared, transfer: Transfer) -> Result<Transferred, String>
             Err(why)
         }
     }
+}
+
+fn upload_purged(
+    shared: &Shared,
+    connection: &Connection,
+    transfer: Transfer,
+    purged: u32,
+) -> Result<Transferred, Failed> {
+    let Transfer { shard, object, .. } = transfer;
+    let replica = shared.replica(LogId::Shard(shard));
+    let folder = replica.as_ref().and_then(|it| it.folder.as_ref());
+    let folder = folder.ok_or(segments::Error::Unavailable(object.id))?;
+    let id = PieceId {
+        segment: SegmentId {
+            purged,
+            ..object.id.segment
+        },
+        ..object.id
+    };
+    let (file, description) = purge::write(shared, connection, folder, (object, id))?;
+    let fingerprint = description.fingerprint;
+    let path = Object { id, fingerprint }.path(connection.group, shard);
+    let piece = CheckedPiece::open(file.source(id)?, shard, id)?;
+    let checksum = upload(shared, connection, &piece, &path, true)?;
+    leave_receipt(connection, &path, transfer.id)?;
+    Ok(Transferred::Purged(description, checksum))
+}
+
+fn receipt(path: &str, upload: u64) -> String {
+    format!("{path}.{upload:016x}{RECEIPT_SUFFIX}")
+}
+
+fn leave_receipt(connection: &Connection, path: &str, id: u64) -> Result<(), Failed> {
+    let mut upload = connection.store.upload(&receipt(path, id));
+    upload.write(path.as_bytes())?;
+    Ok(upload.finish()?)
 }
 
 /// The object whose upload left the receipt `name`.

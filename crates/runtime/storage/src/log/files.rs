@@ -7,6 +7,7 @@
 //! Every sync, cut and deletion passes through here, so this is also where [`SyncedLengths`] is kept true.
 
 use std::{
+    collections::BTreeSet,
     io::{self, ErrorKind, Read, Seek, SeekFrom, Write},
     path::{Path, PathBuf},
     sync::{
@@ -75,9 +76,41 @@ pub struct Files {
     pub synced: Option<Arc<Mutex<SyncedLengths>>>,
     /// As the log is opened. No other file may lose synced bytes, since later ones would then follow a hole.
     pub newest: Option<PathBuf>,
+    pub spares: Arc<Mutex<Spares>>,
+}
+
+/// The files that the engine has purged and means to reuse. It offers no way to be rid of them, so a wipe deletes them
+/// without its knowledge, and it is given an empty file when it asks for one.
+#[derive(Default)]
+pub struct Spares {
+    deleted: BTreeSet<PathBuf>,
+    /// None is reused as it is.
+    are_shunned: bool,
 }
 
 impl Files {
+    pub fn shun_spares(&self, are_shunned: bool) {
+        lock(&self.spares).are_shunned = are_shunned;
+    }
+
+    /// Does nothing if the engine has just taken it.
+    pub fn delete_spare(&self, path: &Path) {
+        let mut spares = lock(&self.spares);
+        if self.fuse.guard(path, || fs::exists(path)) != Some(true) {
+            return;
+        }
+        self.record(|synced| synced.forget(path));
+        let delete = || {
+            let file = File::options().write(true).open(path)?;
+            fs::remove_file(path).map(|()| file)
+        };
+        let file = self.change_names(path, delete);
+        spares.deleted.insert(path.to_owned());
+        drop(spares);
+        // The engine still has it open.
+        self.fuse.guard(path, || file?.set_len(0));
+    }
+
     /// Changes the record of synced lengths, unless the disk has failed.
     pub fn record(&self, change: impl FnOnce(&mut SyncedLengths) -> Result<(), Failure>) {
         if let Some(synced) = self.synced.as_ref().filter(|_| !self.fuse.is_blown()) {
@@ -158,6 +191,16 @@ impl FileSystem for Files {
     fn rename<P: AsRef<Path>>(&self, from: P, to: P) -> io::Result<()> {
         self.record(|synced| synced.forget(from.as_ref()));
         self.change_names(to.as_ref(), || fs::rename(&from, &to))
+    }
+
+    fn reuse<P: AsRef<Path>>(&self, from: P, to: P) -> io::Result<()> {
+        let mut spares = lock(&self.spares);
+        match spares.deleted.remove(from.as_ref()) {
+            false if !spares.are_shunned => return self.rename(from, to),
+            false => self.delete(from)?,
+            true => {}
+        }
+        self.create(to).map(drop)
     }
 
     fn new_reader(&self, file: Arc<LogFile>) -> io::Result<Cursor> {

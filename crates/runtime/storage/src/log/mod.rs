@@ -8,12 +8,13 @@ mod prefix;
 mod recovery;
 mod scrub;
 mod synced;
+mod wipe;
 mod writer;
 
 use std::{path::Path, sync::Arc};
 
 use directory::LogId;
-use host::{fs, thread};
+use host::{fs, sync::Mutex, thread};
 use raft_engine::{Command, Config, Engine, MessageExt, ReadableSize};
 use replication::{Discard, Entry, HardState};
 use server::LogChange;
@@ -21,17 +22,23 @@ use wire::ShardId;
 pub use writer::LogWriter;
 
 use self::{files::Files, synced::SyncedLengths};
-use crate::{Failure, Tuning, disk::checksummed, error::is_unreadable};
+use crate::{Failure, Tuning, disk::checksummed, error::is_unreadable, lock};
 
 /// Old files are reused once the log has this many, by when every shard has normally been flushed and marked durable.
 /// Entries that linger must be picked out and written again. With 768 MiB, a busy disk stalled more often.
 const PURGE_ABOVE_FILES: u64 = 16;
+
+/// The engine's name for what a wipe writes to fill a file. No log has it.
+const PADDING_GROUP: u64 = u64::MAX;
 
 const HARD_STATE: &[u8] = b"hard state";
 
 pub struct Log {
     engine: Engine<Files>,
     files: Files,
+    /// A wipe writes and purges too, and the engine's own locks would stop a simulation.
+    writing: Mutex<()>,
+    purging: Mutex<()>,
 }
 
 struct Entries;
@@ -69,11 +76,17 @@ impl Log {
         // The engine lists and locks its folder for itself.
         fs::show_names_to_std(folder)?;
         let engine = Engine::open_with_file_system(config, Arc::new(files.clone()))?;
-        Ok(Self { engine, files })
+        Ok(Self {
+            engine,
+            files,
+            writing: Mutex::default(),
+            purging: Mutex::default(),
+        })
     }
 
     /// Writes and syncs `batch`, leaving it empty for reuse. Returns its length in bytes.
     fn write(&self, batch: &mut raft_engine::LogBatch) -> Result<usize, Failure> {
+        let _writing = lock(&self.writing);
         self.files.fuse.check(self.engine.write(batch, true))
     }
 
@@ -86,6 +99,7 @@ impl Log {
     }
 
     fn purge(&self) -> Result<(), Failure> {
+        let _purging = lock(&self.purging);
         // The engine caches the last block that each thread read by its place alone, and simulated servers
         // share a thread. A simulation stands still during the purge, so the record must be free before it.
         self.record(|_| Ok(()))?;
@@ -155,6 +169,7 @@ fn group_of(log: LogId) -> u64 {
 fn log_of(group: u64) -> Option<LogId> {
     match group {
         1 => Some(LogId::Control),
+        PADDING_GROUP => None,
         _ => Some(LogId::Shard(ShardId(group.checked_sub(2)?))),
     }
 }

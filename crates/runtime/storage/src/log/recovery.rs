@@ -137,6 +137,7 @@ impl Log {
                 fuse: fuse.clone(),
                 synced: Some(synced.clone()),
                 newest: newest.clone(),
+                ..Files::default()
             };
             match (Self::open(folder, tuning, disk_bytes, files), newest) {
                 (Err(error), Some(newest)) if is_damage(&error) && !fuse.is_blown() => {

@@ -1,12 +1,13 @@
-//! The threads that write the log, trim it and scrub it.
+//! The threads that write the log, trim it, scrub it and wipe it.
 
 use std::sync::Arc;
 
+use directory::LogId;
 use host::sync::mpsc;
 use server::{Done, LogBatch, LogChange};
 
 use super::{Log, add_change, synced::SyncedLengths};
-use crate::{Failure, Threads, shared::Shared};
+use crate::{Failure, Threads, shared::Shared, wipe};
 
 /// Batches that piled up behind a slow sync are merged into writes of about this size at most.
 const MAX_WRITE_BYTES: usize = 8 << 20;
@@ -35,6 +36,10 @@ impl LogWriter {
         threads.spawn("log-scrub", move || {
             log.keep_scrubbing(&shared)
                 .unwrap_or_else(|it| shared.fail(it))
+        });
+        let (log, shared) = writer.clone();
+        threads.spawn("wipe", move || {
+            wipe::keep_wiping(&log, &shared).unwrap_or_else(|it| shared.fail(it))
         });
         let (log, shared) = writer;
         threads.spawn("log", move || {
@@ -65,11 +70,16 @@ fn keep_writing(
     let mut bytes_since_purge = file_bytes;
     while let Ok(first) = waiting.recv() {
         let (mut number, mut frees_entries, mut is_critical) = (first.number, false, false);
+        let mut has_move = false;
         for batch in [first].into_iter().chain(waiting.try_iter()) {
             number = batch.number;
             frees_entries |= batch.changes.iter().any(
                 |(_, change)| !matches!(change, LogChange::Write(write) if write.discard.is_none()),
             );
+            has_move |= batch
+                .changes
+                .iter()
+                .any(|it| matches!(it, (LogId::Shard(_), LogChange::Discard)));
             is_critical |= batch
                 .changes
                 .iter()
@@ -82,11 +92,17 @@ fn keep_writing(
                 break;
             }
         }
+        if has_move {
+            wipe::note_move(shared);
+        }
         bytes_since_purge += shared.io_pacer.time_write(|| log.write(&mut merged))? as u64;
         if is_critical {
             log.record(SyncedLengths::save_both)?;
         }
         shared.done(Done::Synced(number));
+        if has_move {
+            wipe::note_move(shared);
+        }
 
         // The engine copies a lingering entry forward on the tenth purge that it holds up. Purging by
         // volume, not by time, makes that mean the same at any load, and lets an idle server sleep.

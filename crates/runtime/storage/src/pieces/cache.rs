@@ -120,7 +120,12 @@ mod tests {
 
     fn object(fingerprint: u64) -> Object {
         let (first, last, term, piece) = (0, 0, 1, Piece::PARTS[0]);
-        let segment = SegmentId { first, last, term };
+        let segment = SegmentId {
+            first,
+            last,
+            term,
+            purged: 0,
+        };
         let id = PieceId { segment, piece };
         Object { id, fingerprint }
     }

@@ -4,7 +4,7 @@
 
 use std::{collections::BTreeMap, convert::Infallible, ops::ControlFlow, time::Duration};
 
-use directory::{Description, LogId, Manifest, PARTS, PieceId, Pieces, Segment, ServerId};
+use directory::{Description, LogId, Manifest, PARTS, PieceId, ServerId};
 use host::thread;
 use segments::{Error, FIRST_KEY, Folder, Pace, Writer, interleave};
 use server::{Task, TaskKind};
@@ -171,8 +171,16 @@ impl Work<'_> {
         self.check_room(left_bytes)?;
         let mut writer = Writer::create(self.folder.path())?
             .with_row_group_rows(self.shared.data_dir.tuning().row_group_rows);
+        let belongs = self
+            .manifest
+            .erasures
+            .filter_for(self.task.piece.segment)
+            .ok_or(Error::Stopped)?;
         let ControlFlow::Continue(()) = interleave(&inputs, FIRST_KEY, |report| {
-            let written = writer.push(report)?;
+            let written = match belongs(report.session, report.seq) {
+                true => writer.push(report)?,
+                false => 0,
+            };
             if written > 0 {
                 left_bytes = left_bytes.saturating_sub(written);
                 pace(written).and_then(|()| self.check_room(left_bytes))?;
@@ -189,16 +197,10 @@ impl Work<'_> {
             .manifest
             .segment_of(id.segment.last)
             .filter(|segment| segment.id == id.segment);
-        let being_compacted = Segment {
-            id: id.segment,
-            last_index: 0,
-            durable: None,
-            lost: Pieces::NONE,
-            archived: None,
-        };
+        let segment = listed.copied().or(self.manifest.compaction_output());
         let source = self
             .sources
-            .piece(listed.unwrap_or(&being_compacted), id, Some(parts))?;
+            .piece(&segment.ok_or(Error::Stopped)?, id, Some(parts))?;
         let (mut file, arrived_bytes) = self.folder.begin_copy(id, description)?;
         let range_bytes = self.shared.copy_limits.range_bytes;
         for offset in (arrived_bytes..description.bytes).step_by(range_bytes) {
@@ -252,6 +254,7 @@ mod tests {
                     first,
                     last: first,
                     term: 1,
+                    purged: 0,
                 },
                 piece: Piece::PARTS[0],
             },

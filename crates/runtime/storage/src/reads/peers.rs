@@ -180,6 +180,7 @@ mod tests {
                 first: 0,
                 last: 0,
                 term: 1,
+                purged: 0,
             },
             piece: Piece::PARTS[0],
         };

@@ -511,6 +511,7 @@ pub fn part(first: u64, last: u64) -> PieceId {
             first,
             last,
             term: 1,
+            purged: 0,
         },
         piece: Piece::of(SESSION),
     }

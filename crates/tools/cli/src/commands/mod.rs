@@ -7,6 +7,7 @@ mod compact;
 mod completions;
 mod credential;
 mod enroll;
+mod erase;
 mod export;
 mod feed;
 mod flap;
@@ -56,6 +57,7 @@ pub enum Command {
     Page(page::Page),
     Rekey(keys::Rekey),
     Revoke(keys::Revoke),
+    Erase(erase::Erase),
     Credential(credential::Credential),
     Retain(retain::Retain),
     Redundancy(redundancy::Redundancy),
@@ -114,6 +116,7 @@ impl Command {
             Self::Page(command) => command.run(paths),
             Self::Rekey(command) => command.run(paths),
             Self::Revoke(command) => command.run(paths),
+            Self::Erase(command) => command.run(paths),
             Self::Credential(command) => command.run(paths),
             Self::Recover(command) => command.run(paths),
             Self::Restore(command) => command.run(paths),

@@ -69,8 +69,13 @@ impl Query {
             for page in server.pages_between(session, start, self.since, self.until) {
                 let page = page?;
                 if let Some(seq) = page.kept_from {
+                    let fate = if page.erased {
+                        "been erased"
+                    } else {
+                        "expired"
+                    };
                     eprintln!(
-                        "the history of {} now starts at report {seq}; earlier ones have expired",
+                        "the history of {} now starts at report {seq}; earlier ones have {fate}",
                         self.name
                     );
                 }

@@ -27,6 +27,7 @@ impl Overview {
             format!("A new site's shard awaits the root key: {}. Unless `add` is running, finish it with `wrenfield add --resume` and any server of site {}.", it.id, it.home)
         }));
         advice.extend(self.about_unlisted_replicas());
+        advice.extend(self.about_erasures());
         let mut said = BTreeSet::new();
         advice.retain(|line| said.insert(line.clone()));
         advice

@@ -7,6 +7,7 @@ mod archive;
 mod claims;
 mod clocks;
 mod disks;
+mod erasures;
 mod history;
 mod render;
 mod splits;

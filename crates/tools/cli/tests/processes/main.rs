@@ -15,6 +15,7 @@ mod damaged_logs;
 mod data;
 mod disks;
 mod drill;
+mod erasure;
 mod failover;
 mod feed;
 mod floods;

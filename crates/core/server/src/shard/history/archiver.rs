@@ -36,6 +36,12 @@ const MAX_COMPACTION_WAIT: Duration = Duration::from_secs(600);
 pub(super) struct Archiver {
     shard: ShardId,
     upload: Option<Upload>,
+    /// Of an archived segment. It has its own, so that neither kind of work waits for the other.
+    purge: Option<Upload>,
+    /// Why that last failed.
+    purge_obstacle: Option<String>,
+    /// How many erasures the last sweep found the store to be clean of, and under which settings.
+    purged: Option<(u64, u32)>,
     /// The last segment whose upload failed, and why.
     obstacle: Option<(SegmentId, String)>,
     /// Why the last sweep left objects that it should have deleted.
@@ -59,6 +65,9 @@ impl Archiver {
         Self {
             shard,
             upload: None,
+            purge: None,
+            purge_obstacle: None,
+            purged: None,
             obstacle: None,
             undeleted: None,
             flush_asked_at: None,
@@ -68,25 +77,25 @@ impl Archiver {
         }
     }
 
-    /// Returns the change to the manifest that archiving needs next. Call it only while the leader may propose.
+    /// Returns the changes to the manifest that archiving needs next. Call it only while the leader may propose.
     pub fn tick(
         &mut self,
         coordinator: &Coordinator,
         view: &View<'_>,
         rng: &mut impl Rng,
         out: &mut Output,
-    ) -> Option<ManifestChange> {
-        let (archive, time, manifest) = (
-            view.directory.archive.as_ref()?,
-            view.time?,
-            view.manifest(),
-        );
+    ) -> Vec<ManifestChange> {
+        let (Some(archive), Some(time)) = (&view.directory.archive, view.time) else {
+            return Vec::new();
+        };
+        let manifest = view.manifest();
         // Our directory may also be older than the last leader's.
         let has_store = view.directory.store_of(view.me).is_some();
         if archive.epoch != manifest.archive_epoch || archive.paused || !has_store {
             (self.upload, self.obstacle) = (None, None);
-            return (archive.epoch > manifest.archive_epoch)
-                .then_some(ManifestChange::ArchiveEpoch(archive.epoch));
+            (self.purge, self.purge_obstacle) = (None, None);
+            let change = ManifestChange::ArchiveEpoch(archive.epoch);
+            return Vec::from_iter((archive.epoch > manifest.archive_epoch).then_some(change));
         }
         let is_memtable_old = view
             .memtable_opened
@@ -97,7 +106,54 @@ impl Archiver {
             out.commands.push(Command::Flush);
         }
         self.sweep_if_due(archive, view, rng, out);
-        self.advance(archive, coordinator, view, rng, out)
+        let archived = self.advance(archive, coordinator, view, rng, out);
+        let purged = self.advance_purge(archive, coordinator, view, rng, out);
+        archived.into_iter().chain(purged).collect()
+    }
+
+    /// Likewise for the archived segment that is being purged.
+    fn advance_purge(
+        &mut self,
+        archive: &Archive,
+        coordinator: &Coordinator,
+        view: &View<'_>,
+        rng: &mut impl Rng,
+        out: &mut Output,
+    ) -> Option<ManifestChange> {
+        let manifest = view.manifest();
+        // A damaged object must not hold up the others. It is tried last, since after a restore it may only have been replaced.
+        let is_damaged = |id| {
+            self.bad_objects
+                .damaged(manifest)
+                .any(|it| it.id.segment == id)
+        };
+        let sound = || manifest.next_to_purge(|it| it.archived.is_some() && !is_damaged(it.id));
+        self.purge.take_if(|purge| {
+            let listed = manifest.segment_of(purge.segment().last);
+            listed.is_none_or(|it| !purge.is_of(it, archive.epoch))
+                || is_damaged(purge.segment()) && sound().is_some()
+        });
+        if self.purge.is_none() {
+            self.purge_obstacle = None;
+            let (segment, id) =
+                sound().or_else(|| manifest.next_to_purge(|it| it.archived.is_some()))?;
+            self.purge = Some(Upload::of_purge(self.shard, *segment, id, archive.epoch));
+        }
+        let (purge, silent) = (self.purge.as_mut()?, coordinator.silent(view.layout()));
+        purge.advance(manifest.target?, &silent, view, rng, out);
+        purge.commit()
+    }
+
+    /// How many erasures the store is known to be clean of.
+    pub fn purged(&self, view: &View<'_>) -> u32 {
+        let manifest = view.manifest();
+        match self.purged {
+            _ if view.directory.store_of(view.me).is_none() && manifest.archived().is_empty() => {
+                manifest.erasures.rewritten()
+            }
+            Some((epoch, purged)) if epoch == manifest.archive_epoch => purged,
+            _ => 0,
+        }
     }
 
     /// Takes the oldest local segment a step further, and returns the change to the manifest that this needs.
@@ -149,6 +205,11 @@ impl Archiver {
     }
 
     pub fn on_transferred(&mut self, id: u64, outcome: Transferred, now: Duration) {
+        if let Some(purge) = &mut self.purge
+            && let Some(why) = purge.on_outcome(id, outcome.clone(), now)
+        {
+            self.purge_obstacle = Some(format!("erased reports cannot be purged: {why}"));
+        }
         if let Some(upload) = &mut self.upload
             && let Some(why) = upload.on_outcome(id, outcome, now)
         {
@@ -168,6 +229,7 @@ impl Archiver {
         self.obstacle
             .as_ref()
             .map(|(_, why)| why)
+            .or(self.purge_obstacle.as_ref())
             .or(self.undeleted.as_ref())
             .cloned()
     }
@@ -180,7 +242,12 @@ impl Archiver {
         out: &mut Output,
     ) {
         let (manifest, generation) = (&view.state.manifest, view.replica.position().generation);
-        let as_of = (archive.epoch, manifest.first_kept(), generation);
+        let as_of = (
+            archive.epoch,
+            manifest.first_kept(),
+            generation,
+            manifest.erasures.rewritten(),
+        );
         let usual = archive
             .after()
             .clamp(MIN_SWEEP_INTERVAL, MAX_SWEEP_INTERVAL);
@@ -232,13 +299,16 @@ impl Archiver {
         intact: &[Object],
         undeleted: Option<String>,
         held: &[Object],
+        purged: u32,
     ) {
+        let (epoch, .., rewritten) = as_of;
+        self.purged = Some((epoch, purged));
         self.bad_objects.on_swept(damaged, intact);
         // One that was begun earlier knew nothing of what has expired since. One that had to leave garbage
         // is repeated as if it had failed.
         self.last_sweep
             .iter_mut()
-            .filter(|last| last.as_of == as_of && held.is_empty())
+            .filter(|last| last.as_of == as_of && held.is_empty() && purged == rewritten)
             .for_each(|last| last.unanswered = 0);
         self.undeleted = undeleted;
     }

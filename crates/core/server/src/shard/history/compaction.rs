@@ -22,9 +22,11 @@ pub(super) fn due(manifest: &Manifest) -> Option<SegmentId> {
                 .take_while(|last| last.id.last < manifest.compact_before)
                 .last()
         };
-        long_enough
-            .or_else(asked_for)
-            .map(|last| SegmentId { first, ..last.id })
+        long_enough.or_else(asked_for).map(|last| SegmentId {
+            first,
+            purged: manifest.erasures.to_purge_from(first),
+            ..last.id
+        })
     })
     .next()
 }

@@ -184,17 +184,21 @@ impl Coordinator {
         self.proposing(changes)
     }
 
-    /// The compaction to begin now, if any. It goes in an entry of its own, since it voids inventories.
+    /// The compaction or purge to begin now, if any. It goes in an entry of its own, since it voids inventories.
     pub fn take_compaction(&mut self, manifest: &Manifest) -> Vec<ManifestChange> {
         let is_idle =
             self.changes_in_flight == 0 && !self.is_plan_stale && manifest.compacting.is_none();
-        let due = (is_idle && !self.plan.has_urgent_repairs())
-            .then(|| compaction::due(manifest))
-            .flatten();
+        let may_begin = is_idle && !self.plan.has_urgent_repairs();
         let is_ready = |id: &SegmentId| {
             manifest.inputs_of(*id).is_some() && !self.plan.unprotected.overlaps(*id)
         };
-        let changes = Vec::from_iter(due.filter(is_ready).map(ManifestChange::Compact));
+        let purge = || {
+            let purged = manifest.erasures.due();
+            let next = manifest.next_to_purge(|it| is_ready(&SegmentId { purged, ..it.id }));
+            next.map(|(_, id)| id)
+        };
+        let due = may_begin.then(|| compaction::due(manifest).filter(is_ready).or_else(purge));
+        let changes = Vec::from_iter(due.flatten().map(ManifestChange::Compact));
         self.proposing(changes)
     }
 
@@ -257,6 +261,23 @@ impl Coordinator {
             .filter(|id| !self.heard.contains(id) && !layout.removed.contains(id))
             .copied()
             .collect()
+    }
+
+    /// Each holder that has not been removed, and how many erasures its disk is clean of, if it has said.
+    pub fn wiped(&self, layout: &Layout) -> impl Iterator<Item = (ServerId, Option<u32>)> {
+        let holders = layout
+            .placement(self.log)
+            .into_iter()
+            .flat_map(|it| &it.holders);
+        holders
+            .filter(|id| !layout.removed.contains(id))
+            .map(|&id| {
+                let inventory = self
+                    .inventories
+                    .get(&id)
+                    .filter(|_| self.heard.contains(&id));
+                (id, inventory.map(|(_, it)| it.state.wiped))
+            })
     }
 
     /// The parts that no holder has, which can be said only when all have reported.

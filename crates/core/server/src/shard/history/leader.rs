@@ -13,6 +13,8 @@ pub(super) struct HistoryLeader {
     pub coordinator: Coordinator,
     pub archiver: Archiver,
     pub sampler: Sampler,
+    /// How many erasures were due when it last asked for a purge.
+    pub purge_asked_at: Option<u32>,
 }
 
 impl HistoryLeader {
@@ -22,6 +24,7 @@ impl HistoryLeader {
             coordinator: Coordinator::new(LogId::Shard(shard), view.now),
             archiver: Archiver::new(shard, view.manifest()),
             sampler: Sampler::new(shard, view.now),
+            purge_asked_at: None,
         }
     }
 
@@ -41,7 +44,7 @@ impl HistoryLeader {
         }
     }
 
-    /// Begins any compaction, takes archiving a step further, and samples reads. Those pass over the `silent`.
+    /// Begins any compaction, takes purging and archiving a step further, and samples reads. Those pass over the `silent`.
     pub fn tick(
         &mut self,
         silent: &[ServerId],
@@ -51,9 +54,10 @@ impl HistoryLeader {
     ) {
         if view.may_propose {
             out.propose(self.coordinator.take_compaction(view.manifest()));
-            let step = self.archiver.tick(&self.coordinator, view, rng, out);
+            self.tick_purge(view, out);
+            let steps = self.archiver.tick(&self.coordinator, view, rng, out);
             let bad_objects = self.archiver.bad_objects.changes_to(view.manifest());
-            for changes in [Vec::from_iter(step), bad_objects] {
+            for changes in [steps, bad_objects] {
                 out.propose(self.coordinator.take_if_idle(changes).unwrap_or_default());
             }
         }

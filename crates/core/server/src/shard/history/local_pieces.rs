@@ -61,6 +61,7 @@ impl LocalPieces {
             first: flushes.start,
             last: 0,
             term: 0,
+            purged: 0,
         };
         let piece = Piece::PARTS[0];
         let from_first = self

@@ -12,6 +12,7 @@
 //! | 5 | Every replica | Drops that stretch of its log, and any copy that it need not keep | `flushes`, `local_pieces` |
 //! | 6 | The leader | Has 32 small segments compacted into one, which goes through steps 2 to 5 | `compaction` |
 //! | 7 | The leader | Has an old segment uploaded and read back, and then marks it archived | `archiver`, `upload` |
+//! | 8 | The leader | Has segments written again without the reports that have been erased | `purge` |
 //!
 //! [`History`] is a state machine. Its methods are its inputs, it reads the world only through a [`View`], and it
 //! changes nothing but itself: it leaves jobs for the disk, commands for the log and messages in an [`Output`].
@@ -30,6 +31,7 @@ mod interface;
 mod leader;
 mod local_pieces;
 mod plan;
+mod purge;
 mod sampler;
 mod status;
 mod upload;
@@ -45,7 +47,7 @@ use replication::Replica;
 use wire::ShardId;
 
 pub(crate) use self::interface::{Message, Output, View};
-use self::{flushes::Flushes, leader::HistoryLeader, local_pieces::LocalPieces};
+use self::{flushes::Flushes, leader::HistoryLeader, local_pieces::LocalPieces, purge::Wiped};
 use super::state::{Flush, State};
 use crate::{
     Checkpoint, Done, Found, Job, Transferred,
@@ -60,6 +62,7 @@ pub(crate) struct History {
     manifest_on_disk: Option<Arc<Manifest>>,
     /// Whether the disk was last given any.
     has_tasks: bool,
+    wiped: Wiped,
     leader: Option<HistoryLeader>,
 }
 
@@ -72,6 +75,7 @@ impl History {
             local_pieces: LocalPieces::default(),
             manifest_on_disk: None,
             has_tasks: false,
+            wiped: Wiped::default(),
             leader: None,
         }
     }
@@ -118,12 +122,14 @@ impl History {
                     intact,
                     undeleted,
                     held,
+                    purged,
                     ..
                 },
                 Some(leader),
             ) => leader
                 .archiver
-                .on_swept(as_of, damaged, &intact, undeleted, &held),
+                .on_swept(as_of, damaged, &intact, undeleted, &held, purged),
+            (Done::Wiped { erasures, .. }, _) => self.wiped.erasures = erasures,
             (Done::Sampled { object, fault, .. }, Some(leader)) => {
                 leader.archiver.bad_objects.note(object, fault);
                 leader.sampler.on_sampled(object, fault);
@@ -142,6 +148,8 @@ impl History {
             view.now,
             &mut out.jobs,
         );
+        out.jobs
+            .extend(self.wiped.request(self.shard, view.manifest(), view.now));
         let inventory = self.local_pieces.report(
             view.replica.incarnation(),
             self.progress(view),
@@ -257,6 +265,7 @@ impl History {
             in_log: view.flushes_released..manifest.flushes(),
             first_unwritten: self.flushes.first_unwritten().unwrap_or(manifest.flushes()),
             is_verified: view.is_disk_verified,
+            wiped: self.wiped.erasures,
             ..ReplicaProgress::default()
         }
     }
@@ -331,6 +340,15 @@ impl History {
         self.leader
             .as_mut()
             .is_some_and(|leader| leader.coordinator.has_compacted(id, begun, &state.manifest))
+    }
+
+    /// Whether the first `count` erasures are finished, and every holder says that it is still clean of them.
+    pub fn has_purged(&self, count: u32, state: &State, layout: &Layout) -> bool {
+        self.leader.as_ref().is_some_and(|leader| {
+            let mut holders = leader.coordinator.wiped(layout);
+            count <= state.manifest.erasures.finished()
+                && holders.all(|(_, wiped)| wiped.unwrap_or(0) >= count)
+        })
     }
 
     /// The log's membership is changing.

@@ -37,6 +37,7 @@ impl History {
             spare_disks,
             unreadable: self.gaps(view.state, unreadable),
             lost: self.gaps(view.state, lost),
+            erasures: super::purge::status(leader, view),
         }
     }
 

@@ -4,11 +4,16 @@
 //! Failing that, any server uploads it, from whatever pieces there are. An upload must not wait for a repair,
 //! because on full disks the repair is waiting for the room that the upload will make.
 //!
+//! A purge of an archived segment goes the same way, but that each part is made from the object that it replaces.
+//!
 //! None of this is in the log. A new leader starts again, and an object that is already there is not sent twice.
 
 use std::time::Duration;
 
-use directory::{Holders, ManifestChange, PARTS, Piece, Segment, SegmentId, ServerId};
+use directory::{
+    Description, Holders, ManifestChange, Object, PARTS, Piece, PieceId, Segment, SegmentId,
+    ServerId,
+};
 use rand::{Rng, seq::IteratorRandom};
 use wire::ShardId;
 
@@ -25,6 +30,8 @@ const MAX_BACKOFF_AFTER_MISMATCH: Duration = Duration::from_secs(300);
 pub(super) struct Upload {
     shard: ShardId,
     segment: Segment,
+    /// What it will be in the archive. Only a purge gives it another id.
+    id: SegmentId,
     epoch: u64,
     parts: [PartUpload; PARTS],
 }
@@ -32,6 +39,8 @@ pub(super) struct Upload {
 #[derive(Default)]
 struct PartUpload {
     stage: Stage,
+    /// Of what goes to the store. For a purge, that is known only once it has gone.
+    description: Description,
     /// The transfer that is under way, and who was asked to do it.
     attempt: Option<(u64, ServerId)>,
     send_at: Duration,
@@ -57,18 +66,28 @@ enum Stage {
 
 impl Upload {
     pub fn new(shard: ShardId, segment: Segment, epoch: u64) -> Self {
-        let begin = |part| match segment.object(part) {
-            Some(_) => PartUpload::default(),
-            None => PartUpload {
-                stage: Stage::Verified { checksum: 0 },
-                ..PartUpload::default()
+        let parts = segment.durable.map(|it| it.parts).unwrap_or_default();
+        let begin = |part| PartUpload {
+            stage: match segment.object(part) {
+                Some(_) => Stage::Unsent,
+                None => Stage::Verified { checksum: 0 },
             },
+            description: parts[part.index()],
+            ..PartUpload::default()
         };
         Self {
             shard,
             segment,
+            id: segment.id,
             epoch,
             parts: Piece::PARTS.map(begin),
+        }
+    }
+
+    pub fn of_purge(shard: ShardId, segment: Segment, id: SegmentId, epoch: u64) -> Self {
+        Self {
+            id,
+            ..Self::new(shard, segment, epoch)
         }
     }
 
@@ -99,7 +118,7 @@ impl Upload {
                 .filter(|(server, _)| !silent.contains(server) && !layout.removed.contains(server))
         };
         for (part, upload) in Piece::PARTS.into_iter().zip(&mut self.parts) {
-            let Some((object, _)) = self
+            let Some((mut object, _)) = self
                 .segment
                 .object(part)
                 .filter(|_| view.now >= upload.send_at)
@@ -107,9 +126,22 @@ impl Upload {
                 continue;
             };
             let (step, uploader) = match upload.stage {
+                Stage::Unsent | Stage::Rejected if self.id != self.segment.id => {
+                    let erasures = self.id.purged;
+                    (TransferStep::Purge { erasures }, None)
+                }
                 Stage::Unsent => (TransferStep::Upload { replace: false }, None),
                 Stage::Rejected => (TransferStep::Upload { replace: true }, None),
-                Stage::Uploaded { id, by, .. } => (TransferStep::ReadBack { upload: id }, Some(by)),
+                Stage::Uploaded { id, by, .. } => {
+                    object = Object {
+                        id: PieceId {
+                            segment: self.id,
+                            piece: part,
+                        },
+                        fingerprint: upload.description.fingerprint,
+                    };
+                    (TransferStep::ReadBack { upload: id }, Some(by))
+                }
                 Stage::Verified { .. } => continue,
             };
             let is_for_a_holder =
@@ -151,9 +183,15 @@ impl Upload {
             .find(|upload| upload.attempt.is_some_and(|(it, _)| it == id))?;
         let (_, server) = upload.attempt.take()?;
         upload.send_at = now;
+        if let Transferred::Purged(description, _) = outcome {
+            upload.description = description;
+        }
         let (why, max_backoff) = match (upload.stage, outcome) {
             (_, Transferred::Failed(why)) => (format!("server {server} says: {why}"), MAX_BACKOFF),
-            (Stage::Unsent | Stage::Rejected, Transferred::Checksum(checksum)) => {
+            (
+                Stage::Unsent | Stage::Rejected,
+                Transferred::Checksum(checksum) | Transferred::Purged(_, checksum),
+            ) => {
                 upload.stage = Stage::Uploaded {
                     id,
                     by: server,
@@ -199,11 +237,10 @@ impl Upload {
             Stage::Verified { checksum } => Some(checksum),
             _ => None,
         });
-        let (id, epoch, parts) = (self.segment.id, self.epoch, self.segment.durable?.parts);
         Some(ManifestChange::Archived {
-            id,
-            epoch,
-            parts,
+            id: self.id,
+            epoch: self.epoch,
+            parts: self.parts.each_ref().map(|it| it.description),
             checksums: [first?, second?, third?],
         })
     }

@@ -107,7 +107,9 @@ impl Search {
                 continue;
             };
             let session = index.session(id).unwrap_or_default();
-            vehicle.latest = if seq >= session.position.next {
+            vehicle.latest = if seq < state.manifest.erasures.below(id) {
+                Some(Err(Missing::Erased))
+            } else if seq >= session.position.next {
                 // See `lineage::lost_with_the_log`.
                 Some(Err(Missing::Lost))
             } else if let Some(report) = index.read(id, seq..seq + 1, memtable).0.pop() {

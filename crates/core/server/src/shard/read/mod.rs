@@ -63,8 +63,9 @@ pub(crate) struct Read {
     pub wanted: Wanted,
     /// For a summary. The leader remembers it, and the log does not.
     pub last_refusal: Option<Refused>,
-    /// Set once the disk has said that the reports first asked for have expired.
+    /// Set once the disk has said that the reports first asked for have expired, or they turn out to be erased.
     pub kept_from: Option<u64>,
+    pub erased: bool,
     /// After this its caller has given up.
     pub deadline: Duration,
 }
@@ -485,6 +486,20 @@ impl Reads {
     ) {
         let (session, timeline) = (index.session(id).unwrap_or_default(), &state.timeline);
         let end = session.position.next;
+        let first_kept = state.manifest.erasures.below(id);
+        let erased = seqs.start < first_kept;
+        let seqs = match read.wanted {
+            _ if !erased => seqs,
+            Wanted::Query(Query::Reports { limit, .. }) => {
+                lineage::page_of(Start::From(first_kept), limit, end)
+            }
+            _ => first_kept.min(seqs.end)..seqs.end,
+        };
+        let read = Read {
+            kept_from: erased.then_some(seqs.start).or(read.kept_from),
+            erased: read.erased || erased,
+            ..read
+        };
         if let Some(parent) = state.stage.parent()
             && let Some(wanted) =
                 lineage::in_parent(id, &seqs, index.inherited(id, memtable), state)
@@ -495,6 +510,7 @@ impl Reads {
                     parent,
                     wanted,
                     end,
+                    erased: erased.then_some(seqs.start),
                 },
                 rpc,
             );
@@ -510,6 +526,7 @@ impl Reads {
                 reports,
                 end,
                 kept_from: read.kept_from,
+                erased: read.erased,
             },
             first_in_memory.unwrap_or(end),
         );
@@ -671,14 +688,20 @@ impl Reads {
         }
     }
 
+    /// The cursor moves past erased reports, whether or not their segment has been purged.
     fn answer_feed(
         &mut self,
         read: Read,
         mut page: FeedPage,
-        _state: &State,
+        state: &State,
         index: Option<&Index>,
         rpc: &mut Rpc,
     ) {
+        let erasures = &state.manifest.erasures;
+        if erasures.count() > 0 {
+            page.reports
+                .retain(|it| it.seq >= erasures.below(it.session));
+        }
         if let Wanted::Query(Query::Feed { names: true, .. }) = read.wanted {
             // A replica that has been deposed may have dropped it. The caller then asks the new leader.
             let Some(index) = index else { return };

@@ -176,6 +176,10 @@ impl Shard {
                 calendar: state.calendar.clone(),
                 time: state.time,
                 reports_until: state.reports_end(),
+                erasures: Vec::from_iter(
+                    (state.manifest.erasures.all().iter().copied())
+                        .filter(|it| bucket.half_of(it.session) == half),
+                ),
             }),
         })
     }

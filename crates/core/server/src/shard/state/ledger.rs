@@ -6,7 +6,7 @@ use std::collections::VecDeque;
 use directory::{Child, ManifestChange, REPLICAS, ServerId};
 use keys::GroupTime;
 use serde::{Deserialize, Serialize};
-use wire::{MAX_STEPS_PER_TICKET, SignedHandshakeKey};
+use wire::{MAX_STEPS_PER_TICKET, SessionId, SignedHandshakeKey};
 
 use super::{retirement::Retirement, stage::Handover};
 use crate::time::Era;
@@ -114,6 +114,13 @@ pub(crate) enum Command {
     },
     /// This entry changes something that a restore must not lose, such as whether a vehicle is revoked.
     BackUp,
+    /// Hides the session's reports before `below`, all of which this shard or an ancestor has.
+    Erase {
+        session: SessionId,
+        below: u64,
+    },
+    /// Has every erasure so far purged. It ends the present flush, and has every flush so far compacted.
+    Purge,
 }
 
 impl Ledger {
@@ -216,6 +223,8 @@ impl Ledger {
             | Command::Manifest(_)
             | Command::Probe
             | Command::BackUp
+            | Command::Erase { .. }
+            | Command::Purge
             | Command::Import { .. }
             | Command::Close { .. } => {}
             Command::ResizeFlushes { extra_eighths } => {

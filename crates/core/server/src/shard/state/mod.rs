@@ -26,7 +26,7 @@ pub mod timeline;
 use std::{ops::Range, sync::Arc};
 
 use bytes::Bytes;
-use directory::{Manifest, ManifestChange, Milestone, Piece, ReplicaStage, SegmentId};
+use directory::{Erasure, Manifest, ManifestChange, Milestone, Piece, ReplicaStage, SegmentId};
 use keys::{GroupTime, WallTime};
 use serde::{Deserialize, Serialize};
 use wire::{SessionId, ShardId};
@@ -54,7 +54,7 @@ pub(crate) use self::{
 use crate::{Gap, Summary, encoding};
 
 /// It covers the session snapshot too.
-const CHECKPOINT_VERSION: u8 = 17;
+const CHECKPOINT_VERSION: u8 = 18;
 
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct State {
@@ -114,12 +114,19 @@ impl State {
                 Command::Open(ref handover) => {
                     (previous_time, previous_era) = (handover.time, handover.ledger.era);
                     self.calendar = handover.calendar.clone();
+                    let erasures = &mut Arc::make_mut(&mut self.manifest).erasures;
+                    erasures.inherit(&handover.erasures);
                     effects.opened = true;
                 }
                 Command::Flush | Command::Expire { .. } | Command::Close { .. } => {
                     effects.flush = true
                 }
                 Command::Compact { .. } => (effects.flush, effects.compact) = (true, true),
+                Command::Erase { session, below } => self.erase(session, below),
+                Command::Purge => {
+                    Arc::make_mut(&mut self.manifest).begin_purge();
+                    (effects.flush, effects.compact) = (true, true);
+                }
                 Command::Import { reports_until } => {
                     self.inherited_until = self.inherited_until.max(reports_until)
                 }
@@ -138,6 +145,17 @@ impl State {
             self.calendar.add_blackout(previous_time..self.time);
         }
         (entry, effects)
+    }
+
+    fn erase(&mut self, session: SessionId, below: u64) {
+        let has_unflushed = self.timeline.end > self.timeline.last_flush_end();
+        let manifest = Arc::make_mut(&mut self.manifest);
+        manifest.erasures.add(Erasure {
+            session,
+            below,
+            flushes: manifest.flushes() + u64::from(has_unflushed),
+            at: self.time,
+        });
     }
 
     /// Ends a flush with the entry `at`, which has just been applied, and lets go of what has expired.
@@ -159,9 +177,10 @@ impl State {
     }
 
     /// What readers are told of a session.
-    pub fn summary(&self, _id: SessionId, session: &Session, name: Option<&str>) -> Summary {
+    pub fn summary(&self, id: SessionId, session: &Session, name: Option<&str>) -> Summary {
         Summary {
             name: name.and_then(|name| name.parse().ok()),
+            erased: self.manifest.erasures.below(id),
             ..session.summary(&self.calendar)
         }
     }

@@ -3,7 +3,7 @@
 //! Sessions stay as they were, so counts, keys and revocations go on, and a replay is still refused. The reports that
 //! had yet to be archived are given up, just as an unsafe recovery gives up history: a read that needs them says so.
 
-use std::sync::Arc;
+use std::{collections::BTreeMap, sync::Arc};
 
 use directory::{Bucket, Child, Milestone, Object, REPLICAS, ServerId};
 use keys::{GroupTime, WallTime};
@@ -69,6 +69,19 @@ impl Restored {
                 ..self.checkpoint.clone()
             },
             last: Milestone::default(),
+        }
+    }
+
+    /// Takes on those of `erased` that are of its sessions, and has any that were new to it purged at once.
+    pub fn erase(&mut self, erased: &BTreeMap<SessionId, u64>) {
+        let known = self.state.manifest.erasures.count();
+        for (session, position) in session_snapshot::positions_at(&self.checkpoint) {
+            if let Some(&below) = erased.get(&session) {
+                self.state.erase(session, below.min(position.next));
+            }
+        }
+        if self.state.manifest.erasures.count() > known {
+            Arc::make_mut(&mut self.state.manifest).begin_purge();
         }
     }
 

@@ -134,6 +134,7 @@ impl Session {
         );
         Summary {
             reports: self.position.next,
+            erased: 0,
             last_heard: (self.via != 0).then_some(heard),
             connected: self.has_connected(),
             revoked: self.revoked,

@@ -3,7 +3,7 @@
 //! This is what keeps a session in one shard at a time. A bucket passes from a parent to its children only by the
 //! parent's one `Close`, which names them, and a child takes nothing until it has all that the parent had.
 
-use directory::{Bucket, Child};
+use directory::{Bucket, Child, Erasure};
 use keys::GroupTime;
 use serde::{Deserialize, Serialize};
 use wire::{SessionId, ShardId};
@@ -43,6 +43,8 @@ pub(crate) struct Handover {
     pub time: GroupTime,
     /// Just after the last report of the parent or of any shard before it.
     pub reports_until: GroupTime,
+    /// Of the sessions in `bucket`.
+    pub erasures: Vec<Erasure>,
 }
 
 impl Stage {
@@ -79,6 +81,11 @@ impl Stage {
     #[inline]
     pub fn accepts(&self, session: SessionId) -> bool {
         matches!(self, Self::Open { bucket, .. } if bucket.contains(session))
+    }
+
+    /// Whether `session` is its own, or was until it closed.
+    pub fn has_had(&self, session: SessionId) -> bool {
+        matches!(self, Self::Open { bucket, .. } | Self::Closed { bucket, .. } if bucket.contains(session))
     }
 
     /// The shard that has its sessions' earlier reports.

@@ -1,5 +1,5 @@
-//! What a leader writes for a server or an operator, and not for a vehicle: nonce grants, rekeys, registrations
-//! and revocations.
+//! What a leader writes for a server or an operator, and not for a vehicle: nonce grants, rekeys, registrations,
+//! revocations and erasures.
 
 use std::mem;
 
@@ -8,7 +8,7 @@ use wire::{Fingerprint, Prefix, SessionId};
 use super::leader::{Leader, LeaderView};
 use crate::{
     KeyRecord, Name, Refusal,
-    context::Context,
+    context::{Context, LEASE},
     messages::{Call, Reply},
     shard::state::{Command, Stage, entry::Record, session::Session},
 };
@@ -36,6 +36,9 @@ impl Leader {
                 public_key,
             } if self.stage.accepts(session) => self.replace_key(session, public_key, view),
             Call::Reinstate(ref records) => records.iter().for_each(|it| self.reinstate(it, view)),
+            Call::Erase { session, below } if self.stage.has_had(session) => {
+                return self.erase(session, below, view);
+            }
             _ => return None,
         }
         Some(Reply::Done)
@@ -147,6 +150,19 @@ impl Leader {
                 }
             }
         }
+    }
+
+    /// A closed shard, and a feed that is far behind, are read without a quorum's word. So the reply waits for the
+    /// caller's repeat until no earlier leader can still hold a lease, and give the reports out.
+    fn erase(&mut self, session: SessionId, below: u64, view: &LeaderView<'_>) -> Option<Reply> {
+        let below = below.min(self.session(session, view).position.next);
+        if below > view.state.manifest.erasures.below(session) {
+            self.command(Command::Erase { session, below }, view);
+        }
+        (view.now >= self.since + LEASE).then(|| match self.stage.children() {
+            Some(children) => Reply::Closed { children },
+            None => Reply::Done,
+        })
     }
 
     fn revoke(&mut self, id: SessionId, view: &LeaderView<'_>) {

@@ -50,6 +50,8 @@ const MAX_WITHHELD: usize = 200_000;
 
 pub(crate) struct Leader {
     pub term: u64,
+    /// When it took the lead.
+    pub(super) since: Duration,
     /// As it will be once all that has been accepted commits.
     pub ledger: Ledger,
     pub stage: Stage,
@@ -93,6 +95,7 @@ impl Leader {
     pub fn new(term: u64, state: &State, cx: &Context) -> Self {
         Self {
             term,
+            since: cx.now,
             ledger: state.ledger.clone(),
             stage: state.stage,
             changes: Changes::new(),

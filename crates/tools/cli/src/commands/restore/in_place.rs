@@ -113,7 +113,24 @@ pub(super) fn run(args: &Restore, paths: &Paths) -> anyhow::Result<()> {
     for name in revoked.iter().flatten() {
         keys::revoke(&mut group, paths, name, true)?;
     }
+    let mut to_purge = BTreeMap::new();
+    for (session, below) in server::restore::erased_in(backups.values()) {
+        // Later numbers will be given to other reports.
+        if let Some(shard) = directory.layout.shard_of(session)
+            && let Some(summary) = group.ask(|server| server.summary(session))?
+            && let below @ 1.. = below.min(summary.reports)
+        {
+            group.finish(|server| server.erase(session, below))?;
+            if below > summary.erased || !to_purge.contains_key(&shard) {
+                to_purge.insert(shard, session);
+            }
+        }
+    }
     restore(&mut group, true)?;
+    // The lost history may have deleted objects that the copies name. A purge finds those that it put in their place.
+    for session in to_purge.into_values() {
+        let _begun = group.ask(|server| server.purge(session))?;
+    }
 
     println!("restored: the group is open, with new keys, as history {history:016x}");
     advise_readers();
@@ -136,13 +153,13 @@ fn describe_loss(backups: &BTreeMap<ShardId, Backup>, unknown: &[ShardId]) -> St
         .to_string();
     if let Some(earliest) = backups.values().map(|it| it.date).min() {
         loss += &format!(
-            " Registrations, replaced keys and revocations are taken from the archive, which has them up to {} or later.",
+            " Registrations, replaced keys, revocations and erasures are taken from the archive, which has them up to {} or later.",
             date(earliest)
         );
     }
     if !unknown.is_empty() {
         loss += &format!(
-            " In shards {} only --revoked is repeated. Put there any vehicle whose key was replaced, and enrol it again.",
+            " In shards {} only --revoked is repeated. Put there any vehicle whose key was replaced, and enrol it again. Repeat any erasure.",
             text::list(unknown)
         );
     }

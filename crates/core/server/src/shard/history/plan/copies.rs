@@ -164,9 +164,14 @@ impl<'a> Copies<'a> {
     }
 
     pub fn spread(&self) -> Spread {
-        let SegmentId { first, last, .. } = self.segment.id;
+        let SegmentId {
+            first,
+            last,
+            purged,
+            ..
+        } = self.segment.id;
         let on_disk = |inventory: &Inventory| {
-            let has_log = first == last && inventory.state.in_log.contains(&first);
+            let has_log = first == last && purged == 0 && inventory.state.in_log.contains(&first);
             let files: Pieces = inventory
                 .of(self.segment.id)
                 .map(|(piece, _)| piece)

@@ -112,14 +112,7 @@ impl RepairPlan {
                 .and_then(|(segment, wanted)| {
                     Some((segment.id, Copies::of(segment, wanted, inventories).parts?))
                 });
-        if let Some((id, wanted)) = manifest.compacting.zip(manifest.target) {
-            let output = Segment {
-                id,
-                last_index: 0,
-                durable: None,
-                lost: Pieces::NONE,
-                archived: None,
-            };
+        if let Some((output, wanted)) = manifest.compaction_output().zip(manifest.target) {
             plan.add_compaction(&Copies::of(&output, wanted, inventories), wanted, manifest);
         }
         plan.keep_the_most_urgent();

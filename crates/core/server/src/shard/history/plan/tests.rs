@@ -97,6 +97,7 @@ fn copies_are_deleted_only_of_segments_that_the_inventories_show_to_be_protected
         first,
         last: first + 1,
         term: 1,
+        purged: 0,
     });
     for id in compacted {
         manifest.apply(ManifestChange::Compact(id));

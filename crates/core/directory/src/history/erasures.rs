@@ -1,0 +1,299 @@
+//! The reports that a shard has been told to erase, and how far it has got with destroying them.
+//!
+//! An erasure hides its reports at once. Their bytes go later, in a *purge*, which writes every segment that may
+//! hold them again. That is most of the shard's history, so one purge serves all the erasures that are waiting.
+//!
+//! The list only grows, so a count names a set of erasures. A segment's id [has one](SegmentId::purged), and so
+//! does each stage of the work: a disk that is "clean of 3" has no report of the first three.
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use keys::GroupTime;
+use serde::{Deserialize, Serialize};
+use wire::SessionId;
+
+use super::{Manifest, Object, Segment, SegmentId};
+
+const DAY: Duration = Duration::from_secs(24 * 3600);
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Erasures {
+    list: Arc<List>,
+    /// This many are to be purged without waiting for more.
+    due: u32,
+    /// No segment that the manifest lists, or ever will, has a report of the first this many.
+    rewritten: u32,
+    /// For this many, a leader has also seen that the replaced files have left every holder and the archive.
+    finished: u32,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Erasure {
+    pub session: SessionId,
+    /// The reports with lower sequence numbers are erased.
+    pub below: u64,
+    /// They all lie in earlier flushes than this. It never falls along the list.
+    pub flushes: u64,
+    pub at: GroupTime,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(from = "Vec<Erasure>", into = "Vec<Erasure>")]
+struct List {
+    all: Vec<Erasure>,
+    /// The place of each session's latest.
+    places: BTreeMap<SessionId, u32>,
+}
+
+impl From<Vec<Erasure>> for List {
+    fn from(all: Vec<Erasure>) -> Self {
+        let places = all.iter().map(|it| it.session).zip(0..).collect();
+        Self { all, places }
+    }
+}
+
+impl From<List> for Vec<Erasure> {
+    fn from(list: List) -> Self {
+        list.all
+    }
+}
+
+impl Erasures {
+    /// What the law usually allows.
+    pub const DEADLINE: Duration = DAY.saturating_mul(30);
+    /// How long an erasure waits for others to share its purge. The rest of the deadline is for the work.
+    pub const PURGE_AFTER: Duration = DAY.saturating_mul(14);
+
+    /// Oldest first.
+    pub fn all(&self) -> &[Erasure] {
+        &self.list.all
+    }
+
+    pub fn count(&self) -> u32 {
+        self.all().len() as u32
+    }
+
+    pub fn due(&self) -> u32 {
+        self.due
+    }
+
+    pub fn rewritten(&self) -> u32 {
+        self.rewritten
+    }
+
+    pub fn finished(&self) -> u32 {
+        self.finished
+    }
+
+    /// The session's first report that is not erased. Nothing before it may be given to any reader.
+    pub fn below(&self, session: SessionId) -> u64 {
+        let place = self.list.places.get(&session);
+        place.map_or(0, |place| self.all()[*place as usize].below)
+    }
+
+    /// How many erasures there are up to and including the session's latest.
+    pub fn count_through(&self, session: SessionId) -> u32 {
+        self.list.places.get(&session).map_or(0, |place| place + 1)
+    }
+
+    /// The reports of the first `count` all lie in earlier flushes than this.
+    pub fn flushes_of(&self, count: u32) -> u64 {
+        let last = self.all()[..count as usize].last();
+        last.map_or(0, |it| it.flushes)
+    }
+
+    /// How many a segment, or a file of it, surely holds no report of.
+    pub fn absent_from(&self, id: SegmentId) -> u32 {
+        id.purged.max(self.before(id.first))
+    }
+
+    /// How many have no report in `flush` or a later one.
+    fn before(&self, flush: u64) -> u32 {
+        self.all().partition_point(|it| it.flushes <= flush) as u32
+    }
+
+    /// What a segment that begins with `flush` is to leave out, if it is written now. Most need leave out nothing.
+    pub fn to_purge_from(&self, flush: u64) -> u32 {
+        match self.before(flush) == self.count() {
+            true => 0,
+            false => self.count(),
+        }
+    }
+
+    /// Says whether a report belongs in the segment `id`. `None` if that is purged of erasures that this list lacks.
+    pub fn filter_for(&self, id: SegmentId) -> Option<impl Fn(SessionId, u64) -> bool + use<>> {
+        let purged = self.all().get(..id.purged as usize)?;
+        let below = BTreeMap::from_iter(purged.iter().map(|it| (it.session, it.below)));
+        Some(move |session, seq| below.get(&session).is_none_or(|below| seq >= *below))
+    }
+
+    /// A repeat changes nothing.
+    pub fn add(&mut self, erasure: Erasure) {
+        if erasure.below > self.below(erasure.session) {
+            let place = self.count();
+            let list = Arc::make_mut(&mut self.list);
+            list.places.insert(erasure.session, place);
+            list.all.push(erasure);
+        }
+    }
+
+    /// For a child that is opening. It has none of those reports, so it has nothing to purge.
+    pub fn inherit(&mut self, erasures: &[Erasure]) {
+        for &erasure in erasures {
+            self.add(Erasure {
+                flushes: 0,
+                ..erasure
+            });
+        }
+        let count = self.before(0);
+        (self.due, self.rewritten, self.finished) = (count, count, count);
+    }
+
+    pub(super) fn finish(&mut self, count: u32) {
+        self.finished = self.finished.max(count.min(self.rewritten));
+    }
+}
+
+impl Manifest {
+    /// Makes every erasure so far due.
+    pub fn begin_purge(&mut self) {
+        self.erasures.due = self.erasures.count();
+        self.note_purged();
+    }
+
+    /// The segments that may hold reports of the erasures that are due.
+    pub fn unpurged(&self) -> impl Iterator<Item = &Segment> {
+        let Erasures { due, rewritten, .. } = self.erasures;
+        let end = match rewritten < due {
+            true => self.erasures.flushes_of(due),
+            false => 0,
+        };
+        let segments = self.overlapping(0..end).iter();
+        segments.filter(move |it| it.id.purged < due)
+    }
+
+    /// Of those that are `eligible`, the one to write again first, and its next id. That is one which the oldest
+    /// erasure waits for, so that later purges cannot keep that one waiting.
+    pub fn next_to_purge(
+        &self,
+        eligible: impl Fn(&Segment) -> bool,
+    ) -> Option<(&Segment, SegmentId)> {
+        let segments = self.unpurged().filter(|it| eligible(it));
+        let segment = segments.min_by_key(|it| self.erasures.absent_from(it.id))?;
+        let purged = self.erasures.due;
+        Some((
+            segment,
+            SegmentId {
+                purged,
+                ..segment.id
+            },
+        ))
+    }
+
+    /// Whether an object may hold erased reports that all segments have been purged of. No later manifest can name it.
+    pub fn has_purged(&self, object: Object) -> bool {
+        self.erasures.absent_from(object.id.segment) < self.erasures.rewritten
+    }
+
+    /// Call after any change to the segments.
+    pub(super) fn note_purged(&mut self) {
+        let erasures = &self.erasures;
+        if erasures.rewritten < erasures.due {
+            let flushed = erasures.before(self.flushes()).min(erasures.due);
+            let in_segments = self.unpurged().map(|it| erasures.absent_from(it.id));
+            self.erasures.rewritten = in_segments.fold(flushed, u32::min);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{
+        Durable, Holders, ManifestChange, Milestone, Piece, PieceId, Redundancy, ServerId,
+    };
+
+    fn durable() -> Durable {
+        Durable {
+            parts: Default::default(),
+            holders: Holders::among([1, 2, 3, 4, 5].map(ServerId), Redundancy::Coded, None),
+        }
+    }
+
+    fn flush(manifest: &mut Manifest) -> SegmentId {
+        let id = manifest.flush(Milestone { term: 1, index: 1 });
+        manifest.apply(ManifestChange::MarkDurable(id, durable()));
+        id
+    }
+
+    fn erase(manifest: &mut Manifest, session: u64) {
+        manifest.erasures.add(Erasure {
+            session: SessionId(session),
+            below: 10,
+            flushes: manifest.flushes(),
+            at: GroupTime(0),
+        });
+        manifest.begin_purge();
+    }
+
+    fn purge_one(manifest: &mut Manifest) -> u64 {
+        let (_, id) = manifest.next_to_purge(|_| true).unwrap();
+        manifest.apply(ManifestChange::Compact(id));
+        manifest.apply(ManifestChange::MarkDurable(id, durable()));
+        id.first
+    }
+
+    #[test]
+    fn a_stream_of_later_purges_does_not_keep_the_first_from_finishing() {
+        let mut manifest = Manifest::default();
+        (0..3).for_each(|_| _ = flush(&mut manifest));
+        let order = [1, 2, 3].map(|session| {
+            erase(&mut manifest, session);
+            purge_one(&mut manifest)
+        });
+        assert_eq!((order, manifest.erasures.rewritten()), ([0, 1, 2], 1));
+    }
+
+    #[test]
+    fn a_segment_with_a_lost_part_is_purged_too_and_still_lacks_that_part() {
+        let mut manifest = Manifest::default();
+        let (id, lost) = (flush(&mut manifest), Piece::PARTS[0].into());
+        manifest.apply(ManifestChange::Lose(id, lost));
+        manifest.apply(ManifestChange::MarkDurable(id, durable()));
+        erase(&mut manifest, 1);
+        flush(&mut manifest);
+
+        purge_one(&mut manifest);
+
+        assert_eq!(manifest.erasures.rewritten(), 1);
+        assert_eq!(manifest.segment_of(0).unwrap().lost, lost);
+    }
+
+    #[test]
+    fn a_sweep_with_an_older_manifest_keeps_the_object_that_a_purge_has_written() {
+        let mut manifest = Manifest::default();
+        let id = flush(&mut manifest);
+        let archived = |id| ManifestChange::Archived {
+            id,
+            epoch: 0,
+            parts: Default::default(),
+            checksums: Default::default(),
+        };
+        manifest.apply(archived(id));
+        let older = manifest.clone();
+        erase(&mut manifest, 1);
+        let (_, purged) = manifest.next_to_purge(|_| true).unwrap();
+        manifest.apply(archived(purged));
+
+        let [old, new] = [id, purged].map(|segment| Object {
+            id: PieceId {
+                segment,
+                piece: Piece::PARTS[0],
+            },
+            fingerprint: 0,
+        });
+        let is_garbage = |it: &Manifest, object| it.is_superseded(object) || it.has_purged(object);
+        assert!(!is_garbage(&older, old) && !is_garbage(&older, new));
+        assert!(is_garbage(&manifest, old) && !is_garbage(&manifest, new));
+    }
+}

@@ -1,0 +1,90 @@
+//! Leaves no dead entry anywhere in the log's files.
+//!
+//! The engine keeps dead entries in four places: the file that it is writing, older ones that it has yet to purge,
+//! its `rewrite` files, and the spare files that it will reuse. A quiet server could have them for years.
+
+use std::{
+    panic::{AssertUnwindSafe, catch_unwind},
+    path::Path,
+    time::Duration,
+};
+
+use directory::LogId;
+use host::thread;
+use raft_engine::{Command, LogBatch, internals::LogQueue};
+use replication::Index;
+
+use super::{Log, PADDING_GROUP, group_of};
+use crate::{Failure, list, lock, shared::Shared};
+
+/// A usual file is filled 256 KiB at a time, so that no report waits long behind the padding.
+const PADDING_STEPS: u64 = 64;
+const MIN_PADDING_BYTES: u64 = 2 << 10;
+const PADDING_INTERVAL: Duration = Duration::from_millis(20);
+
+impl Log {
+    pub fn has_entries_through(&self, log: LogId, index: Index) -> bool {
+        let first = self.engine.first_index(group_of(log));
+        first.is_some_and(|first| first <= index)
+    }
+
+    /// Copies the live entries to new files, and deletes all the others. Returns whether there was room and time to.
+    pub fn wipe(&self, shared: &Shared) -> Result<bool, Failure> {
+        let file_bytes = shared.data_dir.tuning().log_file_bytes;
+        if !shared.data_dir.has_room_for(file_bytes) {
+            return Ok(false);
+        }
+        let _purging = lock(&self.purging);
+        // A file that is reused keeps its old bytes beyond what has been written.
+        self.files.shun_spares(true);
+        let last = self.engine.file_span(LogQueue::Append).1;
+        // The engine could be made to move on at once, but recovery takes a short file to be damaged.
+        while self.engine.file_span(LogQueue::Append).1 == last {
+            if !shared.rest(None, PADDING_INTERVAL) {
+                return Ok(false);
+            }
+            self.pad((file_bytes / PADDING_STEPS).max(MIN_PADDING_BYTES))?;
+        }
+        self.rewrite_through(last)?;
+        self.delete_the_unused()?;
+        self.files.shun_spares(false);
+        Ok(true)
+    }
+
+    fn pad(&self, bytes: u64) -> Result<(), Failure> {
+        let mut batch = LogBatch::default();
+        batch.delete(PADDING_GROUP, vec![0; bytes as usize]);
+        batch.add_command(PADDING_GROUP, Command::Clean);
+        self.write(&mut batch).map(drop)
+    }
+
+    fn rewrite_through(&self, file: u64) -> Result<(), Failure> {
+        let rewrite = || {
+            let purges = self.engine.purge_manager();
+            // In this order, each live entry is copied once.
+            purges.must_rewrite_rewrite_queue();
+            purges.must_rewrite_append_queue(Some(file), None);
+        };
+        // As for a purge.
+        self.record(|_| Ok(()))?;
+        // These two panic if the disk fails beneath them. A release build then stops, and recovers as from a crash.
+        let outcome = thread::with_fresh_locals(|| catch_unwind(AssertUnwindSafe(rewrite)));
+        let failed = |_| raft_engine::Error::Corruption("it cannot be rewritten".into());
+        self.files.fuse.check(outcome.map_err(failed))
+    }
+
+    fn delete_the_unused(&self) -> Result<(), Failure> {
+        let first = self.engine.file_span(LogQueue::Append).0;
+        for path in list(Path::new(self.engine.path()))? {
+            let name = path.file_name().and_then(|it| it.to_str()).unwrap_or("");
+            let number = name.strip_suffix(".raftlog").and_then(|it| it.parse().ok());
+            if number.is_some_and(|number: u64| number < first)
+                || name.ends_with(".reserved")
+                || name.ends_with(".damaged")
+            {
+                self.files.delete_spare(&path);
+            }
+        }
+        self.files.fuse.check(Ok(()))
+    }
+}

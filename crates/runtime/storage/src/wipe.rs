@@ -1,0 +1,138 @@
+//! Destroys what is left of erased reports on this disk, once their segments have been purged.
+//!
+//! The replaced pieces are deleted like any others. That leaves dead entries in the write-ahead log, and files that
+//! were set aside or left unfinished. A server that a shard has left would never hear of its erasures, so it wipes
+//! its log soon after any such move.
+
+use std::{collections::BTreeMap, io::ErrorKind, mem, path::PathBuf, sync::Arc, time::Duration};
+
+use directory::{LogId, SegmentId};
+use host::{fs, time::Instant};
+use segments::NewFile;
+use server::Done;
+use wire::ShardId;
+
+use crate::{
+    Failure,
+    disk::{checksummed, replica::Replica},
+    lock,
+    log::Log,
+    shared::Shared,
+};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(500);
+/// In a replica's folder. Without it, every start would wipe the log again.
+const WIPED: &str = "wiped";
+
+#[derive(Default)]
+pub struct Wipes {
+    /// How many erasures each shard has asked to be clean of.
+    wanted: BTreeMap<ShardId, u32>,
+    /// When a shard first left since the last wipe, and how many moves have been noted.
+    moved: Option<(Instant, u64)>,
+}
+
+impl Wipes {
+    pub fn want(&mut self, shard: ShardId, erasures: u32) {
+        self.wanted.insert(shard, erasures);
+    }
+
+    /// Returns whether it is the first since the last wipe.
+    fn note_move(&mut self) -> bool {
+        let (_, moves) = self.moved.get_or_insert((Instant::now(), 0));
+        *moves += 1;
+        *moves == 1
+    }
+}
+
+fn reminder(shared: &Shared) -> PathBuf {
+    shared.data_dir.path().join("wipe-due")
+}
+
+/// Call before a shard's entries are discarded from the log, and again after, so that neither a crash nor a wipe that
+/// is under way can lose the note.
+pub fn note_move(shared: &Shared) {
+    if lock(&shared.wipes).note_move() {
+        // A disk that is too full for this needs the discard all the more.
+        let file = NewFile::create(shared.data_dir.path());
+        if let Err(error) = file.and_then(|file| file.commit(&reminder(shared))) {
+            tracing::warn!("{error}");
+        }
+    }
+}
+
+pub fn keep_wiping(log: &Log, shared: &Shared) -> Result<(), Failure> {
+    if !matches!(fs::exists(reminder(shared)), Ok(false)) {
+        lock(&shared.wipes).note_move();
+    }
+    while shared.rest(None, POLL_INTERVAL) {
+        let (wanted, moved) = {
+            let mut wipes = lock(&shared.wipes);
+            (mem::take(&mut wipes.wanted), wipes.moved)
+        };
+        let mut ready = Vec::new();
+        for (shard, erasures) in wanted {
+            ready.extend(prepare(log, shared, shard, erasures)?.map(|it| (it, shard, erasures)));
+        }
+        let wait = shared.data_dir.tuning().wipe_after_move;
+        let is_due = moved.is_some_and(|(first, _)| first.elapsed() >= wait);
+        if ready.is_empty() && !is_due || !log.wipe(shared)? {
+            continue;
+        }
+        tracing::info!("the log has been wiped of dead entries");
+        for (replica, shard, erasures) in ready {
+            if let Some(_held) = replica.hold() {
+                checksummed::save(&replica.path().join(WIPED), &erasures, drop)?;
+                shared.done(Done::Wiped { shard, erasures });
+            }
+        }
+        if lock(&shared.wipes)
+            .moved
+            .take_if(|now| Some(*now) == moved)
+            .is_some()
+        {
+            let path = reminder(shared);
+            match fs::remove_file(&path) {
+                Err(error) if error.kind() == ErrorKind::NotFound => {}
+                removed => removed.map_err(Failure::writing(&path))?,
+            }
+        }
+    }
+    Ok(())
+}
+
+/// Deletes a replica's stray files, and returns it, if it needs only a wipe of the log to be clean of `erasures`.
+fn prepare(
+    log: &Log,
+    shared: &Shared,
+    shard: ShardId,
+    erasures: u32,
+) -> Result<Option<Arc<Replica>>, Failure> {
+    let (Some(replica), Some(manifest)) = (
+        shared.replica(LogId::Shard(shard)),
+        shared
+            .manifest(shard)
+            .filter(|it| it.erasures.rewritten() >= erasures),
+    ) else {
+        return Ok(None);
+    };
+    let (Some(_held), Some(folder)) = (replica.hold(), &replica.folder) else {
+        return Ok(None);
+    };
+    let is_doomed = |id: SegmentId| manifest.erasures.absent_from(id) < erasures;
+    let flushes = manifest.erasures.flushes_of(erasures);
+    let has_left_the_log = replica.checkpoint().is_some_and(|it| {
+        it.flushes >= flushes && !log.has_entries_through(replica.log, it.at.index)
+    });
+    if flushes > 0 && !has_left_the_log || folder.list().iter().any(|(id, _)| is_doomed(id.segment))
+    {
+        return Ok(None);
+    }
+    folder.delete_strays(is_doomed)?;
+    // A child has none of the reports of the erasures that it inherits.
+    if flushes == 0 || checksummed::peek(&replica.path().join(WIPED)) >= Some(erasures) {
+        shared.done(Done::Wiped { shard, erasures });
+        return Ok(None);
+    }
+    Ok(Some(replica.clone()))
+}

@@ -1,0 +1,73 @@
+//! Which erased reports may still be somewhere, and what they are waiting for.
+
+use std::time::Duration;
+
+use api::ErasureStatus;
+use directory::Erasures;
+
+use super::{Log, Overview};
+use crate::text;
+
+/// `status --json` has every shard's.
+const MAX_SHARDS_SHOWN: usize = 8;
+
+impl Overview {
+    /// The longest waits come first.
+    pub(super) fn about_erasures(&self) -> Vec<String> {
+        let mut shards = Vec::from_iter(self.shards.iter().filter(|it| {
+            let erasures = &it.history.erasures;
+            erasures.outstanding > 0 || !erasures.servers.is_empty()
+        }));
+        shards.sort_by_key(|it| std::cmp::Reverse(age_of(&it.history.erasures)));
+        let more = shards.split_off(shards.len().min(MAX_SHARDS_SHOWN));
+        let more = (!more.is_empty()).then(|| {
+            let shards = text::count(more.len(), "more shard");
+            format!("Erasures are outstanding in {shards}. `wrenfield status --json` lists them.")
+        });
+        shards.into_iter().map(about).chain(more).collect()
+    }
+}
+
+fn age_of(erasures: &ErasureStatus) -> Duration {
+    Duration::from_secs(erasures.oldest.first().map_or(0, |it| it.age_s))
+}
+
+fn about(shard: &Log) -> String {
+    let (id, erasures) = (shard.id, &shard.history.erasures);
+    let (servers, age) = (text::servers(&erasures.servers), age_of(erasures));
+    let Some(oldest) = erasures.oldest.first() else {
+        return format!(
+            "Checking the disk of {servers} for reports that were erased from {id}, in case it is an old one."
+        );
+    };
+    let sessions = erasures.oldest.iter().map(|it| it.session.to_string());
+    let unlisted = erasures.outstanding - erasures.oldest.len() as u64;
+    let sessions = text::list(sessions.chain((unlisted > 0).then(|| format!("{unlisted} more"))));
+    let segments = text::count(erasures.segments, "segment");
+    let awaited = [
+        (erasures.segments > 0).then(|| format!("{segments} to be written again")),
+        (!erasures.servers.is_empty()).then(|| format!("the disk of {servers}")),
+        erasures
+            .archive
+            .then(|| "the archive, whose old objects go once no backup or table names them".into()),
+    ];
+    let awaited = Vec::from_iter(awaited.into_iter().flatten());
+    let progress = match awaited[..] {
+        _ if !oldest.is_due => format!(
+            "The purge begins in {}, or on `wrenfield erase {} --now`.",
+            text::span(Erasures::PURGE_AFTER.saturating_sub(age)),
+            oldest.session
+        ),
+        [] => "The purge is under way.".into(),
+        _ => format!("The purge is waiting for {}.", text::list(awaited)),
+    };
+    let overdue = if age > Erasures::DEADLINE {
+        "OVERDUE. "
+    } else {
+        ""
+    };
+    format!(
+        "{overdue}Erased up to {} ago, and not yet gone from {id}: session {sessions}. {progress}",
+        text::span(age)
+    )
+}

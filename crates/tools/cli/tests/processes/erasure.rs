@@ -1,0 +1,228 @@
+//! `wrenfield erase`, judged by searching every file of every server, and of the archive, for the reports' bytes.
+
+use std::{
+    collections::{BTreeSet, HashSet},
+    fs,
+    path::{Path, PathBuf},
+    process::Command,
+};
+
+use directory::ServerId;
+use rand::Rng;
+use wire::Outcome;
+
+use crate::rig::{Group, Route, Van, assert_mentions, wait_for, wait_until};
+
+/// Of random bytes, so that nothing compresses them, and a report is in a file just as it was sent.
+const REPORT_BYTES: usize = 900;
+const NEEDLE_BYTES: usize = 32;
+
+/// The start of each report that a vehicle has sent.
+#[derive(Default)]
+struct Needles(HashSet<[u8; NEEDLE_BYTES]>);
+
+impl Needles {
+    fn report(&mut self, van: &mut Van, route: Route, count: usize) {
+        for _ in 0..count {
+            let mut report = [0; REPORT_BYTES];
+            rand::rng().fill(&mut report[..]);
+            // So that a search need look closely at few places.
+            report[..2].copy_from_slice(b"@@");
+            self.0.insert(*report.first_chunk().unwrap());
+            van.vehicle.push(&report).unwrap();
+        }
+        van.flush(route);
+    }
+
+    /// The files under `folder` that have any.
+    fn found_in(&self, folder: &Path) -> BTreeSet<PathBuf> {
+        let has_one = |path: &PathBuf| {
+            let bytes = fs::read(path).unwrap_or_default();
+            let mut places = bytes.windows(NEEDLE_BYTES);
+            places.any(|it| it[0] == b'@' && it[1] == b'@' && self.0.contains(it))
+        };
+        files_under(folder).into_iter().filter(has_one).collect()
+    }
+}
+
+fn files_under(path: &Path) -> Vec<PathBuf> {
+    match fs::read_dir(path) {
+        Ok(entries) => entries
+            .flatten()
+            .flat_map(|it| files_under(&it.path()))
+            .collect(),
+        Err(_) => vec![path.into()],
+    }
+}
+
+fn any_is(files: &BTreeSet<PathBuf>, folder: &str, kind: &str) -> bool {
+    let mut files = files.iter().filter_map(|it| it.to_str());
+    files.any(|it| it.contains(folder) && it.ends_with(kind))
+}
+
+/// A vehicle whose reports share the van's files, and its name.
+fn neighbour_of(van: &Van, group: &Group) -> (String, Van) {
+    let place = |van: &Van| {
+        let session = van.vehicle.session();
+        (session.prefix(), directory::Piece::of(session))
+    };
+    let names = (0..).map(|number| format!("neighbour-{number}"));
+    let mut vans = names.map(|name| (name.clone(), group.enroll(&name)));
+    vans.find(|(_, it)| place(it) == place(van)).unwrap()
+}
+
+fn copy(from: &Path, to: &Path) {
+    assert!(
+        Command::new("cp")
+            .arg("-a")
+            .args([from, to])
+            .status()
+            .unwrap()
+            .success()
+    );
+}
+
+#[test]
+fn a_cold_copy_from_before_a_purge_revives_nothing_and_loses_no_other_vehicles_reports() {
+    let mut group = Group::with("--vehicles 0 --archive lake --archive-after 1s");
+    let (mut van, mut needles) = (group.enroll("van"), Needles::default());
+    let (name, mut neighbour) = neighbour_of(&van, &group);
+    needles.report(&mut van, group.router(), 10);
+    neighbour.report(group.router());
+    wait_until("them to be archived", || {
+        group.status()["archive"]["bytes"] != 0
+    });
+    group.run("archive set lake --after 1day");
+    needles.report(&mut van, group.router(), 10);
+    group.take_cold_copy();
+    group.run("erase van --now --yes");
+
+    group.return_to_cold_copy();
+    group.run("restore --in-place --yes");
+
+    assert_eq!(group.query("van"), [] as [String; 0]);
+    wait_until("the copies to be purged", || {
+        (1..=6).all(|id| {
+            needles
+                .found_in(&group.paths.data_dir(ServerId(id)))
+                .is_empty()
+        }) && !group.run("status").contains("not yet gone")
+    });
+    assert_eq!(needles.found_in(&group.path("lake")), [].into());
+    assert_eq!(group.query(&name), neighbour.reports);
+    group.wait_until_healthy();
+}
+
+#[test]
+fn no_byte_of_an_erased_vehicle_is_left_after_a_split_in_the_archive_or_on_an_old_disk() {
+    let mut group = Group::with("--vehicles 0 --archive lake --archive-after 1s");
+    let (everything, router) = (group.path(""), group.router());
+    let mut van = group.enroll("van");
+    let (session, root) = (van.vehicle.session(), van.vehicle.session().prefix().root());
+    let (name, mut neighbour) = neighbour_of(&van, &group);
+    let mut needles = Needles::default();
+    let mut report = |van: &mut Van| {
+        needles.report(van, router, 40);
+        (0..3).for_each(|_| neighbour.report(router));
+    };
+
+    // The parent's reports go to the archive. Some of the child's go to segments, and the rest stay in its log.
+    report(&mut van);
+    group.run(&format!("split {root}"));
+    wait_until("the parent to be archived", || {
+        group.status()["archive"]["bytes"] != 0
+    });
+    group.run("archive set lake --after 1day");
+    report(&mut van);
+    group.flush(1);
+    report(&mut van);
+    let replay = van.capture();
+    van.exchange(router, &replay.bytes);
+    van.flush(router);
+    let child = wait_for("server 1 to hear of the split", || {
+        let layout = group.api(1).directory().ok()?.layout;
+        Some(layout.shards[&layout.shard_of(session).filter(|it| *it != root)?].clone())
+    });
+    let old = child.placement.target[0];
+    let data = |group: &Group, ServerId(id)| group.paths.data_dir(ServerId(id));
+    let backups = tempfile::tempdir().unwrap();
+    group.kill(old.0);
+    copy(&data(&group, old), &backups.path().join("old"));
+    let restarted = group.start_server(old.0);
+    group.wait_until_healthy();
+    let before = needles.found_in(&everything);
+    for (folder, kind) in [
+        ("lake/", ".parquet"),
+        ("shards/", ".parquet"),
+        ("log/", ".raftlog"),
+    ] {
+        assert!(
+            any_is(&before, folder, kind),
+            "no {kind} in {folder}: {before:#?}"
+        );
+    }
+    // As if a scrub had found it damaged.
+    let piece = before
+        .iter()
+        .find(|it| any_is(&[(*it).clone()].into(), "shards/", ".parquet"))
+        .unwrap();
+    fs::copy(piece, piece.with_extension("damaged")).unwrap();
+
+    assert_mentions(
+        &group.refuse("erase van"),
+        &["destroys 121 reports of van", "nothing was changed"],
+    );
+    assert_eq!(group.api(1).summary(session).unwrap().unwrap().erased, 0);
+    assert!(group.api_as("reader", 1).erase(session, 121).is_err());
+    assert!(group.api(1).erase(session, 122).is_err());
+    assert_mentions(
+        &group.run("erase van --yes"),
+        &["erased 121 reports", "within 30 days"],
+    );
+
+    let page = group.api(2).page(session, Default::default()).unwrap();
+    assert_eq!(
+        (page.erased, page.kept_from, page.reports),
+        (true, Some(121), vec![])
+    );
+    assert!(!group.run("feed").contains(&session.to_string()));
+    assert_mentions(
+        &group.run("vehicles --latest --json"),
+        &[r#""missing":"erased""#],
+    );
+    assert_mentions(&group.run("export all.parquet"), &["9 reports"]);
+    assert_mentions(&group.run("vehicle van"), &["its first 121 reports"]);
+    let outstanding = [
+        &format!("not yet gone from shard {root}: session {session}"),
+        "purge begins in",
+    ];
+    assert_mentions(&group.run("status"), &outstanding);
+
+    assert_mentions(&group.run("erase van --now"), &["their bytes are gone"]);
+    assert_eq!(needles.found_in(&everything), [].into());
+    assert!(!group.run("status").contains("not yet gone"));
+    let ack = replay.open(&van.exchange(router, &replay.bytes));
+    assert!(!matches!(
+        ack.map(|it| it.outcome),
+        Some(Outcome::Saved { saved_now: 1.., .. })
+    ));
+
+    drop(restarted);
+    fs::remove_dir_all(data(&group, old)).unwrap();
+    copy(&backups.path().join("old"), &data(&group, old));
+    assert_ne!(needles.found_in(&everything), [].into());
+    let on_old_disk = group.start_server(old.0);
+    wait_until("the old disk to be purged", || {
+        needles.found_in(&everything).is_empty()
+    });
+    drop(on_old_disk);
+
+    group.stop();
+    (1..=6).for_each(|id| _ = group.run(&format!("inspect wrenfield-group/servers/{id}/data")));
+    group.resume("");
+    group.wait_until_healthy();
+    van.report(router);
+    assert_eq!(group.query("van"), van.reports[1..]);
+    assert_eq!(group.query(&name), neighbour.reports);
+    assert_eq!(needles.found_in(&everything), [].into());
+}

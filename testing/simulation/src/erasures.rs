@@ -1,0 +1,283 @@
+//! Erasing vehicles' reports, and the checks that they are hidden at once, and later gone.
+//!
+//! What must *stay* is checked as it always is: only reports that someone has asked to erase are excused.
+
+use std::{
+    collections::{BTreeMap, BTreeSet, HashMap},
+    time::Duration,
+};
+
+use directory::{LogId, Piece, PieceId, SegmentId, ServerId};
+use server::{Answer, Request, RequestId, Start};
+use wire::{SessionId, ShardId};
+
+use crate::{World, operator::Purpose, promises::report};
+
+#[derive(Default)]
+pub(crate) struct Erased {
+    /// Each erasure that was said to be done, with the last request that had been made by then.
+    hidden: BTreeMap<SessionId, Vec<(RequestId, u64)>>,
+    /// To be purged once they are hidden.
+    to_purge: BTreeSet<SessionId>,
+    /// For each purge under way, what was hidden when it began, and the holders of each shard then.
+    purging: BTreeMap<SessionId, (u64, Holders)>,
+    /// How many of each session's reports were said to be gone.
+    gone: BTreeMap<SessionId, u64>,
+    pub purges: u64,
+}
+
+type Holders = BTreeSet<(ShardId, ServerId)>;
+
+impl Erased {
+    fn hidden_from(&self, session: SessionId, request: RequestId) -> u64 {
+        let all = self.hidden.get(&session).into_iter().flatten();
+        let earlier = all.filter(|(last, _)| *last < request);
+        earlier.map(|(_, below)| *below).max().unwrap_or(0)
+    }
+
+    /// A server on another disk may bring back what it had destroyed.
+    pub fn excuse(&mut self, server: ServerId) {
+        for (_, holders) in self.purging.values_mut() {
+            holders.retain(|(_, id)| *id != server);
+        }
+    }
+}
+
+impl World {
+    /// All of a vehicle's reports that have been acknowledged. The operator repeats it until it is done.
+    pub fn erase(&mut self, vehicle: usize) {
+        let (session, below) = (self.session_of(vehicle), self.acked(vehicle));
+        self.trace(format_args!("erase {session} below {below}"));
+        self.promises.may_erase(session, below);
+        self.command(Request::Erase { session, below });
+    }
+
+    /// Likewise, and then has their bytes destroyed.
+    pub fn erase_now(&mut self, vehicle: usize) {
+        self.erased.to_purge.insert(self.session_of(vehicle));
+        self.erase(vehicle);
+    }
+
+    pub(crate) fn is_purging(&self) -> bool {
+        !self.erased.purging.is_empty() || !self.erased.to_purge.is_empty()
+    }
+
+    pub(crate) fn on_erased(&mut self, session: SessionId, below: u64, last: RequestId) {
+        let erased = &mut self.erased;
+        erased
+            .hidden
+            .entry(session)
+            .or_default()
+            .push((last, below));
+        if erased.to_purge.remove(&session) {
+            let holders = self.holders_of(session);
+            self.erased.purging.insert(session, (below, holders));
+            self.command(Request::Purge { session });
+        }
+    }
+
+    fn holders_of(&self, session: SessionId) -> Holders {
+        let layout = &self.directory().layout;
+        let shards = layout.shard_of(session).map(|it| layout.ancestry(it));
+        let of_shard = |shard| {
+            let holders = self.holders(LogId::Shard(shard)).into_iter();
+            holders.map(move |server| (shard, server))
+        };
+        let all = shards.into_iter().flatten().flat_map(of_shard);
+        all.filter(|(_, id)| !self.gone.contains(id)).collect()
+    }
+
+    /// The word of a purge is good for the servers that hold the session's shards, and for the archive.
+    pub(crate) fn on_purged(&mut self, session: SessionId) {
+        let Some((below, holders)) = self.erased.purging.remove(&session) else {
+            return;
+        };
+        let holders = &holders & &self.holders_of(session);
+        let search = Search::for_reports([(session, below)]);
+        for server in BTreeSet::from_iter(holders.iter().map(|(_, server)| *server)) {
+            let shards = self.image_of(server, |it| it.shards());
+            let layout = &self.directory().layout;
+            let has_left = |shard: &ShardId| {
+                let bucket = layout.shards.get(shard).map(|it| it.bucket);
+                bucket.is_some_and(|it| it.contains(session))
+                    && !holders.contains(&(*shard, server))
+            };
+            let is_wiping = self.files_on(server).iter().any(|(it, _)| it == "wipe-due");
+            let found = self.find_on(server, &search, |path| match shard_in(path) {
+                Some(shard) => holders.contains(&(shard, server)),
+                None => !is_wiping && !shards.iter().any(has_left),
+            });
+            assert_eq!(found, None, "the purge of {session} was said to be done");
+        }
+        assert_eq!(
+            self.find_in_archive(&search),
+            None,
+            "the purge of {session} was said to be done"
+        );
+        let gone = self.erased.gone.entry(session).or_default();
+        *gone = below.max(*gone);
+        self.erased.purges += 1;
+    }
+
+    /// Holds the answer to a request to every erasure that was done before it was made.
+    pub(crate) fn check_hidden(&self, request: RequestId, purpose: &Purpose, answer: &Answer) {
+        let check = |session, seq| {
+            let below = self.erased.hidden_from(session, request);
+            assert!(
+                seq >= below,
+                "report {seq} of {session} was read after it was erased"
+            );
+        };
+        match (purpose, answer) {
+            (
+                &Purpose::Query {
+                    session,
+                    start,
+                    acked,
+                },
+                Answer::Reports(page),
+            ) => {
+                page.reports.iter().for_each(|it| check(session, it.seq));
+                // The session may grow while a query of its last few is under way.
+                let [earliest, from] = [acked, page.end].map(|end| match start {
+                    Start::From(seq) => seq,
+                    Start::Last(count) => end.saturating_sub(count),
+                });
+                assert!(
+                    page.erased || from >= self.erased.hidden_from(session, request),
+                    "a query of {session} from {from} does not say that reports were erased"
+                );
+                assert!(
+                    !page.erased || earliest < self.promises.erasable(session),
+                    "a query of {session} {start:?} says that reports were erased"
+                );
+            }
+            (_, Answer::Feed(page)) => page.reports.iter().for_each(|it| check(it.session, it.seq)),
+            _ => {}
+        }
+    }
+
+    /// Runs until no member has a byte of what has been purged, even one that a shard has left or whose disk is old.
+    pub fn run_until_purged_everywhere(&mut self, limit: Duration) {
+        if !self.erased.gone.is_empty() {
+            let search = Search::for_reports(self.erased.gone.clone());
+            self.run_until(limit, |world| world.find_anywhere(&search));
+        }
+    }
+
+    /// Some place that has one of a vehicle's first reports.
+    pub fn trace_of(&self, vehicle: usize, reports: u64) -> Option<String> {
+        self.find_anywhere(&Search::for_reports([(self.session_of(vehicle), reports)]))
+    }
+
+    fn find_anywhere(&self, search: &Search) -> Option<String> {
+        let mut members = self.machines.keys().filter(|id| !self.gone.contains(id));
+        members
+            .find_map(|id| self.find_on(*id, search, |_| true))
+            .or_else(|| self.find_in_archive(search))
+    }
+
+    fn find_on(
+        &self,
+        server: ServerId,
+        search: &Search,
+        counts: impl Fn(&str) -> bool,
+    ) -> Option<String> {
+        self.image_of(server, |image| {
+            let files = image.tree.files_under("").into_iter();
+            files
+                .filter(|(path, _)| counts(path))
+                .find_map(|(path, file)| {
+                    let in_piece =
+                        || self.find_in_segment(shard_in(&path)?, segment_in(&path)?, search);
+                    let (session, seq) = (search.in_bytes(&file.cached))
+                        .or_else(|| search.in_bytes(&file.durable))
+                        .or_else(in_piece)?;
+                    Some(format!(
+                        "server {server} has report {seq} of {session} in {path}"
+                    ))
+                })
+        })
+    }
+
+    fn find_in_archive(&self, search: &Search) -> Option<String> {
+        self.archived()
+            .into_iter()
+            .find_map(|(shard, object, bytes)| {
+                self.decoder.decode(shard, object.id, &bytes);
+                let is_its_part = |(session, _): &_| Piece::of(*session) == object.id.piece;
+                let (session, seq) = self
+                    .find_in_segment(shard, object.id.segment, search)
+                    .filter(is_its_part)?;
+                Some(format!(
+                    "the archive has report {seq} of {session} in {object} of shard {shard}"
+                ))
+            })
+    }
+
+    /// Pieces are compressed, or are parity, or have been damaged. So this goes by what the segment's parts have been seen to hold.
+    fn find_in_segment(
+        &self,
+        shard: ShardId,
+        segment: SegmentId,
+        search: &Search,
+    ) -> Option<(SessionId, u64)> {
+        search.below.iter().find_map(|(&session, &below)| {
+            let piece = Piece::of(session);
+            let parts = self.decoder.versions_of(shard, PieceId { segment, piece });
+            let first = parts
+                .iter()
+                .filter_map(|it| it.seqs.get(&session))
+                .map(|it| it.start)
+                .min()?;
+            (first < below).then_some((session, first))
+        })
+    }
+}
+
+fn shard_in(path: &str) -> Option<ShardId> {
+    let shard = path.strip_prefix("shards/")?.split('/').next()?;
+    shard.parse().ok().map(ShardId)
+}
+
+/// Of a piece, whatever has become of it. A copy of an archived part's indexes holds no report.
+fn segment_in(path: &str) -> Option<SegmentId> {
+    let name = path
+        .rsplit('/')
+        .next()
+        .filter(|_| !path.contains("/indexes/"))?;
+    let [.., first, last, term, _] = Vec::from_iter(name.split('-'))[..] else {
+        return None;
+    };
+    SegmentId::from_fields([first, last, term])
+}
+
+struct Search {
+    below: BTreeMap<SessionId, u64>,
+    /// A report is one word, repeated.
+    words: HashMap<[u8; 8], (SessionId, u64)>,
+}
+
+impl Search {
+    fn for_reports(below: impl IntoIterator<Item = (SessionId, u64)>) -> Self {
+        let below = BTreeMap::from_iter(below);
+        let keys = below
+            .iter()
+            .flat_map(|(&id, &below)| (0..below).map(move |seq| (id, seq)));
+        let words = keys.filter_map(|(id, seq)| Some((*report(id, seq).first_chunk()?, (id, seq))));
+        Self {
+            words: words.collect(),
+            below,
+        }
+    }
+
+    fn in_bytes(&self, bytes: &[u8]) -> Option<(SessionId, u64)> {
+        let repeated = bytes
+            .windows(16)
+            .filter(|it| it[..8] == it[8..] && it[..8] != [0; 8]);
+        repeated
+            .filter_map(|it| self.words.get(&it[..8]))
+            .next()
+            .copied()
+    }
+}

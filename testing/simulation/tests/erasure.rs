@@ -1,0 +1,246 @@
+//! Erasing a vehicle's reports. The world holds every answer to what has been erased, and searches the disks and the
+//! archive whenever a purge is said to be done.
+
+use std::time::Duration;
+
+use directory::{Archive, Erasures, LogId};
+use server::{Answer, ErasureStatus, Query, Request, Start};
+use storage::backups;
+use wrenfield_simulation::{Fault, OnDisk, Shape, SplitStep, StoreFault, World};
+
+/// It reports ten times a second.
+const VAN: usize = 2;
+
+const fn seconds(seconds: u64) -> Duration {
+    Duration::from_secs(seconds)
+}
+
+fn reporting(seed: u64, archive_after_s: Option<u64>) -> World {
+    let shape = Shape {
+        flush_bytes: 8 << 10,
+        // So that the log has spare files, and entries that it has rewritten.
+        log_file_bytes: 4 << 10,
+        ..Shape::calm(3, 2, 8)
+    };
+    let mut world = World::new(seed, shape);
+    world.run_until_whole(seconds(10));
+    if let Some(after_s) = archive_after_s {
+        world.set_archive(Archive::new("lake".into(), after_s));
+    }
+    world.is_reporting = true;
+    world.run_for(seconds(20));
+    world
+}
+
+fn finish_commands(world: &mut World) {
+    world.run_until(seconds(120), |world| {
+        (!world.has_done_all_commands()).then(|| "a command is unfinished".into())
+    });
+}
+
+/// Returns how many reports that was.
+fn erase_now(world: &mut World) -> u64 {
+    let reports = world.acked(VAN);
+    assert!(world.trace_of(VAN, reports).is_some());
+    world.erase_now(VAN);
+    finish_commands(world);
+    reports
+}
+
+fn outstanding(world: &World) -> ErasureStatus {
+    let log = LogId::Shard(world.shard_of(VAN));
+    world.status_of(log).history.erasures
+}
+
+#[test]
+fn erased_reports_leave_the_disks_and_the_archive_of_every_ancestor_and_the_rest_stay() {
+    let mut world = reporting(1, Some(8));
+    for _ in 0..2 {
+        let parent = world.shard_of(VAN);
+        world.split(parent);
+        assert!(world.run_until_step(parent, SplitStep::Done, seconds(30)));
+        world.run_for(seconds(10));
+    }
+    assert!(world.reports_in_archive() > 0);
+
+    let erased = erase_now(&mut world);
+
+    world.run_until_purged_everywhere(seconds(20));
+    let session = world.session_of(VAN);
+    let (start, limit) = (Start::From(0), 1);
+    let query = Query::Reports {
+        session,
+        start,
+        limit,
+    };
+    let Ok(Answer::Reports(page)) = world.answer_to(Request::Query(query)) else {
+        panic!("the query failed")
+    };
+    assert_eq!((page.erased, page.kept_from), (true, Some(erased)));
+    assert_eq!(page.reports[0].seq, erased);
+    // The world would notice if a replay were saved again.
+    (0..300).for_each(|back| world.inflict(Fault::Spray(back * 5)));
+    world.run_for(seconds(2));
+    world.audit();
+    assert_eq!(world.trace_of(VAN, erased), None);
+}
+
+#[test]
+fn an_erasure_is_kept_by_a_split_at_any_step() {
+    for step in SplitStep::ALL {
+        let mut world = reporting(2, None);
+        let parent = world.shard_of(VAN);
+        world.split(parent);
+        assert!(world.run_until_step(parent, step, seconds(30)));
+        erase_now(&mut world);
+        world.run_until_whole(seconds(30));
+        world.audit();
+    }
+}
+
+#[test]
+fn an_old_disk_gives_out_no_erased_report_and_destroys_them_again() {
+    let mut world = reporting(3, None);
+    let servers = world.shard_servers(VAN);
+    servers[..2]
+        .iter()
+        .for_each(|id| world.inflict(Fault::BackUp(*id)));
+    let erased = erase_now(&mut world);
+
+    for id in &servers[..2] {
+        world.inflict(Fault::Restart(*id, OnDisk::Backup));
+    }
+    assert!(world.trace_of(VAN, erased).is_some());
+
+    world.run_until_purged_everywhere(seconds(20));
+    world.run_until_whole(seconds(30));
+    world.audit();
+}
+
+#[test]
+fn a_server_that_the_shard_has_left_keeps_none_of_it_in_its_log() {
+    let mut world = reporting(4, None);
+    world.inflict(Fault::Add(directory::SiteId(4)));
+    world.run_until_whole(seconds(30));
+    world.inflict(Fault::Drain(world.shard_servers(VAN)[0]));
+    world.run_until_whole(seconds(60));
+
+    erase_now(&mut world);
+
+    world.run_until_purged_everywhere(seconds(20));
+}
+
+#[test]
+fn status_names_the_server_and_the_archive_that_a_purge_is_waiting_for() {
+    let mut world = reporting(5, Some(3600));
+    world.inflict(Fault::Store(StoreFault::Down, seconds(30)));
+    let away = *world.shard_servers(VAN).last().unwrap();
+    world.erase_now(VAN);
+    world.run_until(seconds(20), |world| {
+        let status = outstanding(world);
+        (!status.archive || !status.servers.is_empty()).then(|| format!("{status:?}"))
+    });
+    world.inflict(Fault::Kill(away));
+    world.run_for(seconds(5));
+
+    let status = outstanding(&world);
+    assert_eq!((status.outstanding, &status.servers[..]), (1, &[away][..]));
+    assert_eq!(status.oldest[0].session, world.session_of(VAN));
+
+    world.inflict(Fault::Restart(away, OnDisk::Kept));
+    finish_commands(&mut world);
+    assert_eq!(outstanding(&world), ErasureStatus::default());
+}
+
+#[test]
+fn a_purge_begins_by_itself_in_good_time() {
+    let mut world = reporting(6, None);
+    world.is_reporting = false;
+    world.run_until_acked(seconds(10));
+    let erased = world.acked(VAN);
+    world.erase(VAN);
+    world.run_for(seconds(30));
+    assert!(world.trace_of(VAN, erased).is_some());
+    assert!(!outstanding(&world).oldest[0].is_due);
+
+    for id in world.servers() {
+        world.inflict(Fault::ClockLeap(id, Erasures::PURGE_AFTER));
+    }
+
+    world.run_until(seconds(60), |world| world.trace_of(VAN, erased));
+    world.run_for(seconds(5));
+    assert_eq!(outstanding(&world), ErasureStatus::default());
+}
+
+#[test]
+fn a_leader_that_has_been_cut_off_gives_out_no_report_once_it_is_said_to_be_erased() {
+    let mut world = reporting(7, None);
+    let (parent, session) = (world.shard_of(VAN), world.session_of(VAN));
+    world.split(parent);
+    assert!(world.run_until_step(parent, SplitStep::Done, seconds(30)));
+    world.run_until_whole(seconds(30));
+    let leader = world.leader_of(LogId::Shard(parent)).unwrap();
+    let others = Vec::from_iter(world.servers().into_iter().filter(|id| *id != leader));
+    world.inflict(Fault::Partition {
+        from: vec![leader],
+        to: others.clone(),
+        lasts: seconds(10),
+        one_way: false,
+        stalls: false,
+    });
+    // So that they elect another at once.
+    others
+        .iter()
+        .for_each(|id| world.inflict(Fault::Reset(leader, *id)));
+    world.run_for(Duration::from_millis(150));
+
+    world.erase(VAN);
+    let below = world.acked(VAN);
+    while !matches!(
+        world.answer_at(others[0], Request::Erase { session, below }),
+        Ok(Answer::WaitingFor(logs)) if logs.is_empty()
+    ) {}
+
+    let query = Query::Feed {
+        cursor: server::Cursor::new(parent, keys::GroupTime(0)),
+        max_bytes: u32::MAX,
+        names: false,
+        until: None,
+    };
+    let answer = world.answer_at(leader, Request::Query(query));
+    assert!(answer.is_err(), "{answer:?}");
+}
+
+#[test]
+fn a_second_purge_finds_the_reports_that_the_first_wipe_of_the_log_copied() {
+    // Nothing is flushed unless a purge asks for it.
+    let mut world = World::new(8, Shape::calm(3, 2, 8));
+    world.run_until_whole(seconds(10));
+    world.is_reporting = true;
+    world.run_for(seconds(10));
+    let elsewhere = (0..8).find(|it| world.shard_of(*it) != world.shard_of(VAN));
+    world.erase_now(elsewhere.unwrap());
+    finish_commands(&mut world);
+
+    erase_now(&mut world);
+
+    world.audit();
+}
+
+#[test]
+fn a_purge_is_not_done_while_a_reader_of_the_archive_holds_an_old_object() {
+    let mut world = reporting(9, Some(3));
+    let (store, group) = (world.store_at("lake"), world.directory().group);
+    let shard = world.shard_of(VAN);
+    let objects = world.archived_at("lake").into_iter();
+    let objects = objects.filter(|it| it.0 == shard).map(|it| it.1).collect();
+    backups::hold(&store, group, shard, &objects).unwrap();
+
+    world.erase_now(VAN);
+    world.run_for(seconds(60));
+    let status = outstanding(&world);
+    assert_eq!((status.segments, status.archive), (0, true));
+
+    backups::hold(&store, group, shard, &[].into()).unwrap();
+    finish_commands(&mut world);
+}
