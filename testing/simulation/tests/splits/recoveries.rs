@@ -110,12 +110,14 @@ fn reports_that_a_parent_loses_after_its_child_has_counted_them_leave_no_silent_
     let parent = busiest(&world);
     let (spared, lost) = ready_with_two_cut_off(&mut world, parent);
     let bucket = world.directory().layout.shards[&spared].bucket;
-    let mut vehicles = 0..VEHICLES;
-    let vehicle = vehicles
-        .find(|&it| bucket.contains(world.session_of(it)))
-        .unwrap();
-    let (session, kept) = (world.session_of(vehicle), world.acked(vehicle));
-    world.push_reports(vehicle, 1);
+    // Not every packet reaches the parent before `Close`, and a retry is saved by the child. So they all try.
+    let vehicles = (0..VEHICLES).filter(|&it| bucket.contains(world.session_of(it)));
+    let before: Vec<_> = vehicles.map(|it| (it, world.acked(it))).collect();
+    before.iter().for_each(|&(it, _)| world.push_reports(it, 1));
+    assert!(world.run_until_step(parent, SplitStep::Closed, TIMEOUT));
+    let saved = before.into_iter().find(|&(it, had)| world.acked(it) > had);
+    let (vehicle, kept) = saved.expect("the parent saved none");
+    let session = world.session_of(vehicle);
     assert!(world.run_until_step(parent, SplitStep::Done, TIMEOUT));
     world.push_reports(vehicle, 1);
     world.run_until_acked(TIMEOUT);
