@@ -259,7 +259,7 @@ pub struct ErasureStatus {
 }
 
 /// One whose reports are hidden, but may not be gone.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct OutstandingErasure {
     /// Whose reports.
     pub session: SessionId,
@@ -267,6 +267,8 @@ pub struct OutstandingErasure {
     pub age_s: u64,
     /// Its purge has begun.
     pub is_due: bool,
+    /// `None` if the vehicle has never been registered, or the shard has no leader.
+    pub name: Option<crate::Name>,
 }
 
 /// All the reports of a range of sessions that were received in a span of time.

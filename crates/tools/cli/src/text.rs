@@ -80,6 +80,12 @@ pub fn servers(ids: &[ServerId]) -> String {
     )
 }
 
+/// Its name or, if it has none, its session id. Every command takes either.
+pub fn vehicle(session: wire::SessionId, name: &Option<api::Name>) -> String {
+    name.as_ref()
+        .map_or(session.to_string(), ToString::to_string)
+}
+
 /// `the control group and shards 1, 2 and 5`
 pub fn logs(logs: &[LogId]) -> String {
     let shard = |log: &LogId| {

@@ -1,6 +1,7 @@
 //! What readers ask about vehicles, wherever their history has got to.
 
 mod between;
+mod erased;
 mod latest;
 mod names;
 

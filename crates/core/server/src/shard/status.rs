@@ -2,7 +2,7 @@
 
 use directory::LoadSample;
 use replication::Replica;
-use wire::ShardId;
+use wire::{SessionId, ShardId};
 
 use super::{
     Shard, history,
@@ -11,7 +11,8 @@ use super::{
     write::epochs::Epochs,
 };
 use crate::{
-    ArchiveProgress, LogStatus, Rollback, ShardEvidence, ShardStage, TurnedAway, context::Context,
+    ArchiveProgress, LogStatus, Name, Rollback, ShardEvidence, ShardStage, TurnedAway,
+    context::Context,
 };
 
 impl Shard {
@@ -41,6 +42,9 @@ impl Shard {
             ..archive
         };
         status.history = self.history.status(&view);
+        for erasure in &mut status.history.erasures.oldest {
+            erasure.name = self.name_of(erasure.session);
+        }
         status.evidence = self.evidence(&view);
         let signs = [
             (cx.directory().is_shut(), Rollback::Shut),
@@ -54,12 +58,16 @@ impl Shard {
         status.turned_away = self.turned_away(cx).unwrap_or_default();
     }
 
+    fn name_of(&self, session: SessionId) -> Option<Name> {
+        self.index.as_ref()?.name(session)?.parse().ok()
+    }
+
     fn turned_away(&self, cx: &Context) -> Option<Vec<TurnedAway>> {
-        let (leader, index) = (self.leader.as_ref()?, self.index.as_ref()?);
+        let leader = self.leader.as_ref()?;
         let lately = leader.refusals.lately_turned_away(cx.clock.date(cx.now)?);
         let describe = |(session, why)| TurnedAway {
             session,
-            name: index.name(session).and_then(|it| it.parse().ok()),
+            name: self.name_of(session),
             why,
         };
         Some(lately.into_iter().map(describe).collect())

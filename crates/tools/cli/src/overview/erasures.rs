@@ -40,7 +40,10 @@ fn about(shard: &Log) -> String {
             "Checking the disk of {servers} for reports that were erased from {id}, in case it is an old one."
         );
     };
-    let sessions = erasures.oldest.iter().map(|it| it.session.to_string());
+    let sessions = erasures.oldest.iter().map(|it| match &it.name {
+        Some(name) => format!("{} ({name})", it.session),
+        None => it.session.to_string(),
+    });
     let unlisted = erasures.outstanding - erasures.oldest.len() as u64;
     let sessions = text::list(sessions.chain((unlisted > 0).then(|| format!("{unlisted} more"))));
     let segments = text::count(erasures.segments, "segment");
@@ -56,7 +59,7 @@ fn about(shard: &Log) -> String {
         _ if !oldest.is_due => format!(
             "The purge begins in {}, or on `wrenfield erase {} --now`.",
             text::span(Erasures::PURGE_AFTER.saturating_sub(age)),
-            oldest.session
+            text::vehicle(oldest.session, &oldest.name)
         ),
         [] => "The purge is under way.".into(),
         _ => format!("The purge is waiting for {}.", text::list(awaited)),

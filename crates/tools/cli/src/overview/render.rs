@@ -127,12 +127,11 @@ impl Overview {
 
     fn turned_away_line(&self) -> Option<String> {
         let describe = |it: &api::TurnedAway| {
-            let name = it.name.as_ref().map(ToString::to_string);
             let why = match it.why {
                 api::Dropped::Revoked => "revoked",
                 _ => "over its quota",
             };
-            format!("{} ({why})", name.unwrap_or(it.session.to_string()))
+            format!("{} ({why})", text::vehicle(it.session, &it.name))
         };
         let vehicles = self.shards.iter().flat_map(|shard| &shard.turned_away);
         Some(text::list(vehicles.map(describe))).filter(|list| !list.is_empty())

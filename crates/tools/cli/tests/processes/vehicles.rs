@@ -21,7 +21,7 @@ fn latest(lines: &str) -> BTreeMap<String, Option<String>> {
 }
 
 #[test]
-fn status_names_a_revoked_vehicle_that_goes_on_sending() {
+fn status_names_a_vehicle_that_goes_on_sending_when_revoked_and_one_that_is_being_erased() {
     let group = Group::new();
     group.enroll("stolen-van").report(group.router());
     group.run("revoke stolen-van");
@@ -34,6 +34,10 @@ fn status_names_a_revoked_vehicle_that_goes_on_sending() {
 
     group.start("send stolen-van", "one more\n").fails();
     assert_mentions(&status(), &["stolen-van (revoked)"]);
+
+    group.run("erase stolen-van --yes");
+    assert_mentions(&status(), &["(stolen-van)", "erase stolen-van --now"]);
+    assert_mentions(&group.run("vehicles --latest"), &["(erased)"]);
 }
 
 #[test]

@@ -72,6 +72,7 @@ pub(super) fn status(leader: Option<&HistoryLeader>, view: &View<'_>) -> Erasure
         session: it.session,
         age_s: view.time.unwrap_or(it.at).since(it.at).as_secs(),
         is_due: place < erasures.due(),
+        name: None,
     });
     let holders = leader
         .into_iter()

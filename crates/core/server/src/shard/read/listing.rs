@@ -174,7 +174,12 @@ impl Search {
             it.flushes.start = it.flushes.start.max(timeline.expired_flushes);
             if latest.is_none() && it.flushes.is_empty() {
                 let expiry = (it.saved_from < timeline.starts).then_some(Missing::Expired);
-                *latest = Some(Err(it.obstacle.or(expiry).unwrap_or(Missing::Unavailable)));
+                let (id, seq) = it.key;
+                let erasure = (seq < state.manifest.erasures.below(id)).then_some(Missing::Erased);
+                *latest = Some(Err(erasure
+                    .or(it.obstacle)
+                    .or(expiry)
+                    .unwrap_or(Missing::Unavailable)));
             }
             latest.is_none()
         });

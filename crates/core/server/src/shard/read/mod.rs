@@ -25,7 +25,7 @@ use self::{
 };
 use crate::{
     Answer, Batch, Cursor, FeedPage, Found, HistoryRead, Job, Kept, Lookup, Outbox, Page, Query,
-    Refusal, Refused, Scan, Span, Start, Summary, VehiclePage,
+    Refusal, Refused, Scan, Start, Summary, VehiclePage,
     context::Context,
     messages::{Inherited, Onward, Origin, Reply, Requester, Seek},
     overload::{BYTES_A_REPORT, Queue},
@@ -88,8 +88,8 @@ enum OnDisk {
         first_in_memory: u64,
     },
     Feed(Window),
-    /// This is the answer, unless the disk has an earlier report.
-    Seek(Span),
+    /// With the first report in memory, which is the answer unless the disk has an earlier one.
+    Seek(Seek, u64),
     Search(Search, Scan),
 }
 
@@ -428,10 +428,11 @@ impl Reads {
         rpc: &mut Rpc,
         out: &mut Outbox,
     ) {
-        let Seek { from, until, .. } = seek;
-        let span = |first| Span { first, from, until };
         match seek::seek(seek, index, feed) {
-            Sought::At(first) => self.answer(read, Ok(Answer::Span(span(first))), rpc),
+            Sought::At(first) => {
+                let span = seek::span(seek, first, feed.state);
+                self.answer(read, Ok(Answer::Span(span)), rpc)
+            }
             Sought::InParent(parent) => {
                 let onward = Onward::Seek(seek);
                 self.reply(read, Reply::Onward { parent, onward }, rpc)
@@ -439,7 +440,7 @@ impl Reads {
             Sought::OnDisk {
                 lookup,
                 first_in_memory,
-            } => self.look_up(lookup, read, OnDisk::Seek(span(first_in_memory)), cx, out),
+            } => self.look_up(lookup, read, OnDisk::Seek(seek, first_in_memory), cx, out),
         }
     }
 
@@ -648,13 +649,13 @@ impl Reads {
                     stopped_after,
                 },
             ) => self.answer_feed(read, window.page(reports, stopped_after), state, index, rpc),
-            (OnDisk::Seek(span), Found::Reports(reports)) if !reports.is_empty() => {
-                let first = reports[0].seq;
-                self.answer(read, Ok(Answer::Span(Span { first, ..span })), rpc)
+            (OnDisk::Seek(seek, _), Found::Reports(reports)) if !reports.is_empty() => {
+                let span = seek::span(seek, reports[0].seq, state);
+                self.answer(read, Ok(Answer::Span(span)), rpc)
             }
-            (OnDisk::Seek(span), Found::Expired { first_kept }) => {
-                let first = first_kept.unwrap_or(span.first);
-                self.answer(read, Ok(Answer::Span(Span { first, ..span })), rpc)
+            (OnDisk::Seek(seek, first_in_memory), Found::Expired { first_kept }) => {
+                let span = seek::span(seek, first_kept.unwrap_or(first_in_memory), state);
+                self.answer(read, Ok(Answer::Span(span)), rpc)
             }
             (_, Found::Overloaded) => self.answer(read, Err(Refusal::OVERLOADED), rpc),
             (_, Found::ArchiveUnavailable) => {

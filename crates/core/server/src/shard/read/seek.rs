@@ -6,10 +6,14 @@
 use std::ops::Range;
 
 use keys::GroupTime;
-use wire::ShardId;
+use wire::{SessionId, ShardId};
 
 use super::feed::Feed;
-use crate::{Kept, Lookup, messages::Seek, shard::state::index::Index};
+use crate::{
+    Kept, Lookup, Span,
+    messages::Seek,
+    shard::state::{State, index::Index},
+};
 
 pub(super) enum Sought {
     At(u64),
@@ -52,7 +56,10 @@ pub(super) fn seek(
         let (reports, _) = index.read(id, seq..seq + 1, memtable);
         reports.iter().all(|report| report.position < from)
     });
-    let last_wanted = session.heard_by().min(GroupTime(until.0 - 1));
+    let last_wanted = match erased_since(id, from, state) {
+        Some(_) => session.heard_by(),
+        None => session.heard_by().min(GroupTime(until.0 - 1)),
+    };
     let flushes = timeline.flush_at(from)
         ..memtable
             .flushes_written()
@@ -73,6 +80,29 @@ pub(super) fn seek(
         lookup,
         first_in_memory,
     }
+}
+
+/// How many of a session's reports are erased, if any of those could have position `from` or a later one.
+fn erased_since(id: SessionId, from: GroupTime, state: &State) -> Option<u64> {
+    let erasures = &state.manifest.erasures;
+    let latest = erasures.all()[..erasures.count_through(id) as usize].last()?;
+    (from <= latest.at).then_some(latest.below)
+}
+
+/// `first` is the first report that was found. A purge leaves no trace of what came before it, so if that is the first
+/// that is kept, the reader is sent back to be told of the erasure.
+pub(super) fn span(
+    Seek {
+        session,
+        from,
+        until,
+    }: Seek,
+    first: u64,
+    state: &State,
+) -> Span {
+    let follows_erased = erased_since(session, from, state).is_some_and(|below| first <= below);
+    let first = if follows_erased { 0 } else { first };
+    Span { first, from, until }
 }
 
 /// The first of `seqs` that is not early, or their end.
