@@ -37,6 +37,9 @@ The price is that the protocol is ours to get right. DuckDB, Polars and `deltala
 A shard's hold is every object that any version in the log has. So the keeper needs no state but the log: to let go of an object, it deletes the versions that have it. Delta's own way is tombstones with
 dates, and a log that outlives its files. With ours, a version that can be opened can be read.
 
+Erasure needs no more than that. Once a purge has rewritten a whole shard, the keeper deletes all earlier versions without their usual hour's grace. Doing so at each rewritten segment would be simpler,
+but a purge can take days, and would fail long queries throughout.
+
 ## What went wrong on the way
 
 - **The log was cut at a checkpoint as soon as that checkpoint's commit was old.** But a reader of the latest version may have listed the log a moment before the checkpoint was written. We found this by
@@ -48,8 +51,11 @@ dates, and a log that outlives its files. With ours, a version that can be opene
 
 ## What it gives
 
+The first version is `20c82cb`.
+
 `examples/table/check` spoils every file that a filter should skip, and then runs the filter in each reader. In its small group on SeaweedFS, one vehicle needed 2 of 212 files, and the last second 14.
 Children divide a shard by an id's low bits, so their ranges overlap: a filter on a vehicle reads a third of the files of its prefix, and not only its own shard's.
+The check fails, as it should, with a keeper that holds nothing and with one that ignores purges.
 
 For size, we wrote a log of a million made-up files, which is four months of the full fleet, to a folder in memory. These are single runs of a development build on a busy machine.
 

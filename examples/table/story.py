@@ -11,7 +11,7 @@ import tempfile
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from pathlib import Path
 
 import duckdb
@@ -25,10 +25,13 @@ WRENFIELD, STORE = sys.argv[1:]
 KEEP_S = 5
 GUIDE = Path(__file__).parents[2] / "docs/table.md"
 files = connect(STORE)
+# Set while a purge may take an object from under a query.
+purging = threading.Event()
 
 
 def run(*arguments, input=None):
-    done = subprocess.run([WRENFIELD, *map(str, arguments)], input=input, text=True, capture_output=True)
+    command = [WRENFIELD, *map(str, arguments)]
+    done = subprocess.run(command, input=input, text=True, capture_output=True, timeout=300)
     assert done.returncode == 0, done.stderr
     return done.stdout
 
@@ -45,8 +48,12 @@ def send(vehicle, numbers):
     run("send", vehicle, input="".join(f"{vehicle} says {number}\n" for number in numbers))
 
 
+def vehicles():
+    return with_duckdb(f"{table}/vehicles", *EVERYTHING)
+
+
 def session_of(vehicle):
-    rows = with_duckdb(f"{table}/vehicles", *EVERYTHING).filter(name=vehicle)
+    rows = vehicles().filter(name=vehicle)
     return rows["session"].item() if rows.height else None
 
 
@@ -82,9 +89,9 @@ def beside(work):
             running.result()
 
 
-def kill_keepers(stop):
+def kill_keepers(stop, keep=f"{KEEP_S}s"):
     """Most die in their first round, which has the most to do. Two are often alive at once."""
-    command = [WRENFIELD, "table", STORE, "--every", "50ms", "--keep", f"{KEEP_S}s"]
+    command = [WRENFIELD, "table", STORE, "--every", "50ms", "--keep", keep]
     kills = 0
     with open("keeper.log", "a") as log:
         while not stop.is_set():
@@ -100,15 +107,15 @@ def kill_keepers(stop):
 def read_all_the_time(stop):
     reads = 0
     for read in itertools.cycle(READERS):
-        began = time.monotonic()
+        began, was_purging = time.monotonic(), purging.is_set()
         try:
-            reports, vehicles = read(table, *EVERYTHING), read(f"{table}/vehicles", *EVERYTHING)
+            reports, fleet = read(table, *EVERYTHING), read(f"{table}/vehicles", *EVERYTHING)
         except Exception:
-            if time.monotonic() - began > KEEP_S:
+            if was_purging or purging.is_set() or time.monotonic() - began > KEEP_S:
                 continue
             raise
         assert reports.select("session", "seq").is_unique().all(), f"{read.__name__} saw a report twice"
-        assert vehicles["session"].is_unique().all(), f"{read.__name__} saw a vehicle twice"
+        assert fleet["session"].is_unique().all(), f"{read.__name__} saw a vehicle twice"
         reads += 1
         if stop.wait(0.1):
             break
@@ -162,11 +169,19 @@ def filters_skip_files():
             print(f"for a filter on {column}, no reader opened more than {needed} of {len(paths)} files")
 
 
-def the_guide_is_right():
+def in_the_guide(language):
     guide = GUIDE.read_text().replace("s3://lake/eu/group-5f0c3a9e71d2b846", table).replace("van-7", "van")
-    for query in re.findall(r"```sql\n(.*?)```", guide, re.DOTALL):
-        assert duckdb.sql(query).fetchall(), query
-    for program in re.findall(r"```python\n(.*?)```", guide, re.DOTALL):
+    return re.findall(f"```{language}\n(.*?)```", guide, re.DOTALL)
+
+
+def guide_queries():
+    return [duckdb.sql(query).fetchall() for query in in_the_guide("sql")]
+
+
+def the_guide_is_right():
+    everything, van, counts = guide_queries()
+    assert everything[0][0] > 1500 and len(van) == dict(counts)["van"] == 1500
+    for program in in_the_guide("python"):
         exec(program, scope := {})
         assert scope["van"].height == 1500
 
@@ -183,6 +198,26 @@ def other_writers_are_refused():
             assert "wrenfieldArchive" in str(error), error
         else:
             sys.exit("deltalake changed the table")
+
+
+def erased_reports_leave_every_version():
+    """This keeper would keep old versions for a day, so only the purge can make it let go."""
+    session, before = session_of("leaver"), DeltaTable(table).version()
+    assert has("leaver", range(300))
+    run("erase", "leaver", "--yes")
+    with beside(lambda stop: kill_keepers(stop, keep="1day")):
+        row = ("leaver", True, 300)
+        wait_until("it is marked", lambda: row in vehicles().select("name", "revoked", "erased_below").rows())
+        assert has("leaver", range(300)) and "leaver" not in dict(guide_queries()[-1])
+        purging.set()
+        run("erase", "leaver", "--now", "--yes")
+    purging.clear()
+    for path in objects():
+        with suppress(FileNotFoundError), files.open_input_file(f"{group}/{path}") as file:
+            assert session not in polars.read_parquet(file.read())["session"], path
+    assert f"_delta_log/{before:020}.json" not in stored()
+    assert all(has("leaver", [], read) and has("van", range(1500), read) for read in READERS)
+    print("an erased vehicle's reports are in no version, and in no object")
 
 
 run("archive", "set", STORE, "--after", "1s")
@@ -202,6 +237,7 @@ with beside(read_all_the_time):
         it_has_what_the_feed_has()
         wait_until("its first version has gone", lambda: f"_delta_log/{0:020}.json" not in stored())
 
+    erased_reports_leave_every_version()
     run("table", STORE, "--once")
     filters_skip_files()
     the_guide_is_right()

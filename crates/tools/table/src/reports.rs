@@ -43,7 +43,7 @@ pub struct Reports<'a> {
     log: Log<'a>,
     /// When each shard's hold was written, for those that have just what the log has.
     held: BTreeMap<ShardId, Instant>,
-    /// An earlier version has an object that a purge is waiting for.
+    /// An earlier version has an object that a purge is waiting for, so all earlier versions must go now.
     holds_up_a_purge: bool,
 }
 
@@ -100,6 +100,8 @@ impl<'a> Reports<'a> {
         let gone = present.iter().filter(|it| !wanted.contains_key(it));
         self.log
             .commit(added, gone.map(|it| path(id, *it)).collect())?;
+        self.holds_up_a_purge |=
+            objects(self.log.earlier_paths(&folder(id))).any(|it| shard.manifest.has_purged(it));
         Ok(true)
     }
 

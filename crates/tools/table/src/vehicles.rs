@@ -24,11 +24,13 @@ const COLUMNS: &[Column] = &[
         ..Column::required("name", "string")
     },
     Column::required("revoked", "boolean"),
+    Column::required("erased_below", "long"),
 ];
 const SCHEMA: &str = "message vehicle {
     required int64 session;
     optional binary name (STRING);
     required boolean revoked;
+    required int64 erased_below;
 }";
 
 pub struct Vehicles<'a> {
@@ -65,7 +67,12 @@ impl<'a> Vehicles<'a> {
             vehicles.extend(sessions.expect("its version was checked as it was read"));
         }
         let rows = vehicles.iter().map(|(session, vehicle)| {
-            json!({ "session": session.0.cast_signed(), "name": vehicle.name, "revoked": vehicle.revoked })
+            json!({
+                "session": session.0.cast_signed(),
+                "name": vehicle.name,
+                "revoked": vehicle.revoked,
+                "erased_below": vehicle.erased,
+            })
         });
         let bytes = rows::to_parquet(SCHEMA, rows)?;
 

@@ -49,7 +49,7 @@ impl Table {
         groups.retain(|group| self.group.is_none_or(|only| only == *group));
         ensure!(
             !groups.is_empty(),
-            "{location} is not that group's archive, or not yet; `wrenfield archive` says where that is"
+            "no such group has used {location}; `wrenfield archive` says which store a group uses"
         );
         let keeper = |group| (group, (Keeper::new(&store, group, self.keep), false));
         let mut keepers = BTreeMap::from_iter(groups.into_iter().map(keeper));

@@ -10,6 +10,7 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use archive::{Listed, Store};
+use rayon::prelude::*;
 use serde_json::json;
 
 use super::{
@@ -83,8 +84,9 @@ impl<'a> Log<'a> {
             self.next_version = base;
             self.apply(checkpoint::decode(bytes.into())?, Vec::new());
         }
-        for version in self.next_version..end {
-            let bytes = self.store.read_whole(&self.path(version, COMMIT))?;
+        let fetch = |version| self.store.read_whole(&self.path(version, COMMIT));
+        let commits = (self.next_version..end).into_par_iter().map(fetch);
+        for bytes in commits.collect::<Result<Vec<_>, _>>()? {
             let (mut added, mut removed) = (Vec::new(), Vec::new());
             for action in serde_json::Deserializer::from_slice(&bytes).into_iter() {
                 let Action { add, remove } = action?;
