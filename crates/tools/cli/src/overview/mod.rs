@@ -99,6 +99,9 @@ struct Log {
     /// The shard that it has split from.
     parent: Option<ShardId>,
     home: String,
+    /// Its home's. A site that has just retired is still home to shards, though it has no server.
+    #[serde(skip)]
+    region: Option<directory::Region>,
     condition: Condition,
     leader: Option<ServerId>,
     voters: Vec<ServerId>,
@@ -369,6 +372,7 @@ impl Log {
             home: placement
                 .map(|placement| site_name(status, placement.home))
                 .unwrap_or_default(),
+            region: placement.map(|placement| status.layout.region_of(placement.home).clone()),
             condition,
             leader: None,
             voters: placement

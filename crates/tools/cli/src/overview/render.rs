@@ -144,6 +144,7 @@ impl Overview {
             let servers = self.servers.iter().filter(|it| it.region == **region);
             let sites = BTreeSet::from_iter(servers.clone().map(|it| &it.site));
             let open = self.shards.iter().filter(|it| it.role == Role::Open);
+            let shards = open.filter(|it| it.region.as_ref() == Some(region));
             format!(
                 "{} has {} in {}, and {}",
                 region
@@ -153,7 +154,7 @@ impl Overview {
                     .escape_debug(),
                 count(servers.count(), "server"),
                 count(sites.len(), "site"),
-                count(open.filter(|it| sites.contains(&it.home)).count(), "shard")
+                count(shards.count(), "shard")
             )
         };
         let has_names = regions.iter().any(|region| region.0.is_some());
