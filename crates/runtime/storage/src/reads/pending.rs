@@ -136,8 +136,9 @@ impl PendingLookup {
     /// Whether a holder's page is the one asked for, with no gap.
     pub fn is_answered_by(&self, found: &Found) -> bool {
         let (Lookup::Session { seqs, .. }, Found::Reports(reports)) = (&self.lookup, found) else {
-            // Another server may well be able to reach the store.
-            return !(self.is_in_archive && matches!(found, Found::ArchiveUnavailable));
+            // Another server may well be able to reach the store, or see in it what that one cannot.
+            let is_trouble = matches!(found, Found::ArchiveUnavailable | Found::ArchiveDamaged(_));
+            return !(self.is_in_archive && is_trouble);
         };
         reports
             .iter()

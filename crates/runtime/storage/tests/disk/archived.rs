@@ -275,6 +275,11 @@ fn one_page_has_both_the_archived_reports_and_those_on_a_holders_disk() {
     let empty_lake = TempDir::new().unwrap();
     holder.use_archive(empty_lake.path());
     assert_eq!(leader.read(40..140, usize::MAX), Some(10));
+
+    // Even if the leader lacks the copy of the indexes, and so has asked the holder to search the archive.
+    let copy = leader.path(&format!("shards/0/indexes/{object}"));
+    eventually(|| fs::remove_file(copy.with_extension("index")).ok());
+    assert_eq!(leader.read(40..140, usize::MAX), Some(10));
 }
 
 #[test]
