@@ -114,6 +114,30 @@ fn a_server_that_sends_late_is_routed_round() {
 }
 
 #[test]
+fn a_stall_as_its_link_turns_slow_does_not_leave_the_blame_on_its_cpu() {
+    let mut world = running();
+    world.inflict(Fault::SlowNet(VICTIM, LATE));
+    world.inflict(Fault::SlowCpu(VICTIM, ms(200)));
+    world.run_for(seconds(3));
+    assert_eq!(world.health_of(VICTIM), Some(Health::SlowCpu));
+
+    world.inflict(Fault::SlowCpu(VICTIM, Duration::ZERO));
+    world.run_for(seconds(4));
+    assert_eq!(world.health_of(VICTIM), Some(Health::SlowNetwork));
+}
+
+#[test]
+fn a_server_that_has_its_cpu_back_does_not_blame_its_link_while_it_waits_to_return() {
+    let mut world = running();
+    world.inflict(Fault::SlowCpu(VICTIM, ms(200)));
+    world.run_for(seconds(10));
+    world.inflict(Fault::SlowCpu(VICTIM, Duration::ZERO));
+    throughout(&mut world, seconds(20), |world| {
+        assert_ne!(world.health_of(VICTIM), Some(Health::SlowNetwork))
+    });
+}
+
+#[test]
 fn a_server_that_loses_packets_is_routed_round() {
     are_routed_round(running(), &[VICTIM], Health::SlowNetwork, network(LOSSY));
 }

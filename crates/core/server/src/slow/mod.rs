@@ -315,6 +315,9 @@ impl SlowServers {
             && 2 * ours_alone > late().count()
             && !cx.congestion.is_severe()
             && !(self.checks.is_busy(now) || self.checks.is_starved(now));
+        if is_choked {
+            self.ejection.on_choked();
+        }
         self.choked_credit = match is_choked {
             true => MAX_CHOKED_CREDIT.min(self.choked_credit + replication::TICK),
             false => self.choked_credit.saturating_sub(replication::TICK),
