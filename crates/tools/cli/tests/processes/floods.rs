@@ -19,10 +19,11 @@ use api::Dropped;
 use authority::Authority;
 use directory::SiteId;
 use rand::Rng;
+use rustix::process::Signal;
 use udp::proxy;
 use wire::{Datagram, Hello};
 
-use crate::rig::{Group, Van, wait_until};
+use crate::rig::{Group, Van, signal, wait_until};
 
 const VICTIM: u16 = 2;
 /// So keeping even 100 bytes for each would show.
@@ -30,6 +31,9 @@ const DATAGRAMS: u64 = 100_000;
 /// A connection that was never let go of would keep over 4 kB.
 const CONNECTIONS: u64 = 3_000;
 const MAX_GROWTH_KIB: u64 = 8 << 10;
+/// One for each batch that a server keeps, and enough to fill all of them.
+const STALLS: usize = 3;
+const DATAGRAMS_IN_A_STALL: u64 = 4 * 4096;
 
 #[test]
 fn vehicles_are_served_through_junk_and_hellos_from_forged_addresses() {
@@ -37,9 +41,8 @@ fn vehicles_are_served_through_junk_and_hellos_from_forged_addresses() {
     let mut van = group.enroll("victim");
     van.report(group.server(VICTIM));
     let (packet, stranger) = (van.capture().bytes, written(&strangers_hello(&group)));
-    let mut injector = Injector::new(&group);
 
-    survives(&group, DATAGRAMS, datagrams_taken, || {
+    Injector::new(&group).flood(&group, |injector| {
         let mut junk = vec![0; rand::random_range(0..1400)];
         rand::rng().fill(&mut junk[..]);
         let mut forged = packet.clone();
@@ -81,7 +84,7 @@ fn vehicles_are_served_through_strangers_and_replayed_hellos_with_valid_cookies(
         .collect();
     let (mut injector, source) = (Injector::new(&group), ([127, 1, 0, 1], 9).into());
 
-    survives(&group, DATAGRAMS, datagrams_taken, || {
+    injector.flood(&group, |injector| {
         for hello in &mut hellos {
             hello.cookie = injector.cookie;
             injector.inject(source, &written(hello));
@@ -291,6 +294,30 @@ impl Injector {
             fired: 0,
             credit: 0,
         }
+    }
+
+    /// A server's batches grow to their bound only when it falls behind, which a flood alone does not always
+    /// make it do. So it is first frozen until its socket is full, or a later stall would look like a leak.
+    fn flood(&mut self, group: &Group, mut attack: impl FnMut(&mut Self) + Send) {
+        let pid = group.pids()["servers"][VICTIM.to_string()].as_u64();
+        let pid = pid.unwrap() as u32;
+        for _ in 0..STALLS {
+            signal(pid, Signal::STOP);
+            let goal = self.fired + DATAGRAMS_IN_A_STALL;
+            while self.fired < goal {
+                attack(self);
+            }
+            signal(pid, Signal::CONT);
+            let mut taken = None;
+            wait_until("it to catch up", || {
+                let now = datagrams_taken(group);
+                taken.replace(now) == Some(now)
+            });
+        }
+        group.wait_until_healthy();
+        // Its own flood must make the server ask for one.
+        self.cookie = Default::default();
+        survives(group, DATAGRAMS, datagrams_taken, || attack(self));
     }
 
     /// At most 64,000 a second, which is several times the hellos that a server can work through.
