@@ -15,6 +15,7 @@ mod overview;
 mod page;
 mod readers;
 mod safety;
+mod sink;
 mod text;
 mod vehicle_status;
 mod waiting;

@@ -4,7 +4,7 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    sync::mpsc::{self, Receiver, SyncSender},
+    sync::mpsc::{self, Receiver, RecvTimeoutError, Sender, SyncSender},
     thread,
     time::{Duration, SystemTime},
 };
@@ -14,7 +14,7 @@ use api::{Cursor, FeedPage, GroupTime, Refusal, WallTime, feed::FeedQuery};
 use directory::{Bucket, Layout, LogId, Phase};
 use wire::ShardId;
 
-use crate::{group::Group, overview::reports_in};
+use crate::{group::Group, overview::reports_in, sink::Lane};
 
 /// Pages that have been fetched and not yet taken, beside one for each reader. About 16 MB.
 const MAX_PAGES_WAITING: usize = 16;
@@ -34,6 +34,9 @@ pub struct Selection {
     /// Pass over history that was abandoned, and say so, instead of stopping at it
     #[arg(long)]
     pub skip_lost: bool,
+    /// Read only the roots of this lane, now and as sites are added.
+    #[arg(skip)]
+    lane: Option<Lane>,
 }
 
 pub fn moment(text: &str) -> anyhow::Result<WallTime> {
@@ -79,7 +82,30 @@ fn leave_some_out(shard: ShardId, cursors: &[Cursor], layout: &Layout) -> bool {
     covered.is_some() && covered < share(shard)
 }
 
+/// What a page does to its reader's cursors. `None` is for a shard that has been read to its end.
+pub fn cursor_moves(page: &FeedPage) -> Vec<(ShardId, Option<Cursor>)> {
+    let shard = page.next.shard;
+    match page.children.as_deref().copied() {
+        None => vec![(shard, Some(page.next))],
+        Some([a, b]) => vec![(shard, None), (a.shard, Some(a)), (b.shard, Some(b))],
+    }
+}
+
+fn roots_in(lane: Option<Lane>, layout: &Layout) -> impl Iterator<Item = ShardId> {
+    let roots = layout.roots();
+    roots.filter(move |&root| lane.is_none_or(|lane| lane.has(root)))
+}
+
 impl Selection {
+    pub fn of_lane(lane: Lane, since: Option<WallTime>, skip_lost: bool) -> Self {
+        Self {
+            since,
+            shards: Vec::new(),
+            skip_lost,
+            lane: Some(lane),
+        }
+    }
+
     /// The layout to begin from. A reader that follows the feed finds any other roots as it goes.
     pub fn layout(&self, group: &mut Group, until: Until) -> anyhow::Result<Layout> {
         match until == Until::Now && self.shards.is_empty() {
@@ -98,7 +124,7 @@ impl Selection {
         let mut since = self.since.unwrap_or_default();
         if chosen.is_empty() {
             let saved_roots = saved.keys().map(|shard| shard.prefix().root());
-            chosen.extend(layout.roots().chain(saved_roots));
+            chosen.extend(roots_in(self.lane, layout).chain(saved_roots));
             // A root that has come since the last run must not start at a later run's `--since 15min`.
             since = if saved.is_empty() { since } else { WallTime(0) };
         }
@@ -135,18 +161,10 @@ impl Selection {
     }
 
     /// Each shard's pages come in order, and before its children's. The readers end when they are done, or when the
-    /// receiver is dropped.
-    pub fn read(
-        &self,
-        group: &mut Group,
-        layout: &Layout,
-        cursors: &[Cursor],
-        until: Until,
-    ) -> Receiver<anyhow::Result<FeedPage>> {
-        if until == Until::Stopped {
-            group.watch_members();
-        }
-        let (sender, pages) = mpsc::sync_channel(MAX_PAGES_WAITING);
+    /// pages are dropped.
+    pub fn read(&self, group: &Group, layout: &Layout, cursors: &[Cursor], until: Until) -> Pages {
+        let (alive, dropped) = mpsc::channel();
+        let (sender, receiver) = mpsc::sync_channel(MAX_PAGES_WAITING);
         let reader = Reader {
             group: group.clone(),
             until,
@@ -156,10 +174,20 @@ impl Selection {
         cursors.iter().for_each(|&it| reader.start(it, layout));
         if until == Until::Stopped && self.shards.is_empty() {
             let roots = cursors.iter().map(|it| it.shard.prefix().root()).collect();
-            thread::spawn(move || reader.follow_new_roots(roots));
+            let lane = self.lane;
+            thread::spawn(move || reader.follow_new_roots(roots, lane, &dropped));
         }
-        pages
+        Pages {
+            receiver,
+            _alive: alive,
+        }
     }
+}
+
+pub struct Pages {
+    pub receiver: Receiver<anyhow::Result<FeedPage>>,
+    /// The search for new roots may never send a page, so it goes by this to learn that nobody is listening.
+    _alive: Sender<()>,
 }
 
 #[derive(Clone)]
@@ -183,14 +211,18 @@ impl Reader {
     }
 
     /// A site that is added has roots of its own, to which no cursor leads.
-    fn follow_new_roots(mut self, mut known: BTreeSet<ShardId>) {
-        loop {
-            thread::sleep(LOOK_FOR_ROOTS_EVERY);
+    fn follow_new_roots(
+        mut self,
+        mut known: BTreeSet<ShardId>,
+        lane: Option<Lane>,
+        dropped: &Receiver<()>,
+    ) {
+        while dropped.recv_timeout(LOOK_FOR_ROOTS_EVERY) == Err(RecvTimeoutError::Timeout) {
             let layout = match self.ask(layout_with_every_root) {
                 Ok(layout) => layout,
                 Err(error) => return drop(self.pages.send(Err(error))),
             };
-            for root in layout.roots().filter(|&root| known.insert(root)) {
+            for root in roots_in(lane, &layout).filter(|&root| known.insert(root)) {
                 self.start(Cursor::new(root, GroupTime(0)), &layout);
             }
         }

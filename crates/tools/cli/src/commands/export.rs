@@ -36,12 +36,9 @@ impl Export {
         let mut group = self.target.connect(paths)?;
         let layout = self.selection.layout(&mut group, Until::Now)?;
         let cursors = self.selection.cursors(&layout, &Default::default())?;
-        for page in self.selection.read(
-            &mut group,
-            &layout,
-            &cursors,
-            self.until.map_or(Until::Now, Until::Date),
-        ) {
+        let until = self.until.map_or(Until::Now, Until::Date);
+        let pages = self.selection.read(&group, &layout, &cursors, until);
+        for page in &pages.receiver {
             let page = page?;
             let reports = &page.reports;
             // Where dates have stepped back, older ones can follow the first that was asked for.

@@ -23,7 +23,7 @@ use crate::{
     atomic_file::AtomicFile,
     delivery::Delivery,
     group::Target,
-    readers::{Selection, Until},
+    readers::{Selection, Until, cursor_moves},
 };
 
 /// How long a batch lasts, and so how much is given again after a crash.
@@ -83,12 +83,15 @@ impl Feed {
         let starts = self.selection.cursors(&layout, &progress.confirmed)?;
         // Or a rerun would take `--since 15min` for a later time.
         progress.save(starts.iter().map(|it| (it.shard, Some(*it))))?;
-        let pages = self.selection.read(&mut group, &layout, &starts, until);
+        if self.follow {
+            group.watch_members();
+        }
+        let pages = self.selection.read(&group, &layout, &starts, until);
         let stop = stop_on_signals()?;
 
         let (mut lines, mut batch_began) = (Vec::new(), Instant::now());
         let outcome = loop {
-            match pages.recv_timeout(LOOK_FOR_SIGNALS_EVERY) {
+            match pages.receiver.recv_timeout(LOOK_FOR_SIGNALS_EVERY) {
                 _ if stop.load(Ordering::Relaxed) && self.follow => break Ok(()),
                 _ if stop.load(Ordering::Relaxed) => {
                     break Err(anyhow!("interrupted before the end of the feed"));
@@ -115,7 +118,7 @@ impl Feed {
     }
 }
 
-fn stop_on_signals() -> io::Result<Arc<AtomicBool>> {
+pub fn stop_on_signals() -> io::Result<Arc<AtomicBool>> {
     let stop = Arc::new(AtomicBool::new(false));
     for signal in [SIGINT, SIGTERM] {
         // A second signal ends the process even if nobody is reading its output.
@@ -167,10 +170,7 @@ impl Progress {
     /// For a page that is about to be written.
     fn add(&mut self, page: &FeedPage) -> anyhow::Result<()> {
         let shard = page.next.shard;
-        let moves = match page.children.as_deref().copied() {
-            None => vec![(shard, Some(page.next))],
-            Some([a, b]) => vec![(shard, None), (a.shard, Some(a)), (b.shard, Some(b))],
-        };
+        let moves = cursor_moves(page);
         // "The oldest kept" moves on by itself, so a rerun from there would not be told what had expired.
         let is_first = match self.confirmed.get(&shard) {
             Some(&cursor) => {

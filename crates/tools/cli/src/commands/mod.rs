@@ -28,6 +28,7 @@ mod root;
 mod safe_to;
 mod send;
 mod serve;
+mod sink;
 mod split;
 mod status;
 mod table;
@@ -49,6 +50,7 @@ pub enum Command {
     Query(query::Query),
     Feed(feed::Feed),
     Export(export::Export),
+    Sink(sink::Sink),
     Flap(flap::Flap),
     Status(status::Status),
     SafeTo(safe_to::SafeTo),
@@ -99,6 +101,7 @@ impl Command {
             Self::Query(command) => command.run(paths),
             Self::Feed(command) => command.run(paths),
             Self::Export(command) => command.run(paths),
+            Self::Sink(command) => command.run(paths),
             Self::Retain(command) => command.run(paths),
             Self::Redundancy(command) => command.run(paths),
             Self::Compact(command) => command.run(paths),

@@ -6,4 +6,4 @@ mod processes;
 pub mod spray;
 pub mod ticker;
 
-pub use processes::{Pids, Processes, Role, last_error};
+pub use processes::{Pids, Processes, Role, die_with_this_process, last_error};

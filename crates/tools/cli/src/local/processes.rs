@@ -222,7 +222,7 @@ fn pids_file(paths: &Paths) -> PathBuf {
 
 /// Leaves nothing behind even if this process is killed with no chance to clean up.
 #[expect(unsafe_code)]
-fn die_with_this_process(command: &mut Command) {
+pub fn die_with_this_process(command: &mut Command) {
     let parent = rustix::process::getpid();
     let arm = move || {
         set_parent_process_death_signal(Some(Signal::KILL))?;

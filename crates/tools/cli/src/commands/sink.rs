@@ -1,0 +1,160 @@
+//! `sink`: delivers the feed to another system, exactly once.
+
+use std::{
+    path::PathBuf,
+    process::Command,
+    sync::{
+        atomic::Ordering,
+        mpsc::{self, RecvTimeoutError},
+    },
+    thread,
+    time::{Duration, Instant},
+};
+
+use anyhow::{Context, bail};
+use api::{Refusal, WallTime};
+use authority::Paths;
+
+use super::feed::stop_on_signals;
+use crate::{
+    group::Target,
+    readers::moment,
+    sink::{self, Lane, Share, find_helper},
+};
+
+/// For the lanes to end their transactions. One that is left open holds up consumers until the broker ends it.
+const STOP_TIMEOUT: Duration = Duration::from_secs(15);
+const LOOK_FOR_SIGNALS_EVERY: Duration = Duration::from_millis(100);
+
+/// Deliver every saved report to another system, exactly once
+#[derive(clap::Args)]
+pub struct Sink {
+    #[command(subcommand)]
+    system: System,
+}
+
+#[derive(clap::Subcommand)]
+enum System {
+    Kafka(Kafka),
+}
+
+impl Sink {
+    pub fn run(self, paths: &Paths) -> anyhow::Result<()> {
+        let System::Kafka(kafka) = self.system;
+        kafka.run(paths)
+    }
+}
+
+/// Deliver every saved report to a Kafka topic, exactly once and each vehicle's in order, until interrupted
+///
+/// A record's key is the vehicle's session id, and its value is {session, name, seq, received_ms, payload (base64)}.
+/// Consumers must set isolation.level=read_committed. The sink keeps its place in Kafka, so it may be killed, and
+/// run again anywhere. It needs the program wrenfield-kafka, which is built apart: see docs/kafka.md.
+#[derive(clap::Args)]
+struct Kafka {
+    /// Any of the cluster's brokers
+    #[arg(long, value_name = "HOST:PORT,...")]
+    brokers: String,
+    /// The topic for the reports, which must exist
+    #[arg(long)]
+    topic: String,
+    /// Where the sink keeps its place. It is created if need be [default: TOPIC-cursors]
+    #[arg(long, value_name = "TOPIC")]
+    cursor_topic: Option<String>,
+    /// Be one of several processes that share the work, like 2/4. Their number may change from run to run
+    #[arg(long, value_name = "I/N", default_value = "1/1")]
+    share: Share,
+    /// A file of librdkafka's settings, one NAME=VALUE to a line, such as those for TLS and SASL
+    #[arg(long, value_name = "FILE")]
+    properties: Option<PathBuf>,
+    /// On the first run, start at this time, which takes the same forms as for `feed` [default: the oldest kept]
+    #[arg(long, value_name = "WHEN", value_parser = moment)]
+    since: Option<WallTime>,
+    /// Pass over history that was abandoned, and say so, instead of stopping at it
+    #[arg(long)]
+    skip_lost: bool,
+    #[command(flatten)]
+    target: Target,
+}
+
+impl Kafka {
+    fn run(self, paths: &Paths) -> anyhow::Result<()> {
+        let helpers: Vec<_> = self
+            .share
+            .lanes()
+            .map(|it| self.helper(it))
+            .collect::<Result<_, _>>()?;
+        let mut group = self.target.connect(paths)?;
+        // A wrong address should be an error, though from now on any outage is waited out.
+        group.ask(api::Client::directory)?;
+        group.watch_members();
+        let stop = stop_on_signals()?;
+        let (ended, endings) = mpsc::channel();
+        for (lane, helper) in self.share.lanes().zip(helpers) {
+            let sink = sink::Sink {
+                lane,
+                group: group.clone(),
+                helper,
+                since: self.since,
+                skip_lost: self.skip_lost,
+            };
+            let (stop, ended) = (stop.clone(), ended.clone());
+            thread::spawn(move || {
+                ended.send(sink.run(&stop).map_err(|error| explain(lane, error)))
+            });
+        }
+        drop(ended);
+
+        // One lane's failure stops them all, or it could go unnoticed.
+        let (mut outcome, mut stopped_at) = (Ok(()), None);
+        loop {
+            match endings.recv_timeout(LOOK_FOR_SIGNALS_EVERY) {
+                Ok(ending) => {
+                    outcome = outcome.and(ending);
+                    stop.store(true, Ordering::Relaxed);
+                }
+                Err(RecvTimeoutError::Disconnected) => return outcome,
+                Err(RecvTimeoutError::Timeout) => {}
+            }
+            if stop.load(Ordering::Relaxed)
+                && stopped_at.get_or_insert_with(Instant::now).elapsed() > STOP_TIMEOUT
+            {
+                outcome?;
+                bail!("stopped without a last commit; the next run delivers what was left");
+            }
+        }
+    }
+
+    fn helper(&self, lane: Lane) -> anyhow::Result<Command> {
+        let mut command = find_helper("wrenfield-kafka").context(
+            "wrenfield-kafka is neither beside this program nor on the PATH; \
+             `cargo install --locked --path sinks/kafka` builds it",
+        )?;
+        let cursor_topic = self.cursor_topic.clone();
+        let cursor_topic = cursor_topic.unwrap_or_else(|| format!("{}-cursors", self.topic));
+        anyhow::ensure!(
+            cursor_topic != self.topic,
+            "the cursors need a topic of their own"
+        );
+        command
+            .args(["--brokers", &self.brokers, "--topic", &self.topic])
+            .args(["--cursor-topic", &cursor_topic])
+            .args([format!("--lane={lane}"), format!("--lanes={}", Lane::COUNT)]);
+        if let Some(file) = &self.properties {
+            command.arg("--properties").arg(file);
+        }
+        Ok(command)
+    }
+}
+
+fn explain(lane: Lane, error: anyhow::Error) -> anyhow::Error {
+    match error.downcast_ref() {
+        Some(api::Error::Refused(refusal @ (Refusal::Expired { .. } | Refusal::OtherHistory))) => {
+            anyhow::anyhow!(
+                "lane {lane} has stopped, since it cannot go on exactly once: {refusal}.\n\
+                 To begin again, give a new --cursor-topic, and --since. Read \"When the sink stops\" in docs/kafka.md first"
+            )
+        }
+        _ => error.context(format!("lane {lane} has stopped")),
+    }
+}

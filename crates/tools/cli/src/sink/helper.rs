@@ -1,0 +1,120 @@
+//! The program that speaks to the other system for one lane, as a remote helper does for git. So no server links that
+//! system's library. `sinks/kafka/src/main.rs` describes the lines that pass between us.
+
+use std::{
+    env, fmt,
+    io::{self, BufRead, BufReader, Write},
+    os::unix::process::CommandExt,
+    process::{Child, Command, Stdio},
+};
+
+use anyhow::{Context, anyhow};
+use api::{Cursor, FeedPage, feed::FeedReport};
+
+use crate::local::die_with_this_process;
+
+/// `EX_TEMPFAIL`, from sysexits.h.
+const TRY_AGAIN: i32 = 75;
+
+/// The helper has failed, and another may do better.
+#[derive(Debug)]
+pub struct TryAgain;
+
+impl fmt::Display for TryAgain {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("the helper has failed")
+    }
+}
+
+/// The program beside this one if it is there, and otherwise the one on the `PATH`.
+pub fn find_helper(name: &str) -> Option<Command> {
+    let beside = env::current_exe().ok().map(|it| it.with_file_name(name));
+    let path = env::var_os("PATH").unwrap_or_default();
+    let on_path = env::split_paths(&path).map(|it| it.join(name));
+    let mut command = Command::new(beside.into_iter().chain(on_path).find(|it| it.is_file())?);
+    // Out of the reach of Ctrl-C, so that it can finish its transaction. But one that outlived its sink could
+    // reach the broker late, and fence the sink's successor.
+    die_with_this_process(command.process_group(0));
+    Some(command)
+}
+
+pub struct Helper {
+    process: Child,
+    lines: Vec<u8>,
+}
+
+impl Helper {
+    /// Takes over the lane. Gives its cursors too, unless it has never committed any.
+    pub fn start(command: &mut Command) -> anyhow::Result<(Self, Option<Vec<Cursor>>)> {
+        let process = command.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn();
+        let mut helper = Self {
+            process: process.with_context(|| format!("cannot run {:?}", command.get_program()))?,
+            lines: Vec::new(),
+        };
+        let mut line = String::new();
+        let output = helper.process.stdout.take().expect("it is piped");
+        BufReader::new(output).read_line(&mut line)?;
+        let Some(line) = line.strip_suffix('\n') else {
+            return Err(helper.failure());
+        };
+        let saved = line.strip_prefix("ready ");
+        let committed = match saved.context("its helper is of another version")? {
+            "" => None,
+            saved => Some(parse(saved).context("cannot read the committed cursors")?),
+        };
+        Ok((helper, committed))
+    }
+
+    /// The key is the session and not the name, which may come later, and would then move a vehicle to another partition.
+    pub fn add(&mut self, page: &FeedPage) -> anyhow::Result<()> {
+        for (report, json) in page.reports.iter().zip(FeedReport::all_in(page)) {
+            write!(self.lines, "{} ", report.session)?;
+            serde_json::to_writer(&mut self.lines, &json)?;
+            self.lines.push(b'\n');
+        }
+        self.write()
+    }
+
+    /// It does not wait for the outcome. A helper that fails takes no more.
+    pub fn commit<'c>(&mut self, cursors: impl Iterator<Item = &'c Cursor>) -> anyhow::Result<()> {
+        let cursors: Vec<_> = cursors.map(Cursor::to_string).collect();
+        writeln!(self.lines, "commit {}", serde_json::to_string(&cursors)?)?;
+        self.write()
+    }
+
+    /// Waits for the last commit.
+    pub fn finish(mut self) -> anyhow::Result<()> {
+        match self.process.wait()?.success() {
+            true => Ok(()),
+            false => Err(self.failure()),
+        }
+    }
+
+    fn write(&mut self) -> anyhow::Result<()> {
+        let input = self.process.stdin.as_mut().expect("it is piped");
+        let written = input.write_all(&self.lines);
+        self.lines.clear();
+        written.map_err(|_: io::Error| self.failure())
+    }
+
+    fn failure(&mut self) -> anyhow::Error {
+        match self.process.wait().map(|status| status.code()) {
+            // `None` means that it was killed.
+            Ok(Some(TRY_AGAIN) | None) => anyhow!(TryAgain),
+            Ok(_) => anyhow!("its helper cannot go on, for the reason above"),
+            Err(error) => error.into(),
+        }
+    }
+}
+
+impl Drop for Helper {
+    /// This closes its input, upon which it abandons whatever has not been committed.
+    fn drop(&mut self) {
+        self.process.wait().ok();
+    }
+}
+
+fn parse(saved: &str) -> anyhow::Result<Vec<Cursor>> {
+    let texts: Vec<&str> = serde_json::from_str(saved)?;
+    texts.into_iter().map(|it| Ok(it.parse()?)).collect()
+}

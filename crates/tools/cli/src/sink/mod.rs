@@ -1,0 +1,106 @@
+//! Delivering the feed exactly once, to a system that can commit reports and cursors together.
+//!
+//! The feed is divided into [lanes](Lane). Each has a thread that reads it, and a [helper](Helper) process that speaks
+//! to the other system. Nothing is kept here: after any failure, a lane begins again from the cursors that were committed.
+
+mod helper;
+mod lanes;
+
+use std::{
+    collections::BTreeMap,
+    process::Command,
+    sync::{
+        atomic::{AtomicBool, Ordering},
+        mpsc::RecvTimeoutError,
+    },
+    thread,
+    time::{Duration, Instant},
+};
+
+use anyhow::{Context, bail};
+use api::{Cursor, WallTime};
+use wire::ShardId;
+
+use self::helper::{Helper, TryAgain};
+pub use self::{
+    helper::find_helper,
+    lanes::{Lane, Share},
+};
+use crate::{
+    group::Group,
+    readers::{Selection, Until, cursor_moves},
+};
+
+/// Consumers see a report only once it is committed, and a commit costs several round trips.
+const COMMIT_EVERY: Duration = Duration::from_millis(500);
+const RETRY_AFTER: Duration = Duration::from_secs(1);
+
+/// What one lane's thread needs.
+pub struct Sink {
+    pub lane: Lane,
+    pub group: Group,
+    pub helper: Command,
+    /// Where to start, if the lane has never committed.
+    pub since: Option<WallTime>,
+    pub skip_lost: bool,
+}
+
+impl Sink {
+    /// Ends when it is told to stop, or at a failure that only an operator can mend.
+    pub fn run(mut self, stop: &AtomicBool) -> anyhow::Result<()> {
+        while !stop.load(Ordering::Relaxed) {
+            match self.deliver(stop) {
+                Err(error) if error.is::<TryAgain>() => thread::sleep(RETRY_AFTER),
+                outcome => return outcome,
+            }
+        }
+        Ok(())
+    }
+
+    /// For as long as one helper lasts.
+    fn deliver(&mut self, stop: &AtomicBool) -> anyhow::Result<()> {
+        let (mut helper, committed) = Helper::start(&mut self.helper)?;
+        // A lane that had no roots has no cursors, but one that has come since must still be read from its start.
+        let since = self.since.filter(|_| committed.is_none());
+        let selection = Selection::of_lane(self.lane, since, self.skip_lost);
+        let layout = self.group.insist(api::Client::directory)?.layout;
+        let starts = selection.cursors(&layout, &by_shard(committed.unwrap_or_default()))?;
+        let pages = selection.read(&self.group, &layout, &starts, Until::Stopped);
+
+        let mut cursors = by_shard(starts);
+        // Or a rerun would take `--since 15min` for a later time.
+        helper.commit(cursors.values())?;
+        let mut committed_at = Instant::now();
+        loop {
+            match pages
+                .receiver
+                .recv_timeout(COMMIT_EVERY.saturating_sub(committed_at.elapsed()))
+            {
+                Ok(page) => {
+                    let page = page.context("cannot read the feed")?;
+                    helper.add(&page)?;
+                    for (shard, cursor) in cursor_moves(&page) {
+                        match cursor {
+                            Some(cursor) => cursors.insert(shard, cursor),
+                            None => cursors.remove(&shard),
+                        };
+                    }
+                }
+                Err(RecvTimeoutError::Timeout) => {}
+                Err(RecvTimeoutError::Disconnected) => bail!("its readers have ended"),
+            }
+            // Even with nothing new, since only a commit shows that the lane is still ours.
+            if committed_at.elapsed() >= COMMIT_EVERY {
+                helper.commit(cursors.values())?;
+                committed_at = Instant::now();
+                if stop.load(Ordering::Relaxed) {
+                    return helper.finish();
+                }
+            }
+        }
+    }
+}
+
+fn by_shard(cursors: Vec<Cursor>) -> BTreeMap<ShardId, Cursor> {
+    cursors.into_iter().map(|it| (it.shard, it)).collect()
+}
