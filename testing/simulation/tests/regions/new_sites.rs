@@ -32,13 +32,12 @@ fn black_out(world: &mut World) {
     }
 }
 
-/// One that holds neither `root` nor the control group.
+/// One that does not hold `root`, nor the control group unless those two take up every server.
 fn outsider(world: &World, root: ShardId) -> ServerId {
-    let holders = [LogId::Shard(root), LogId::Control]
-        .map(|log| world.holders(log))
-        .concat();
-    let mut servers = world.servers().into_iter().rev();
-    servers.find(|id| !holders.contains(id)).unwrap()
+    let [of_root, of_control] = [LogId::Shard(root), LogId::Control].map(|log| world.holders(log));
+    let servers = world.servers().into_iter().rev();
+    let outsiders = servers.filter(|id| !of_root.contains(id));
+    outsiders.min_by_key(|id| of_control.contains(id)).unwrap()
 }
 
 #[test]
