@@ -144,7 +144,10 @@ impl Group {
                 start,
                 limit: 10,
             }),
-            Request::Query(Query::Summary { session, by_admin: false }),
+            Request::Query(Query::Summary {
+                session,
+                by_admin: false,
+            }),
             Request::Query(Query::find("van", true)),
             Request::Query(Query::Feed {
                 cursor: server::Cursor::new(SHARD, Default::default()),
@@ -164,7 +167,11 @@ impl Group {
             Request::Status,
             Request::Rekey { id: 1 },
             Request::Register {
-                vehicles: vec![(session, wire::Fingerprint(std::num::NonZeroU64::MAX), "van".parse().unwrap())],
+                vehicles: vec![(
+                    session,
+                    wire::Fingerprint(std::num::NonZeroU64::MAX),
+                    "van".parse().unwrap(),
+                )],
                 by_admin: true,
             },
             Request::Revoke { session },
