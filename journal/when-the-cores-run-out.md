@@ -38,6 +38,23 @@ The simulation chose those two constants. Its surge had begun to fail on `main`,
 So it is a trade: what spares fresh reports makes a long overload drain later. That took 49 s at `ca7405f`. Shedding after a burst of 50 ms in place of 150 showed no clear gain.
 We did not measure whether the ranking of `ca7405f` had made the surge worse. In the drafts, fewer than 1,000 of three million packets were ranked as catching up, so it is unlikely.
 
+### The same test failed again
+
+Unrelated changes reshuffled the simulation, and seed 1 failed again. On 16 seeds, 7 broke the test's bounds, so it had been passing by luck. A trace showed two causes.
+The share took most of a second to fall, and fresh reports were then refused for a queue that backlogs had built, which cost their vehicles another wait.
+
+| The cut, when the loop is very late | Fresh reports are refused after | Seeds of 16 out of bounds | A long overload |
+|---|---|---|---|
+| As fast as ever | 500 ms | 7 | Passes |
+| As fast as ever | 750 ms | 3 | Passes |
+| Up to 8 times as fast | 500 ms | 2 | Passes |
+| Up to 8 times as fast | 750 ms | 2 | Passes |
+| Up to 8 times as fast | 1,500 ms | 3 | Fails: too few are saved at first |
+| **Up to twice as fast** | **750 ms** | 1 | Passes |
+
+Halving the least share kept some backlogs from clearing in 30 s. The chosen row was the best of about fifteen on those seeds, so it flatters. On 16 other seeds, one backlog did
+not clear in 30 s. The bounds still hold for most surges, and not for all.
+
 ## Three times the fleet
 
 **The loop lost to everything else.** The scheduler shares cores equally among threads, which hurts most the one that needs nearly a whole core. The busiest loop got half of one.

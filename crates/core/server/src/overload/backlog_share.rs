@@ -15,6 +15,8 @@ const MAX: f64 = 32.0;
 /// The share halves in about 100 ms, and doubles in about 150.
 const CUT_PER_S: f64 = 7.0;
 const RAISE_PER_S: f64 = 4.6;
+/// It is cut faster the later the loop is, up to this many times, so that the start of a surge lets in less.
+const MAX_LATENESS: f64 = 2.0;
 /// Of the loop's time, spent ready to run but without a core. Queries give way long before.
 const MAX_WAITING: f64 = 0.33;
 /// With fewer, something else has taken the cores, and to refuse backlogs would free none.
@@ -47,10 +49,12 @@ impl BacklogShare {
             && reports >= MIN_REPORTS_PER_S * span.as_secs_f64();
     }
 
-    pub fn adjust(&mut self, is_late: bool, now: Duration) {
+    /// `lateness` is how long input has waited, over how long it may.
+    pub fn adjust(&mut self, lateness: f64, now: Duration) {
         let span = now.saturating_sub(mem::replace(&mut self.adjusted_at, now));
-        self.reports = if is_late {
-            MIN.max(self.reports / (1.0 + CUT_PER_S * span.as_secs_f64()))
+        self.reports = if lateness > 1.0 || self.is_short_of_cores {
+            let cut_per_s = CUT_PER_S * lateness.clamp(1.0, MAX_LATENESS);
+            MIN.max(self.reports / (1.0 + cut_per_s * span.as_secs_f64()))
         } else {
             MAX.min(self.reports * (1.0 + RAISE_PER_S * span.as_secs_f64()))
         };

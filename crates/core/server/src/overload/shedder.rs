@@ -23,7 +23,7 @@ const CATCHING_UP_TARGET: Duration = Duration::from_millis(200);
 /// A shorter burst, as after a pause of the process, is served whole.
 const BACKLOG_BURST: Duration = Duration::from_millis(150);
 /// Time enough for the shedding of backlogs to work, if they are the cause.
-const FRESH_BURST: Duration = Duration::from_millis(500);
+const FRESH_BURST: Duration = Duration::from_millis(750);
 /// For this long after shedding, a long wait is taken for more of the same overload, and not for a burst.
 const OVERLOAD_LINGERS: Duration = Duration::from_secs(2);
 /// Each packet that is read earns a lane its share of credit, which is one for all but backlogs. One that is admitted
@@ -83,10 +83,9 @@ impl Shedder {
     pub fn observe(&mut self, waited: Duration, now: Duration) {
         self.waited = waited;
         self.classifier.fade(now);
-        let is_short_of_cores = self.backlog_share.is_short_of_cores;
         self.backlog_share
-            .adjust(waited > BACKLOG_TARGET || is_short_of_cores, now);
-        if is_short_of_cores {
+            .adjust(waited.div_duration_f64(BACKLOG_TARGET), now);
+        if self.backlog_share.is_short_of_cores {
             self.lanes[Class::Backlog as usize].overloaded_until = now + OVERLOAD_LINGERS;
         }
         for lane in &mut self.lanes {
@@ -204,10 +203,10 @@ mod tests {
     fn a_burst_is_served_whole_and_an_overload_sheds_backlogs_first_but_starves_nobody() {
         assert_eq!(admitted(900, 5), [1000, 1000, 1000]);
         assert_eq!(admitted(20, 50), [1000, 1000, 1000]);
-        assert_eq!(admitted(50, 60), [1000, 1000, 300]);
-        assert_eq!(admitted(900, 50)[..2], [1000, 1000]);
-        assert_eq!(admitted(150, 60), [1000, 750, 300]);
-        assert_eq!(admitted(900, 60), [500, 750, 300]);
+        assert_eq!(admitted(50, 85), [1000, 1000, 300]);
+        assert_eq!(admitted(900, 75)[..2], [1000, 1000]);
+        assert_eq!(admitted(150, 85), [1000, 750, 300]);
+        assert_eq!(admitted(900, 85), [500, 750, 300]);
     }
 
     const TURN: Duration = Duration::from_millis(10);
