@@ -18,7 +18,7 @@ pub(crate) use self::{
 };
 use crate::{
     messages::Origin,
-    slow::Congestion,
+    overload::congestion::Congestion,
     time::{Clock, Stamp},
 };
 

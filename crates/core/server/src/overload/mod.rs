@@ -4,6 +4,7 @@
 
 mod backlog_share;
 mod classifier;
+pub(crate) mod congestion;
 mod delay;
 mod query_gate;
 mod query_limit;

@@ -2,6 +2,7 @@
 //!
 //! Only what arrives is evidence. Silence is left to failover, so a dead server is never called slow.
 
+use crate::overload::congestion::MIN_LAG;
 use std::time::Duration;
 
 use directory::SiteId;
@@ -20,8 +21,6 @@ const IDLE_PROBE_INTERVAL: Duration = Duration::from_secs(1);
 /// An older measurement may date from before everything became slow.
 const FRESH_FOR: Duration = ms(250);
 
-/// A report crosses a leader's link twice, so less lag than this leaves a near one's wait under 250 ms.
-pub(super) const MIN_LAG: Duration = ms(75);
 /// At this lag, evidence gathers as fast as time passes. At twice the lag it gathers twice as fast.
 const SERIOUS_LAG: Duration = ms(150);
 /// A neighbour that was silent for this long was taken for dead. To come back late, once, is not slowness.

@@ -13,7 +13,6 @@
 //!
 //! All that it can do is drop Raft messages and change a server's health, so no promise rests on it.
 
-mod congestion;
 mod disk;
 mod ejection;
 mod link;
@@ -26,7 +25,6 @@ use std::{collections::BTreeMap, time::Duration};
 
 use directory::{Layout, LogId, ServerId};
 
-pub(crate) use congestion::Congestion;
 use ejection::{Ejection, Standing};
 
 use link::{Link, Usual};
@@ -39,6 +37,7 @@ use crate::{
     context::Context,
     load::Load,
     messages::{DiskLag, LatencyProbe, Message, Suspicion, Symptom},
+    overload::congestion::{self, Congestion},
     rpc::Rpc,
 };
 

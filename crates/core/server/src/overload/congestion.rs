@@ -10,8 +10,8 @@ use std::time::Duration;
 
 use directory::SiteId;
 
-use super::link::MIN_LAG;
-
+/// A report crosses a leader's link twice, so less lag than this leaves a near one's wait under 250 ms.
+pub(crate) const MIN_LAG: Duration = Duration::from_millis(75);
 /// A request to a new peer takes this many round trips, with the handshakes of TCP and TLS, and the commit.
 const ROUND_TRIPS: u32 = 4;
 /// So no timeout grows by more than 8 s, whatever neighbours say.
@@ -22,7 +22,7 @@ const MAX_LAG: Duration = Duration::from_secs(2);
 pub(crate) struct Congestion(Duration);
 
 impl Congestion {
-    pub(super) fn among(neighbours: impl Iterator<Item = (SiteId, Duration)>) -> Self {
+    pub fn among(neighbours: impl Iterator<Item = (SiteId, Duration)>) -> Self {
         Self(reached_by_most(neighbours).min(MAX_LAG))
     }
 
@@ -38,7 +38,7 @@ impl Congestion {
 }
 
 /// The lag that most sites reach. One site may hold most of a server's neighbours, and its uplink would speak for all of them.
-pub(super) fn reached_by_most(lags: impl Iterator<Item = (SiteId, Duration)>) -> Duration {
+pub(crate) fn reached_by_most(lags: impl Iterator<Item = (SiteId, Duration)>) -> Duration {
     let mut lags = Vec::from_iter(lags);
     lags.sort_unstable();
     let sites = lags.chunk_by(|a, b| a.0 == b.0);
