@@ -2,13 +2,15 @@
 //!
 //! Only what arrives is evidence. Silence is left to failover, so a dead server is never called slow.
 
-use crate::overload::congestion::MIN_LAG;
 use std::time::Duration;
 
 use directory::SiteId;
 
 use super::{peak::Peak, self_checks::SelfChecks};
-use crate::messages::{DiskLag, LatencyProbe, Symptom};
+use crate::{
+    messages::{DiskLag, LatencyProbe, Symptom},
+    overload::congestion::MIN_LAG,
+};
 
 const fn ms(ms: u64) -> Duration {
     Duration::from_millis(ms)
