@@ -39,6 +39,20 @@ nothing moves back and forth. A repair is less choosy: it takes any disk that ke
 At first the planner and the copier had the same threshold, six reserves. More seeds of the simulation found the gap: a disk just above it had no
 room for the file that it lacked, and yet was not crowded, so its replica was never repaired and never moved. The planner now acts a reserve earlier.
 
+## A replica is more than its history
+
+At `fd2a5f1`, `a_group_at_its_capacity_resumes_after_add_and_loses_nothing` failed once in six runs. One shard's move had not ended, and the
+others had each taken only one of three new servers. We did not reproduce that run, but `status` showed in passing runs how it comes about.
+The shard had 28 MB of reports and had not flushed, so by its segments it took no room. A server that it left then seemed to have room for it,
+and was given it back, and became full. In one run it was given back to three old servers in turn within ten seconds. A full newcomer is sent no
+entries, and newcomers become voters together, so once no other old server seems to have room the move cannot end.
+
+| Change | Why |
+|---|---|
+| A replica's size includes its memtable twice | That is what it costs a newcomer: once in the log, and once as the flush that is allowed for |
+| A full server with no replacement gives its slot back to one that was leaving | Sizes are estimates, and other things fill disks. The other newcomers can then become voters |
+| Replicas leave a low disk as a repair, which they did only when it was full | Shards refuse reports at low, so such a disk may never become full. Each shard waited its turn behind the move that was stuck, since an improvement does |
+
 ## A test that was wrong
 
 The story in which a full group is mended by `add` first added three servers, and then demanded five current copies. With only three disks

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use directory::{Archive, DiskLevel, DiskSpace, Redundancy, ServerId, SiteId};
+use directory::{Archive, DiskLevel, DiskSpace, LogId, Redundancy, ServerId, SiteId};
 use server::{Dropped, Request};
 use wrenfield_simulation::{Fault, OnDisk, Shape, World};
 
@@ -112,6 +112,34 @@ fn a_group_that_fills_up_resumes_once_servers_are_added() {
         (4..=5).for_each(|site| world.inflict(Fault::Add(SiteId(site))));
         finish(world);
     }
+}
+
+#[test]
+fn a_shard_whose_reports_are_all_in_its_log_is_not_moved_to_a_disk_that_they_would_fill() {
+    let shape = Shape {
+        periods_ms: &[100],
+        ..Shape::calm(6, 1, 1)
+    };
+    let mut world = World::new(1, shape);
+    world.run_until_whole(seconds(10));
+    world.is_reporting = true;
+    world.run_for(seconds(60));
+    world.is_reporting = false;
+    world.run_until_acked(seconds(5));
+    assert_eq!(world.flushes_of(0), 0);
+
+    let (holders, servers) = (world.shard_servers(0), world.servers());
+    let spare = *servers.iter().find(|it| !holders.contains(it)).unwrap();
+    let log = LogId::Shard(world.session_of(0).prefix().root());
+    // It has room for the shard's history, of which there is none, and for a few reports.
+    leave_free(&mut world, spare, 7 * RESERVE_BYTES + 5_000);
+    run_for(&mut world, seconds(10));
+    world.command(Request::Drain { id: holders[4] });
+    run_for(&mut world, seconds(20));
+    assert!(!world.holders(log).contains(&spare));
+
+    world.inflict(Fault::ResizeDisk(spare, None));
+    finish(world);
 }
 
 #[test]

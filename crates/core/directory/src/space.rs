@@ -6,7 +6,7 @@
 //! |---|---|
 //! | 7 | Replicas are moved away, and none is moved here |
 //! | 6 | Nothing that can wait is written here: no compaction, and no repair unless it frees room |
-//! | 4 | [`DiskLevel::Low`]: a shard without three voters above this refuses new reports |
+//! | 4 | [`DiskLevel::Low`]: a shard without three voters above this refuses new reports. Replicas move wherever there is room |
 //! | 2 | [`DiskLevel::Full`]: its shards go on without it, if they can |
 //! | 1 | No flush is written. The server takes itself out of service, and only deletes what has expired |
 
@@ -40,7 +40,7 @@ pub struct DiskUsage {
     pub space: DiskSpace,
     /// Until it is low, if it goes on filling as it has lately.
     pub seconds_left: Option<u64>,
-    /// How much of it each replica's history takes.
+    /// How much of it each replica takes. A server adds what is not flushed yet to the history that its disk reports.
     #[serde(with = "as_pairs")]
     pub replica_bytes: BTreeMap<LogId, u64>,
 }

@@ -1,4 +1,4 @@
-//! Which replicas move: off servers that are gone, leaving or full, then off crowded disks, then towards their
+//! Which replicas move: off servers that are gone, leaving or low, then off crowded disks, then towards their
 //! vehicles and an even spread. A replica moves only to a disk that can spare the room for it.
 
 use std::cmp::Reverse;
@@ -34,16 +34,34 @@ impl Planner<'_> {
             if self.layout.removed.contains(&id)
                 || self.layout.members[&id].draining
                 || self.observed.away.contains(&id)
-                || self
-                    .space(id)
-                    .is_some_and(|it| it.level() == DiskLevel::Full)
+                // A low disk may never become full, since its shards refuse reports first.
+                || self.space(id).is_some_and(|it| it.level() >= DiskLevel::Low)
                 || placement.is_moving() && self.cannot_finish_copy(log, id)
             {
                 let fits = |to| self.space_with(log, to).is_none_or(DiskSpace::has_headroom);
-                place.target[slot] = self.best_for(log, place, slot, fits).unwrap_or(id);
+                place.target[slot] = self
+                    .best_for(log, place, slot, fits)
+                    .or_else(|| self.stays_instead(log, placement, place, slot))
+                    .unwrap_or(id);
             }
         }
         (place.target != placement.target).then(|| self.nearest_first(place.home, place.target))
+    }
+
+    /// A server that was to leave, and had better stay than the full one in `slot`. A full newcomer is sent no entries,
+    /// so it would never catch up, and the other newcomers could not become voters without it.
+    fn stays_instead(
+        &self,
+        log: LogId,
+        placement: &Placement,
+        place: Place,
+        slot: usize,
+    ) -> Option<ServerId> {
+        let is_full =
+            |space: Option<DiskSpace>| space.is_some_and(|it| it.level() == DiskLevel::Full);
+        let can_stay = |id| placement.holders.contains(&id) && !is_full(self.space_with(log, id));
+        is_full(self.space(place.target[slot]))
+            .then(|| self.best_for(log, place, slot, can_stay))?
     }
 
     /// Keeps a replica on a server that has come back while it was being replaced, if it would otherwise be deleted

@@ -434,6 +434,61 @@ fn replicas_leave_a_crowded_disk_one_at_a_time_and_do_not_come_back() {
 }
 
 #[test]
+fn every_shard_leaves_its_low_disks_at_once_for_any_that_have_room() {
+    let mut layout = found(&[1; 5]).unwrap();
+    let added = [1, 2, 3].map(|site| add(&mut layout, site));
+    let usage = |id| DiskUsage {
+        space: DiskSpace {
+            total_bytes: 250 * GIB,
+            // Too little for a move that could wait.
+            free_bytes: if added.contains(&id) {
+                30 * GIB
+            } else {
+                3 * GIB / 4
+            },
+        },
+        ..DiskUsage::default()
+    };
+    layout.plan(&Observed {
+        disks: BTreeMap::from_iter(everyone(&layout).into_iter().map(|id| (id, usage(id)))),
+        ..all_present(&layout)
+    });
+    assert_any_majority_is_three_servers_in_two_sites(&layout);
+    assert_eq!(added.map(|id| shards_aimed_at(&layout, id)), [5; 3]);
+}
+
+#[test]
+fn a_newcomer_that_fills_up_gives_its_place_back_and_does_not_hold_up_the_others() {
+    let mut layout = found(&[1; 5]).unwrap();
+    let [large, small] = [1, 2].map(|site| add(&mut layout, site));
+    let plan_with = |layout: &mut Layout, free_on_small| {
+        let usage = |id| DiskUsage {
+            space: DiskSpace {
+                total_bytes: 250 * GIB,
+                free_bytes: match id {
+                    _ if id == large => 200 * GIB,
+                    _ if id == small => free_on_small,
+                    _ => 3 * GIB / 4,
+                },
+            },
+            ..DiskUsage::default()
+        };
+        layout.plan(&Observed {
+            disks: BTreeMap::from_iter(everyone(layout).into_iter().map(|id| (id, usage(id)))),
+            ..all_present(layout)
+        });
+        assert_any_majority_is_three_servers_in_two_sites(layout);
+        [large, small].map(|id| shards_aimed_at(layout, id))
+    };
+    assert_eq!(plan_with(&mut layout, 2 * GIB), [5, 5]);
+    assert_eq!(plan_with(&mut layout, GIB / 4), [5, 0]);
+
+    let at_rest = layout.clone();
+    plan_with(&mut layout, GIB / 4);
+    assert_eq!(layout, at_rest);
+}
+
+#[test]
 fn a_new_site_gets_a_root_though_every_disk_is_over_nine_tenths_full() {
     let mut layout = found(&[2, 2, 2]).unwrap();
     let usage = DiskUsage {

@@ -6,7 +6,7 @@ use directory::{DiskUsage, LogId};
 use keys::WrappedSecret;
 
 use super::Server;
-use crate::{Done, SavedDirectory, context::Scrubbed, messages::Message, shard::Shard};
+use crate::{Done, SavedDirectory, context::Scrubbed, messages::Message};
 
 impl Server {
     pub fn on_done(&mut self, now: Duration, done: Done) {
@@ -73,9 +73,13 @@ impl Server {
     /// Takes a fresh measurement of the disk. The memtables count as written, since they soon must be.
     pub fn on_disk_usage(&mut self, mut usage: DiskUsage) {
         self.cx.disk.space = Some(usage.space);
-        usage.space = usage
-            .space
-            .after(self.shards().map(Shard::unflushed_bytes).sum());
+        for shard in self.shards() {
+            let unflushed_bytes = shard.unflushed_bytes();
+            usage.space = usage.space.after(unflushed_bytes);
+            // A new replica pays for them twice as well, in its log and in the flush. If the planner did not know, it
+            // would take the room that a shard has just left for room enough to have that shard back.
+            *usage.replica_bytes.entry(shard.log()).or_default() += 2 * unflushed_bytes;
+        }
         let level = usage.space.level_after(self.cx.disk_levels.of(self.cx.me));
         self.cx.disk_levels.set(self.cx.me, level);
         self.disk = Some(usage);

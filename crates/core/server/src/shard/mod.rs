@@ -109,7 +109,7 @@ impl Shard {
         self.state.time
     }
 
-    fn log(&self) -> LogId {
+    pub fn log(&self) -> LogId {
         LogId::Shard(self.id)
     }
 
