@@ -74,11 +74,15 @@ impl Log {
     }
 
     fn delete_the_unused(&self) -> Result<(), Failure> {
-        let first = self.engine.file_span(LogQueue::Append).0;
         for path in list(Path::new(self.engine.path()))? {
             let name = path.file_name().and_then(|it| it.to_str()).unwrap_or("");
-            let number = name.strip_suffix(".raftlog").and_then(|it| it.parse().ok());
-            if number.is_some_and(|number: u64| number < first)
+            // A power cut can bring back some of the files that the engine had deleted. It then ignores them for ever.
+            let is_before = |queue, suffix| {
+                let number = name.strip_suffix(suffix).and_then(|it| it.parse().ok());
+                number.is_some_and(|number: u64| number < self.engine.file_span(queue).0)
+            };
+            if is_before(LogQueue::Append, ".raftlog")
+                || is_before(LogQueue::Rewrite, ".rewrite")
                 || name.ends_with(".reserved")
                 || name.ends_with(".damaged")
             {
