@@ -44,6 +44,14 @@ The simulation searches every file of every member, and the store, whenever a pu
 not wiping after a move, not filtering the feed, not filtering an archived part, dropping one report too many, not waiting for the lease, and ignoring a hold.
 The scripted tests missed the `rewrite` files and the hold at first, and each now has a test of its own.
 
+## What 3,151 more storms found
+
+Seven seeds found erased reports after a purge was said to be done. In six, such as 13000422, they were in an old `rewrite` file. A power cut can bring back some
+of the files that the engine has deleted, and it then ignores those that lie before a gap. A wipe now deletes them, as it already did such `raftlog` files.
+
+Seed 13002247 is not mended. An object outlasted its purge while one server saw a store of its own. By our reading, that leader swept the wrong store, and missed
+nothing there because its manifest listed no object yet. A second server should have to confirm the sweep, as one confirms an upload.
+
 ## Not measured
 
 The time that a purge of a full-size shard takes, and what a wipe adds to the wait for an ack under load. A wipe writes up to 16 MiB of padding, 256 KiB at a time, and copies the live log once, unpaced.
