@@ -74,6 +74,10 @@ impl<'a> Keeper<'a> {
         self.vehicles.create()?;
 
         let mut failures = Vec::new();
+        // If keepers never reached the end of a round, the log would grow, and each would take longer to start.
+        if self.followed.is_empty() {
+            failures.extend(self.reports.tidy(self.keep, std::iter::empty()).err());
+        }
         // In a new order each time, so that keepers which never finish a round still serve every prefix.
         let mut prefixes = Vec::from_iter(self.latest.clone());
         prefixes.shuffle(&mut rand::rng());
