@@ -438,3 +438,33 @@ Every promise was kept, and all 38 kinds of doctored record were caught. The run
 
 `autosplit` and `new_sites` then kept every promise at 75ced0a, and `shrink`, rewritten to use `remove --site`, at 9e1ae26.
 The other scenarios have not been run since automatic splits became the default.
+
+## After backups, names and erasure
+
+All 53 scenarios ran once at 068e7196, unchanged, with seed 1: `testing/audit/run target/debug/wrenfield --at-once 14`. That took 17 minutes, on 32 cores
+that were shared with other work, at load averages of up to 320. **The run failed: 41 scenarios passed, 11 missed a limit on time, and one could not be set up.**
+
+No check of safety failed, in 1,116,118 acked positions, 933,241 acceptances, 2,138,342 nonces and 104,527 queries. The oldest key accepted had been replaced 7.0 s before,
+and all 38 kinds of doctored record were caught. A scenario that stalls skips its remaining faults and its last reading of every history, so those prove less.
+
+| Scenario | What failed | What its record shows | Alone, at a high priority |
+|---|---|---|---|
+| `flood` | 156 of 381 reports were prompt afterwards | Bulk senders were 2 s behind before the flood. With one packet in flight they need round trips under 70 ms, and had 50 to 130 | Passed, with round trips of 30 ms |
+| `flood_archive` | 179 of 455 | The same | Passed. An earlier try was stopped after 3 minutes, with no verdict |
+| `surge` | 46 of 199, and a query went unanswered | The backlog had cleared. Round trips then rose to seconds, as they did at that time in the unrelated group of `autosplit` | Stopped after 3 minutes, with no verdict |
+| `autosplit` | No second split within 90 s | Bulk senders were up to 90 s behind, and [backlogs hide a hot shard](../docs/growing.md#what-happens-when-you-add-servers) | Both splits came. Stopped after 3 minutes, with no verdict |
+| `hung`, `running`, `coded`, `restarts`, `lost_twice` | Backlogs did not clear within 90 s at the end | Thousands of reports had piled up, and were still draining | `running` drained in 28 s, and was stopped with no verdict. The others were not tried |
+| `flushes` | Not `healthy` within 90 s | Every shard was healthy, and one server said that its CPU was slow | Not tried |
+| `lost_coded` | `compact` did not return within 90 s | Little. Compaction runs at a low priority | Passed |
+| `damage` | A victim had no Parquet file to damage | See below | The same |
+
+We take the first eleven for want of processors, to which our own tries at a high priority added. That is an inference wherever the last column has no pass, and **the audit has yet to pass as a whole on this code.**
+
+`damage` counted on some shard filling a flush of 128 KiB in 20 s. In the second try, the busiest had 489 reports from honest vehicles, or about 55 kB.
+
+### A rollback had become easier
+
+The audit rolls a disk back by copying files, and servers now [notice such a copy](../docs/disaster-recovery.md#go-back-to-a-cold-copy). So no rollback in that run was one that a server
+could not see, and `three_damaged`, which rolls back all five disks, could have been silent for the wrong reason. A rollback now drops the file `origin`, and so goes unnoticed, as a snapshot does.
+
+The 20 scenarios that roll back a disk ran once in that form, beside the run above. Nineteen passed, among them `flushes` and `restarts`. `autosplit` failed as above, before its rollback.

@@ -64,8 +64,10 @@ class Disk:
         self._sync()
 
     def roll_back(self):
+        """As to a snapshot of the device. With its `origin`, the server would know that it was a copy."""
         shutil.rmtree(self.data, ignore_errors=True)
         shutil.copytree(self._backup, self.data)
+        (self.data / "origin").unlink(missing_ok=True)
         self._sync()
 
     def fill(self, reserves_left):
