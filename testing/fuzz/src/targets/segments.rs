@@ -14,7 +14,9 @@ pub const PIECE: PieceId = PieceId {
     segment: SegmentId {
         first: 0,
         last: 0,
-        term: 1, purged: 0 },
+        term: 1,
+        purged: 0,
+    },
     piece: Piece::PARTS[0],
 };
 const REPORTS: u64 = 3;
