@@ -460,7 +460,7 @@ and all 38 kinds of doctored record were caught. A scenario that stalls skips it
 
 We take the first eleven for want of processors, to which our own tries at a high priority added. That is an inference wherever the last column has no pass, and **the audit has yet to pass as a whole on this code.**
 
-`damage` counted on some shard filling a flush of 128 KiB in 20 s. In the second try, the busiest had 489 reports from honest vehicles, or about 55 kB.
+`damage` counted on some shard filling a flush of 128 KiB in 20 s. In the second try, the busiest had 489 reports from honest vehicles, or about 55 kB. It now runs `compact` first, and passed once in that form.
 
 ### A rollback had become easier
 

@@ -189,6 +189,7 @@ def damage(found, dice):
     victims = dice.sample(stage.group.servers, 2)
     others = [server for server in stage.group.servers if server not in victims]
     sleep(20)
+    stage.operate("compact")  # no shard need have filled a flush by itself
     for pattern in ("*.parquet", "*.parity", "*.raftlog", "checkpoint", "directory", "*"):
         stage.faults.kill(*victims)
         stage.faults.damage(pattern, dice, *victims)
