@@ -50,6 +50,19 @@ With a split by command, 12 seeds saved between 2% less and 5% more than without
 
 **But that shard split by itself in only 4 of the 12 seeds,** and we have not mended it. The likely cause is that its vehicles fall behind, and their reports then count as backlogs.
 Our first test passed by the luck of its seed. Its two runs also diverged before the split, and differed by up to 30% when neither had one (4b1cef9).
+That commit also dropped the test's assertion that the shard splits by itself, which must be put back.
+
+The counting of backlogs is probably not the main cause. In one failing seed the counted rate stayed at three times the mean, but swung between 70 and 245 a second. `is_hot` compares
+a shard's least rate with a share that includes its own most, so the shard hid behind its own peaks. None of these remedies was kept:
+
+| Tried | The overloaded shard splits | Backlogs alone split nothing |
+|---|---|---|
+| Count a shard at its least on both sides of `is_hot` | In 23 of 24 seeds | Fails |
+| That, and count a longer fresh packet as one report, or as none | In the one seed tried | Fails |
+| That, and leave out whatever closely follows a session's backlog | In 11 of 12 | Fails |
+| Only count backlogs while the server sheds load | Not in the one seed that we read | Passes |
+
+So the first row is right, and has uncovered a second fault: some backlogs are counted as steady load. We suspect those of large reports, which come one or two to a packet and so rank as fresh.
 
 A whole fleet that doubles its rate splits nothing, since every share doubles too.
 
@@ -63,7 +76,7 @@ The first two runs shared 32 cores with builds that kept the load average near 1
 | The same with a quarter of the vehicles. It made 11 splits, and was at rest from 82 s | 1.37 | 224 ms until 137 s, which covers every split. Then 5.4 s, while servers were starved | 0 | Kept |
 | `growth.toml` at 6e7a8df, once, on a quiet machine of 32 cores | **1.20**, against 1.6 | 328 ms, against 500. One other second was over 250 | 0 | Kept |
 
-That last run came before the two changes to the rules below, and has not been repeated.
+That last run came before the two changes to the rules below. After them, at 068e7196, one run gave 1.29, no handshakes, and a worst second of **610 ms**, while servers were being added.
 
 ## To a thousand, in simulation
 
