@@ -90,14 +90,19 @@ def beside(work):
 
 
 def kill_keepers(stop, keep=f"{KEEP_S}s"):
-    """Most die in their first round, which has the most to do. Two are often alive at once."""
+    """Most die in their first round, which has the most to do. Two are often alive at once.
+
+    Some steps need one to finish a round. So that a slow machine can manage that, they live longer
+    after many kills.
+    """
     command = [WRENFIELD, "table", STORE, "--every", "50ms", "--keep", keep]
     kills = 0
     with open("keeper.log", "a") as log:
         while not stop.is_set():
             keepers = [subprocess.Popen(command, stdout=log, stderr=log) for _ in range(1 + kills % 2)]
             for keeper in keepers:
-                time.sleep(random.expovariate(1 / 0.1))
+                mean_s = min(0.1 * 1.05 ** min(max(kills - 150, 0), 100), 3)
+                time.sleep(random.expovariate(1 / mean_s))
                 keeper.kill()
                 assert keeper.wait() == -9, "a keeper stopped by itself"
                 kills += 1
