@@ -458,7 +458,7 @@ and all 38 kinds of doctored record were caught. A scenario that stalls skips it
 | `lost_coded` | `compact` did not return within 90 s | Little. Compaction runs at a low priority | Passed |
 | `damage` | A victim had no Parquet file to damage | See below | The same |
 
-We take the first eleven for want of processors, to which our own tries at a high priority added. That is an inference wherever the last column has no pass, and **the audit has yet to pass as a whole on this code.**
+We take the first eleven for want of processors, to which our own tries at a high priority added. That is an inference wherever the last column has no pass, but see [the repeat](#on-a-quieter-machine).
 
 `damage` counted on some shard filling a flush of 128 KiB in 20 s. In the second try, the busiest had 489 reports from honest vehicles, or about 55 kB. It now runs `compact` first, and passed once in that form.
 
@@ -468,3 +468,8 @@ The audit rolls a disk back by copying files, and servers now [notice such a cop
 could not see, and `three_damaged`, which rolls back all five disks, could have been silent for the wrong reason. A rollback now drops the file `origin`, and so goes unnoticed, as a snapshot does.
 
 The 20 scenarios that roll back a disk ran once in that form, beside the run above. Nineteen passed, among them `flushes` and `restarts`. `autosplit` failed as above, before its rollback.
+
+### On a quieter machine
+
+All 53 scenarios were then run once more, at 24f9bfe1, with the same seed and with the two changes above. The twelve that had failed ran three at a time, and the other 41 seven at a time, at load averages of 30 to 150.
+**Every one passed,** in 1,538,323 acked positions and 2,236,432 nonces, and all 38 kinds of doctored record were caught.
