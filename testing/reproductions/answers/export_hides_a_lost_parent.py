@@ -1,0 +1,46 @@
+"""data.md: "reports that an unsafe recovery took from a shard after it had split" stop `feed` and `export`
+with an error. They do so only for a reader that has no --since, and only once the child has a report of
+its own. Otherwise both exit with 0 and leave those reports out. The controls are a query, and a plain
+export after the child has taken a report: both are refused."""
+
+import time
+
+from group import verdict
+from reader import Reader
+from rig import Rig
+
+group = Rig([1] * 5).found()
+for site in range(1, 6):
+    group.add(f"s{site}")
+time.sleep(20)  # Replicas move to the new servers.
+group.await_health()
+group.must("enroll", "van", "--home", "s1")
+voters = Reader(group, 1).get("directory")[1]["layout"]["shards"]["0"]["placement"]["target"]
+lost, kept = voters[:3], voters[3:]
+assert group.send("van", range(10), via=lost[0])
+time.sleep(1)
+group.power_off(*kept)
+since = int(time.time() * 1000)
+assert group.send("van", range(10, 20), via=lost[0])
+time.sleep(5)
+assert any(group.run("split", 0).returncode == 0 for _ in range(2))
+group.power_off(*lost)
+group.start(*kept)
+time.sleep(3)
+print(group.must("unsafe-recover", *lost, "--yes"), end="")
+assert "abandoned" in group.run("query", "van").stderr, "the control failed"
+
+
+def export(*flags):
+    done = group.run("export", f"{group.root}/out.parquet", *flags)
+    print("export", *flags, f"exited with {done.returncode}:", (done.stdout + done.stderr).strip())
+    return done.returncode == 0
+
+
+while_idle = export()
+assert group.send("van", [20], via=kept[0]) and not export(), "the control failed"
+with_since = export("--since", since)
+verdict(
+    while_idle or with_since,
+    f"10 reports were lost, and export succeeded: while the child was idle, {while_idle}; with --since, {with_since}",
+)

@@ -1,0 +1,26 @@
+"""Ten sites, of which five neighbours are lost for good. Shards 0 to 2 have lost all five replicas. Shard
+4 has two sound ones left, which is what `unsafe-recover` is for, but that refuses whichever servers it is
+given. Control: --four, which loses four sites."""
+
+import sys
+
+from group import verdict
+from restore_rig import Fleet
+
+lost = range(2, 6) if "--four" in sys.argv else range(1, 6)
+group = Fleet([1] * 10).found().with_archive()
+group.enroll("van", "s5")
+assert group.report("van", ["a", "b"])
+group.await_archived()
+group.power_off(*lost)
+for named in (lost, [3, 4, 5]):
+    done = group.run("unsafe-recover", *named, "--yes", timeout=60)
+    print("unsafe-recover", *named, "->", done.returncode, done.stderr.strip()[-200:])
+    if done.returncode != 1:
+        break
+works = group.report("van", ["c"], patience=15) and group.query("van")[0] == ["a", "b", "c"]
+rekey = group.run("rekey", timeout=15).returncode
+verdict(
+    not works,
+    f"the shard with two sound replicas {'works' if works else 'cannot be brought back'}; `rekey` ended with {rekey} (124: never)",
+)

@@ -1,0 +1,39 @@
+"""A purge deletes archived objects that no shard lists, which are the last copies of other vehicles'
+acknowledged reports.
+
+Two voters are away while a segment is archived, and the other three are then lost. `unsafe-recover` gives
+the segment up, though the store has all of it. Those objects are spared as last copies, until somebody
+erases any vehicle of that shard: here, one that was enrolled afterwards."""
+
+import time
+
+from erasure_rig import abandon, await_archiving, files_with, lake_of, query, secrets, send, told, voters_of
+from group import verdict
+from history_rig import enroll, new_group, one_van_a_part, pieces
+
+group = new_group(sites=[2, 2, 2, 1, 1])
+vans = one_van_a_part(group)
+sent = {van: send(group, van, secrets(20)) for van in vans}
+group.must("compact")
+voters = voters_of(group)
+survivors = [it for it in voters if any(name.endswith(".parity") for name in pieces(group, it))]
+lost = [it for it in voters if it not in survivors]
+lake = lake_of(group, "1day")
+group.kill(*survivors)
+lake_of(group)
+everything = sum(sent.values(), [])
+await_archiving(group, everything)
+abandon(group, lost, survivors)
+
+in_store = lambda: sum(files_with(everything, lake).values())
+time.sleep(12)
+print("query:", told(query(group, vans[0])), "; reports in the store:", before := in_store())
+enroll(group, "newcomer")
+send(group, "newcomer", secrets(1), via=survivors[0])
+done = group.run("erase", "newcomer", "--now", "--yes", timeout=60)
+print("erase --now:", done.returncode, done.stdout.strip()[:140])
+anywhere = sum(files_with(everything, lake, *map(group.data, group.servers)).values())
+verdict(
+    in_store() < before,
+    f"the store had {before} reports of vehicles that nobody erased, and now has {in_store()}; anywhere: {anywhere}",
+)

@@ -1,0 +1,151 @@
+"""A group of real server processes on loopback, driven only through the command line. WRENFIELD names the
+binary."""
+
+import atexit
+import base64
+import glob
+import json
+import os
+import random
+import re
+import shutil
+import signal
+import subprocess as sp
+import sys
+import tempfile
+import time
+
+BINARY = os.environ.get("WRENFIELD", "target/release/wrenfield")
+signal.signal(signal.SIGTERM, lambda *_: sys.exit(1))
+
+
+def noise(count, size=1000):
+    return [base64.b64encode(os.urandom(size * 3 // 4)).decode() for _ in range(count)]
+
+
+def verdict(broken, summary):
+    print(("BROKEN: " if broken else "held: ") + summary)
+    sys.exit(bool(broken))
+
+
+class Group:
+    """`sites` gives the number of servers in each site. Sites are named s1, s2, ... and servers are
+    numbered from 1."""
+
+    def __init__(self, sites, flush_bytes=None, **tuning):
+        self.root, self.tuning, self.servers = tempfile.mkdtemp(), tuning, {}
+        self.dir, self.net, self.count = (
+            f"{self.root}/group",
+            f"127.{random.randint(64, 250)}.{random.randint(1, 250)}",
+            0,
+        )
+        atexit.register(self.close)
+        plan = "".join(
+            f'[[site]]\nname = "s{n}"\nlocation = [{n}.0, 0.0]\n' for n in range(1, len(sites) + 1)
+        )
+        for site, servers in enumerate(sites, 1):
+            for _ in range(servers):
+                self.count += 1
+                vehicles, peers, api = self.addresses(self.count)
+                plan += f'[[server]]\nsite = "s{site}"\ndata_dir = "{self.data(self.count)}"\n'
+                plan += f'listen = {{ vehicles = "{vehicles}", peers = "{peers}", api = "{api}" }}\n'
+        open(f"{self.root}/plan.toml", "w").write(plan)
+        self.must("init", f"{self.root}/plan.toml")
+        for path in glob.glob(f"{self.dir}/**/founding.json", recursive=True) if flush_bytes else []:
+            self.edit(path, r'("(?:cut|flush)_bytes": *)\d+', rf"\g<1>{flush_bytes}")
+        for server in range(1, self.count + 1):
+            self.tune(server)
+
+    def addresses(self, server):
+        return [f"{self.net}.{server}:{port}" for port in (27100, 27101, 27102)]
+
+    def data(self, server):
+        return f"{self.root}/data{server}"
+
+    def config(self, server):
+        return f"{self.dir}/servers/{server}/server.toml"
+
+    @staticmethod
+    def edit(path, pattern, replacement):
+        text = re.sub(pattern, replacement, open(path).read())
+        open(path, "w").write(text)
+
+    def tune(self, server):
+        for key, value in {"data_dir": f'"{self.data(server)}"', **self.tuning}.items():
+            self.edit(self.config(server), rf"{key} = .*", f"{key} = {value}")
+
+    def command(self, *args):
+        return [BINARY, "--dir", self.dir, *map(str, args)]
+
+    def run(self, *args, input=None, timeout=120):
+        try:
+            return sp.run(self.command(*args), capture_output=True, text=True, input=input, timeout=timeout)
+        except sp.TimeoutExpired:
+            return sp.CompletedProcess(args, 124, "", "timed out")
+
+    def must(self, *args, **options):
+        done = self.run(*args, **options)
+        if done.returncode:
+            sys.exit(f"set-up failed: {args}: {done.stdout}{done.stderr}")
+        return done.stdout
+
+    def found(self):
+        self.start(*range(1, self.count + 1))
+        if self.run("bootstrap", "--help").returncode == 0:
+            self.must("bootstrap")
+        self.await_health()
+        return self
+
+    def start(self, *servers):
+        for server in servers:
+            log = open(f"{self.root}/server{server}.log", "a")
+            self.servers[server] = sp.Popen(
+                [BINARY, "server", "--config", self.config(server)], stdout=log, stderr=log
+            )
+
+    def kill(self, *servers):
+        for server in servers:
+            self.servers[server].kill()
+        for server in servers:
+            self.servers.pop(server).wait()
+
+    def restart_empty(self, *servers):
+        self.kill(*(server for server in servers if server in self.servers))
+        for server in servers:
+            shutil.rmtree(self.data(server))
+        self.start(*servers)
+
+    def add(self, site):
+        self.count += 1
+        self.must("add", "--site", site, "--listen", ",".join(self.addresses(self.count)))
+        self.tune(self.count)
+        self.start(self.count)
+
+    def status(self):
+        return json.loads(self.run("status", "--json", timeout=20).stdout or "{}")
+
+    def await_health(self):
+        for _ in range(200):
+            if self.status().get("condition") == "healthy":
+                return
+            time.sleep(0.3)
+        sys.exit("set-up failed: the group is not healthy")
+
+    def send(self, name, lines, via, patience=30):
+        """Whether all were acknowledged."""
+        text = "".join(f"{line}\n" for line in lines)
+        return (
+            self.run(
+                "send", name, "--to", self.addresses(via)[0], "--patience", patience, input=text, timeout=600
+            ).returncode
+            == 0
+        )
+
+    def count_reports(self, name, via):
+        """None if the query gave an error, which is allowed where a short answer is not."""
+        done = self.run("query", name, "--server", via, timeout=6)
+        return None if done.returncode else len(done.stdout.splitlines())
+
+    def close(self):
+        self.kill(*self.servers)
+        shutil.rmtree(self.root, ignore_errors=True)

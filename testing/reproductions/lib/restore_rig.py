@@ -1,0 +1,174 @@
+"""Adds to rig.py what the scripts about `restore` share: a folder as the archive, cold copies, and groups
+that are restored."""
+
+import atexit
+import glob
+import json
+import os
+import random
+import re
+import shutil
+import subprocess as sp
+import sys
+import tempfile
+import time
+
+from rig import Rig
+
+
+def wait_for(what, is_true, seconds=90):
+    deadline = time.time() + seconds
+    while not is_true():
+        if time.time() > deadline:
+            sys.exit(f"set-up failed: timed out waiting for {what}")
+        time.sleep(0.3)
+
+
+class Fleet(Rig):
+    lake = None
+
+    def with_archive(self, after="1s"):
+        self.lake = self.lake or f"{self.root}/lake"
+        os.makedirs(self.lake, exist_ok=True)
+        self.must("archive", "set", self.lake, "--after", after)
+        return self
+
+    @property
+    def id(self):
+        return "%016x" % json.load(open(f"{self.dir}/founding.json"))["group"]
+
+    def backups(self):
+        """The names of each shard's backups."""
+        folders = glob.glob(f"{self.lake}/group-{self.id}/backups/*")
+        return {
+            int(os.path.basename(it)): {name for name in os.listdir(it) if "#" not in name} for it in folders
+        }
+
+    def await_backups(self):
+        """Until each shard has been backed up twice more, so that the backups have all that has happened
+        so far."""
+        shards = [shard["id"]["shard"] for shard in self.status()["shards"]]
+        for _ in range(2):
+            seen = self.backups()
+            wait_for(
+                "backups",
+                lambda seen=seen: all(self.backups().get(it, set()) - seen.get(it, set()) for it in shards),
+            )
+
+    def await_archived(self):
+        """Until no server has a report on its own disk, and the backups say so."""
+        self.must("compact")
+        wait_for(
+            "archiving", lambda: not any(glob.glob(f"{self.data(it)}/shards/*/*.par*") for it in self.servers)
+        )
+        self.await_backups()
+
+    def stop(self):
+        """Stops every server cleanly, as before a cold copy."""
+        for process in self.servers.values():
+            process.terminate()
+        for process in self.servers.values():
+            process.wait()
+        self.power_off(*self.servers)
+
+    def take_cold_copy(self, snapshot=False):
+        """A snapshot differs from a copy of files only in that `origin` stays the very same file. A hard
+        link does that."""
+        self.copied = list(self.servers)
+        self.stop()
+        for server in self.copied:
+            copy = f"{self.root}/copy{server}"
+            sp.run(["cp", "-a", self.data(server), copy], check=True)
+            if snapshot:
+                os.remove(f"{copy}/origin"), os.link(f"{self.data(server)}/origin", f"{copy}/origin")
+        self.is_snapshot = snapshot
+        self.start(*self.copied)
+        self.await_health()
+
+    def return_to_cold_copy(self):
+        self.lose_every_disk()
+        for server in self.copied:
+            sp.run(["cp", "-a", f"{self.root}/copy{server}", self.data(server)], check=True)
+            if self.is_snapshot:
+                (
+                    os.remove(f"{self.data(server)}/origin"),
+                    os.link(f"{self.root}/copy{server}/origin", f"{self.data(server)}/origin"),
+                )
+        self.start(*self.copied)
+        wait_for("the servers to start", lambda: self.status().get("condition"))
+
+    def lose_every_disk(self):
+        running = list(self.servers)
+        self.power_off(*running)
+        for server in running:
+            shutil.rmtree(self.data(server))
+
+    def enroll(self, name, home="s1"):
+        return re.search(r"\b[0-9a-f]{16}\b", self.must("enroll", name, "--home", home)).group()
+
+    def report(self, name, lines, home=None, patience=20):
+        """Sends as the vehicle that `home`, or else this group, enrolled. Returns whether all were
+        acknowledged."""
+        credentials = glob.glob(f"{(home or self).dir}/vehicles/{name}/*.json")[0]
+        to, text = self.addresses(min(self.servers))[0], "".join(f"{line}\n" for line in lines)
+        return (
+            self.run(
+                "send", "--credentials", credentials, "--to", to, "--patience", patience, input=text
+            ).returncode
+            == 0
+        )
+
+    def query(self, name, *options):
+        """The reports, and the error if there was one."""
+        done = self.run("query", name, "--format", "text", *options, timeout=30)
+        return done.stdout.split(), done.returncode and done.stderr.strip()
+
+
+class Restored(Fleet):
+    """The group that `restore` founds on other addresses, from the archive of `old`. `said` is that
+    command's outcome."""
+
+    def __init__(self, old, *options, sites=(1,) * 5, first=None):
+        self.root, self.tuning, self.servers, self.shim, self.lake = (
+            tempfile.mkdtemp(),
+            old.tuning,
+            {},
+            None,
+            old.lake,
+        )
+        self.dir, self.net = f"{self.root}/group", f"127.{random.randint(64, 250)}.{random.randint(1, 250)}"
+        atexit.register(self.close)
+        self.first = first or old.count + 1
+        self.count = self.first - 1
+        plan = "".join(
+            f'[[site]]\nname = "s{n}"\nlocation = [{n}.0, 0.0]\n' for n in range(1, len(sites) + 1)
+        )
+        for site, servers in enumerate(sites, 1):
+            for _ in range(servers):
+                self.count += 1
+                vehicles, peers, api = self.addresses(self.count)
+                plan += f'[[server]]\nsite = "s{site}"\ndata_dir = "{self.data(self.count)}"\n'
+                plan += f'listen = {{ vehicles = "{vehicles}", peers = "{peers}", api = "{api}" }}\n'
+        open(f"{self.root}/plan.toml", "w").write(plan)
+        self.said = self.run(
+            "restore",
+            "--old-dir",
+            old.dir,
+            "--from",
+            self.lake,
+            "--plan",
+            f"{self.root}/plan.toml",
+            "--yes",
+            *options,
+        )
+
+    def found(self):
+        if self.said.returncode:
+            sys.exit(f"set-up failed: restore: {self.said.stderr}")
+        ids = sorted(map(int, os.listdir(f"{self.dir}/servers")))
+        for server in ids:
+            self.tune(server)
+        self.start(*ids)
+        self.must("bootstrap")
+        self.await_health()
+        return self
