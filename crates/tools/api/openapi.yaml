@@ -354,6 +354,8 @@ paths:
       description: >-
         The URL can change, or go, only while the archive is paused. `wrenfield archive` also checks that every
         server reaches the same store, and that no history would be left behind. This call does not.
+      parameters:
+        - { name: if_epoch, in: query, schema: { type: integer }, description: "Refuse unless the present settings have this epoch, or with 0 unless there are none." }
       requestBody:
         required: true
         content:
@@ -371,7 +373,7 @@ paths:
   /v1/archive/probe:
     post:
       operationId: probeArchive
-      summary: Have this server write a small object to a store, read another server's, or delete its own
+      summary: Have this server write a small object to a store, read another server's, delete its own, mark the store, or compare it with a shard
       requestBody:
         required: true
         content:
@@ -384,14 +386,15 @@ paths:
                 token: { type: integer, description: "Random, and the same at every server." }
                 step:
                   oneOf:
-                    - { enum: [write, delete] }
+                    - { enum: [write, delete, mark] }
+                    - { type: object, properties: { compare: { type: object, properties: { shard: { type: integer } } } } }
                     - { type: object, properties: { read: { type: object, properties: { writer: { type: integer } } } } }
       responses:
         "200":
-          description: After a read, each shard that is held here, and how many of its archived objects that store lacks.
+          description: After a read, whether the store has the group's mark. After a comparison, how many of the shard's archived objects it lacks, or null while it is being listed, and then the call is to be repeated.
           content:
             application/json:
-              schema: { type: object, properties: { lacking: { type: array, items: { type: array, items: { type: integer } } } } }
+              schema: { type: object, properties: { is_marked: { type: boolean }, lacking: { type: [integer, "null"] } } }
         default: { $ref: "#/components/responses/Problem" }
 
   /v1/bootstrap:

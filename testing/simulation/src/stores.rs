@@ -1,14 +1,14 @@
-//! Object stores that are slow, go down, turn servers away, garble what they are given, or are not shared.
+//! Object stores that are slow, go down, turn servers away, garble what they are given, get it late, or are not shared.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, btree_map::Entry},
     sync::{Arc, Mutex, MutexGuard},
     time::{Duration, SystemTime},
 };
 
 use archive::{Error, Store};
 use bytes::Bytes;
-use directory::{Archive, LogId, Object, ServerId};
+use directory::{Archive, LogId, Object, PieceId, ServerId};
 use futures_util::{FutureExt, TryStreamExt};
 use object_store::{ObjectStore, ObjectStoreExt, memory::InMemory, path::Path as Key};
 use rand::{Rng, SeedableRng};
@@ -31,8 +31,10 @@ pub enum StoreFault {
     Denies(ServerId),
     /// This server sees a store of its own, which even has the group's mark.
     Unshared(ServerId),
-    /// Objects that it did not have intact are stored wrongly.
+    /// Objects are stored wrongly, even over one that it had intact.
     Garbles,
+    /// The first upload of each part is held up until this ends, and then arrives garbled.
+    Late,
 }
 
 /// A URL, and the server that has this store to itself, if one does.
@@ -53,6 +55,10 @@ struct Bucket {
     objects: Arc<InMemory>,
     /// Its parts of history, when it was last looked at.
     parts: BTreeMap<Key, Stored>,
+    /// The uploads that are being held up.
+    late: BTreeMap<(ShardId, PieceId), (Key, Bytes)>,
+    /// Their senders would have had no answer, and so would not have taken these back.
+    receipts_of_late: Vec<Key>,
     /// A request has reached it since.
     may_have_changed: bool,
     /// When the latest request reached it, by its sender's clock.
@@ -66,7 +72,6 @@ struct Stored {
     shard: ShardId,
     object: Object,
     bytes: Bytes,
-    is_garbled: bool,
 }
 
 fn done<T>(request: impl Future<Output = object_store::Result<T>>) -> T {
@@ -105,11 +110,17 @@ impl Stores {
             rng,
             ..
         } = &mut *state;
-        for bucket in buckets
-            .values_mut()
-            .filter(|bucket| bucket.may_have_changed)
-        {
-            *uploads += bucket.look(faults.contains(&StoreFault::Garbles), rng);
+        for bucket in buckets.values_mut() {
+            if !faults.contains(&StoreFault::Late) {
+                bucket.receipts_of_late.clear();
+                for (key, bytes) in std::mem::take(&mut bucket.late).into_values() {
+                    done(bucket.objects.put(&key, garble(&bytes, rng).into()));
+                    bucket.may_have_changed = true;
+                }
+            }
+            if bucket.may_have_changed {
+                *uploads += bucket.look(faults, rng);
+            }
         }
         state
     }
@@ -163,6 +174,8 @@ impl State {
             Bucket {
                 objects,
                 parts: BTreeMap::new(),
+                late: BTreeMap::new(),
+                receipts_of_late: Vec::new(),
                 may_have_changed: false,
                 reached_at: SystemTime::UNIX_EPOCH,
                 dates: BTreeMap::new(),
@@ -173,11 +186,15 @@ impl State {
 
 impl Bucket {
     /// Returns how many parts have been uploaded since the last look.
-    fn look(&mut self, garbles: bool, rng: &mut impl Rng) -> u64 {
+    fn look(&mut self, faults: &[StoreFault], rng: &mut impl Rng) -> u64 {
         self.may_have_changed = false;
         let (mut before, mut uploads) = (std::mem::take(&mut self.parts), 0);
         let mut dates = std::mem::take(&mut self.dates);
-        for listed in done(self.objects.list(None).try_collect::<Vec<_>>()) {
+        for receipt in &self.receipts_of_late {
+            done(self.objects.put(receipt, Bytes::new().into()));
+        }
+        let all = done(self.objects.list(None).try_collect::<Vec<_>>());
+        for listed in all.iter().cloned() {
             let (key, mut version) = (listed.location, listed.e_tag);
             let dated = dates.remove(&key).filter(|(then, _)| *then == version);
             let date = dated.map_or(self.reached_at, |(_, date)| date);
@@ -189,11 +206,19 @@ impl Bucket {
                         continue;
                     };
                     let mut bytes = done(done(self.objects.get(&key)).bytes());
-                    let is_garbled = garbles && former.is_none_or(|former| former.is_garbled);
-                    if is_garbled {
-                        let mut garbled = bytes.to_vec();
-                        garbled[rng.random_range(0..bytes.len())] ^= 1;
-                        bytes = garbled.into();
+                    if faults.contains(&StoreFault::Late)
+                        && former.is_none()
+                        && let Entry::Vacant(first) = self.late.entry((shard, object.id))
+                    {
+                        done(self.objects.delete(&key));
+                        let names = all.iter().map(|it| it.location.clone());
+                        let is_its = |it: &Key| it.as_ref().starts_with(&format!("{key}."));
+                        self.receipts_of_late.extend(names.filter(is_its));
+                        first.insert((key, bytes));
+                        continue;
+                    }
+                    if faults.contains(&StoreFault::Garbles) {
+                        bytes = garble(&bytes, rng);
                         version = done(self.objects.put(&key, bytes.clone().into())).e_tag;
                     }
                     uploads += 1;
@@ -202,7 +227,6 @@ impl Bucket {
                         shard,
                         object,
                         bytes,
-                        is_garbled,
                     }
                 }
             };
@@ -210,6 +234,12 @@ impl Bucket {
         }
         uploads
     }
+}
+
+fn garble(bytes: &Bytes, rng: &mut impl Rng) -> Bytes {
+    let mut garbled = bytes.to_vec();
+    garbled[rng.random_range(0..bytes.len())] ^= 1;
+    garbled.into()
 }
 
 fn part_named(key: &str) -> Option<(ShardId, Object)> {
@@ -260,7 +290,10 @@ impl World {
 
     pub fn set_archive(&mut self, archive: Archive) {
         self.archive_urls = archive.stores().map(|(_, url)| url.clone()).collect();
-        self.command(Request::SetArchive(Some(archive)));
+        self.command(Request::SetArchive {
+            wanted: Some(archive),
+            if_epoch: None,
+        });
     }
 
     /// Does what an operator does to change stores: pauses, copies every object, and names the new one.
@@ -301,7 +334,7 @@ impl World {
                     .put(&object.path(group, shard).into(), bytes.into()),
             );
         }
-        bucket.look(false, &mut self.rng);
+        bucket.look(&[], &mut self.rng);
         drop(stores);
         // A copy takes time, and misses whatever is uploaded meanwhile.
         self.run_for(Duration::from_secs(10));

@@ -634,6 +634,10 @@ impl<'a> Spell<'a> {
             let (fault, lasts) = (*faults.choose(self.rng).expect("some"), self.up_to(20_000));
             self.calm_at = self.calm_at.max(self.world.now() + lasts);
             self.world.inflict(Fault::Store(fault, lasts));
+            // With no draw of its own, so that a seed's other faults stay as they were.
+            if lasts.as_millis() % 2 == 0 {
+                self.world.inflict(Fault::Store(StoreFault::Late, lasts));
+            }
         }
     }
 

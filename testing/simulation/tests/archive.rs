@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use directory::{Archive, DiskSpace, ServerId};
+use directory::{Archive, DiskSpace, LogId, ServerId};
 use server::Request;
 use wrenfield_simulation::{Fault, OnDisk, Shape, StoreFault, World};
 
@@ -91,6 +91,40 @@ fn while_the_store_is_of_no_use_acks_go_on_and_history_stays_local() {
         world.audit();
         drain(&mut world);
     }
+}
+
+#[test]
+fn an_upload_that_arrives_late_and_garbled_spoils_nothing_that_is_listed() {
+    let mut world = archiving(30);
+    world.inflict(Fault::Store(StoreFault::Late, seconds(100)));
+    world.run_for(seconds(10));
+    drain(&mut world);
+    assert!(world.now() < seconds(100), "nothing was late");
+
+    world.run_for(seconds(100));
+
+    assert_eq!(world.reports_in_archive(), acked(&world));
+    world.audit();
+}
+
+#[test]
+fn objects_that_only_the_leader_cannot_find_are_not_given_up() {
+    let mut world = archiving(31);
+    world.run_for(seconds(10));
+    drain(&mut world);
+    let log = LogId::Shard(world.shard_of(0));
+    let leader = world.leader_of(log).unwrap();
+    world.inflict(Fault::Store(StoreFault::Unshared(leader), seconds(60)));
+    world.run_until(seconds(30), |world| {
+        (world.status_of(log).archive.damaged.is_empty()).then(|| "it misses nothing".into())
+    });
+
+    world.command(Request::MarkHistoryLost);
+    world.run_for(seconds(70));
+
+    assert!(world.has_done_all_commands());
+    assert_eq!(world.status_of(log).history.lost, []);
+    world.audit();
 }
 
 /// The holder may be out of service for want of the room that the archive would make. The older segments

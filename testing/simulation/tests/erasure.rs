@@ -153,6 +153,53 @@ fn status_names_the_server_and_the_archive_that_a_purge_is_waiting_for() {
 }
 
 #[test]
+fn a_purge_is_not_done_on_the_word_of_a_leader_that_has_a_store_of_its_own() {
+    let mut world = reporting(20, Some(3600));
+    let log = LogId::Shard(world.shard_of(VAN));
+    let leader = world.leader_of(log).unwrap();
+    world.inflict(Fault::Store(StoreFault::Unshared(leader), seconds(60)));
+
+    world.erase_now(VAN);
+    world.run_for(seconds(50));
+
+    assert!(!world.has_done_all_commands());
+    let obstacle = world.status_of(log).archive.obstacle.unwrap();
+    assert!(obstacle.contains("share the store"), "{obstacle}");
+    finish_commands(&mut world);
+}
+
+#[test]
+fn an_upload_that_arrives_after_a_purge_is_deleted_without_waiting_for_a_routine_sweep() {
+    let mut world = reporting(21, None);
+    world.is_reporting = false;
+    world.inflict(Fault::Store(StoreFault::Late, seconds(120)));
+    let arrives = world.now() + seconds(120);
+    world.set_archive(Archive::new("lake".into(), 3));
+    world.run_until(seconds(60), |world| {
+        let has_pieces = |it: &_| !world.pieces_on(*it).is_empty();
+        (world.servers().iter().any(has_pieces)).then(|| "some history is local".into())
+    });
+    world.set_archive(Archive::new("lake".into(), 86_400));
+    erase_now(&mut world);
+
+    world.run_for(arrives - world.now() + Duration::from_millis(1));
+
+    world.run_until_purged_everywhere(seconds(300));
+}
+
+#[test]
+fn expired_reports_leave_every_file_of_every_disk() {
+    let mut world = reporting(22, None);
+    world.is_reporting = false;
+    world.run_until_acked(seconds(10));
+    let reports = world.acked(VAN);
+
+    world.retain(seconds(5));
+
+    world.run_until(seconds(60), |world| world.trace_of(VAN, reports));
+}
+
+#[test]
 fn a_purge_begins_by_itself_in_good_time() {
     let mut world = reporting(6, None);
     world.is_reporting = false;

@@ -35,3 +35,11 @@ fn every_promise_holds_and_the_group_heals_whatever_the_faults() {
 fn a_seed_replays_exactly() {
     assert_eq!(storm(7, Trace::default()), storm(7, Trace::default()));
 }
+
+/// In these a leader swept a store of its own, or a purge took too long over many small segments.
+#[test]
+fn storms_that_once_found_bugs_in_purges_pass() {
+    for seed in [13002247, 77001212, 77001737] {
+        storm(seed, Trace::default());
+    }
+}

@@ -111,7 +111,12 @@ pub enum Request {
     /// Sets whether shards split by themselves, and for how much load.
     SetAutosplit(directory::Autosplit),
     /// Its epoch is ignored. The URL may change, or go, only while the archive is paused.
-    SetArchive(Option<directory::Archive>),
+    SetArchive {
+        /// The new settings, or `None` for no archive.
+        wanted: Option<directory::Archive>,
+        /// Refuses unless the present settings have this epoch, or with 0 unless there are none.
+        if_epoch: Option<u64>,
+    },
     /// Done once it is decided. Each shard then converts its history, as it would repair it.
     SetRedundancy(directory::Redundancy),
     /// Has two new shards take over this one's sessions. A split that is dropped is begun again by a repeat.
@@ -373,6 +378,9 @@ pub enum Refusal {
         "the archive can be left only while it is paused; `wrenfield archive` does that, and checks the new one"
     )]
     ArchiveNotPaused,
+    /// The archive's settings are not those that the caller had checked.
+    #[error("the archive's settings have been changed meanwhile; look at them, and try again")]
+    ArchiveChanged,
     /// The change of members is not allowed.
     #[error(transparent)]
     Layout(#[from] LayoutError),

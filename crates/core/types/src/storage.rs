@@ -98,18 +98,27 @@ pub struct ArchiveProbe {
 pub enum ProbeStep {
     /// Writes a small object, named for this server.
     Write,
-    /// Reads what another server wrote, and looks for the objects that are in the present archive.
+    /// Reads what another server wrote.
     Read {
         /// The server whose object is to be read.
         writer: ServerId,
     },
     /// Deletes this server's object.
     Delete,
+    /// Looks for a shard's archived objects. Repeat it until [`Probed::lacking`] has the answer.
+    Compare {
+        /// One that this server holds.
+        shard: ShardId,
+    },
+    /// Marks the store as this group's. From then on, an object that it lacks counts as missing.
+    Mark,
 }
 
 /// What a step of an [`ArchiveProbe`] found.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Probed {
-    /// After a read: each shard that is held here, and how many of its archived objects the store lacks.
-    pub lacking: Vec<(ShardId, u64)>,
+    /// After a read: whether the store has the group's mark.
+    pub is_marked: bool,
+    /// After a comparison: how many of the shard's objects the store lacks. `None` while it is still being listed.
+    pub lacking: Option<u64>,
 }

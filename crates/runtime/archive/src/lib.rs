@@ -12,5 +12,5 @@ mod upload;
 pub use credentials::credentials_in_environment;
 pub use error::Error;
 pub use location::Location;
-pub use store::{Listed, Store};
+pub use store::{Listed, Store, TRANSFER_TIMEOUT};
 pub use upload::Upload;

@@ -1,7 +1,7 @@
 //! A connection to a store. Its methods block, or are `async` for queries, and none outlasts its timeout.
 
 use std::{
-    fs,
+    fs, io,
     ops::Range,
     path::{Path, PathBuf},
     sync::{
@@ -28,10 +28,12 @@ use xxhash_rust::xxh3::Xxh3;
 
 use crate::{Error, Location, Upload, credentials};
 
-/// Somebody is waiting for a read, and will give up after 4 s. A good store takes a tenth of this.
+/// For a request that carries no bytes. Somebody is waiting, and will give up after 4 s. A good store takes a tenth of this.
 const READ_TIMEOUT: Duration = Duration::from_secs(2);
+/// A query's read that has taken this long goes on only while the store answers other requests.
+const SLOW_READ: Duration = Duration::from_millis(500);
 /// For each step of work that nobody waits for. One part of an upload must go in this time: 2 Mbit/s.
-pub(crate) const TRANSFER_TIMEOUT: Duration = Duration::from_secs(30);
+pub const TRANSFER_TIMEOUT: Duration = Duration::from_secs(30);
 /// A key in hand takes no time, and a cloud gives a role's from the same machine.
 const CREDENTIALS_TIMEOUT: Duration = Duration::from_millis(500);
 /// The largest object is under a gibibyte.
@@ -59,12 +61,29 @@ enum Backend {
 }
 
 struct Client {
-    objects: Arc<dyn ObjectStore>,
-    /// `None` if requests are not signed.
-    keys: Option<AwsCredentialProvider>,
+    handles: Handles,
     /// What the credentials file held when this was made.
     credentials: String,
     has_failed: bool,
+}
+
+#[derive(Clone)]
+struct Handles {
+    objects: Arc<dyn ObjectStore>,
+    /// It never repeats a request. A write that seemed to fail could arrive after its repeat had been checked.
+    sent_once: Arc<dyn ObjectStore>,
+    /// `None` if requests are not signed.
+    keys: Option<AwsCredentialProvider>,
+}
+
+impl Handles {
+    fn local(objects: Arc<dyn ObjectStore>) -> Self {
+        Self {
+            sent_once: objects.clone(),
+            objects,
+            keys: None,
+        }
+    }
 }
 
 #[derive(Default)]
@@ -147,12 +166,41 @@ impl Store {
         self.block_on(self.get_range(name, range))
     }
 
-    /// [`Self::read`], for a task given to [`Self::spawn`].
-    pub async fn get_range(&self, name: &str, range: Range<u64>) -> Result<Bytes, Error> {
+    /// [`Self::read`], for a task given to [`Self::spawn`] on a query's behalf. It fails soon if the store is silent,
+    /// and waits if the store is only slow.
+    pub async fn get_range_while_up(
+        &self,
+        group: u64,
+        name: &str,
+        range: Range<u64>,
+    ) -> Result<Bytes, Error> {
+        if self.runtime().is_none() {
+            return self.get_range(name, range).await;
+        }
+        let until_silent = async {
+            let mut pause = SLOW_READ;
+            loop {
+                tokio::time::sleep(std::mem::replace(&mut pause, READ_TIMEOUT)).await;
+                let (objects, mark) = (self.objects()?, mark_of(group).into());
+                match self.within(READ_TIMEOUT, objects.head(&mark)).await {
+                    Ok(_) | Err(Error::Missing(_)) => {}
+                    Err(error) => return Err(error),
+                }
+            }
+        };
+        tokio::select! {
+            read = self.get_range(name, range) => read,
+            failure = until_silent => failure,
+        }
+    }
+
+    async fn get_range(&self, name: &str, range: Range<u64>) -> Result<Bytes, Error> {
+        // Each mebibyte has as long as a whole part of an upload had, so what the store took it has time to give.
+        let timeout = TRANSFER_TIMEOUT * (1 + (range.end.saturating_sub(range.start) >> 20) as u32);
         let objects = self.objects()?;
         self.counts.requests.fetch_add(1, Relaxed);
         let bytes = self
-            .within(READ_TIMEOUT, objects.get_range(&name.into(), range))
+            .within(timeout, objects.get_range(&name.into(), range))
             .await?;
         self.counts
             .bytes_read
@@ -301,32 +349,46 @@ impl Store {
         }
     }
 
-    /// Deletes what crashed uploads left in a folder `before` then. The library names those files `NAME#1`
+    /// Deletes what crashed uploads left in a folder, if `is_doomed` says so of the object's name and the file's
+    /// date. The library names those files `NAME#1`
     /// and hides them. S3 has no such files, and a lifecycle rule of the bucket does the same there.
-    pub fn delete_unfinished_uploads(&self, folder: &str, before: SystemTime) {
+    pub fn delete_unfinished_uploads(
+        &self,
+        folder: &str,
+        is_doomed: impl Fn(&str, SystemTime) -> bool,
+    ) -> Result<(), Error> {
         let Backend::Real {
             location: Location::Folder(root),
             ..
         } = &self.backend
         else {
-            return;
+            return Ok(());
         };
-        for entry in fs::read_dir(root.join(folder))
-            .into_iter()
-            .flatten()
-            .flatten()
-        {
-            let is_old = || {
-                entry
-                    .metadata()
-                    .and_then(|it| it.modified())
-                    .is_ok_and(|modified| modified < before)
-            };
-            if entry.file_name().to_string_lossy().contains(".parquet#") && is_old() {
-                // It is tried again at the next sweep.
-                let _ = fs::remove_file(entry.path());
+        let folder = root.join(folder);
+        let delete = |entry: io::Result<fs::DirEntry>| {
+            let entry = entry?;
+            match entry.file_name().to_string_lossy().split_once('#') {
+                Some((name, _))
+                    if name.ends_with(".parquet")
+                        && is_doomed(name, entry.metadata()?.modified()?) =>
+                {
+                    fs::remove_file(entry.path())
+                }
+                _ => Ok(()),
             }
-        }
+        };
+        let unless_gone = |outcome: io::Result<()>| match outcome {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+            outcome => outcome,
+        };
+        let deleted = fs::read_dir(&folder)
+            .and_then(|mut all| all.try_for_each(|it| unless_gone(delete(it))));
+        unless_gone(deleted).map_err(|error| {
+            Error::Unavailable(format!(
+                "unfinished uploads in {} cannot be deleted: {error}",
+                folder.display()
+            ))
+        })
     }
 
     pub(crate) fn request<T>(
@@ -409,7 +471,7 @@ impl Store {
             .lock()
             .expect(POISONED)
             .as_ref()
-            .and_then(|client| client.keys.clone());
+            .and_then(|client| client.handles.keys.clone());
         let Some(keys) = keys else { return false };
         !matches!(
             tokio::time::timeout(CREDENTIALS_TIMEOUT, keys.get_credential()).await,
@@ -418,6 +480,14 @@ impl Store {
     }
 
     pub(crate) fn objects(&self) -> Result<Arc<dyn ObjectStore>, Error> {
+        Ok(self.handles()?.objects)
+    }
+
+    pub(crate) fn objects_sent_once(&self) -> Result<Arc<dyn ObjectStore>, Error> {
+        Ok(self.handles()?.sent_once)
+    }
+
+    fn handles(&self) -> Result<Handles, Error> {
         let (location, credentials_file) = match &self.backend {
             Backend::Real {
                 location,
@@ -425,28 +495,27 @@ impl Store {
                 ..
             } => (location, credentials_file),
             Backend::InMemory { .. } if *self.is_closed.borrow() => return Err(stopping()),
-            Backend::InMemory { reach, .. } => return Ok(reach()?),
+            Backend::InMemory { reach, .. } => return Ok(Handles::local(reach()?)),
         };
         let mut client = self.client.lock().expect(POISONED);
         if let Some(client) = client.as_ref().filter(|client| !client.has_failed) {
-            return Ok(client.objects.clone());
+            return Ok(client.handles.clone());
         }
         // An operator may have mended the file, and should not have to restart the server too.
         let credentials = credentials::read(credentials_file)?;
-        let (objects, keys) = match client
+        let handles = match client
             .take()
             .filter(|client| client.credentials == credentials)
         {
-            Some(client) => (client.objects, client.keys),
+            Some(client) => client.handles,
             None => connect(location, &credentials)?,
         };
         *client = Some(Client {
-            objects: objects.clone(),
-            keys,
+            handles: handles.clone(),
             credentials,
             has_failed: false,
         });
-        Ok(objects)
+        Ok(handles)
     }
 }
 
@@ -475,10 +544,7 @@ impl Drop for Store {
     }
 }
 
-fn connect(
-    location: &Location,
-    credentials: &str,
-) -> Result<(Arc<dyn ObjectStore>, Option<AwsCredentialProvider>), Error> {
+fn connect(location: &Location, credentials: &str) -> Result<Handles, Error> {
     let (bucket, prefix, endpoint, region) = match location {
         // It is not created, since a folder that is absent is most likely one that is not mounted.
         Location::Folder(folder) => {
@@ -488,14 +554,8 @@ fn connect(
                     folder.display()
                 ))
             };
-            return Ok((
-                Arc::new(
-                    LocalFileSystem::new_with_prefix(folder)
-                        .map_err(absent)?
-                        .with_fsync(true),
-                ),
-                None,
-            ));
+            let files = LocalFileSystem::new_with_prefix(folder).map_err(absent)?;
+            return Ok(Handles::local(Arc::new(files.with_fsync(true))));
         }
         Location::S3 {
             bucket,
@@ -539,12 +599,21 @@ fn connect(
     let is_signed = builder
         .get_config_value(&AmazonS3ConfigKey::SkipSignature)
         .is_none_or(|skip| skip == "false");
-    let bucket = builder
-        .build()
-        .map_err(|error| Error::Invalid(error.to_string()))?;
+    let invalid = |error: object_store::Error| Error::Invalid(error.to_string());
+    let bucket = builder.clone().build().map_err(invalid)?;
+    let never = RetryConfig {
+        max_retries: 0,
+        ..RetryConfig::default()
+    };
+    let sent_once = builder.with_credentials(bucket.credentials().clone());
+    let sent_once = sent_once.with_retry(never).build().map_err(invalid)?;
     let prefix = Key::from_url_path(prefix).map_err(|error| Error::Invalid(error.to_string()))?;
     let keys = is_signed.then(|| bucket.credentials().clone());
-    Ok((Arc::new(PrefixStore::new(bucket, prefix)), keys))
+    Ok(Handles {
+        objects: Arc::new(PrefixStore::new(bucket, prefix.clone())),
+        sent_once: Arc::new(PrefixStore::new(sent_once, prefix)),
+        keys,
+    })
 }
 
 fn is_on_this_machine(endpoint: &str) -> bool {

@@ -44,7 +44,7 @@ impl<'a> Upload<'a> {
 
     pub fn finish(mut self) -> Result<(), Error> {
         if self.multipart.is_none() {
-            let (bytes, objects) = (self.take_buffer(), self.store.objects()?);
+            let (bytes, objects) = (self.take_buffer(), self.store.objects_sent_once()?);
             return self
                 .store
                 .request(TRANSFER_TIMEOUT, objects.put(&self.name, bytes.into()))

@@ -307,6 +307,7 @@ fn a_part_that_is_read_through_a_copy_of_its_indexes_never_serves_a_flipped_bit_
         part.description(),
     );
     let object = Object {
+        upload: 0,
         id: id(0),
         fingerprint: described.fingerprint,
     };

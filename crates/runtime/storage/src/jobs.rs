@@ -88,6 +88,7 @@ impl Jobs {
             }
             Job::Wipe { shard, erasures } => lock(&shared.wipes).want(shard, erasures),
             Job::Transfer(transfer) => archive::transfer(shared, transfer),
+            Job::CheckStore(check) => archive::check(shared, check),
             Job::Sweep(sweep) => archive::sweep(shared, sweep),
             Job::Sample(sample) => archive::sample(shared, sample),
             Job::BackUp { epoch, backup } => archive::back_up(shared, epoch, *backup),
@@ -243,6 +244,7 @@ fn carry_out(
         | Job::Make { .. }
         | Job::Wipe { .. }
         | Job::Transfer(_)
+        | Job::CheckStore(_)
         | Job::Sweep(_)
         | Job::BackUp { .. }
         | Job::FindBackup { .. }

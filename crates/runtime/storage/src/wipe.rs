@@ -2,7 +2,7 @@
 //!
 //! The replaced pieces are deleted like any others. That leaves dead entries in the write-ahead log, and files that
 //! were set aside or left unfinished. A server that a shard has left would never hear of its erasures, so it wipes
-//! its log soon after any such move.
+//! its log soon after any such move. Expired reports leave the same traces, and go in the same way.
 
 use std::{collections::BTreeMap, io::ErrorKind, mem, path::PathBuf, sync::Arc, time::Duration};
 
@@ -23,6 +23,8 @@ use crate::{
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
 /// In a replica's folder. Without it, every start would wipe the log again.
 const WIPED: &str = "wiped";
+/// A wipe after an expiry waits for others to share it: as long as reports are kept, or a move waits, but at least this.
+const MIN_WAIT_AFTER_EXPIRY: Duration = Duration::from_secs(20);
 
 #[derive(Default)]
 pub struct Wipes {
@@ -65,6 +67,7 @@ pub fn keep_wiping(log: &Log, shared: &Shared) -> Result<(), Failure> {
     if !matches!(fs::exists(reminder(shared)), Ok(false)) {
         lock(&shared.wipes).note_move();
     }
+    let mut expiries = Expiries::default();
     while shared.rest(None, POLL_INTERVAL) {
         let (wanted, moved) = {
             let mut wipes = lock(&shared.wipes);
@@ -76,10 +79,12 @@ pub fn keep_wiping(log: &Log, shared: &Shared) -> Result<(), Failure> {
         }
         let wait = shared.data_dir.tuning().wipe_after_move;
         let is_due = moved.is_some_and(|(first, _)| first.elapsed() >= wait);
-        if ready.is_empty() && !is_due || !log.wipe(shared)? {
+        let expired = expiries.prepare(log, shared)?;
+        if ready.is_empty() && expired.is_empty() && !is_due || !log.wipe(shared)? {
             continue;
         }
         tracing::info!("the log has been wiped of dead entries");
+        expiries.wiped.extend(expired);
         for (replica, shard, erasures) in ready {
             if let Some(_held) = replica.hold() {
                 checksummed::save(&replica.path().join(WIPED), &erasures, drop)?;
@@ -99,6 +104,59 @@ pub fn keep_wiping(log: &Log, shared: &Shared) -> Result<(), Failure> {
         }
     }
     Ok(())
+}
+
+/// It is not saved, so a server that has expired anything wipes once after each start.
+#[derive(Default)]
+struct Expiries {
+    /// For each shard, the flush before which this disk has nothing.
+    wiped: BTreeMap<ShardId, u64>,
+    /// Since when some shard has been ahead of that.
+    since: Option<Instant>,
+}
+
+impl Expiries {
+    /// Once it is time, deletes the stray files of expired segments, and returns what a wipe would now add to `wiped`.
+    fn prepare(&mut self, log: &Log, shared: &Shared) -> Result<Vec<(ShardId, u64)>, Failure> {
+        let manifests = shared.manifests();
+        self.wiped.retain(|shard, _| manifests.contains_key(shard));
+        let expired = manifests
+            .iter()
+            .map(|(shard, it)| (*shard, it.first_kept()));
+        let is_new = |(shard, first): &(ShardId, u64)| first > self.wiped.get(shard).unwrap_or(&0);
+        let (expired, mut ready) = (Vec::from_iter(expired.filter(is_new)), Vec::new());
+        self.since = (!expired.is_empty()).then(|| self.since.unwrap_or_else(Instant::now));
+        let age_s = shared
+            .directory()
+            .and_then(|it| it.retention)
+            .map_or(0, |it| it.age_s);
+        let wait = Duration::from_secs(age_s).max(MIN_WAIT_AFTER_EXPIRY);
+        let wait = wait.min(shared.data_dir.tuning().wipe_after_move);
+        if self
+            .since
+            .take_if(|since| since.elapsed() >= wait)
+            .is_none()
+        {
+            return Ok(ready);
+        }
+        for (shard, first_kept) in expired {
+            if let Some(replica) = shared.replica(LogId::Shard(shard))
+                && let (Some(_held), Some(folder)) = (replica.hold(), &replica.folder)
+                && have_left_the_log(log, &replica, first_kept)
+            {
+                folder.delete_strays(|id| id.last < first_kept)?;
+                ready.push((shard, first_kept));
+            }
+        }
+        Ok(ready)
+    }
+}
+
+/// Whether all entries of the replica's first `flushes` are dead.
+fn have_left_the_log(log: &Log, replica: &Replica, flushes: u64) -> bool {
+    replica.checkpoint().is_some_and(|it| {
+        it.flushes >= flushes && !log.has_entries_through(replica.log, it.at.index)
+    })
 }
 
 /// Deletes a replica's stray files, and returns it, if it needs only a wipe of the log to be clean of `erasures`.
@@ -121,9 +179,7 @@ fn prepare(
     };
     let is_doomed = |id: SegmentId| manifest.erasures.absent_from(id) < erasures;
     let flushes = manifest.erasures.flushes_of(erasures);
-    let has_left_the_log = replica.checkpoint().is_some_and(|it| {
-        it.flushes >= flushes && !log.has_entries_through(replica.log, it.at.index)
-    });
+    let has_left_the_log = have_left_the_log(log, &replica, flushes);
     if flushes > 0 && !has_left_the_log || folder.list().iter().any(|(id, _)| is_doomed(id.segment))
     {
         return Ok(None);

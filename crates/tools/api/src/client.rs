@@ -458,9 +458,14 @@ impl Client {
         self.call(self.request(Method::PUT, "autosplit").json(&settings))
     }
 
-    /// Sets how much each vehicle may save.
-    pub fn set_archive(&self, archive: Option<&directory::Archive>) -> Result<Progress, Error> {
-        self.call(self.request(Method::PUT, "archive").json(&archive))
+    /// Sets the archive, if its present settings have the epoch `if_epoch`, or with 0 if it has none.
+    pub fn set_archive(
+        &self,
+        archive: Option<&directory::Archive>,
+        if_epoch: u64,
+    ) -> Result<Progress, Error> {
+        let path = format!("archive?if_epoch={if_epoch}");
+        self.call(self.request(Method::PUT, &path).json(&archive))
     }
 
     /// Has this server try a store that is not yet the archive, or is.

@@ -7,7 +7,7 @@ use std::{
 };
 
 use anyhow::{Context, bail, ensure};
-use api::{ArchiveProbe, GroupStatus, ProbeStep, Progress};
+use api::{ArchiveProbe, GroupStatus, ProbeStep, Probed, Progress, Refusal};
 use archive::Location;
 use directory::{Archive, Layout, LogId, Region, ServerId};
 use health::{Role, Roles};
@@ -23,6 +23,9 @@ use crate::{
 const PROBES_AT_ONCE: usize = 64;
 /// Several times what an election takes, even on a slow disk.
 const ELECTION_TIMEOUT: Duration = Duration::from_secs(10);
+const COMPARE_EVERY: Duration = Duration::from_millis(100);
+/// Each is lost only to another operator's change, or to a server that had yet to hear of the last one.
+const MAX_TRIES: usize = 10;
 
 pub fn parse_age(text: &str) -> anyhow::Result<Duration> {
     let age = text
@@ -41,33 +44,79 @@ pub fn set(
     after: Option<Duration>,
     consent: &Consent,
 ) -> anyhow::Result<()> {
-    let (url, status) = (location.to_string(), group.ask(api::Client::status)?);
-    let present = status.archive;
-    check_region(&status.layout, present.as_ref(), region, &url)?;
-    let mut wanted = Archive::with_store(present.as_ref(), region, url.clone());
-    wanted.after_s = after.map_or(wanted.after_s, |after| after.as_secs());
-    let wanted = Some(wanted);
-    if present.as_ref().and_then(|it| it.url_in(region)) == Some(&url) {
-        // Objects that have gone from the present store are no reason to stop putting more in it.
-        probe(group, region, &url)?;
-        return change(group, &wanted);
+    let url = location.to_string();
+    as_one_step(group, |group, status| {
+        let present = status.archive;
+        check_region(&status.layout, present.as_ref(), region, &url)?;
+        let mut wanted = Archive::with_store(present.as_ref(), region, url.clone());
+        wanted.after_s = after.map_or(wanted.after_s, |after| after.as_secs());
+        let probe = Probe {
+            region,
+            url: &url,
+            layout: &status.layout,
+        };
+        let (marker, is_marked) = probe.each_server(group)?;
+        let same = present
+            .as_ref()
+            .filter(|it| it.url_in(region) == Some(&url));
+        // Objects that have gone from a store in use are no reason to stop putting more in it. But after a pause, or
+        // with no mark, the same URL may lead to another store.
+        let is_in_use = same.is_some_and(|it| !it.paused && is_marked);
+        let lacking = match is_in_use {
+            true => 0,
+            false => match probe.objects_lacking(group) {
+                // A shard with no leader must not keep the others from archiving again.
+                Err(why) if same.is_some() && is_marked => consent
+                    .ask(&format!(
+                        "It cannot be checked that {url} still has the whole archive: {why}."
+                    ))
+                    .map(|()| 0)?,
+                counted => counted?,
+            },
+        };
+        if lacking > 0 {
+            consent.ask(&format!(
+                "That would strand history: {url} lacks {} of the present archive, whose reports could then not be read. \
+                 Unless they are gone for good, run `wrenfield archive pause`, copy every object there, and try again.",
+                text::count(lacking, "object")
+            ))?;
+        }
+        if same.is_some() {
+            probe.mark(group, marker)?;
+            return change(group, &present, &Some(wanted));
+        }
+        let strands_nothing_unasked = |group: &mut Group| {
+            ensure!(
+                lacking > 0 || probe.objects_lacking(group)? == 0,
+                "that would strand history which was archived a moment ago; run `wrenfield archive pause`, and copy again"
+            );
+            probe.mark(group, marker)
+        };
+        leave(group, present, strands_nothing_unasked, &Some(wanted))
+    })
+}
+
+/// The group takes a [`change`] only in place of the settings that were checked. If they are others by then,
+/// `procedure` begins again from those.
+fn as_one_step(
+    group: &mut Group,
+    procedure: impl Fn(&mut Group, GroupStatus) -> anyhow::Result<()>,
+) -> anyhow::Result<()> {
+    for _ in 0..MAX_TRIES {
+        let status = group.ask(api::Client::status)?;
+        match procedure(group, status) {
+            Err(error)
+                if matches!(
+                    error.downcast_ref(),
+                    Some(api::Error::Refused(Refusal::ArchiveChanged))
+                ) =>
+            {
+                thread::sleep(Duration::from_millis(rand::random_range(100..1000)))
+            }
+            outcome => return outcome,
+        }
     }
-    let lacking = objects_lacking(group, region, &url)?;
-    if lacking > 0 {
-        consent.ask(&format!(
-            "That would strand history: {url} lacks {} of the present archive, whose reports could then not be read. \
-             Unless they are gone for good, run `wrenfield archive pause`, copy every object there, and try again.",
-            text::count(lacking, "object")
-        ))?;
-    }
-    let strands_nothing_unasked = |group: &mut Group| {
-        ensure!(
-            lacking > 0 || objects_lacking(group, region, &url)? == 0,
-            "that would strand history which was archived a moment ago; run `wrenfield archive pause`, and copy again"
-        );
-        Ok(())
-    };
-    leave(group, present, strands_nothing_unasked, &wanted)
+    bail!(Refusal::ArchiveChanged)
 }
 
 /// One store for two regions would be outside one of them.
@@ -133,36 +182,42 @@ pub fn turn_off(group: &mut Group) -> anyhow::Result<()> {
         Ok(())
     };
     is_empty(group)?;
-    let present = group.ask(api::Client::status)?.archive;
-    leave(group, present, is_empty, &None)
+    as_one_step(group, |group, status| {
+        leave(group, status.archive, is_empty, &None)
+    })
 }
 
 /// Returns once no shard can add to the store.
 pub fn pause(group: &mut Group) -> anyhow::Result<()> {
-    let present = group
-        .ask(api::Client::status)?
-        .archive
-        .context("the group has no archive")?;
-    change(
-        group,
-        &Some(Archive {
-            paused: true,
-            ..present
-        }),
-    )?;
+    as_one_step(group, |group, status| {
+        let present = status.archive.context("the group has no archive")?;
+        pause_from(group, present).map(drop)
+    })
+}
+
+/// Returns the settings that every shard has paused under.
+fn pause_from(group: &mut Group, present: Archive) -> anyhow::Result<Option<Archive>> {
+    let mut paused = Some(Archive {
+        paused: true,
+        ..present.clone()
+    });
+    change(group, &Some(present.clone()), &paused)?;
     group.finish(|server| {
         let status = server.status()?;
-        let epoch = status
-            .archive
-            .as_ref()
-            .filter(|archive| archive.paused)
-            .map_or(u64::MAX, |archive| archive.epoch);
+        let epoch = match &status.archive {
+            Some(seen) if Archive::same(Some(seen), paused.as_ref()) => seen.epoch,
+            // This server has yet to hear of it.
+            Some(seen) if seen.epoch <= present.epoch => u64::MAX,
+            _ => return Err(api::Error::Refused(Refusal::ArchiveChanged)),
+        };
+        paused.iter_mut().for_each(|it| it.epoch = epoch);
         let waiting = with_history(&status)
             .filter(|(_, seen)| seen.as_ref().is_none_or(|seen| seen.archive.epoch < epoch));
         Ok(Progress {
             waiting_for: waiting.map(|(log, _)| *log).collect(),
         })
-    })
+    })?;
+    Ok(paused)
 }
 
 /// An upload could commit just after a check, so the check that counts is made during a pause.
@@ -172,18 +227,20 @@ fn leave(
     check: impl Fn(&mut Group) -> anyhow::Result<()>,
     wanted: &Option<Archive>,
 ) -> anyhow::Result<()> {
-    if present.is_some() {
-        pause(group)?;
-        if let Err(refusal) = check(group) {
-            change(group, &present)?;
-            return Err(refusal);
-        }
+    let paused = match present.clone() {
+        Some(present) => pause_from(group, present)?,
+        None => None,
+    };
+    if let Err(refusal) = check(group) {
+        change(group, &paused, &present)?;
+        return Err(refusal);
     }
-    change(group, wanted)
+    change(group, &paused, wanted)
 }
 
-fn change(group: &mut Group, archive: &Option<Archive>) -> anyhow::Result<()> {
-    group.finish(|server| server.set_archive(archive.as_ref()))
+fn change(group: &mut Group, from: &Option<Archive>, to: &Option<Archive>) -> anyhow::Result<()> {
+    let epoch = from.as_ref().map_or(0, |it| it.epoch);
+    group.finish(|server| server.set_archive(to.as_ref(), epoch))
 }
 
 /// Each shard's leader, and how many bytes the shard has in the archive.
@@ -216,44 +273,96 @@ fn await_leaders(group: &mut Group) -> anyhow::Result<BTreeMap<LogId, (ServerId,
     })?
 }
 
-/// Goes by each shard's leader, since other replicas may be behind.
-fn objects_lacking(group: &mut Group, region: &Region, url: &str) -> anyhow::Result<u64> {
-    let mut leaders = await_leaders(group)?;
-    let layout = group.ask(api::Client::directory)?.layout;
-    leaders.retain(|_, (leader, _)| layout.region_of_server(*leader) == Some(region));
-    let (lacking, mut objects) = (probe(group, region, url)?, 0);
-    for (log, (leader, _)) in leaders {
-        let checked = lacking
-            .get(&leader)
-            .and_then(|shards| shards.iter().find(|(it, _)| LogId::Shard(*it) == log));
-        objects += checked
-            .with_context(|| format!("server {leader} did not check {log}; try again"))?
-            .1;
-    }
-    Ok(objects)
+/// A store that is being tried for a region.
+struct Probe<'a> {
+    region: &'a Region,
+    url: &'a str,
+    layout: &'a Layout,
 }
 
-type Lacking = Vec<(wire::ShardId, u64)>;
+impl Probe<'_> {
+    /// Goes by each shard's leader, since other replicas may be behind.
+    fn objects_lacking(&self, group: &mut Group) -> anyhow::Result<u64> {
+        let leaders = await_leaders(group)?.into_iter();
+        let mut steps = Vec::from_iter(leaders.filter_map(|(log, (leader, _))| match log {
+            LogId::Shard(shard) if self.layout.region_of_server(leader) == Some(self.region) => {
+                Some((leader, ProbeStep::Compare { shard }))
+            }
+            _ => None,
+        }));
+        let (token, mut objects) = (rand::random(), 0);
+        while !steps.is_empty() {
+            let answers = self.at_each(group, token, &steps);
+            for (step, (id, answer)) in std::mem::take(&mut steps).into_iter().zip(answers) {
+                match answer.map_err(|error| self.explain(id, error))?.lacking {
+                    Some(lacking) => objects += lacking,
+                    None => steps.push(step),
+                }
+            }
+            thread::sleep(COMPARE_EVERY);
+        }
+        Ok(objects)
+    }
 
-/// Has every server of `region` write an object, and read the one that the next server wrote. Returns, for each
-/// server that is up, how many archived objects of each of its shards the store lacks.
-fn probe(
-    group: &mut Group,
-    region: &Region,
-    url: &str,
-) -> anyhow::Result<BTreeMap<ServerId, Lacking>> {
-    let layout = group.ask(api::Client::status)?.layout;
-    let token = rand::random();
-    let at_each = |steps: &[(ServerId, ProbeStep)]| {
+    /// Has every server of the region write an object, and read the one that the next server wrote. Returns one that
+    /// is up, and whether they all found the group's mark.
+    fn each_server(&self, group: &Group) -> anyhow::Result<(ServerId, bool)> {
+        let (layout, token) = (self.layout, rand::random());
+        let at_each = |steps: Vec<_>| self.at_each(group, token, &steps);
+        let servers = layout
+            .servers()
+            .filter(|(_, it)| layout.region_of(it.site) == self.region);
+        let (down, written): (Vec<_>, Vec<_>) =
+            at_each(servers.map(|(id, _)| (id, ProbeStep::Write)).collect())
+                .into_iter()
+                .partition(|(_, outcome)| outcome.as_ref().is_err_and(api::Error::is_transient));
+        let writers = Vec::from_iter(
+            written
+                .iter()
+                .filter(|(_, outcome)| outcome.is_ok())
+                .map(|(id, _)| *id),
+        );
+        let ring = writers.iter().zip(writers.iter().cycle().skip(1));
+        let read = at_each(
+            ring.map(|(&id, &writer)| (id, ProbeStep::Read { writer }))
+                .collect(),
+        );
+        at_each(writers.iter().map(|&id| (id, ProbeStep::Delete)).collect());
+
+        let mut is_marked = true;
+        let unwritten = written.into_iter().filter(|(_, outcome)| outcome.is_err());
+        for (id, outcome) in unwritten.chain(read) {
+            is_marked &= outcome.map_err(|error| self.explain(id, error))?.is_marked;
+        }
+        ensure!(
+            writers.len() > down.len(),
+            "most servers are down, so the store cannot be checked; see `wrenfield status`"
+        );
+        if !down.is_empty() {
+            eprintln!(
+                "not checked, because they are down: servers {}",
+                text::list(down.iter().map(|(id, _)| id))
+            );
+        }
+        Ok((writers[0], is_marked))
+    }
+
+    /// This comes after every check, since servers call an object missing only from a store that has the mark.
+    fn mark(&self, group: &Group, by: ServerId) -> anyhow::Result<()> {
+        let (_, answer) = self.at_each(group, 0, &[(by, ProbeStep::Mark)]).remove(0);
+        answer.map(drop).map_err(|error| self.explain(by, error))
+    }
+
+    /// The answers are in the order of the steps.
+    fn at_each(
+        &self,
+        group: &Group,
+        token: u64,
+        steps: &[(ServerId, ProbeStep)],
+    ) -> Vec<(ServerId, Result<Probed, api::Error>)> {
         let call = |&(id, step): &(ServerId, ProbeStep)| {
-            (
-                id,
-                group.at(&layout.members[&id]).probe_archive(&ArchiveProbe {
-                    url: url.into(),
-                    token,
-                    step,
-                }),
-            )
+            let (server, url) = (group.at(&self.layout.members[&id]), self.url.into());
+            (id, server.probe_archive(&ArchiveProbe { url, token, step }))
         };
         let at_once = |steps: &[_]| {
             thread::scope(|scope| {
@@ -266,57 +375,13 @@ fn probe(
             })
         };
         Vec::from_iter(steps.chunks(PROBES_AT_ONCE).flat_map(at_once))
-    };
+    }
 
-    let written = at_each(&Vec::from_iter(
-        layout
-            .servers()
-            .filter(|(_, it)| layout.region_of(it.site) == region)
-            .map(|(id, _)| (id, ProbeStep::Write)),
-    ));
-    let (down, written): (Vec<_>, Vec<_>) = written
-        .into_iter()
-        .partition(|(_, outcome)| outcome.as_ref().is_err_and(api::Error::is_transient));
-    let writers = Vec::from_iter(
-        written
-            .iter()
-            .filter(|(_, outcome)| outcome.is_ok())
-            .map(|(id, _)| *id),
-    );
-    let ring = writers.iter().zip(writers.iter().cycle().skip(1));
-    let read = at_each(&Vec::from_iter(
-        ring.map(|(&id, &writer)| (id, ProbeStep::Read { writer })),
-    ));
-    at_each(&Vec::from_iter(
-        writers.iter().map(|&id| (id, ProbeStep::Delete)),
-    ));
-
-    let mut lacking = BTreeMap::new();
-    for (id, outcome) in written
-        .into_iter()
-        .filter(|(_, outcome)| outcome.is_err())
-        .chain(read)
-    {
-        let outcome = outcome.map_err(|error| match error {
+    fn explain(&self, server: ServerId, error: api::Error) -> anyhow::Error {
+        let why = match error {
             api::Error::Rejected { message, .. } => message,
             other => other.to_string(),
-        });
-        lacking.insert(
-            id,
-            outcome
-                .map_err(|why| anyhow::anyhow!("server {id} cannot use {url}: {why}"))?
-                .lacking,
-        );
+        };
+        anyhow::anyhow!("server {server} cannot use {}: {why}", self.url)
     }
-    ensure!(
-        writers.len() > down.len(),
-        "most servers are down, so the store cannot be checked; see `wrenfield status`"
-    );
-    if !down.is_empty() {
-        eprintln!(
-            "not checked, because they are down: servers {}",
-            text::list(down.iter().map(|(id, _)| id))
-        );
-    }
-    Ok(lacking)
 }

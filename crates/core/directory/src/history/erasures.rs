@@ -169,7 +169,9 @@ impl Manifest {
             false => 0,
         };
         let segments = self.overlapping(0..end).iter();
-        segments.filter(move |it| it.id.purged < due)
+        // One that has been given up has nothing to write again, and there may be no store left to write it to.
+        let is_gone = |it: &Segment| it.archived.is_some() && it.objects().next().is_none();
+        segments.filter(move |it| it.id.purged < due && !is_gone(it))
     }
 
     /// Of those that are `eligible`, the one to write again first, and its next id. That is one which the oldest
@@ -278,6 +280,7 @@ mod tests {
             epoch: 0,
             parts: Default::default(),
             checksums: Default::default(),
+            uploads: Default::default(),
         };
         manifest.apply(archived(id));
         let older = manifest.clone();
@@ -291,6 +294,7 @@ mod tests {
                 piece: Piece::PARTS[0],
             },
             fingerprint: 0,
+            upload: 0,
         });
         let is_garbage = |it: &Manifest, object| it.is_superseded(object) || it.has_purged(object);
         assert!(!is_garbage(&older, old) && !is_garbage(&older, new));

@@ -51,6 +51,8 @@ pub struct Segment {
     pub lost: Pieces,
     /// The XXH3 of each part, once they are all in the archive. No server need hold any of it then.
     pub archived: Option<[u64; PARTS]>,
+    /// Which [upload](Object::upload) of each part that is.
+    pub uploads: [u32; PARTS],
 }
 
 /// Consecutive segments of a manifest.
@@ -105,6 +107,7 @@ pub enum ManifestChange {
         epoch: u64,
         parts: [Description; PARTS],
         checksums: [u64; PARTS],
+        uploads: [u32; PARTS],
     },
     /// With `None`, the object has been read again, or is no longer needed.
     BadObject(Object, Option<ObjectFault>),
@@ -245,6 +248,7 @@ impl Manifest {
             durable: None,
             lost: Pieces::NONE,
             archived: None,
+            uploads: [0; PARTS],
         });
         self.flushes += 1;
         id
@@ -328,12 +332,14 @@ impl Manifest {
                 epoch,
                 parts,
                 checksums,
+                uploads,
             } if let Some(&listed) = self.segment_of(id.last)
                 && listed.archived.is_some() =>
             {
                 if epoch == self.archive_epoch && id.is_purge_of(listed.id) {
                     self.change(listed.id, |segment| {
                         (segment.id, segment.archived) = (id, Some(checksums));
+                        segment.uploads = uploads;
                         segment.durable = listed.durable.map(|it| Durable { parts, ..it });
                     });
                 }
@@ -343,6 +349,7 @@ impl Manifest {
                 epoch,
                 parts,
                 checksums,
+                uploads,
             } => {
                 let is_next = |next: &Segment| {
                     next.id == id && next.durable.is_none_or(|durable| durable.parts == parts)
@@ -357,6 +364,7 @@ impl Manifest {
                         *segment = Segment {
                             durable,
                             archived,
+                            uploads,
                             ..next
                         }
                     });

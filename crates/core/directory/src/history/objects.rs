@@ -7,12 +7,14 @@ use wire::ShardId;
 
 use super::{Manifest, Piece, PieceId, Segment, SegmentId, Segments};
 
-/// One part of a segment, in the archive. Its name depends on its bytes, so two leaders that upload at once
-/// write the same thing, and nothing that is named in a manifest ever changes.
+/// One part of a segment, in the archive. Every upload has a name of its own, so nothing that a manifest lists is
+/// ever written again, even by a request that arrives late, and the store needs no conditional writes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Object {
     pub id: PieceId,
     pub fingerprint: u64,
+    /// Drawn by the server that sent it. 0 stands for the part's bytes, wherever they are.
+    pub upload: u32,
 }
 
 /// Why an object cannot be read.
@@ -45,9 +47,11 @@ impl Object {
             segment,
             piece: *Piece::PARTS.get(piece.parse::<usize>().ok()?)?,
         };
+        let (fingerprint, upload) = fingerprint.split_at_checked(16)?;
         let object = Self {
             id,
             fingerprint: u64::from_str_radix(fingerprint, 16).ok()?,
+            upload: u32::from_str_radix(upload, 16).unwrap_or(0),
         };
         (object.to_string() == name && segment.first <= segment.last).then_some(object)
     }
@@ -56,12 +60,11 @@ impl Object {
 impl fmt::Display for Object {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let PieceId { segment, piece } = self.id;
-        write!(
-            f,
-            "{segment}-{}-{:016x}.parquet",
-            piece.index(),
-            self.fingerprint
-        )
+        write!(f, "{segment}-{}-{:016x}", piece.index(), self.fingerprint)?;
+        match self.upload {
+            0 => write!(f, ".parquet"),
+            upload => write!(f, "{upload:08x}.parquet"),
+        }
     }
 }
 
@@ -81,6 +84,7 @@ impl Segment {
             Object {
                 id,
                 fingerprint: description.fingerprint,
+                upload: self.uploads[part.index()],
             },
             description.bytes,
         ))
@@ -138,7 +142,7 @@ impl Manifest {
             .is_some_and(|listed| id.is_purge_of(listed.id))
     }
 
-    /// Whether other objects stand in for this one, as they do when a compaction overtook its upload.
+    /// Whether other objects stand in for this one, as they do when a compaction or another upload overtook it.
     /// Only a purge changes an archived segment, so no later manifest can name it, however old this one is.
     /// It goes by flushes' numbers, and so does not hold across an unsafe recovery.
     pub fn is_superseded(&self, object: Object) -> bool {

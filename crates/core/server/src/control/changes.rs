@@ -44,17 +44,25 @@ pub(super) fn apply(change: &Change, leader: &mut Leader, cx: &Context) -> Resul
             };
         }
         Change::Quota(quota) => draft.quota = *quota,
-        Change::Archive(archive) if has_archive(draft, archive.as_ref()) => {}
-        Change::Archive(archive) => {
+        Change::Archive { wanted, .. } if has_archive(draft, wanted.as_deref()) => {}
+        Change::Archive {
+            wanted: archive,
+            if_epoch,
+        } => {
+            if if_epoch
+                .is_some_and(|epoch| epoch != draft.archive.as_ref().map_or(0, |it| it.epoch))
+            {
+                return Err(Refusal::ArchiveChanged);
+            }
             if draft
                 .archive
                 .as_ref()
-                .is_some_and(|present| !present.paused && present.is_left_for(archive.as_ref()))
+                .is_some_and(|present| !present.paused && present.is_left_for(archive.as_deref()))
             {
                 return Err(Refusal::ArchiveNotPaused);
             }
             let epoch = (draft.version + 1).max(Directory::first_version_of(draft.seeds.series()));
-            draft.archive = archive.clone().map(|archive| Archive { epoch, ..archive });
+            draft.archive = archive.clone().map(|archive| Archive { epoch, ..*archive });
         }
     }
     Ok(())
@@ -121,7 +129,7 @@ pub(crate) fn outstanding(change: &Change, committed: &Directory) -> Vec<LogId> 
             unopened.map(LogId::Shard).collect()
         }
         Change::Retain { age_s } if retained_s(committed) == *age_s => Vec::new(),
-        Change::Archive(archive) if has_archive(committed, archive.as_ref()) => Vec::new(),
+        Change::Archive { wanted, .. } if has_archive(committed, wanted.as_deref()) => Vec::new(),
         Change::Redundancy(scheme) if committed.redundancy.scheme == *scheme => Vec::new(),
         Change::BlockName(name) if committed.blocked_names.contains(*name) => Vec::new(),
         Change::Autosplit(settings) if committed.autosplit == *settings => Vec::new(),

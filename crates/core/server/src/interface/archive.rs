@@ -16,29 +16,59 @@ pub struct Transfer {
     /// Of the archive's settings. A server that has any others must refuse.
     pub epoch: u64,
     pub step: TransferStep,
+    /// This server's last upload of the part, which the leader will never list. It is deleted first, so that
+    /// tries which keep failing do not fill the store.
+    pub abandoned: Option<Object>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum TransferStep {
-    /// From any pieces that can be had. Without `replace`, an object of the right length is left as it is.
-    /// Either way, a small receipt is put beside it, named by the transfer's id.
-    Upload { replace: bool },
-    /// Counts only if that upload's receipt is there too. The object alone could be one that this server
-    /// itself once wrote, to a folder that no other can see.
-    ReadBack { upload: u64 },
-    /// Reads an archived object, and uploads what is left of it without the first `erasures`, with a receipt.
-    Purge { erasures: u32 },
+    /// From any pieces that can be had, and under a [new name](Object::upload).
+    Upload,
+    ReadBack,
+    /// Reads an archived object, and uploads what is left of it without the first `erasures`.
+    Purge {
+        erasures: u32,
+    },
+}
+
+/// Asks a holder what it finds in the store, since the leader may be looking at another, as after a bad mount.
+/// It is repeated and answered as a [`Transfer`] is.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StoreCheck {
+    pub id: u64,
+    pub shard: ShardId,
+    pub epoch: u64,
+    pub question: Question,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Question {
+    /// Which of these objects are missing, or do not have that XXH3?
+    Unreadable(Vec<(Object, u64)>),
+    /// How many erasures would a [`Sweep`] find the store clean of, if it deleted nothing?
+    Purged { generation: u32 },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Transferred {
-    /// The XXH3 of the file that was uploaded, or of the object that was read back.
+    Uploaded {
+        object: Object,
+        description: Description,
+        /// The XXH3 of what was sent.
+        checksum: u64,
+    },
+    /// The XXH3 of the object that was read back.
     Checksum(u64),
-    /// There was no receipt, or no object to read back.
+    /// There was no object to read back.
     Missing,
+    /// The object that was to be purged fails its checksums.
+    Damaged(Object),
     Failed(String),
-    /// The part that a purge has uploaded, and its XXH3.
-    Purged(Description, u64),
+    /// Answers [`Question::Unreadable`].
+    Unreadable(Vec<Object>),
+    /// Answers [`Question::Purged`].
+    CleanOf(u32),
 }
 
 /// Compares a shard's objects with its manifest, and deletes those that have expired or been superseded.

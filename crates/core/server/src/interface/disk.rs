@@ -13,7 +13,7 @@ use wire::{SessionId, ShardId};
 
 use crate::{
     Backup, Batch, Checkpoint, Flush, HistoryRead, Rank, ReadMessage, Report, ReportKey, Sample,
-    Sweep, SweptAsOf, Transfer, Transferred,
+    StoreCheck, Sweep, SweptAsOf, Transfer, Transferred,
 };
 
 /// What a starting server found on its disk. Any part may be old or missing.
@@ -124,8 +124,9 @@ pub enum Job {
         from: ServerId,
         message: ReadMessage,
     },
-    /// These five wait for the archive, so nothing may wait for them. They are dropped if the last is unfinished.
+    /// These six wait for the archive, so nothing may wait for them. They are dropped if the last is unfinished.
     Transfer(Transfer),
+    CheckStore(StoreCheck),
     Sweep(Sweep),
     Sample(Sample),
     /// `epoch` is that of the archive's settings.

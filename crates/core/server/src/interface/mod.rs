@@ -6,7 +6,9 @@ mod disk;
 mod reads;
 mod replies;
 
-pub use archive::{Sample, Sweep, SweptAsOf, Transfer, TransferStep, Transferred};
+pub use archive::{
+    Question, Sample, StoreCheck, Sweep, SweptAsOf, Transfer, TransferStep, Transferred,
+};
 pub use backup::{Backup, GroupRecord, Rank};
 pub use disk::{
     Done, Found, Job, Kept, LogBatch, LogChange, Lookup, Proofs, Saved, SavedDirectory,

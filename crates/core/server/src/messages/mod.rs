@@ -60,6 +60,8 @@ pub(crate) enum Message {
     AnnounceDirectory,
     /// From a shard's leader, which is called with the outcome.
     Transfer(crate::Transfer),
+    /// Likewise.
+    CheckStore(crate::StoreCheck),
     /// Whom to ask about a log from now on. It is only a hint: the requests themselves will show.
     Leader {
         log: LogId,
@@ -217,7 +219,7 @@ pub(crate) enum Call {
     MarkHistoryLost,
     Transferred {
         id: u64,
-        outcome: crate::Transferred,
+        outcome: Box<crate::Transferred>,
     },
     Inventory(Box<Inventory>),
     /// Answered with [`Reply::Sessions`], once the shard has closed.
@@ -298,7 +300,10 @@ pub(crate) enum Change {
         age_s: Option<u64>,
     },
     Quota(directory::Quota),
-    Archive(Option<directory::Archive>),
+    Archive {
+        wanted: Option<Box<directory::Archive>>,
+        if_epoch: Option<u64>,
+    },
     Redundancy(directory::Redundancy),
     CancelDrain(ServerId),
     Split(ShardId),

@@ -99,9 +99,14 @@ impl RaftGroup {
                 });
             }
             (Done::Checkpointed { checkpoint, .. }, _) => self.checkpointed(&checkpoint, cx, load),
-            (Done::Transferred { id, outcome, .. }, _) => {
-                rpc.notify(cx, self.log, Call::Transferred { id, outcome })
-            }
+            (Done::Transferred { id, outcome, .. }, _) => rpc.notify(
+                cx,
+                self.log,
+                Call::Transferred {
+                    id,
+                    outcome: outcome.into(),
+                },
+            ),
             (done, StateMachine::Shard(shard)) => shard.on_done(done, cx, rpc),
             _ => {}
         }

@@ -184,7 +184,10 @@ fn plan_as_listed(
         Request::AddRoot { site } => to_control(Change::AddRoot(site)),
         Request::ClaimPrefix(claim) => to_control(Change::ClaimPrefix(claim)),
         Request::Retain { age_s } => to_control(Change::Retain { age_s }),
-        Request::SetArchive(archive) => to_control(Change::Archive(archive)),
+        Request::SetArchive { wanted, if_epoch } => to_control(Change::Archive {
+            wanted: wanted.map(Box::new),
+            if_epoch,
+        }),
         Request::SetRedundancy(scheme) => to_control(Change::Redundancy(scheme)),
         Request::SetAutosplit(settings) => to_control(Change::Autosplit(settings)),
         Request::SetQuota(quota) => to_control(Change::Quota(quota)),

@@ -141,6 +141,7 @@ impl Server {
                     self.load.counters.count(Dropped::InvalidDirectory);
                 }
             }
+            Message::CheckStore(check) => out.jobs.push(Job::CheckStore(check)),
             Message::Transfer(transfer) => out.jobs.push(Job::Transfer(transfer)),
             Message::Leader { log, leader, term } => {
                 if self.rpc.on_leader_hint(log, leader, term, self.cx.now) {

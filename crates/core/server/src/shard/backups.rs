@@ -30,6 +30,8 @@ pub(super) struct Backups {
     /// What the store is known to have.
     last: Option<Taken>,
     under_way: Option<Taken>,
+    /// Of the last that was begun. One that failed may yet arrive.
+    last_tried: Option<Rank>,
     /// How many [`BackUp`](super::state::Command::BackUp) commands have been applied.
     requests: u64,
     not_before: Duration,
@@ -53,6 +55,7 @@ impl Backups {
         Self {
             last: None,
             under_way: None,
+            last_tried: None,
             requests: 0,
             not_before: now + FIRST_AFTER,
             obstacle: None,
@@ -128,7 +131,7 @@ impl Backups {
             time: state.time,
         };
         // A backup is never written over. The next probe brings a new rank.
-        if self.last.as_ref().is_some_and(|it| it.rank == rank) {
+        if self.last_tried.replace(rank) == Some(rank) {
             return None;
         }
         let taken = self.under_way.insert(Taken {

@@ -124,6 +124,7 @@ impl Shard {
                 history::Message::InventoryReply(to, reply) => {
                     rpc.reply(self.log(), to, 0, Reply::Inventory(Box::new(reply)))
                 }
+                history::Message::CheckStore(to, check) => rpc.send(to, Message::CheckStore(check)),
                 history::Message::Transfer(to, transfer) => {
                     rpc.send(to, Message::Transfer(transfer))
                 }

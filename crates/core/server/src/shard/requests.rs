@@ -121,7 +121,7 @@ impl Shard {
                 return Ok(());
             }
             Call::Transferred { id, outcome } => {
-                self.history.on_transferred(id, outcome, cx.now);
+                self.history.on_transferred(id, *outcome, cx.now);
                 return Ok(());
             }
             // The first such call begins it, and the operator repeats the call until it is answered.

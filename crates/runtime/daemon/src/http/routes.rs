@@ -278,7 +278,17 @@ pub fn routes() -> Vec<(&'static str, MethodRouter)> {
     ]
 }
 
-async fn set_archive(api: Api, Json(mut archive): Json<Option<directory::Archive>>) -> Reply {
+#[derive(serde::Deserialize)]
+#[serde(deny_unknown_fields)]
+struct IfEpoch {
+    if_epoch: Option<u64>,
+}
+
+async fn set_archive(
+    api: Api,
+    Parameters(IfEpoch { if_epoch }): Parameters<IfEpoch>,
+    Json(mut archive): Json<Option<directory::Archive>>,
+) -> Reply {
     let stores = archive.iter_mut();
     for url in stores.flat_map(|it| it.url.iter_mut().chain(it.regions.values_mut())) {
         let location = url
@@ -286,7 +296,8 @@ async fn set_archive(api: Api, Json(mut archive): Json<Option<directory::Archive
             .map_err(|error| Failure::new(StatusCode::BAD_REQUEST, error))?;
         *url = location.to_string();
     }
-    ask(api, Request::SetArchive(archive)).await
+    let wanted = archive;
+    ask(api, Request::SetArchive { wanted, if_epoch }).await
 }
 
 async fn probe_archive(Extension(caller): Api, Json(probe): Json<api::ArchiveProbe>) -> Reply {

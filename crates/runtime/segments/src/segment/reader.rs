@@ -70,7 +70,9 @@ impl<'a> Part<'a> {
         source: Source<'a>,
         indexes: Source<'a>,
         shard: ShardId,
-        Object { id, fingerprint }: Object,
+        Object {
+            id, fingerprint, ..
+        }: Object,
     ) -> Result<Self, Error> {
         let header =
             Self::read_header(&indexes, source.bytes(), shard, id).map_err(bad_copy(id))?;

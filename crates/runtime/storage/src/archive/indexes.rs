@@ -41,8 +41,15 @@ fn copies_in(folder: &Folder) -> PathBuf {
 }
 
 fn path_of(folder: &Folder, object: Object) -> PathBuf {
+    // Every upload of a part has the same indexes.
     copies_in(folder)
-        .join(object.to_string())
+        .join(
+            Object {
+                upload: 0,
+                ..object
+            }
+            .to_string(),
+        )
         .with_extension("index")
 }
 

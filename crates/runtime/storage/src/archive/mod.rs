@@ -4,6 +4,7 @@
 //! or repair shares. So a store that is slow or silent delays only what needs it.
 
 mod back_up;
+mod check;
 pub mod indexes;
 mod inspect;
 mod object;
@@ -22,6 +23,7 @@ use wire::ShardId;
 
 pub use self::{
     back_up::{back_up, find_backup},
+    check::check,
     inspect::{ArchiveInspection, ArchiveListing},
     probe::probe,
     sample::sample,
@@ -46,6 +48,7 @@ pub struct ArchiveClient {
     connection: Mutex<Option<Arc<Connection>>>,
     throttle: Throttle,
     transfers: Mutex<transfer::Recent>,
+    comparisons: Mutex<probe::Comparisons>,
     running: Mutex<BTreeMap<Work, usize>>,
     threads: Mutex<Threads>,
 }
@@ -67,7 +70,11 @@ pub struct Connection {
 pub enum Work {
     Probe,
     Transfer(ShardId, directory::Piece),
-    Purge(ShardId, directory::Piece),
+    /// In one of a few lanes, since a shard purges several segments at once.
+    Purge(ShardId, directory::Piece, u64),
+    Compare(ShardId),
+    CheckLosses(ShardId),
+    CheckPurge(ShardId),
     Sweep(ShardId),
     Sample(ShardId),
     BackUp(ShardId),
@@ -81,6 +88,7 @@ impl Default for ArchiveClient {
             connection: Mutex::default(),
             throttle: Throttle::new(TRANSFER_BYTES_PER_S),
             transfers: Mutex::default(),
+            comparisons: Mutex::default(),
             running: Mutex::default(),
             threads: Mutex::default(),
         }
@@ -121,6 +129,9 @@ pub fn spawn(shared: &Arc<Shared>, work: Work, job: impl FnOnce(&Shared) + Send 
         Work::Probe | Work::FindBackup(_) => MAX_PROBES,
         Work::Transfer(..)
         | Work::Purge(..)
+        | Work::Compare(_)
+        | Work::CheckLosses(_)
+        | Work::CheckPurge(_)
         | Work::Sweep(_)
         | Work::Sample(_)
         | Work::BackUp(_) => 1,

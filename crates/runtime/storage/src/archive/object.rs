@@ -15,7 +15,7 @@ pub type Fetches = BTreeMap<(Object, u64, u64), Vec<Then>>;
 type Then = Box<dyn FnOnce(Result<Fetched, Error>) + Send>;
 
 impl Connection {
-    /// Returns at once, and calls `then` within a few seconds. What it fetches is cached even if its query has
+    /// Returns at once, and calls `then` when the store has answered or has fallen silent. What it fetches is cached even if its query has
     /// run out of time, so the caller's next try gets further.
     ///
     /// Callers that want one range share a request, since a part that has just been archived is in no cache, and
@@ -86,7 +86,7 @@ impl Connection {
     /// A read that finds its object needs no second request, since checksums vouch for its bytes.
     async fn read(&self, path: &str, range: Range<u64>) -> Result<Bytes, archive::Error> {
         self.check_is_back().await?;
-        let outcome = match self.store.get_range(path, range).await {
+        let outcome = match self.store.get_range_while_up(self.group, path, range).await {
             missing @ Err(archive::Error::Missing(_)) => self
                 .store
                 .check_mark(self.group, PING_TIMEOUT)

@@ -1,13 +1,23 @@
 //! Tries a store for an operator who means to make it the archive.
 
-use std::sync::Arc;
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
 
 use archive::Error;
 use directory::{Object, ServerId};
 use types::{ArchiveProbe, ProbeStep, Probed};
+use wire::ShardId;
 
 use super::{Work, spawn, sweep};
-use crate::shared::Shared;
+use crate::{lock, shared::Shared};
+
+const MARK_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// The last comparison of each shard that has ended, by its probe's token.
+pub type Comparisons = BTreeMap<ShardId, (u64, Result<u64, Error>)>;
 
 /// If too many probes are under way, `answer` is dropped uncalled.
 pub fn probe(
@@ -15,22 +25,60 @@ pub fn probe(
     probe: ArchiveProbe,
     answer: impl FnOnce(Result<Probed, String>) + Send + 'static,
 ) {
+    if let ProbeStep::Compare { shard } = probe.step {
+        return answer(poll_comparison(shared, probe, shard).map_err(|error| error.to_string()));
+    }
     spawn(shared, Work::Probe, move |shared| {
         answer(carry_out(shared, &probe).map_err(|error| error.to_string()))
     });
+}
+
+/// A listing takes as long as the archive is large, so no call waits for one.
+fn poll_comparison(
+    shared: &Arc<Shared>,
+    probe: ArchiveProbe,
+    shard: ShardId,
+) -> Result<Probed, Error> {
+    let ended = lock(&shared.archive.comparisons).get(&shard).cloned();
+    let lacking = ended.filter(|(token, _)| *token == probe.token);
+    if lacking.is_none() {
+        spawn(shared, Work::Compare(shard), move |shared| {
+            let lacking = compare(shared, &probe.url, shard);
+            lock(&shared.archive.comparisons).insert(shard, (probe.token, lacking));
+        });
+    }
+    Ok(Probed {
+        lacking: lacking.map(|(_, it)| it).transpose()?,
+        ..Probed::default()
+    })
+}
+
+fn compare(shared: &Shared, url: &str, shard: ShardId) -> Result<u64, Error> {
+    let manifest = || {
+        let held = shared.manifest(shard);
+        held.ok_or_else(|| Error::Invalid(format!("it does not hold shard {shard}")))
+    };
+    let (before, folder) = (manifest()?, Object::folder(group(shared)?, shard));
+    let listed = shared.archive.open(url)?.list(&folder)?;
+    // What has expired or been replaced during the listing is not needed.
+    let needed = BTreeSet::from_iter(manifest()?.objects().map(|(object, _)| object));
+    let lacking = sweep::lacking(&before, &listed).into_iter();
+    Ok(lacking.filter(|it| needed.contains(it)).count() as u64)
+}
+
+fn group(shared: &Shared) -> Result<u64, Error> {
+    let group = shared.directory().map(|it| it.group);
+    group.ok_or_else(|| Error::Invalid("this server is starting".into()))
 }
 
 fn carry_out(
     shared: &Shared,
     ArchiveProbe { url, token, step }: &ArchiveProbe,
 ) -> Result<Probed, Error> {
-    let group = shared
-        .directory()
-        .ok_or_else(|| Error::Invalid("this server is starting".into()))?
-        .group;
+    let group = group(shared)?;
     let store = shared.archive.open(url)?;
     let path = |server: ServerId| format!("group-{group:016x}/probe-{token:016x}-{server}");
-    let (contents, mut lacking) = (token.to_le_bytes(), Vec::new());
+    let (contents, mut probed) = (token.to_le_bytes(), Probed::default());
     match *step {
         ProbeStep::Write => {
             // This gives up on a silent store sooner than a write would, and before our caller does.
@@ -52,16 +100,11 @@ fn carry_out(
                 }
                 Err(other) => return Err(other),
             }
-            store.mark(group)?;
-            for (shard, manifest) in shared.manifests() {
-                lacking.push((
-                    shard,
-                    sweep::lacking(&manifest, &store.list(&Object::folder(group, shard))?).len()
-                        as u64,
-                ));
-            }
+            probed.is_marked = store.ping(group, MARK_TIMEOUT).is_ok();
         }
         ProbeStep::Delete => store.delete(&path(shared.data_dir.server()))?,
+        ProbeStep::Mark => store.mark(group)?,
+        ProbeStep::Compare { .. } => unreachable!("it is answered at once"),
     }
-    Ok(Probed { lacking })
+    Ok(probed)
 }

@@ -2,9 +2,9 @@
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
-use archive::{Error, Listed, Store};
+use archive::{Error, Listed, Store, TRANSFER_TIMEOUT};
 use directory::{Manifest, Object};
-use server::{Done, Sweep};
+use server::{Done, Sweep, Transferred};
 use wire::ShardId;
 
 use super::{
@@ -19,14 +19,25 @@ const ABANDONED_AFTER: Duration = Duration::from_secs(3600);
 pub fn sweep(shared: &Arc<Shared>, sweep: Sweep) {
     let shard = sweep.shard;
     spawn(shared, Work::Sweep(shard), move |shared| {
-        match carry_out(shared, &sweep) {
+        match carry_out(shared, &sweep, true) {
             Ok(swept) => shared.done(swept),
             Err(error) => tracing::debug!("cannot sweep the archive of shard {shard}: {error}"),
         }
     });
 }
 
-fn carry_out(shared: &Shared, sweep: &Sweep) -> Result<Done, Error> {
+/// For a server that is not the leader, and deletes nothing.
+pub(super) fn confirm(shared: &Shared, sweep: &Sweep) -> Result<Transferred, Error> {
+    let Done::Swept {
+        undeleted, purged, ..
+    } = carry_out(shared, sweep, false)?
+    else {
+        unreachable!("it is a sweep")
+    };
+    Ok(undeleted.map_or(Transferred::CleanOf(purged), Transferred::Failed))
+}
+
+fn carry_out(shared: &Shared, sweep: &Sweep, may_delete: bool) -> Result<Done, Error> {
     let Sweep {
         shard,
         epoch,
@@ -69,11 +80,17 @@ fn carry_out(shared: &Shared, sweep: &Sweep) -> Result<Done, Error> {
         || shared
             .directory()
             .is_none_or(|it| it.layout.unsafe_recoveries.count > 0 || it.restoration().is_some());
-    // An upload that a new leader or a compaction has overtaken is never read back, and so leaves its receipt.
-    let first_local = manifest.first_local();
-    let is_spent = |name: &str| {
-        receipted_by(name)
-            .is_some_and(|object| object.id.segment.last < first_local && !manifest.awaits(object))
+    // An upload that has left a receipt and no object may still arrive. Its sender's clock may be ahead of ours.
+    let names = BTreeSet::from_iter(listed.iter().map(|it| it.name.as_str()));
+    let expected = |name: &str, within: Duration| {
+        let (object, date) = receipted_by(name)?;
+        let age = now.duration_since(date).unwrap_or_else(|it| it.duration());
+        let matters = !manifest.has_expired(object) || manifest.has_purged(object);
+        (age < within && matters && !names.contains(object.to_string().as_str())).then_some(object)
+    };
+    let purged_but_expected = |within| {
+        let expected = names.iter().filter_map(move |name| expected(name, within));
+        expected.filter(|object| manifest.has_purged(*object))
     };
     let is_garbage = |found: &&Listed| match Object::from_name(&found.name) {
         Some(object) if manifest.has_expired(object) || is_sound && manifest.has_purged(object) => {
@@ -83,11 +100,17 @@ fn carry_out(shared: &Shared, sweep: &Sweep) -> Result<Done, Error> {
             found.modified <= orphaned_before && !keeps_orphans && manifest.is_superseded(object)
         }
         // Whatever else is in the folder is not ours.
-        None => {
-            is_spent(&found.name) || found.modified < late && found.name.ends_with(RECEIPT_SUFFIX)
+        None if receipted_by(&found.name).is_some() => {
+            expected(&found.name, ABANDONED_AFTER).is_none()
         }
+        None => found.modified < late && found.name.ends_with(RECEIPT_SUFFIX),
     };
-    let delete = |path: String| {
+    let delete = |name: &str| {
+        let path = format!("{folder}/{name}");
+        if !may_delete {
+            let purged = Object::from_name(name).filter(|it| manifest.has_purged(*it));
+            return purged.map(|_| format!("{path} is still there"));
+        }
         // The archive may have been paused since, to be copied.
         let deleted = connect(shared, Some(*epoch)).ok()?.store.delete(&path);
         deleted
@@ -103,9 +126,15 @@ fn carry_out(shared: &Shared, sweep: &Sweep) -> Result<Done, Error> {
         .retain(|name| Object::from_name(name).is_none_or(|it| held.binary_search(&it).is_err()));
     let undeleted = garbage
         .iter()
-        .find_map(|name| delete(format!("{folder}/{name}")))
+        .find_map(|name| delete(name))
         .or(unknown.map(|error| format!("nothing can be deleted: {error}")));
-    connection.store.delete_unfinished_uploads(&folder, late);
+    let is_purged = |name: &str| Object::from_name(name).is_some_and(|it| manifest.has_purged(it));
+    let unfinished = connection
+        .store
+        .delete_unfinished_uploads(&folder, |name, modified| modified < late || is_purged(name));
+    let undeleted = undeleted.or(unfinished.err().map(|it| it.to_string()));
+    // A purge waits for as long as the sender of such an upload would.
+    held.extend(purged_but_expected(TRANSFER_TIMEOUT));
     let (rewritten, finished) = (manifest.erasures.rewritten(), manifest.erasures.finished());
     let is_clean =
         is_sound && undeleted.is_none() && !held.iter().any(|object| manifest.has_purged(*object));
@@ -113,6 +142,8 @@ fn carry_out(shared: &Shared, sweep: &Sweep) -> Result<Done, Error> {
         true => rewritten.min(backed_up_erasures(shared, *epoch, *shard)?),
         false => finished,
     };
+    // One that is later still is deleted when it comes, since a sweep that leaves anything is repeated.
+    held.extend(purged_but_expected(ABANDONED_AFTER));
     let intact = to_read
         .iter()
         .copied()

@@ -1,17 +1,27 @@
 //! Uploads a part, or a purged copy of an archived one, or reads back one that another server has uploaded.
+//!
+//! A request cannot be called back, so an upload whose server has died or given up may still arrive. Before the one
+//! request that makes its object appear, it therefore leaves a *receipt*, by which a sweep knows to expect it.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::BTreeMap,
+    sync::Arc,
+    time::{Duration, SystemTime},
+};
 
 use directory::{LogId, Object, PieceId, SegmentId};
 use segments::{CheckedPiece, Folder, ReadAhead, ReadAt, Source};
 use server::{Done, Transfer, TransferStep, Transferred};
-use xxhash_rust::xxh3::Xxh3;
+use wire::ShardId;
+use xxhash_rust::xxh3::{Xxh3, xxh3_64_with_seed};
 
 use super::{Connection, Work, connect, indexes, purge, spawn};
 use crate::{lock, pieces::sources::Sources, shared::Shared};
 
 pub(super) const RECEIPT_SUFFIX: &str = ".receipt";
 const READ_BYTES: u64 = 1 << 20;
+/// How many purges of one of a shard's parts this server may have under way.
+const PURGE_LANES: u64 = 8;
 
 /// The last transfer of each part of each shard. Its leader repeats the request until it hears the outcome.
 pub type Recent = BTreeMap<Work, (u64, Transferred)>;
@@ -21,17 +31,28 @@ pub fn transfer(shared: &Arc<Shared>, transfer: Transfer) {
         id, shard, object, ..
     } = transfer;
     let key = match transfer.step {
-        TransferStep::Purge { .. } => Work::Purge(shard, object.id.piece),
+        TransferStep::Purge { .. } => Work::Purge(shard, object.id.piece, id % PURGE_LANES),
         _ => Work::Transfer(shard, object.id.piece),
     };
+    answer_once(shared, key, (shard, id), move |shared| {
+        carry_out(shared, transfer)
+    });
+}
+
+/// Does `job`, unless it was the last to be done under `key`, and tells the shard's leader the outcome.
+pub(super) fn answer_once(
+    shared: &Arc<Shared>,
+    key: Work,
+    (shard, id): (ShardId, u64),
+    job: impl FnOnce(&Shared) -> Result<Transferred, String> + Send + 'static,
+) {
     spawn(shared, key, move |shared| {
         let recent = &shared.archive.transfers;
         let known = lock(recent)
             .get(&key)
             .filter(|(done, _)| *done == id)
             .map(|(_, outcome)| outcome.clone());
-        let outcome = known
-            .unwrap_or_else(|| carry_out(shared, transfer).unwrap_or_else(Transferred::Failed));
+        let outcome = known.unwrap_or_else(|| job(shared).unwrap_or_else(Transferred::Failed));
         lock(recent).insert(key, (id, outcome.clone()));
         shared.done(Done::Transferred { shard, id, outcome });
     });
@@ -39,25 +60,31 @@ pub fn transfer(shared: &Arc<Shared>, transfer: Transfer) {
 
 fn carry_out(shared: &Shared, transfer: Transfer) -> Result<Transferred, String> {
     let Transfer {
-        id,
         shard,
         object,
         epoch,
         step,
+        abandoned,
+        ..
     } = transfer;
     let connection = connect(shared, Some(epoch)).map_err(|error| error.to_string())?;
-    let path = object.path(connection.group, shard);
-    let replace = match step {
-        TransferStep::Upload { replace } => replace,
-        TransferStep::ReadBack { upload } => {
-            return read_back(shared, &connection, &path, &receipt(&path, upload))
+    if let Some(abandoned) = abandoned.filter(|_| step != TransferStep::ReadBack) {
+        // If this fails, a sweep does it.
+        let _ = connection
+            .store
+            .delete(&abandoned.path(connection.group, shard));
+    }
+    match step {
+        TransferStep::Upload => {}
+        TransferStep::ReadBack => {
+            return read_back(shared, &connection, &object.path(connection.group, shard))
                 .map_err(|error| error.to_string());
         }
         TransferStep::Purge { erasures } => {
             return upload_purged(shared, &connection, transfer, erasures)
                 .map_err(|error| error.to_string());
         }
-    };
+    }
     let replica = shared.replica(LogId::Shard(shard));
     let folder = replica
         .as_ref()
@@ -70,15 +97,15 @@ fn carry_out(shared: &Shared, transfer: Transfer) -> Result<Transferred, String>
         .and_then(|it| CheckedPiece::open(it, shard, object.id));
     let uploaded = part.map_err(Failed::Here).and_then(|piece| {
         match piece.description().fingerprint == object.fingerprint {
-            true => upload(shared, &connection, &piece, &path, replace),
+            true => upload(shared, &connection, &piece, transfer, object.id),
             false => Err(Failed::Here(segments::Error::Unavailable(object.id))),
         }
     });
-    match uploaded.and_then(|checksum| leave_receipt(&connection, &path, id).map(|()| checksum)) {
-        Ok(checksum) => {
+    match uploaded {
+        Ok(uploaded) => {
             // Otherwise it is fetched later, like any other.
             let _ = indexes::copy_from_disk(shared, folder, object);
-            Ok(Transferred::Checksum(checksum))
+            Ok(uploaded)
         }
         Err(Failed::There(error)) => Err(error.to_string()),
         Err(Failed::Here(error)) => {
@@ -106,28 +133,27 @@ fn upload_purged(
         },
         ..object.id
     };
-    let (file, description) = purge::write(shared, connection, folder, (object, id))?;
-    let fingerprint = description.fingerprint;
-    let path = Object { id, fingerprint }.path(connection.group, shard);
+    let (file, _) = match purge::write(shared, connection, folder, (object, id)) {
+        Err(segments::Error::Damaged { .. }) => return Ok(Transferred::Damaged(object)),
+        written => written?,
+    };
     let piece = CheckedPiece::open(file.source(id)?, shard, id)?;
-    let checksum = upload(shared, connection, &piece, &path, true)?;
-    leave_receipt(connection, &path, transfer.id)?;
-    Ok(Transferred::Purged(description, checksum))
+    upload(shared, connection, &piece, transfer, id)
 }
 
-fn receipt(path: &str, upload: u64) -> String {
-    format!("{path}.{upload:016x}{RECEIPT_SUFFIX}")
+/// The object whose upload left the receipt `name`, and when. The store's own clock may be far from the servers'.
+pub(super) fn receipted_by(name: &str) -> Option<(Object, SystemTime)> {
+    let (object, date) = name.strip_suffix(RECEIPT_SUFFIX)?.rsplit_once('.')?;
+    let date = Duration::from_secs(u64::from_str_radix(date, 16).ok()?);
+    Some((
+        Object::from_name(object)?,
+        SystemTime::UNIX_EPOCH.checked_add(date)?,
+    ))
 }
 
-fn leave_receipt(connection: &Connection, path: &str, id: u64) -> Result<(), Failed> {
-    let mut upload = connection.store.upload(&receipt(path, id));
-    upload.write(path.as_bytes())?;
-    Ok(upload.finish()?)
-}
-
-/// The object whose upload left the receipt `name`.
-pub(super) fn receipted_by(name: &str) -> Option<Object> {
-    Object::from_name(name.strip_suffix(RECEIPT_SUFFIX)?.rsplit_once('.')?.0)
+fn since_1970() -> Duration {
+    let date = host::time::date().duration_since(SystemTime::UNIX_EPOCH);
+    date.unwrap_or_default()
 }
 
 /// A part that is not on this disk is copied or decoded as it is sent, and so needs no room here.
@@ -135,7 +161,9 @@ fn find<'a>(
     shared: &Shared,
     folder: &Folder,
     sources: &'a Sources<'_>,
-    Object { id, fingerprint }: Object,
+    Object {
+        id, fingerprint, ..
+    }: Object,
 ) -> Result<Source<'a>, segments::Error> {
     if folder
         .description(id)
@@ -158,20 +186,12 @@ fn read_back(
     shared: &Shared,
     connection: &Connection,
     path: &str,
-    receipt: &str,
 ) -> Result<Transferred, archive::Error> {
-    if connection.call(|store| store.size(receipt))?.is_none() {
-        return Ok(Transferred::Missing);
+    let pace = |bytes| shared.archive.throttle.spend(bytes);
+    match connection.call(|store| store.checksum(path, pace)) {
+        Err(archive::Error::Missing(_)) => Ok(Transferred::Missing),
+        read => read.map(Transferred::Checksum),
     }
-    let checksum = match connection
-        .call(|store| store.checksum(path, |bytes| shared.archive.throttle.spend(bytes)))
-    {
-        Err(archive::Error::Missing(_)) => return Ok(Transferred::Missing),
-        read => read?,
-    };
-    // If this fails, a sweep does it.
-    let _ = connection.store.delete(receipt);
-    Ok(Transferred::Checksum(checksum))
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -182,18 +202,27 @@ enum Failed {
     There(#[from] archive::Error),
 }
 
-/// Returns the checksum of the file.
+/// Sends `piece`, which is `id`, under a name that no other upload has.
 fn upload(
     shared: &Shared,
     connection: &Connection,
     piece: &CheckedPiece<'_>,
-    path: &str,
-    replace: bool,
-) -> Result<u64, Failed> {
-    // Asked even when it is to be replaced, so that no part is sent into an outage.
-    let is_there = connection.call(|store| store.size(path))? == Some(piece.bytes());
+    transfer: Transfer,
+    id: PieceId,
+) -> Result<Transferred, Failed> {
+    let (description, store) = (piece.description(), &connection.store);
+    // The transfer's id would not do alone, since a server that restarts is asked for the same one again.
+    let drawn = xxh3_64_with_seed(&since_1970().as_nanos().to_le_bytes(), transfer.id);
+    let object = Object {
+        id,
+        fingerprint: description.fingerprint,
+        upload: (drawn as u32).max(1),
+    };
+    let path = object.path(connection.group, transfer.shard);
+    // So that no part is sent into an outage.
+    connection.call(|_| Ok(()))?;
     // A refused write is not noted as the store's failure, since reads may well still work.
-    let mut upload = (replace || !is_there).then(|| connection.store.upload(path));
+    let mut upload = store.upload(&path);
     let mut checksum = Xxh3::new();
     for offset in (0..piece.bytes()).step_by(READ_BYTES as usize) {
         if shared.is_stopped() {
@@ -202,10 +231,23 @@ fn upload(
         let bytes = piece.read_at(offset, READ_BYTES.min(piece.bytes() - offset) as usize)?;
         shared.archive.throttle.spend(bytes.len() as u64);
         checksum.update(&bytes);
-        upload
-            .iter_mut()
-            .try_for_each(|upload| upload.write(&bytes))?;
+        upload.write(&bytes)?;
     }
-    upload.map_or(Ok(()), archive::Upload::finish)?;
-    Ok(checksum.digest())
+    let receipt = format!("{path}.{:016x}{RECEIPT_SUFFIX}", since_1970().as_secs());
+    store.put(&receipt, &[])?;
+    // A purge may have overtaken a slow upload, and swept the store before that receipt was there.
+    let manifest = shared.manifest(transfer.shard);
+    if manifest.is_some_and(|it| it.has_purged(object)) {
+        let _ = store.delete(&receipt);
+        return Err(segments::Error::Unavailable(id).into());
+    }
+    // It may have arrived even so, and the leader will never hear its name.
+    upload.finish().inspect_err(|_| drop(store.delete(&path)))?;
+    // If this fails, a sweep does it.
+    let _ = store.delete(&receipt);
+    Ok(Transferred::Uploaded {
+        object,
+        description,
+        checksum: checksum.digest(),
+    })
 }

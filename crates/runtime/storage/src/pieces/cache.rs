@@ -127,7 +127,11 @@ mod tests {
             purged: 0,
         };
         let id = PieceId { segment, piece };
-        Object { id, fingerprint }
+        Object {
+            id,
+            fingerprint,
+            upload: 0,
+        }
     }
 
     fn insert(cache: &mut Cache, number: u64, Range { start, end }: Range<u64>) {

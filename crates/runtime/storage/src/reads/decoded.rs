@@ -33,6 +33,7 @@ impl Decoded<'_> {
         let file = Object {
             id: self.id,
             fingerprint: self.id.piece.description(&self.parts).fingerprint,
+            upload: 0,
         };
         let (offset, end) = (
             number * BLOCK_BYTES,

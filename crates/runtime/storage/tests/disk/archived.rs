@@ -87,6 +87,7 @@ impl Archived {
                 epoch: 0,
                 parts: [description; 3],
                 checksums: [0; 3],
+                uploads: [0; 3],
             });
             let (object, _) = manifest.segment_of(segment).unwrap().object(piece).unwrap();
             let path = lake.path().join(object.path(1, SHARD));
@@ -254,6 +255,7 @@ fn one_page_has_both_the_archived_reports_and_those_on_a_holders_disk() {
         epoch: 0,
         parts: holder.parts(id),
         checksums: [0; 3],
+        uploads: [0; 3],
     });
     for piece in Piece::PARTS {
         let (object, _) = manifest.segment_of(0).unwrap().object(piece).unwrap();
@@ -289,7 +291,14 @@ fn whoever_uploads_a_part_has_the_copy_of_its_indexes_before_it_is_archived() {
     disk.use_archive(lake.path());
     let id = part(0, 0);
     let fingerprint = disk.description(id).unwrap().fingerprint;
-    let (object, mut attempts) = (directory::Object { id, fingerprint }, 0..);
+    let (object, mut attempts) = (
+        directory::Object {
+            id,
+            fingerprint,
+            upload: 0,
+        },
+        0..,
+    );
     let copy = disk.path(&format!("shards/0/indexes/{object}"));
 
     // A server's first pass over its copies may come at any time, and deletes those that are not yet listed.
@@ -299,7 +308,8 @@ fn whoever_uploads_a_part_has_the_copy_of_its_indexes_before_it_is_archived() {
             shard: SHARD,
             object,
             epoch: 0,
-            step: server::TransferStep::Upload { replace: false },
+            step: server::TransferStep::Upload,
+            abandoned: None,
         }));
         disk.done_soon();
         copy.with_extension("index").exists().then_some(())

@@ -167,24 +167,24 @@ fn upload(disk: &Disk, manifest: &Manifest) -> Option<Vec<u8>> {
     let (lake, shard) = (TempDir::new().unwrap(), ShardId(0));
     disk.use_archive(lake.path());
     let (object, _) = manifest.segment_of(2).unwrap().object(piece(0)).unwrap();
-    let step = TransferStep::Upload { replace: false };
+    let step = TransferStep::Upload;
     disk.storage().submit(Job::Transfer(Transfer {
         id: 1,
         shard,
         object,
         epoch: 0,
         step,
+        abandoned: None,
     }));
     let Done::Transferred { outcome, .. } = disk.done() else {
         panic!("not a transfer")
     };
-    let uploaded = fs::read(lake.path().join(object.path(1, shard))).ok();
-    assert_eq!(
-        uploaded.is_some(),
-        matches!(outcome, Transferred::Checksum(_)),
-        "{outcome:?}"
-    );
-    uploaded
+    let Transferred::Uploaded { object, .. } = outcome else {
+        let left = fs::read_dir(lake.path().join(directory::Object::folder(1, shard)));
+        assert_eq!(left.into_iter().flatten().count(), 0, "{outcome:?}");
+        return None;
+    };
+    Some(fs::read(lake.path().join(object.path(1, shard))).unwrap())
 }
 
 #[test]

@@ -115,8 +115,15 @@ impl UnsafeRecovery {
             !unreadable.is_empty(),
             "no history is known to be unreadable; see `wrenfield status`"
         );
+        let status = group.ask(api::Client::status)?;
+        let mut shards = status.logs.iter().filter_map(|(_, seen)| seen.as_ref());
+        ensure!(
+            status.archive.is_some() || shards.all(|it| it.archive.damaged.is_empty()),
+            "archived history is given up only once two sites have failed to read it; run `wrenfield archive set` first"
+        );
         self.consent.ask(&format!(
-            "No server has these:\n{}\nAbandoning them is for good, so go on only if their files cannot be put back.",
+            "No server has these:\n{}\nAbandoning them is for good, so go on only if their files cannot be put back. \
+             Archived objects are read again first, and any that can be read are kept.",
             unreadable.join("\n")
         ))?;
         let by_now = history_where(&mut group, |history| &history.unreadable)?;

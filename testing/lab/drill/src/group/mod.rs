@@ -143,6 +143,7 @@ impl<'a> Group<'a> {
                 ProbeStep::Write,
                 ProbeStep::Read { writer: server.id },
                 ProbeStep::Delete,
+                ProbeStep::Mark,
             ] {
                 server.api.probe_archive(&ArchiveProbe {
                     url: store.url(),
@@ -150,7 +151,7 @@ impl<'a> Group<'a> {
                     step,
                 })?;
             }
-            server.api.set_archive(Some(&archive))
+            server.api.set_archive(Some(&archive), 0)
         };
         while !set(self.running()[0]).is_ok_and(|progress| progress.is_done()) {
             ensure!(

@@ -100,6 +100,7 @@ impl Bench {
                 epoch,
                 parts,
                 checksums,
+                uploads: [0; 3],
             });
         }
     }

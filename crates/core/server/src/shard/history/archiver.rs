@@ -8,14 +8,14 @@
 
 use std::time::Duration;
 
-use directory::{Archive, Manifest, ManifestChange, Object, Segment, SegmentId};
+use directory::{Archive, Manifest, ManifestChange, Object, ObjectFault, Segment, SegmentId};
 use keys::GroupTime;
 use rand::Rng;
 use wire::ShardId;
 
 use super::{
     Output, View, bad_objects::BadObjects, compaction, coordinator::Coordinator,
-    sampler::any_object, upload::Upload,
+    sampler::any_object, store_checks::PurgeCheck, upload::Upload,
 };
 use crate::{
     Job, Sweep, SweptAsOf, Transferred,
@@ -28,18 +28,24 @@ const MAX_SWEEP_INTERVAL: Duration = Duration::from_secs(6 * 3600);
 /// After one that found damage, so that `status` soon shows a repair. The wait after one that has not been heard
 /// of, because it failed or the disk was busy with another, doubles up to this.
 const SWEEP_RETRY: Duration = Duration::from_secs(300);
+/// While another site finds what the last one did not. This server may see the right store by now.
+const DISPUTED_SWEEP_INTERVAL: Duration = Duration::from_secs(30);
 /// Making a segment durable and compacting it take a minute or two. Without room neither happens, and it is the
 /// archive that would make room. So after as long as the archive's age, within these, segments are uploaded as they are.
 const MIN_COMPACTION_WAIT: Duration = Duration::from_secs(10);
 const MAX_COMPACTION_WAIT: Duration = Duration::from_secs(600);
+/// A small segment's purge is mostly waiting for the store's answers, so several go at once.
+const PURGES_AT_ONCE: usize = 4;
+/// Those that are stuck do not count against that, so that a bad object holds up no other. If this many are, the
+/// fault is the store's.
+const MAX_PURGES: usize = 64;
 
 pub(super) struct Archiver {
     shard: ShardId,
     upload: Option<Upload>,
-    /// Of an archived segment. It has its own, so that neither kind of work waits for the other.
-    purge: Option<Upload>,
-    /// Why that last failed.
-    purge_obstacle: Option<String>,
+    /// Of archived segments, each with why it last failed. They are apart, so that neither kind of work waits for the other.
+    purges: Vec<(Upload, Option<String>)>,
+    purge_check: PurgeCheck,
     /// How many erasures the last sweep found the store to be clean of, and under which settings.
     purged: Option<(u64, u32)>,
     /// The last segment whose upload failed, and why.
@@ -65,8 +71,8 @@ impl Archiver {
         Self {
             shard,
             upload: None,
-            purge: None,
-            purge_obstacle: None,
+            purges: Vec::new(),
+            purge_check: PurgeCheck::default(),
             purged: None,
             obstacle: None,
             undeleted: None,
@@ -93,7 +99,7 @@ impl Archiver {
         let has_store = view.directory.store_of(view.me).is_some();
         if archive.epoch != manifest.archive_epoch || archive.paused || !has_store {
             (self.upload, self.obstacle) = (None, None);
-            (self.purge, self.purge_obstacle) = (None, None);
+            (self.purges, self.purge_check) = Default::default();
             let change = ManifestChange::ArchiveEpoch(archive.epoch);
             return Vec::from_iter((archive.epoch > manifest.archive_epoch).then_some(change));
         }
@@ -106,12 +112,15 @@ impl Archiver {
             out.commands.push(Command::Flush);
         }
         self.sweep_if_due(archive, view, rng, out);
+        let holders = (self.shard, &coordinator.present(view.layout())[..]);
+        let swept = self.swept(manifest);
+        self.purge_check.tick(holders, swept, view, rng, out);
         let archived = self.advance(archive, coordinator, view, rng, out);
         let purged = self.advance_purge(archive, coordinator, view, rng, out);
         archived.into_iter().chain(purged).collect()
     }
 
-    /// Likewise for the archived segment that is being purged.
+    /// Likewise for the archived segments that are being purged.
     fn advance_purge(
         &mut self,
         archive: &Archive,
@@ -119,41 +128,59 @@ impl Archiver {
         view: &View<'_>,
         rng: &mut impl Rng,
         out: &mut Output,
-    ) -> Option<ManifestChange> {
+    ) -> Vec<ManifestChange> {
         let manifest = view.manifest();
-        // A damaged object must not hold up the others. It is tried last, since after a restore it may only have been replaced.
+        self.purges.retain(|(purge, _)| {
+            let listed = manifest.segment_of(purge.segment().last);
+            listed.is_some_and(|it| purge.is_of(it, archive.epoch))
+        });
+        // A damaged object is tried too, but last, since after a restore it may only have been replaced.
         let is_damaged = |id| {
             self.bad_objects
                 .damaged(manifest)
                 .any(|it| it.id.segment == id)
         };
-        let sound = || manifest.next_to_purge(|it| it.archived.is_some() && !is_damaged(it.id));
-        self.purge.take_if(|purge| {
-            let listed = manifest.segment_of(purge.segment().last);
-            listed.is_none_or(|it| !purge.is_of(it, archive.epoch))
-                || is_damaged(purge.segment()) && sound().is_some()
-        });
-        if self.purge.is_none() {
-            self.purge_obstacle = None;
-            let (segment, id) =
-                sound().or_else(|| manifest.next_to_purge(|it| it.archived.is_some()))?;
-            self.purge = Some(Upload::of_purge(self.shard, *segment, id, archive.epoch));
+        while self.purges.len() < MAX_PURGES
+            && self.purges.iter().filter(|(it, _)| !it.is_stuck()).count() < PURGES_AT_ONCE
+        {
+            let is_waiting = |it: &Segment| {
+                it.archived.is_some()
+                    && self
+                        .purges
+                        .iter()
+                        .all(|(begun, _)| begun.segment() != it.id)
+            };
+            let sound = manifest.next_to_purge(|it| is_waiting(it) && !is_damaged(it.id));
+            let Some((segment, id)) = sound.or_else(|| manifest.next_to_purge(is_waiting)) else {
+                break;
+            };
+            let purge = Upload::of_purge(self.shard, *segment, id, archive.epoch);
+            self.purges.push((purge, None));
         }
-        let (purge, silent) = (self.purge.as_mut()?, coordinator.silent(view.layout()));
-        purge.advance(manifest.target?, &silent, view, rng, out);
-        purge.commit()
+        let silent = coordinator.silent(view.layout());
+        let advance = |(purge, _): &mut (Upload, _)| {
+            purge.advance(manifest.target?, &silent, view, rng, out);
+            purge.commit()
+        };
+        self.purges.iter_mut().filter_map(advance).collect()
     }
 
-    /// How many erasures the store is known to be clean of.
+    /// How many erasures the store is known to be clean of, in two sites.
     pub fn purged(&self, view: &View<'_>) -> u32 {
         let manifest = view.manifest();
-        match self.purged {
-            _ if view.directory.store_of(view.me).is_none() && manifest.archived().is_empty() => {
-                manifest.erasures.rewritten()
-            }
-            Some((epoch, purged)) if epoch == manifest.archive_epoch => purged,
-            _ => 0,
+        if view.directory.store_of(view.me).is_none() && manifest.objects().next().is_none() {
+            return manifest.erasures.rewritten();
         }
+        let confirmed = self.purge_check.confirmed(manifest.archive_epoch);
+        self.swept(manifest).min(confirmed)
+    }
+
+    /// How many this server has found it clean of.
+    fn swept(&self, manifest: &Manifest) -> u32 {
+        let current = self
+            .purged
+            .filter(|(epoch, _)| *epoch == manifest.archive_epoch);
+        current.map_or(0, |(_, purged)| purged)
     }
 
     /// Takes the oldest local segment a step further, and returns the change to the manifest that this needs.
@@ -205,10 +232,17 @@ impl Archiver {
     }
 
     pub fn on_transferred(&mut self, id: u64, outcome: Transferred, now: Duration) {
-        if let Some(purge) = &mut self.purge
-            && let Some(why) = purge.on_outcome(id, outcome.clone(), now)
-        {
-            self.purge_obstacle = Some(format!("erased reports cannot be purged: {why}"));
+        self.purge_check.on_outcome(id, &outcome);
+        for (purge, obstacle) in &mut self.purges {
+            if let Some(why) = purge.on_outcome(id, outcome.clone(), now) {
+                let segment = purge.segment();
+                *obstacle = Some(format!(
+                    "erased reports cannot be purged from segment {segment}: {why}"
+                ));
+                if let Transferred::Damaged(object) = outcome {
+                    self.bad_objects.note(object, Some(ObjectFault::Damaged));
+                }
+            }
         }
         if let Some(upload) = &mut self.upload
             && let Some(why) = upload.on_outcome(id, outcome, now)
@@ -229,8 +263,9 @@ impl Archiver {
         self.obstacle
             .as_ref()
             .map(|(_, why)| why)
-            .or(self.purge_obstacle.as_ref())
+            .or(self.purges.iter().find_map(|(_, why)| why.as_ref()))
             .or(self.undeleted.as_ref())
+            .or(self.purge_check.obstacle.as_ref())
             .cloned()
     }
 
@@ -256,6 +291,7 @@ impl Archiver {
                 self.undeleted.is_none() && self.bad_objects.damaged(manifest).next().is_none();
             let interval = match last.unanswered {
                 _ if last.as_of != as_of => MIN_SWEEP_INTERVAL,
+                0 if self.purge_check.obstacle.is_some() => DISPUTED_SWEEP_INTERVAL,
                 0 if is_clean => usual,
                 0 => SWEEP_RETRY,
                 tries => SWEEP_RETRY.min(MIN_SWEEP_INTERVAL * (1 << tries.min(16))),
@@ -284,6 +320,10 @@ impl Archiver {
             to_read,
         }));
         let earlier = self.last_sweep.as_ref().filter(|last| last.as_of == as_of);
+        // A purge that one sweep has not ended may be waiting for a backup that went to another store.
+        if earlier.is_some() && manifest.erasures.finished() < manifest.erasures.rewritten() {
+            out.commands.push(Command::BackUp);
+        }
         let unanswered = 1 + earlier.map_or(0, |last| last.unanswered);
         self.last_sweep = Some(LastSweep {
             began: view.now,
@@ -302,7 +342,12 @@ impl Archiver {
         purged: u32,
     ) {
         let (epoch, .., rewritten) = as_of;
-        self.purged = Some((epoch, purged));
+        // The wait may have grown long during a purge, and an upload that outlasted it is most likely to come soon.
+        if self.purged.replace((epoch, purged)) != Some((epoch, purged))
+            && let Some(last) = &mut self.last_sweep
+        {
+            last.unanswered = last.unanswered.min(1);
+        }
         self.bad_objects.on_swept(damaged, intact);
         // One that was begun earlier knew nothing of what has expired since. One that had to leave garbage
         // is repeated as if it had failed.

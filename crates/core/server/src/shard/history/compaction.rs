@@ -96,6 +96,7 @@ mod tests {
                     epoch: 0,
                     parts,
                     checksums,
+                    uploads: [0; 3],
                 });
                 count += 1;
             }

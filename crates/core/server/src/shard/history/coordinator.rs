@@ -263,6 +263,12 @@ impl Coordinator {
             .collect()
     }
 
+    /// The holders whose inventories are to hand.
+    pub fn present(&self, layout: &Layout) -> Vec<ServerId> {
+        let holders = self.wiped(layout);
+        holders.filter_map(|(id, said)| said.map(|_| id)).collect()
+    }
+
     /// Each holder that has not been removed, and how many erasures its disk is clean of, if it has said.
     pub fn wiped(&self, layout: &Layout) -> impl Iterator<Item = (ServerId, Option<u32>)> {
         let holders = layout

@@ -7,7 +7,7 @@ use keys::GroupTime;
 use replication::Replica;
 
 use crate::{
-    Job, Transfer,
+    Job, StoreCheck, Transfer,
     messages::{Inventory, InventoryReply, Requester},
     shard::state::{Command, State},
 };
@@ -66,4 +66,5 @@ pub(crate) enum Message {
     InventoryReply(Requester, InventoryReply),
     /// Asks a server to upload a part, or to read one back.
     Transfer(ServerId, Transfer),
+    CheckStore(ServerId, StoreCheck),
 }

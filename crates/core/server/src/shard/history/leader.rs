@@ -1,18 +1,20 @@
 //! What history does only on a shard's leader. None of it is replicated, so each leader begins afresh.
 
-use directory::{LogId, ManifestChange, ServerId};
+use directory::{LogId, ServerId};
 use rand::Rng;
 use wire::ShardId;
 
-use super::{Output, View, archiver::Archiver, coordinator::Coordinator, sampler::Sampler};
-
-const MAX_LOSSES_IN_AN_ENTRY: usize = 256;
+use super::{
+    Output, View, archiver::Archiver, coordinator::Coordinator, sampler::Sampler,
+    store_checks::LossCheck,
+};
 
 pub(super) struct HistoryLeader {
     shard: ShardId,
     pub coordinator: Coordinator,
     pub archiver: Archiver,
     pub sampler: Sampler,
+    pub loss_check: LossCheck,
     /// How many erasures were due when it last asked for a purge.
     pub purge_asked_at: Option<u32>,
 }
@@ -24,6 +26,7 @@ impl HistoryLeader {
             coordinator: Coordinator::new(LogId::Shard(shard), view.now),
             archiver: Archiver::new(shard, view.manifest()),
             sampler: Sampler::new(shard, view.now),
+            loss_check: LossCheck::default(),
             purge_asked_at: None,
         }
     }
@@ -61,6 +64,9 @@ impl HistoryLeader {
                 out.propose(self.coordinator.take_if_idle(changes).unwrap_or_default());
             }
         }
+        let holders = (self.shard, &self.coordinator.present(view.layout())[..]);
+        self.loss_check
+            .tick(holders, &mut self.archiver.bad_objects, view, rng, out);
         self.sampler.sample_local_history(silent, view, rng, out);
         self.sampler
             .sample_the_archive(&self.archiver.bad_objects, view, rng, out);
@@ -68,17 +74,15 @@ impl HistoryLeader {
 
     /// Proposes to give up some of what cannot be read. Returns whether there is surely none left.
     pub fn mark_lost(&mut self, view: &View<'_>, out: &mut Output) -> bool {
-        let in_archive = self.archiver.bad_objects.damaged_parts(view.manifest());
+        let manifest = view.manifest();
+        let in_archive = self.loss_check.on_called(manifest, view.now);
         let losses = if in_archive.is_empty() {
             self.coordinator.take_losses(view.layout())
         } else {
-            let some = in_archive.into_iter().take(MAX_LOSSES_IN_AN_ENTRY);
-            self.coordinator.take_if_idle(
-                some.map(|(id, parts)| ManifestChange::Lose(id, parts))
-                    .collect(),
-            )
+            self.coordinator.take_if_idle(in_archive)
         };
-        let is_done = losses.as_ref().is_some_and(Vec::is_empty);
+        let is_done = losses.as_ref().is_some_and(Vec::is_empty)
+            && self.archiver.bad_objects.damaged(manifest).next().is_none();
         out.propose(losses.unwrap_or_default());
         is_done
     }

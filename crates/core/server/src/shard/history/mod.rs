@@ -34,6 +34,7 @@ mod plan;
 mod purge;
 mod sampler;
 mod status;
+mod store_checks;
 mod upload;
 
 use std::{mem, sync::Arc, time::Duration};
@@ -310,6 +311,7 @@ impl History {
 
     pub fn on_transferred(&mut self, id: u64, outcome: Transferred, now: Duration) {
         if let Some(leader) = &mut self.leader {
+            leader.loss_check.on_outcome(id, &outcome);
             leader.archiver.on_transferred(id, outcome, now);
         }
     }

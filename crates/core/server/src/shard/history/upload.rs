@@ -6,13 +6,12 @@
 //!
 //! A purge of an archived segment goes the same way, but that each part is made from the object that it replaces.
 //!
-//! None of this is in the log. A new leader starts again, and an object that is already there is not sent twice.
+//! None of this is in the log. A new leader starts again, and sweeps delete what the last one had sent.
 
-use std::time::Duration;
+use std::{collections::BTreeMap, time::Duration};
 
 use directory::{
-    Description, Holders, ManifestChange, Object, PARTS, Piece, PieceId, Segment, SegmentId,
-    ServerId,
+    Description, Holders, ManifestChange, Object, PARTS, Piece, Segment, SegmentId, ServerId,
 };
 use rand::{Rng, seq::IteratorRandom};
 use wire::ShardId;
@@ -21,10 +20,10 @@ use super::{Message, Output, View};
 use crate::{Transfer, TransferStep, Transferred};
 
 /// Requests and answers can be lost.
-const RESEND_INTERVAL: Duration = Duration::from_secs(1);
+pub(super) const RESEND_INTERVAL: Duration = Duration::from_secs(1);
 /// A failure may have cost a whole upload, so the wait after one doubles, up to this.
 const MAX_BACKOFF: Duration = Duration::from_secs(8);
-/// A store that gives back other bytes than it was given will not soon stop, and each try is a whole upload.
+/// A store that gives back other bytes than it was given will not soon stop, and each try is a whole object.
 const MAX_BACKOFF_AFTER_MISMATCH: Duration = Duration::from_secs(300);
 
 pub(super) struct Upload {
@@ -46,20 +45,21 @@ struct PartUpload {
     send_at: Duration,
     failures: u32,
     mismatches: u32,
+    /// Each server's last upload that was not read back intact.
+    abandoned: BTreeMap<ServerId, Object>,
 }
 
 #[derive(Clone, Copy, Default)]
 enum Stage {
     #[default]
     Unsent,
-    /// What is in the store is wrong.
-    Rejected,
     Uploaded {
-        id: u64,
+        object: Object,
         by: ServerId,
         checksum: u64,
     },
     Verified {
+        upload: u32,
         checksum: u64,
     },
 }
@@ -70,7 +70,10 @@ impl Upload {
         let begin = |part| PartUpload {
             stage: match segment.object(part) {
                 Some(_) => Stage::Unsent,
-                None => Stage::Verified { checksum: 0 },
+                None => Stage::Verified {
+                    upload: 0,
+                    checksum: 0,
+                },
             },
             description: parts[part.index()],
             ..PartUpload::default()
@@ -93,6 +96,12 @@ impl Upload {
 
     pub fn segment(&self) -> SegmentId {
         self.segment.id
+    }
+
+    /// Whether a part has failed more than once, and is waiting to be tried again.
+    pub fn is_stuck(&self) -> bool {
+        let is_stuck = |it: &PartUpload| it.failures > 1 && matches!(it.stage, Stage::Unsent);
+        self.parts.iter().any(is_stuck)
     }
 
     pub fn is_of(&self, segment: &Segment, epoch: u64) -> bool {
@@ -118,30 +127,20 @@ impl Upload {
                 .filter(|(server, _)| !silent.contains(server) && !layout.removed.contains(server))
         };
         for (part, upload) in Piece::PARTS.into_iter().zip(&mut self.parts) {
-            let Some((mut object, _)) = self
+            let Some((listed, _)) = self
                 .segment
                 .object(part)
                 .filter(|_| view.now >= upload.send_at)
             else {
                 continue;
             };
-            let (step, uploader) = match upload.stage {
-                Stage::Unsent | Stage::Rejected if self.id != self.segment.id => {
+            let (step, object, uploader) = match upload.stage {
+                Stage::Unsent if self.id != self.segment.id => {
                     let erasures = self.id.purged;
-                    (TransferStep::Purge { erasures }, None)
+                    (TransferStep::Purge { erasures }, listed, None)
                 }
-                Stage::Unsent => (TransferStep::Upload { replace: false }, None),
-                Stage::Rejected => (TransferStep::Upload { replace: true }, None),
-                Stage::Uploaded { id, by, .. } => {
-                    object = Object {
-                        id: PieceId {
-                            segment: self.id,
-                            piece: part,
-                        },
-                        fingerprint: upload.description.fingerprint,
-                    };
-                    (TransferStep::ReadBack { upload: id }, Some(by))
-                }
+                Stage::Unsent => (TransferStep::Upload, listed, None),
+                Stage::Uploaded { object, by, .. } => (TransferStep::ReadBack, object, Some(by)),
                 Stage::Verified { .. } => continue,
             };
             let is_for_a_holder =
@@ -168,6 +167,7 @@ impl Upload {
                     object,
                     epoch: self.epoch,
                     step,
+                    abandoned: upload.abandoned.get(&server).copied(),
                 };
                 out.messages.push(Message::Transfer(server, transfer));
                 upload.send_at = view.now + RESEND_INTERVAL;
@@ -183,40 +183,59 @@ impl Upload {
             .find(|upload| upload.attempt.is_some_and(|(it, _)| it == id))?;
         let (_, server) = upload.attempt.take()?;
         upload.send_at = now;
-        if let Transferred::Purged(description, _) = outcome {
-            upload.description = description;
-        }
         let (why, max_backoff) = match (upload.stage, outcome) {
             (_, Transferred::Failed(why)) => (format!("server {server} says: {why}"), MAX_BACKOFF),
+            (_, Transferred::Damaged(object)) => {
+                (format!("{object} is damaged"), MAX_BACKOFF_AFTER_MISMATCH)
+            }
             (
-                Stage::Unsent | Stage::Rejected,
-                Transferred::Checksum(checksum) | Transferred::Purged(_, checksum),
+                Stage::Unsent,
+                Transferred::Uploaded {
+                    object,
+                    description,
+                    checksum,
+                },
             ) => {
+                upload.description = description;
                 upload.stage = Stage::Uploaded {
-                    id,
+                    object,
                     by: server,
                     checksum,
                 };
                 return None;
             }
-            (Stage::Uploaded { checksum, .. }, Transferred::Checksum(read)) if read == checksum => {
-                upload.stage = Stage::Verified { checksum };
+            (
+                Stage::Uploaded {
+                    object, checksum, ..
+                },
+                Transferred::Checksum(read),
+            ) if read == checksum => {
+                upload.stage = Stage::Verified {
+                    upload: object.upload,
+                    checksum,
+                };
                 return None;
             }
-            (Stage::Uploaded { by, .. }, Transferred::Missing) => {
+            (Stage::Uploaded { object, by, .. }, outcome) => {
                 upload.stage = Stage::Unsent;
-                let why = format!(
-                    "server {server} cannot find what server {by} uploaded, so they may not share the store"
-                );
-                (why, MAX_BACKOFF)
+                upload.abandoned.insert(by, object);
+                match outcome {
+                    Transferred::Missing => (
+                        format!(
+                            "server {server} cannot find what server {by} uploaded, so they may not share the store"
+                        ),
+                        MAX_BACKOFF,
+                    ),
+                    _ => (
+                        format!("server {server} read back other bytes than were uploaded"),
+                        MAX_BACKOFF_AFTER_MISMATCH,
+                    ),
+                }
             }
-            _ => {
-                upload.stage = Stage::Rejected;
-                (
-                    format!("server {server} read back other bytes than were uploaded"),
-                    MAX_BACKOFF_AFTER_MISMATCH,
-                )
-            }
+            _ => (
+                format!("server {server} answered another question"),
+                MAX_BACKOFF,
+            ),
         };
         // Or the failures of an outage would make a first mismatch wait for minutes.
         let is_mismatch = max_backoff == MAX_BACKOFF_AFTER_MISMATCH;
@@ -234,14 +253,16 @@ impl Upload {
     /// The entry that lets the local copies go, once every part has been read back.
     pub fn commit(&self) -> Option<ManifestChange> {
         let [first, second, third] = self.parts.each_ref().map(|upload| match upload.stage {
-            Stage::Verified { checksum } => Some(checksum),
+            Stage::Verified { upload, checksum } => Some((upload, checksum)),
             _ => None,
         });
+        let verified = [first?, second?, third?];
         Some(ManifestChange::Archived {
             id: self.id,
             epoch: self.epoch,
             parts: self.parts.each_ref().map(|it| it.description),
-            checksums: [first?, second?, third?],
+            checksums: verified.map(|(_, checksum)| checksum),
+            uploads: verified.map(|(upload, _)| upload),
         })
     }
 }

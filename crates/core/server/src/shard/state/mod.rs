@@ -54,7 +54,7 @@ pub(crate) use self::{
 use crate::{Gap, Summary, encoding};
 
 /// It covers the session snapshot too.
-const CHECKPOINT_VERSION: u8 = 18;
+const CHECKPOINT_VERSION: u8 = 19;
 
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct State {
