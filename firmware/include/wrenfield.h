@@ -134,6 +134,7 @@ typedef struct {
     uint32_t lost_reports;    /* in the flash's whole life */
     uint32_t corrected_reads; /* since wrenfield_init; one wrong bit in a record costs nothing */
     uint32_t failed_writes;   /* and erasures, since wrenfield_init; another sector is then used */
+    uint32_t renumberings;    /* in the flash's whole life; a power cut may take WRENFIELD_RENUMBERED */
 } wrenfield_damage;
 
 wrenfield_damage wrenfield_flash_damage(const wrenfield_vehicle *vehicle);

@@ -77,7 +77,13 @@ wrenfield_platform board_platform(void) {
     };
 }
 
-uint64_t board_now_ms(void) { return (uint64_t)CLOCK_100_HZ * 10; }
+/* The counter wraps after 497 days, and the library's clock must never go back. */
+uint64_t board_now_ms(void) {
+    static uint32_t half_laps;
+    const uint32_t ticks = CLOCK_100_HZ;
+    half_laps += (ticks >> 31) != (half_laps & 1);
+    return ((uint64_t)(half_laps / 2) << 32 | ticks) * 10;
+}
 
 int board_peak_ram_bytes(void) {
     const uint8_t *deepest = ram_start;
@@ -124,6 +130,8 @@ void on_reset(void) {
         UART(uart, UART_DIVIDER) = 217; /* 115,200 baud */
         UART(uart, UART_CONTROL) = TX_AND_RX_ON;
     }
+    /* It wraps three seconds after each boot, so that a mistake in widening it shows at once. */
+    CLOCK_100_HZ = -300;
     main();
 }
 

@@ -41,7 +41,7 @@ pub enum Event {
     },
     /// The handshake was refused for now, or asked for a cookie, and will be tried again.
     Deferred,
-    /// The group has a new handshake key, which is now saved in the outbox.
+    /// The group has a new handshake key, which the outbox saves now, or else once an ack has made room.
     NewHandshakeKey {
         /// The new key's.
         series: u16,

@@ -40,7 +40,7 @@ pub trait Outbox {
     /// Where the session stood before the front report. `None` until a server has said.
     fn position(&self) -> Option<Position>;
 
-    /// Numbers the reports from `position`. It must be durable before this returns.
+    /// Numbers the reports from `position`, which makes them all countable. It must be durable before this returns.
     fn number_from(&mut self, position: Position) -> Result<(), Self::Error>;
 
     /// Erases `count` reports from the front, which took the session to `position`. A power cut may

@@ -43,6 +43,8 @@ pub struct Vehicle<O, K = Secret> {
     /// The sequence number of a report that the outbox could not read, or `NO_HOLE`. Nothing is sent past it.
     hole: u64,
     credentials: Boxed<Credentials<K>>,
+    /// The outbox could not store the newest handshake key, so `credentials` has it until there is room.
+    has_unsaved_key: bool,
     supports: u16,
     extras: Option<Boxed<ExtrasBuf>>,
 }
@@ -74,6 +76,7 @@ impl<O: Outbox, K: PrivateKey> Vehicle<O, K> {
             flight: Flight::new(),
             handshakes: Handshakes::new(),
             credentials: boxed(credentials),
+            has_unsaved_key: false,
             supports: 0,
             extras: None,
         };
@@ -107,9 +110,12 @@ impl<O: Outbox, K: PrivateKey> Vehicle<O, K> {
 
     /// Puts a report of 1 to 1,024 bytes in the outbox, where it stays until it is acknowledged.
     pub fn push(&mut self, report: &[u8]) -> Result<(), PushError<O::Error>> {
-        self.outbox.push(report)?;
-        self.connect();
-        Ok(())
+        let pushed = self.outbox.push(report);
+        // A push that failed may have left a hole, or the report after all.
+        if !self.outbox.is_empty() {
+            self.connect();
+        }
+        pushed
     }
 
     /// Tells the group what the application supports, in bits whose meaning is the application's own. The shard
@@ -224,7 +230,7 @@ impl<O: Outbox, K: PrivateKey> Vehicle<O, K> {
             Ok(Datagram::Ack(ack)) => self.on_ack(&ack, now, rng)?,
             Ok(Datagram::Expired { echo, key }) => self.on_hint(echo, key, now, rng),
             Ok(Datagram::Welcome(welcome)) => self.on_welcome(&welcome, now, rng),
-            Ok(Datagram::NewKey { echo, key }) => self.on_new_key(echo, key, now)?,
+            Ok(Datagram::NewKey { echo, key }) => self.on_new_key(echo, key, now),
             Ok(Datagram::Cookie { echo, cookie })
                 if self.handshakes.on_cookie(echo, cookie, now) =>
             {
@@ -315,6 +321,13 @@ impl<O: Outbox, K: PrivateKey> Vehicle<O, K> {
                 self.close(now);
             }
             return None;
+        }
+        if end.next > front + self.outbox.countable() as u64
+            && let Some(position) = self.outbox.position()
+        {
+            // The hole that these were pushed behind was a misread. Once they are sent, the group's count is of them.
+            // If this fails, the worst that can follow is that some are saved twice.
+            let _ = self.outbox.number_from(position);
         }
         let keys = self.keys.as_ref()?;
         if self.stage == Stage::Opening && self.supports != 0 {
@@ -495,6 +508,10 @@ impl<O: Outbox, K: PrivateKey> Vehicle<O, K> {
             self.outbox
                 .release((position.next - front.next) as usize, position)?;
             self.handshakes.reports_saved();
+            if self.has_unsaved_key {
+                let key = self.credentials.handshake_key;
+                self.has_unsaved_key = self.outbox.save_handshake_key(key).is_err();
+            }
         }
         Ok(Some(front.next..position.next))
     }
@@ -554,25 +571,24 @@ impl<O: Outbox, K: PrivateKey> Vehicle<O, K> {
     }
 
     /// The echo comes first, so that nobody off the path can have a key saved, or even a signature checked.
-    fn on_new_key(
-        &mut self,
-        echo: Tag,
-        key: SignedHandshakeKey,
-        now: Duration,
-    ) -> Result<Event, O::Error> {
+    fn on_new_key(&mut self, echo: Tag, key: SignedHandshakeKey, now: Duration) -> Event {
         let answers = |it: &Initiator| it.hello.tag() == echo && key.id().is_after(it.hello.key);
         if !self.handshakes.initiator().is_some_and(answers) {
-            return Ok(Event::Ignored(Ignored::Unexpected));
+            return Event::Ignored(Ignored::Unexpected);
         }
         if key
             .verify_after(&Self::handshake_key(&self.credentials, &self.outbox))
             .is_err()
         {
-            return Ok(Event::Ignored(Ignored::Unreadable));
+            return Event::Ignored(Ignored::Unreadable);
         }
-        self.outbox.save_handshake_key(key)?;
+        // Only acks can make room in a full outbox, and they need this key.
+        self.has_unsaved_key = self.outbox.save_handshake_key(key).is_err();
+        if self.has_unsaved_key {
+            self.credentials.handshake_key = key;
+        }
         self.handshakes.on_new_key(now);
-        Ok(Event::NewHandshakeKey { series: key.series })
+        Event::NewHandshakeKey { series: key.series }
     }
 
     /// The newest that it knows. One saved under other credentials is no use with these.

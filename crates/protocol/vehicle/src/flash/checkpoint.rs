@@ -1,4 +1,5 @@
-//! What the reports do not say, mirrored in two sectors. One is erased only while the other is as new.
+//! What the reports do not say, mirrored in two sectors. One is erased only while the other is as new,
+//! unless there is no other and the reports could otherwise never leave.
 
 use wire::{Position, SessionId, SignedHandshakeKey};
 
@@ -7,11 +8,11 @@ use super::{
     record::{Kind, Place, Records, Span, Tail, Written},
 };
 
-const VERSION: u8 = 5;
+const VERSION: u8 = 6;
 pub const NO_DOUBT: u64 = u64::MAX;
 pub const POSITION_BYTES: usize = 8 + 16;
-/// `version 1 | session 8 | enrolment 8 | front 8 | doubt 8 | lost 4 | has a position 1 | position | has a key 1 | key`
-const BYTES: usize = 1 + 8 + 8 + 8 + 8 + 4 + 1 + POSITION_BYTES + 1 + SignedHandshakeKey::BYTES;
+/// `version 1 | session 8 | enrolment 8 | front 8 | doubt 8 | lost 4 | renumberings 4 | has a position 1 | position | has a key 1 | key`
+const BYTES: usize = 1 + 8 + 8 + 8 + 8 + 4 + 4 + 1 + POSITION_BYTES + 1 + SignedHandshakeKey::BYTES;
 
 #[derive(Clone, Copy, PartialEq)]
 pub struct Checkpoint {
@@ -23,6 +24,7 @@ pub struct Checkpoint {
     /// The first serial that was given out behind a hole since the group was last heard from, or `NO_DOUBT`.
     pub doubtful_from: u64,
     pub lost_reports: u32,
+    pub renumberings: u32,
     pub position: Option<Position>,
     pub handshake_key: Option<SignedHandshakeKey>,
 }
@@ -75,6 +77,10 @@ impl Checkpoints {
                 loaded.put_older_first();
             }
         }
+        // One that has fallen behind may be part erased, and so only seem to have room.
+        if let [Some(older), Some(newer)] = &mut loaded.mirrors {
+            older.is_erased_after &= older.serial == newer.serial;
+        }
         let latest = latest.map(|(_, checkpoint)| checkpoint);
         loaded.durable_front = latest.map(|checkpoint| checkpoint.front);
         Ok((loaded, latest))
@@ -92,20 +98,19 @@ impl Checkpoints {
             .any(|mirror| mirror.end.sector == sector)
     }
 
-    /// One copy is enough to succeed. Sectors `in_use` are left alone, whatever they seem to hold.
+    /// One copy is enough to succeed. The ring's sectors `in_use` are left alone, whatever they seem to hold.
     pub fn save(
         &mut self,
         checkpoint: &Checkpoint,
         in_use: Option<Span>,
         records: &mut Records<impl Flash>,
     ) -> Result<(), FlashError> {
-        let body = checkpoint.encode();
         // As a last resort, a mirror takes a sector whose reports only this checkpoint releases. If the power
         // then fails they are holes, which the next ack releases again.
         for front in [self.durable_front.unwrap_or(0), checkpoint.front] {
             self.serial += 1;
             for index in 0..2 {
-                self.write_mirror(index, &body, front, in_use, records);
+                self.write_mirror(index, checkpoint, front, in_use, records);
             }
             self.put_older_first();
             if self.serial_of(1) == Some(self.serial) {
@@ -116,15 +121,48 @@ impl Checkpoints {
         Err(FlashError::NotWritten)
     }
 
+    /// Gives a mirror that has been lost a sector again, if one is free. `checkpoint` must be the latest.
+    pub fn replace_lost_mirror(
+        &mut self,
+        checkpoint: &Checkpoint,
+        in_use: Option<Span>,
+        records: &mut Records<impl Flash>,
+    ) {
+        if self.mirrors[0].is_none() {
+            self.serial += 1;
+            self.write_mirror(0, checkpoint, checkpoint.front, in_use, records);
+            self.put_older_first();
+        }
+    }
+
+    /// Saves over the only mirror. A power cut meanwhile leaves no checkpoint, and so some reports may be sent twice.
+    pub fn overwrite_only_mirror<F: Flash>(
+        &mut self,
+        checkpoint: &Checkpoint,
+        in_use: Option<Span>,
+        records: &mut Records<F>,
+    ) -> Result<(), FlashError> {
+        let is_readable =
+            |it: &Mirror, records: &Records<F>| records.in_sector(it.end.sector).next().is_some();
+        // While the chip does not answer, it is not room that is lacking.
+        let only = self.mirrors[1].take_if(|it| is_readable(it, records));
+        let only = only.ok_or(FlashError::NotWritten)?;
+        self.put_older_first();
+        self.save(checkpoint, in_use, records).inspect_err(|_| {
+            self.mirrors[0] = Some(only).filter(|it| is_readable(it, records));
+            self.put_older_first();
+        })
+    }
+
     fn write_mirror<F: Flash>(
         &mut self,
         index: usize,
-        body: &[u8],
+        checkpoint: &Checkpoint,
         front: u64,
         in_use: Option<Span>,
         records: &mut Records<F>,
     ) {
-        let serial = self.serial;
+        let (serial, body) = (self.serial, &checkpoint.encode());
         let write = |place, records: &mut Records<F>| match records.write(
             place,
             Kind::Checkpoint,
@@ -153,8 +191,11 @@ impl Checkpoints {
                 self.mirrors[index] = None;
             }
             if !self.are_in(sector)
-                && (Some(sector) == own || !in_use.is_some_and(|span| span.contains(sector)))
                 && !records.has_reports_from(front, sector)
+                && (Some(sector) == own
+                    || in_use.is_none_or(|span| {
+                        !span.contains(sector) || records.was_passed_over(sector, span)
+                    }))
                 && let Some(written) = records
                     .erase(sector)
                     .and_then(|start| write(start, records))
@@ -189,6 +230,7 @@ impl Checkpoint {
         put(&self.front.to_le_bytes());
         put(&self.doubtful_from.to_le_bytes());
         put(&self.lost_reports.to_le_bytes());
+        put(&self.renumberings.to_le_bytes());
         put(&[self.position.is_some().into()]);
         put(&position_bytes(self.position.unwrap_or_default()));
         if let Some(key) = &self.handshake_key {
@@ -210,6 +252,7 @@ impl Checkpoint {
             u64::from_le_bytes(take(bytes)?),
         );
         let lost_reports = u32::from_le_bytes(take(bytes)?);
+        let renumberings = u32::from_le_bytes(take(bytes)?);
         let ([has_position], position) = (take(bytes)?, take::<POSITION_BYTES>(bytes)?);
         let ([has_key], key) = (take(bytes)?, take(bytes)?);
         Some(Self {
@@ -218,6 +261,7 @@ impl Checkpoint {
             front,
             doubtful_from,
             lost_reports,
+            renumberings,
             position: position_in(&position).filter(|_| has_position == 1),
             handshake_key: (has_key == 1).then(|| SignedHandshakeKey::from_bytes(&key)),
         })

@@ -4,7 +4,8 @@
 //! serial is at the front. Reports fill the sectors as a ring, passing over those that hold checkpoints or fail.
 //!
 //! A chip that does not answer reads as erased, so nothing is given up because one look failed to find it.
-//! The sectors from the front to the head are never erased, whatever they seem to hold.
+//! The sectors from the front to the head are never erased, whatever they seem to hold, unless a later one
+//! says that the ring passed over them.
 //!
 //! | Fault | What it costs |
 //! |---|---|
@@ -96,6 +97,8 @@ pub struct Damage {
     pub corrected_reads: u32,
     /// Writes that did not take, and were made again elsewhere.
     pub failed_writes: u32,
+    /// How often it has been [renumbered](crate::Renumbered), in its whole life. A power cut may take the event.
+    pub renumberings: u32,
 }
 
 /// An [`Outbox`] on a range of raw [`Flash`].
@@ -168,6 +171,7 @@ impl<F: Flash> FlashOutbox<F> {
             lost_reports: self.state.lost_reports,
             corrected_reads: self.records.corrected_reads.get(),
             failed_writes: self.records.failed_writes,
+            renumberings: self.state.renumberings,
         }
     }
 
@@ -239,6 +243,11 @@ impl<F: Flash> FlashOutbox<F> {
         if self.checkpoints.durable_front != Some(self.state.front) {
             self.save(self.state)?;
         }
+        // Reports must not take the last sector that a mirror could have.
+        let in_use = self.kept_from_mirrors(&self.state);
+        self.checkpoints
+            .replace_lost_mirror(&self.state, in_use, &mut self.records);
+        let came_from = self.head.sector.to_le_bytes();
         let (mut full, mut failed) = (0, 0);
         for sector in self.records.sectors_after(self.head.sector) {
             if self.checkpoints.are_in(sector) {
@@ -251,7 +260,9 @@ impl<F: Flash> FlashOutbox<F> {
             }
             self.is_head_erased &= sector != self.head.sector;
             if let Some(start) = self.records.erase(sector)
-                && let Written::Well(end) = self.records.write(start, Kind::Start, self.back, &[])
+                && let Written::Well(end) =
+                    self.records
+                        .write(start, Kind::Start, self.back, &came_from)
             {
                 (self.head, self.is_head_erased) = (end, true);
                 if self.is_empty() {
@@ -273,10 +284,25 @@ impl<F: Flash> FlashOutbox<F> {
         if self.checkpoints.are_none() && Checkpoints::load(&self.records)?.1.is_some() {
             return Err(FlashError::Unsteady);
         }
-        let in_use = (self.is_head_erased || self.back > state.front).then(|| self.in_use());
         self.checkpoints
-            .save(&state, in_use, &mut self.records)
+            .save(&state, self.kept_from_mirrors(&state), &mut self.records)
             .map(|()| self.state = state)
+    }
+
+    /// For a checkpoint without which no report can leave, so that no room will ever be freed for it.
+    fn save_to_deliver(&mut self, state: Checkpoint) -> Result<(), FlashError> {
+        // The second try outlasts a spell of misreads that ended during the first.
+        match self.save(state).or_else(|_| self.save(state)) {
+            Err(FlashError::NotWritten) => self
+                .checkpoints
+                .overwrite_only_mirror(&state, self.kept_from_mirrors(&state), &mut self.records)
+                .map(|()| self.state = state),
+            done => done,
+        }
+    }
+
+    fn kept_from_mirrors(&self, state: &Checkpoint) -> Option<Span> {
+        (self.is_head_erased || self.back > state.front).then(|| self.in_use())
     }
 
     /// Damage may have hidden the newest reports altogether, and the next would then take the serials of some
@@ -342,7 +368,7 @@ impl<F: Flash> Outbox for FlashOutbox<F> {
         // A chip that has stopped answering shows nothing but holes. So it looks twice, with a write between
         // that reads back, and no one spell of misreads can spoil both looks.
         let at_first = self.first_readable();
-        self.save(Checkpoint {
+        self.save_to_deliver(Checkpoint {
             doubtful_from: NO_DOUBT,
             ..self.state
         })?;
@@ -350,7 +376,7 @@ impl<F: Flash> Outbox for FlashOutbox<F> {
         let count = front - self.state.front;
         if count > 0 {
             let lost_reports = self.state.lost_reports.saturating_add(count as u32);
-            self.save(Checkpoint {
+            self.save_to_deliver(Checkpoint {
                 front,
                 lost_reports,
                 ..self.state
@@ -372,8 +398,10 @@ impl<F: Flash> Outbox for FlashOutbox<F> {
     }
 
     fn number_from(&mut self, position: Position) -> Result<(), FlashError> {
-        self.save(Checkpoint {
+        let is_another = self.state.position.is_some_and(|it| it != position);
+        self.save_to_deliver(Checkpoint {
             position: Some(position),
+            renumberings: self.state.renumberings.saturating_add(is_another.into()),
             doubtful_from: NO_DOUBT,
             ..self.state
         })

@@ -32,6 +32,7 @@ pub enum Kind {
     /// All reports before its serial were acknowledged. Its body is the position after them.
     Mark,
     /// Begins a sector of reports, so that the newest sector is known even if its first report is destroyed.
+    /// Its body is the number of the sector that the ring came from.
     Start,
     Checkpoint,
 }
@@ -112,6 +113,31 @@ impl<F: Flash> Records<F> {
     pub fn has_reports_from(&self, serial: u64, sector: u32) -> bool {
         self.in_sector(sector)
             .any(|record| record.kind == Kind::Report && record.serial >= serial)
+    }
+
+    /// Whether the ring is known to have passed over `sector` on its way through `span`, so that it has no report
+    /// that is held. That it seems empty proves nothing, since it may be misread.
+    pub fn was_passed_over(&self, sector: u32, span: Span) -> bool {
+        let start_of = |sector| {
+            self.header_at(Place { sector, offset: 0 })
+                .filter(|record| record.kind == Kind::Start)
+        };
+        // A sector that could not be erased may still have its start from an earlier lap.
+        let lap_began = start_of(span.first).map_or(u64::MAX, |record| record.serial);
+        let later = self.sectors_after(sector);
+        let start = later
+            .take_while(|it| *it != span.first && span.contains(*it))
+            .filter_map(start_of)
+            .find(|record| record.serial > lap_began);
+        let came_from = start.and_then(|start| {
+            let body = self.body(&start, &mut [0; _])?.try_into().ok()?;
+            Some(u32::from_le_bytes(body))
+        });
+        let so_far = Span {
+            last: sector,
+            ..span
+        };
+        came_from.is_some_and(|it| it != sector && so_far.contains(it))
     }
 
     /// Every record in the flash, starting at `place`. Some may come twice.

@@ -36,6 +36,7 @@ impl Scan {
             front: 0,
             doubtful_from: NO_DOUBT,
             lost_reports: 0,
+            renumberings: 0,
             position: None,
             handshake_key: None,
         };
@@ -81,6 +82,10 @@ impl Scan {
                         .and_then(checkpoint::position_in)
                 {
                     (self.state.front, self.state.position) = (record.serial, Some(position));
+                }
+                // Its body is seldom needed, but a wrong bit there is a sign of wear too.
+                if record.kind == Kind::Start {
+                    records.body(&record, buffer);
                 }
                 // Of two sectors that end at the same serial, the newer began at the higher.
                 let back = record.serial + u64::from(record.kind == Kind::Report);

@@ -25,7 +25,7 @@ const IDLE_STEP: Duration = Duration::from_millis(200);
 /// Send each line of standard input as a report, and exit once all are acknowledged
 ///
 /// A line is 1 to 1,024 bytes. Lines wait in an outbox on disk, beside the credentials, so those that one
-/// run could not deliver are sent first by the next.
+/// run could not deliver are sent first by the next. It fails if damage to the outbox has lost any.
 #[derive(clap::Args)]
 pub struct Send {
     /// The name that the vehicle was enrolled under
@@ -74,9 +74,20 @@ impl Send {
             client: Client::new(to, credentials, outbox)?,
             patience: self.patience,
             taken: 0,
+            lost: 0,
         };
-        sender.flush()?;
-        sender.send_all(&read_lines())?;
+        let sent = sender.flush().and_then(|()| sender.send_all(&read_lines()));
+        if sender.lost > 0 {
+            let loss = format!(
+                "the outbox lost {} that the group never got; see which with `wrenfield query`, and send only those again",
+                count(sender.lost, "report")
+            );
+            return Err(match sent {
+                Ok(()) => anyhow!(loss),
+                Err(error) => error.context(loss),
+            });
+        }
+        sent?;
         let damage = sender.client.vehicle().outbox().damage();
         if damage.corrected_reads > 0 || damage.failed_writes > 0 {
             eprintln!(
@@ -130,6 +141,8 @@ struct Sender {
     patience: Duration,
     /// Lines of this run's input that have gone into the outbox.
     taken: u64,
+    /// Reports that the outbox has lost during this run, which may be an earlier run's.
+    lost: usize,
 }
 
 impl Sender {
@@ -155,10 +168,12 @@ impl Sender {
             // The lines before a bad one are good reports.
             self.flush()?;
             pushed.with_context(|| {
-                format!(
-                    "stopped at line {}, with all before it saved",
-                    self.taken + 1
-                )
+                let rest = if self.lost == 0 {
+                    ", with all before it saved"
+                } else {
+                    ""
+                };
+                format!("stopped at line {}{rest}", self.taken + 1)
             })?;
         }
     }
@@ -182,6 +197,9 @@ impl Sender {
         loop {
             match work(&mut self.client) {
                 Err(warning @ (ClientError::Renumbered(_) | ClientError::Lost(_))) => {
+                    if let ClientError::Lost(count) = warning {
+                        self.lost += count;
+                    }
                     eprintln!("warning: {warning}")
                 }
                 done => return done,
