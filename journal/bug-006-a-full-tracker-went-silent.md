@@ -20,7 +20,7 @@ A mirror that has fallen behind is also no longer appended to after a boot, sinc
 
 **The cost.** Each sector of reports has four bytes less room. A power cut during the rewriting in place leaves no checkpoint, and may have some reports saved twice.
 That needs a full flash, a bad sector and a destroyed report or a renumbering, and the tracker would otherwise never deliver again.
-The Cortex-M4 example grew from 76,980 bytes of flash to 78,676, with the fixes of bugs 14 and 17.
+The Cortex-M4 example grew from 76,980 bytes of flash to 78,716, with the fixes of bugs 14 and 17.
 
 **The tests.** `vehicle/tests/flash/lives.rs` runs 1,000 random lives for each of six mixtures of faults. Five of the six failed before the fix.
 `testing/reproductions/saved/full_flash_bricks_tracker.py` is the first case, on the C library and a real group.

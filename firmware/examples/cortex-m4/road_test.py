@@ -136,6 +136,7 @@ tracker.queue(1)
 time.sleep(3)
 tracker.modem.sendall(b"\xc0")
 assert tracker.wait_for("due"), "it would have waited for its next retry"
+assert tracker.wait_for("seconds") >= 2**32 // 100, "its clock went back as the board's counter wrapped"
 tracker.has_coverage = True
 tracker.report(1)
 

@@ -48,6 +48,7 @@ static void on_modem_byte(uint8_t byte) {
     if (byte == SLIP_END && length == 0) {
         wrenfield_link_is_back(&vehicle);
         console_say("due", wrenfield_next_deadline(&vehicle) <= board_now_ms());
+        console_say("seconds", board_now_ms() / 1000);
     } else if (byte == SLIP_END) {
         on_datagram(datagram, length);
         length = 0;
