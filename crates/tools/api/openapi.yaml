@@ -402,17 +402,22 @@ paths:
       operationId: initialVoters
       summary: This server's own replicas, unless it has any sign that the group has run
       responses:
-        "200": { description: What to post back., content: { application/json: { schema: { $ref: "#/components/schemas/InitialVoters" } } } }
+        "200": { description: What the root is to sign., content: { application/json: { schema: { $ref: "#/components/schemas/InitialVoters" } } } }
         default: { $ref: "#/components/responses/Problem" }
     post:
       operationId: bootstrap
       summary: Let those replicas begin their logs
       description: >-
-        Done twice in a group's life, this would found a second group.
+        Done twice in a group's life, this would found a second group, so it needs the root's signature.
         `wrenfield bootstrap` asks every server first and keeps a record, and this call does not.
       requestBody:
         required: true
-        content: { application/json: { schema: { $ref: "#/components/schemas/InitialVoters" } } }
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [value, signature]
+              properties: { value: { $ref: "#/components/schemas/InitialVoters" }, signature: { type: string } }
       responses: *command
 
   /v1/rekey:

@@ -89,6 +89,7 @@ pub static FOUNDING: LazyLock<Founding> = LazyLock::new(|| {
         quota: Default::default(),
         autosplit: Default::default(),
         blocked_names: Default::default(),
+backup_key: Secret::new([5; 32]),
         archive: None,
         redundancy: Default::default(),
     };
@@ -223,10 +224,15 @@ impl Group {
                 Duration::MAX,
                 out,
             );
-            let Some((_, Ok(server::Answer::InitialVoters(initial_voters)))) = out.answers.pop()
+            let Some((_, Ok(server::Answer::InitialVoters(incarnations)))) = out.answers.pop()
             else {
                 panic!("a new server offered no initial voters");
             };
+            let initial_voters = directory::Signed::new(
+                server::InitialVoters { incarnations },
+                FOUNDING.directory.group,
+                &RootKey::from_seed(&[1; 32]),
+            );
             server.on_request(
                 group.now,
                 RequestId(0),

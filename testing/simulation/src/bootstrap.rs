@@ -2,8 +2,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use directory::ServerId;
-use server::{Answer, Incarnation, Refusal, Request};
+use directory::{ServerId, Signed};
+use server::{Answer, Incarnation, InitialVoters, Refusal, Request};
 
 use crate::{World, operator::Purpose};
 
@@ -40,7 +40,13 @@ impl World {
                     (
                         id,
                         Request::Bootstrap {
-                            initial_voters: initial_voters[&id].clone(),
+                            initial_voters: Signed::new(
+                                InitialVoters {
+                                    incarnations: initial_voters[&id].clone(),
+                                },
+                                self.founding.group,
+                                &self.root,
+                            ),
                         },
                     )
                 })

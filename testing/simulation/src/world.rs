@@ -270,6 +270,7 @@ impl World {
                 quota: Default::default(),
                 autosplit: Default::default(),
                 blocked_names: Default::default(),
+                backup_key: wire::Secret::new([5; 32]),
                 archive: None,
                 redundancy: Default::default(),
             },

@@ -17,7 +17,7 @@ const YEAR: Duration = Duration::from_secs(365 * 86_400);
 type Lie = fn(&mut Directory);
 
 /// Each is refused outright, whatever its version.
-const FORGERIES: [Lie; 9] = [
+const FORGERIES: [Lie; 12] = [
     |it| it.version = u64::MAX,
     |it| it.root = RootKey::from_seed(&[6; 32]).public(),
     |it| it.schedule.period_ms = 1,
@@ -27,6 +27,12 @@ const FORGERIES: [Lie; 9] = [
     |it| each_log(it, |log| log.revision = u32::MAX),
     |it| each_log(it, |log| log.target = [ServerId(99); 5]),
     |it| drop(it.layout.shards.pop_last()),
+    |it| add_a_root(it, [0; 5]),
+    |it| add_a_root(it, [1, 1, 3, 5, 7]),
+    |it| {
+        let member = it.layout.members[&THIEF].clone();
+        it.layout.members.insert(ServerId(0), member);
+    },
 ];
 
 /// Each could have come from an honest control group, and so spreads.
@@ -104,6 +110,18 @@ fn each_log(directory: &mut Directory, change: impl Fn(&mut Placement)) {
         .map(|it| &mut it.placement)
         .chain([&mut directory.layout.control])
         .for_each(change);
+}
+
+fn add_a_root(directory: &mut Directory, initial_voters: [u16; 5]) {
+    let (layout, prefix) = (&mut directory.layout, wire::Prefix(100));
+    let placement = Placement {
+        initial_voters: initial_voters.map(ServerId),
+        ..layout.shards[&wire::ShardId(0)].placement.clone()
+    };
+    layout
+        .shards
+        .insert(prefix.root(), directory::Shard::root(prefix, placement));
+    layout.last_serials.insert(prefix, 0);
 }
 
 fn seeds_of_the_thief(directory: &Directory, series: u16, time: GroupTime) -> Seeds {
@@ -304,4 +322,16 @@ fn a_new_series_waits_until_its_secret_would_survive_a_power_cut() {
         world.run_until_whole(TIMEOUT);
         report(&mut world);
     }
+}
+
+#[test]
+fn a_server_that_has_a_certificate_but_was_never_added_learns_nothing() {
+    let mut world = running(1);
+    world.inflict(Fault::Add(SiteId(1)));
+    world.forget_commands();
+
+    world.run_for(Duration::from_secs(20));
+
+    assert_eq!(world.directory().layout.members.len(), 10);
+    assert_eq!(world.oldest_directory_version(), 0);
 }

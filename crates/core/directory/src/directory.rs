@@ -4,7 +4,7 @@ use std::cmp::Ordering;
 
 use keys::{GroupTime, Schedule, Seeds};
 use serde::{Deserialize, Serialize};
-use wire::{Issuer, RootPublic, ShardId, SignedHandshakeKey};
+use wire::{Issuer, RootPublic, Secret, ShardId, SignedHandshakeKey};
 
 use crate::{
     Archive, Autosplit, BlockedNames, Layout, Quota, RedundancySetting, Retention, Roots,
@@ -37,10 +37,12 @@ pub struct Directory {
     pub redundancy: RedundancySetting,
     /// `None` keeps all history on the servers' own disks.
     pub archive: Option<Archive>,
+    /// Backups are tagged under it, so that one who can only write to the store cannot forge them. It never changes.
+    pub backup_key: Secret,
 }
 
 impl Directory {
-    pub const FORMAT: u32 = 19;
+    pub const FORMAT: u32 = 20;
     /// A server holds about this much in memory for each of its replicas.
     pub const USUAL_FLUSH_BYTES: usize = 32 << 20;
 

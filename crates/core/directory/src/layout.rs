@@ -96,6 +96,8 @@ pub enum LayoutError {
     SplitTooOften(ShardId),
     #[error("this group has the most shards that it can list, so no more can split")]
     TooManyShards,
+    #[error("servers are numbered from 1; choose another id")]
+    IdZero,
 }
 
 impl Layout {
@@ -216,6 +218,11 @@ impl Layout {
             .map(|(&id, member)| (id, member))
     }
 
+    /// Whether `id` is one of them.
+    pub fn has_server(&self, id: ServerId) -> bool {
+        self.members.contains_key(&id) && !self.removed.contains(&id)
+    }
+
     /// Those of them that hold a replica. A dead server that has been replaced is a member until it is removed,
     /// but is not among these, so majorities of the group are counted from here.
     pub fn holders(&self) -> BTreeSet<ServerId> {
@@ -253,6 +260,9 @@ impl Layout {
         member: Member,
         site: Option<Site>,
     ) -> Result<(), LayoutError> {
+        if !id.is_valid() {
+            return Err(LayoutError::IdZero);
+        }
         // A drain may overtake a repeat, and must neither refuse it nor be undone by it.
         let member = Member {
             draining: self.members.get(&id).is_some_and(|known| known.draining),

@@ -10,6 +10,13 @@ use crate::Region;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct ServerId(pub u16);
 
+impl ServerId {
+    /// Raft takes 0 to mean nobody.
+    pub fn is_valid(self) -> bool {
+        self.0 > 0
+    }
+}
+
 /// Numbered from 1.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct SiteId(pub u16);

@@ -78,6 +78,12 @@ impl Placement {
         }
     }
 
+    /// Whether a log could run with these. Its first voters need not be listed still.
+    pub(crate) fn may_be_voters(servers: &[ServerId; REPLICAS]) -> bool {
+        let mut each = servers.iter().enumerate();
+        each.all(|(nth, id)| id.is_valid() && !servers[..nth].contains(id))
+    }
+
     pub(crate) fn set_target(&mut self, target: [ServerId; REPLICAS]) {
         self.target = target;
         self.holders.extend(target);

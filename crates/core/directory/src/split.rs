@@ -3,7 +3,7 @@
 //! Two children are listed as `Pending`, and their logs are started. They are then either dropped or made `Ready`,
 //! which tells the parent to close. From there on the shards act by themselves, and the tree only records it.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 use wire::ShardId;
@@ -88,7 +88,7 @@ impl Layout {
             *last = child.id.serial().max(*last);
             // A thief can have a parent name any five. Such a child never runs, and `recover` replaces it.
             let named = Some(child.initial_voters);
-            let named = named.filter(|it| BTreeSet::from(*it).len() == REPLICAS);
+            let named = named.filter(Placement::may_be_voters);
             let shard = Shard {
                 // After a `recover`, a real child's first voters may include one that has left no record.
                 placement: Placement {

@@ -54,6 +54,7 @@ impl Directory {
                 it.successor,
                 it.schedule,
                 it.flush_bytes,
+                it.backup_key.clone(),
                 it.layout.founding_prefixes,
             )
         };
@@ -100,19 +101,20 @@ impl Directory {
 }
 
 impl Layout {
-    fn is_well_formed(&self) -> bool {
+    /// Whether it is safe to use. It may still be false.
+    pub fn is_well_formed(&self) -> bool {
         let is_sound = |Placement {
                             home,
+                            initial_voters,
                             target,
                             holders,
                             ..
                         }: &Placement| {
             self.sites.contains_key(home)
+                && Placement::may_be_voters(initial_voters)
+                && Placement::may_be_voters(target)
                 && self.is_spread(target)
-                && target
-                    .iter()
-                    .enumerate()
-                    .all(|(nth, id)| holders.contains(id) && !target[..nth].contains(id))
+                && target.iter().all(|id| holders.contains(id))
                 && holders.iter().all(|id| self.members.contains_key(id))
         };
         self.sites
@@ -120,8 +122,8 @@ impl Layout {
             .all(|site| site.location.iter().all(|axis| axis.is_finite()))
             && self
                 .members
-                .values()
-                .all(|member| self.sites.contains_key(&member.site))
+                .iter()
+                .all(|(id, member)| id.is_valid() && self.sites.contains_key(&member.site))
             && self.placements().all(|(_, placement)| is_sound(placement))
             && self.shards.len() <= MAX_SHARDS
             && self.is_a_tree()

@@ -26,7 +26,7 @@ pub use feed::{
 pub use latencies::{Histogram, Latencies};
 pub use name::{BadName, Name, Names};
 pub use query::{Query, QueryKind, Start};
-pub use raft::{FollowerStatus, Incarnation, RaftStatus};
+pub use raft::{FollowerStatus, Incarnation, InitialVoters, RaftStatus};
 pub use request::{
     Answer, KeyRecord, Page, Refusal, Refused, Report, Request, RequestId, Span, Summary,
 };

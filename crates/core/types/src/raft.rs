@@ -1,12 +1,24 @@
 //! What a replica of a Raft group says about itself.
 
-use directory::ServerId;
+use directory::{ServerId, Statement};
 use serde::{Deserialize, Serialize};
 
 /// Names one life of one replica. Random, and never read back from a disk or used again: a
 /// replica that is deleted and made anew within one process needs a new one too.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Incarnation(pub u64);
+
+/// The replicas of one server that are to begin their logs.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct InitialVoters {
+    /// One for each replica, so that a replica which has restarted since cannot pass for it.
+    pub incarnations: Vec<Incarnation>,
+}
+
+impl Statement for InitialVoters {
+    const KIND: &str = "initial voters";
+}
 
 /// One replica's view of its Raft group.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -12,7 +12,10 @@ use keys::{GroupTime, WallTime};
 use serde::{Deserialize, Serialize};
 use wire::{Fingerprint, SessionId, ShardId};
 
-use crate::{Cursor, Dropped, FeedPage, Gap, GroupStatus, Incarnation, Name, Query, VehiclePage};
+use crate::{
+    Cursor, Dropped, FeedPage, Gap, GroupStatus, Incarnation, InitialVoters, Name, Query,
+    VehiclePage,
+};
 
 /// Chosen by the caller, to match an answer to its request.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -59,7 +62,8 @@ pub enum Request {
     /// `InitialVoters`, and no group may ever be given two lists.
     Bootstrap {
         /// Those that this server gave. A replica that has restarted since is not among them.
-        initial_voters: Vec<Incarnation>,
+        /// The root signs them, since a server that is empty cannot know who has been revoked.
+        initial_voters: Signed<InitialVoters>,
     },
     /// Tells the group of vehicles that have been enrolled. From then on no other key opens their sessions.
     Register {

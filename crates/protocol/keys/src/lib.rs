@@ -23,7 +23,7 @@ pub use keyring::{Keyring, Opened, Unopened, steps_behind};
 pub use nonces::{AckSealer, NonceRange, NoncesSpent, UnsealedAck};
 pub use responder::{Refusal, Responder};
 pub use schedule::{GroupTime, Schedule};
-pub use seeds::{GroupSecret, HandshakeSeed, Seeds};
+pub use seeds::{GroupSecret, HandshakeSeed, Seeds, tag};
 pub use series::{SeriesSecret, WrappedSecret};
 pub use wall_time::{ClockOffset, WallTime};
 pub use window::{Sighting, Window};

@@ -43,6 +43,11 @@ impl GroupSecret {
     }
 }
 
+/// What only a holder of `key` can work out from `bytes`.
+pub fn tag(key: &Secret, bytes: &[u8]) -> [u8; 32] {
+    blake3::keyed_hash(key.expose(), bytes).into()
+}
+
 /// The handshake key of one series. Making one takes the root key, so only an operator can.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]

@@ -4,7 +4,7 @@ use std::{fs, io, path::Path};
 
 use api::{
     Credentials, CredentialsError, Identity,
-    credentials::{GROUP_SECRET_FILE, KEY_FILE},
+    credentials::{CERTIFICATE_FILE, GROUP_SECRET_FILE, KEY_FILE},
 };
 use directory::Directory;
 use keys::GroupSecret;
@@ -31,6 +31,15 @@ impl ServerCredentials {
                 dir: dir.clone(),
             });
         }
+        let founding = read_founding_file(&config.founding_file)?;
+        if credentials.holder().group != founding.group {
+            let problem = format!(
+                "it is of group {:016x}, and the founding file of {:016x}",
+                credentials.holder().group,
+                founding.group
+            );
+            return Err(CredentialsError::new(dir.join(CERTIFICATE_FILE), problem).into());
+        }
         let secret = read_secret(&dir.join(GROUP_SECRET_FILE))?;
         let key_file = dir.join(KEY_FILE);
         let key = fs::read_to_string(&key_file)
@@ -43,7 +52,7 @@ impl ServerCredentials {
             credentials,
             secret,
             disk_key,
-            founding: read_founding_file(&config.founding_file)?,
+            founding,
         })
     }
 }

@@ -8,7 +8,7 @@ use std::{
     time::Duration,
 };
 
-use api::ProcessCounters;
+use api::{Holder, ProcessCounters};
 use directory::Directory;
 use keys::GroupSecret;
 use mio::{Token, Waker};
@@ -52,6 +52,7 @@ pub struct Process {
     pub pacer: Pacer,
     pub inbox: Inbox,
     started_wall: Duration,
+    holder: Holder,
     _api: http::Api,
 }
 
@@ -124,6 +125,7 @@ impl Process {
             pacer,
             inbox,
             started_wall: clock::wall(),
+            holder: credentials.holder().clone(),
             _api,
         })
     }
@@ -153,6 +155,11 @@ impl Process {
         }
         info!("stopped");
         Ok(())
+    }
+
+    /// Whose keys open the API from now on.
+    pub fn follow_access(&self, directory: &Arc<Directory>) -> Arc<http::Access> {
+        Arc::new(http::Access::new(self.holder.clone(), directory.clone()))
     }
 
     pub fn counters(&self) -> ProcessCounters {

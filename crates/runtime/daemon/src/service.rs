@@ -2,9 +2,9 @@
 
 use std::{collections::HashMap, io, mem, sync::Arc, time::Duration};
 
-use api::{Replicas, Revoked};
+use api::Replicas;
 use bytes::Bytes;
-use directory::{Directory, ServerId};
+use directory::ServerId;
 use rand::{Rng, TryRngCore};
 use server::{Answer, Health, Outbox, Refusal, Request, RequestId, Server, Setup};
 use storage::Storage;
@@ -13,7 +13,7 @@ use tracing::info;
 use crate::{
     Error, clock,
     handshakes::Workers,
-    http::{Call, Responder, Snapshot, Unavailable},
+    http::{Access, Call, Responder, Snapshot, Unavailable},
     inbox::Input,
     mesh::{self, Members, Mesh, copies},
     pacer::NextTurn,
@@ -41,8 +41,7 @@ pub struct Service<'p> {
     workers: Workers,
     storage: Storage,
 
-    /// And the directory that the list was read from.
-    revoked: (Revoked, Arc<Directory>),
+    access: Arc<Access>,
     out: Outbox,
     inputs: Vec<Input>,
     frames: Vec<(ServerId, Bytes)>,
@@ -99,11 +98,8 @@ impl<'p> Service<'p> {
         };
         let server = Server::start(setup, saved, clock::now());
         Ok(Self {
+            access: process.follow_access(server.directory()),
             process,
-            revoked: (
-                Revoked::from(&server.directory().signed.credentials),
-                server.directory().clone(),
-            ),
             server,
             mesh,
             workers,
@@ -229,10 +225,14 @@ impl<'p> Service<'p> {
     }
 
     fn on_call(&mut self, call: Call, now: Duration) {
-        self.refresh_revoked();
+        self.refresh_access();
+        if let Err(why) = call.check(&self.access) {
+            return call.refuse(why);
+        }
         match call {
-            _ if call.is_barred(&self.revoked.0, self.process.config.id) => {
-                call.refuse(Unavailable::Revoked)
+            // The server sees to this for the commands that it carries out.
+            Call::ProbeArchive(..) if !self.server.may_take_commands() => {
+                call.refuse(Unavailable::NotCurrent)
             }
             Call::Ask(request, responder) => {
                 let time_left = responder.time_left(now);
@@ -271,10 +271,9 @@ impl<'p> Service<'p> {
     }
 
     /// From the server's own directory, which may be later than the last one that it handed out.
-    fn refresh_revoked(&mut self) {
-        if !Arc::ptr_eq(&self.revoked.1, self.server.directory()) {
-            let directory = self.server.directory().clone();
-            self.revoked = (Revoked::from(&directory.signed.credentials), directory);
+    fn refresh_access(&mut self) {
+        if !Arc::ptr_eq(&self.access.directory, self.server.directory()) {
+            self.access = self.process.follow_access(self.server.directory());
         }
     }
 
@@ -297,7 +296,7 @@ impl<'p> Service<'p> {
 
     /// The disk goes first, so that it works while we send.
     fn carry_out(&mut self, now: Duration) {
-        self.refresh_revoked();
+        self.refresh_access();
         let Outbox {
             proofs: _,
             replies,
@@ -310,7 +309,7 @@ impl<'p> Service<'p> {
         } = &mut self.out;
         if let Some(directory) = directory.take() {
             self.mesh
-                .set_members(Members::new(&directory.layout, &self.revoked.0), now);
+                .set_members(Members::new(&directory.layout, &self.access.revoked), now);
             self.storage.set_directory(directory);
         }
         if let Some(batch) = log.take() {
@@ -339,9 +338,14 @@ impl<'p> Service<'p> {
             // The list may have come while the request was under way, as it does just after a start.
             match answer {
                 Ok(
-                    Answer::Reports(_) | Answer::Feed(_) | Answer::Summary(_) | Answer::Found(_),
+                    Answer::Reports(_)
+                    | Answer::Feed(_)
+                    | Answer::Summary(_)
+                    | Answer::Found(_)
+                    | Answer::Vehicles(_)
+                    | Answer::Span(_),
                 ) => {
-                    responder.answer_unless_revoked(answer, &self.revoked.0);
+                    responder.answer_unless_revoked(answer, &self.access);
                 }
                 _ => responder.answer(answer),
             }

@@ -1,7 +1,7 @@
 //! Real credentials for tests, from a group that is founded but never started.
 
 use api::Credentials;
-use authority::{Authority, Paths};
+use authority::{Authority, OldAuthority, OldGroup, Paths};
 use directory::ServerId;
 use tempfile::TempDir;
 
@@ -26,6 +26,27 @@ impl TestGroup {
                 .unwrap()
                 .paths()
                 .clone(),
+            _folder: folder,
+        }
+    }
+
+    /// Another group under the same root key, as a rehearsed restore makes. Its servers are 6 to 10.
+    pub fn restored(&self) -> Self {
+        let (old, founding) = (
+            OldAuthority::open(self.paths.dir()).unwrap(),
+            self.paths.read_founding_file().unwrap(),
+        );
+        let record = OldGroup {
+            id: founding.group,
+            roots: (founding.root, founding.successor),
+            signed: &founding.signed,
+        };
+        let draft = old.draft(&record, old.plan_after(ServerId(5), None).unwrap());
+        let folder = tempfile::tempdir().unwrap();
+        let paths = Paths::new(folder.path());
+        old.found(&paths, draft.unwrap()).unwrap();
+        Self {
+            paths,
             _folder: folder,
         }
     }

@@ -12,13 +12,14 @@ use rustls::{
     pki_types::{CertificateDer, ServerName, UnixTime},
 };
 
-use crate::{Holder, Identity, Revoked};
+use crate::{Holder, Identity, Revoked, credentials::GROUP_FILE};
 
 /// Makes every usual check, against whichever server's name the certificate gives.
 #[derive(Debug)]
 pub struct AnyServer {
     pub verifier: Arc<WebPkiServerVerifier>,
     pub revoked: Revoked,
+    pub group: u64,
 }
 
 impl ServerCertVerifier for AnyServer {
@@ -39,11 +40,24 @@ impl ServerCertVerifier for AnyServer {
         {
             return Err(CertificateError::Revoked.into());
         }
-        let name = server
-            .and_then(|server| ServerName::try_from(server.identity.to_string()).ok())
-            .ok_or(CertificateError::NotValidForName)?;
-        self.verifier
-            .verify_server_cert(certificate, intermediates, &name, ocsp_response, now)
+        let server = server.ok_or(CertificateError::NotValidForName)?;
+        let name = ServerName::try_from(server.identity.to_string())
+            .map_err(|_| CertificateError::NotValidForName)?;
+        let verified = self.verifier.verify_server_cert(
+            certificate,
+            intermediates,
+            &name,
+            ocsp_response,
+            now,
+        )?;
+        if server.group != self.group {
+            return Err(Error::General(format!(
+                "it is of group {:016x}, and not {:016x}; if that group has taken this one's place by a restore, copy its \
+                 admin/{GROUP_FILE} into this credentials folder",
+                server.group, self.group
+            )));
+        }
+        Ok(verified)
     }
 
     fn verify_tls12_signature(

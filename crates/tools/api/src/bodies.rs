@@ -9,16 +9,8 @@ use directory::{
 };
 use keys::{Schedule, SeriesSecret, WallTime};
 use serde::{Deserialize, Serialize};
-use types::{Incarnation, Refusal, Start};
+use types::{Refusal, Start};
 use wire::{PublicKey, RootPublic, SessionId, SignedHandshakeKey};
-
-/// The replicas of one server that are to begin their logs.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct InitialVoters {
-    /// One for each replica, so that a replica which has restarted since cannot pass for it.
-    pub incarnations: Vec<Incarnation>,
-}
 
 /// The query string of a call for reports. With neither `from` nor `last`, it starts at the first.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

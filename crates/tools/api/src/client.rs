@@ -117,7 +117,11 @@ impl Client {
         let mut tls = credentials.dialling();
         let (verifier, revoked) = (credentials.server_verifier(), credentials.revoked().clone());
         tls.dangerous()
-            .set_certificate_verifier(Arc::new(AnyServer { verifier, revoked }));
+            .set_certificate_verifier(Arc::new(AnyServer {
+                verifier,
+                revoked,
+                group: credentials.group,
+            }));
         let http = reqwest::Client::builder()
             .use_preconfigured_tls(tls)
             .no_proxy()
@@ -351,8 +355,11 @@ impl Client {
         self.call(self.request(Method::GET, "bootstrap"))
     }
 
-    /// Lets them begin their logs. Only `wrenfield bootstrap` keeps the record that makes this safe.
-    pub fn bootstrap(&self, initial_voters: &InitialVoters) -> Result<Progress, Error> {
+    /// Lets them begin their logs, on the root's word. Only `wrenfield bootstrap` keeps the record that makes this safe.
+    pub fn bootstrap(
+        &self,
+        initial_voters: &directory::Signed<InitialVoters>,
+    ) -> Result<Progress, Error> {
         self.call(self.request(Method::POST, "bootstrap").json(initial_voters))
     }
 

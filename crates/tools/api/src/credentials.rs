@@ -1,6 +1,7 @@
 //! A credentials directory, and the TLS settings that follow from it.
 
 use std::{
+    fs, io,
     path::{Path, PathBuf},
     sync::Arc,
 };
@@ -33,6 +34,9 @@ pub const KEY_FILE: &str = "key.pem";
 /// Running servers hear of these from each other. This is for those who must know whom not to listen to
 /// before they have heard anything: an operator's commands, and a server that starts on an empty disk.
 pub const REVOKED_FILE: &str = "revoked.txt";
+/// The id, in hex, of the one group whose servers the holder believes. Without it, that is the group in its own
+/// certificate. A credential that is to go on working after a restore needs the new group's.
+pub const GROUP_FILE: &str = "group.id";
 /// The first series' group secret, in hex. Only the founding servers have it.
 pub const GROUP_SECRET_FILE: &str = "group.secret";
 
@@ -40,6 +44,8 @@ pub const GROUP_SECRET_FILE: &str = "group.secret";
 #[derive(Clone)]
 pub struct Credentials {
     holder: Holder,
+    /// See [`GROUP_FILE`].
+    pub(crate) group: u64,
     provider: Arc<CryptoProvider>,
     roots: Arc<RootCertStore>,
     key: Arc<CertifiedKey>,
@@ -67,7 +73,7 @@ impl CredentialsError {
 }
 
 impl Credentials {
-    /// Reads [`ROOT_FILE`], [`CERTIFICATE_FILE`], [`KEY_FILE`] and any [`REVOKED_FILE`] in `dir`.
+    /// Reads [`ROOT_FILE`], [`CERTIFICATE_FILE`], [`KEY_FILE`] and any [`REVOKED_FILE`] and [`GROUP_FILE`] in `dir`.
     pub fn load(dir: &Path) -> Result<Self, CredentialsError> {
         let mut roots = RootCertStore::empty();
         for root in read_certificates(dir.join(ROOT_FILE))? {
@@ -79,13 +85,14 @@ impl Credentials {
         let key = PrivateKeyDer::from_pem_file(dir.join(KEY_FILE))
             .map_err(|problem| CredentialsError::new(dir.join(KEY_FILE), problem))?;
         let holder = Holder::of(&chain).ok_or_else(|| {
-            CredentialsError::new(dir.join(CERTIFICATE_FILE), "it names nobody in a group")
+            CredentialsError::new(dir.join(CERTIFICATE_FILE), "it names no holder or no group; one from before certificates named their group must be issued again")
         })?;
         // The provider's own order puts AES-256-GCM first.
         let provider = Arc::new(aws_lc_rs::default_provider());
         let key = CertifiedKey::from_der(chain, key, &provider)
             .map_err(|problem| CredentialsError::new(dir.join(KEY_FILE), problem))?;
         Ok(Self {
+            group: read_group(dir.join(GROUP_FILE))?.unwrap_or(holder.group),
             holder,
             provider,
             roots: Arc::new(roots),
@@ -124,8 +131,8 @@ impl Credentials {
         }
     }
 
-    /// For accepting: any certificate from the root passes, so the caller must check its [`Identity`],
-    /// and that it is not [`revoked`](Self::revoked).
+    /// For accepting: any certificate from the root passes, so the caller must check its [`Identity`] and
+    /// its group, and that it is not [`revoked`](Self::revoked).
     pub fn accepting(&self) -> ServerConfig {
         let verifier =
             WebPkiClientVerifier::builder_with_provider(self.roots.clone(), self.provider.clone())
@@ -166,6 +173,17 @@ impl Credentials {
             .build()
             .expect("there is a root")
     }
+}
+
+fn read_group(file: PathBuf) -> Result<Option<u64>, CredentialsError> {
+    let text = match fs::read_to_string(&file) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
+        read => read.map_err(|problem| CredentialsError::new(file.clone(), problem))?,
+    };
+    let group = u64::from_str_radix(text.trim(), 16);
+    group
+        .map(Some)
+        .map_err(|_| CredentialsError::new(file, "it is not a group's id, in hex"))
 }
 
 /// At least one.

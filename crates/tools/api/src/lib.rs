@@ -19,20 +19,21 @@ mod trust;
 pub mod vehicles;
 
 pub use bodies::{
-    Compact, Erase, FreshRekey, InitialVoters, NewServer, Page, Problem, Progress, PublicDirectory,
-    Recover, Registration, Rekey, Replicas, Report, ReportsQuery, Retain, RevokeQuery,
-    UnsafeRecovery, Vehicle,
+    Compact, Erase, FreshRekey, NewServer, Page, Problem, Progress, PublicDirectory, Recover,
+    Registration, Rekey, Replicas, Report, ReportsQuery, Retain, RevokeQuery, UnsafeRecovery,
+    Vehicle,
 };
 pub use client::{Client, Error, TIMEOUT_HEADER};
 pub use counters::{Counters, PeerCounters, ProcessCounters, SocketCounters};
 pub use credentials::{Credentials, CredentialsError};
 pub use directory::Identity;
 pub use keys::{GroupTime, WallTime};
-pub use trust::{Ended, Holder, Revoked, serial_number};
+pub use trust::{Ended, Holder, Revoked, group_name, serial_number};
 pub use types::{
     ArchiveProbe, BadName, BatchedReport, Cursor, Dropped, ErasureStatus, FeedPage, Gap,
-    GroupStatus, Health, HistoryStatus, KeyRecord, LogStatus, Missing, Name, Names, ProbeStep,
-    Probed, Refusal, Rollback, Scrub, ServerStatus, Slowness, Start, Summary, TurnedAway,
+    GroupStatus, Health, HistoryStatus, InitialVoters, KeyRecord, LogStatus, Missing, Name, Names,
+    ProbeStep, Probed, Refusal, Rollback, Scrub, ServerStatus, Slowness, Start, Summary,
+    TurnedAway,
 };
 
 /// The API's description, which every server gives at `/v1/openapi.yaml`.

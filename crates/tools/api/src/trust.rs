@@ -11,6 +11,7 @@ use crate::{CredentialsError, credentials::REVOKED_FILE};
 const ED25519_PREFIX: &[u8] = b"\x30\x2a\x30\x05\x06\x03\x2b\x65\x70\x03\x21\x00";
 /// A root's distinguished name is one common name, after the headers of a set, a sequence, an identifier and a string.
 const COMMON_NAME_AT: usize = 2 + 2 + 5 + 2;
+const GROUP_SUFFIX: &str = ".group.wrenfield";
 
 /// What a chain of certificates says. It means nothing until TLS has verified the chain.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -19,6 +20,8 @@ pub struct Holder {
     pub identity: Identity,
     /// The certified key, which tells apart the certificates that one name has had.
     pub key: VerifyingKey,
+    /// The group that it was issued in. Every group that is restored from another has the same root.
+    pub group: u64,
     /// The `serial` of the root's record of this key. A provisioner's word for it is not taken.
     serial: Option<u32>,
     /// The root that certified it, and the provisioner through which it did, if any.
@@ -38,21 +41,39 @@ impl Holder {
             Some((
                 parsed.valid_dns_names().find_map(Identity::from_dns_name)?,
                 wire::RootPublic(key),
+                parsed.valid_dns_names().find_map(group_named),
             ))
         };
         let certificate = chain.first()?;
-        let (identity, key) = read(certificate)?;
+        let (identity, key, group) = read(certificate)?;
         // OpenSSL's clients send the root too, which has no such name. A provisioner always has one.
-        let provisioners = chain[1..].iter().filter_map(|issuer| Some(read(issuer)?.0));
+        let provisioners = Vec::from_iter(chain[1..].iter().filter_map(read));
+        // A provisioner can write any group into a certificate, but cannot change its own.
+        let group = provisioners.first().map_or(group, |first| first.2)?;
+        if provisioners.iter().any(|it| it.2 != Some(group)) {
+            return None;
+        }
         Some(Self {
             identity,
             key,
+            group,
             serial: root_behind(certificate).and_then(|_| serial_in(certificate)),
             issuers: provisioners
+                .into_iter()
+                .map(|it| it.0)
                 .chain(chain.iter().filter_map(root_behind))
                 .collect(),
         })
     }
+}
+
+/// The DNS name by which a certificate says which group it was issued in.
+pub fn group_name(group: u64) -> String {
+    format!("{group:016x}{GROUP_SUFFIX}")
+}
+
+fn group_named(dns_name: &str) -> Option<u64> {
+    u64::from_str_radix(dns_name.strip_suffix(GROUP_SUFFIX)?, 16).ok()
 }
 
 /// The X.509 serial number of the certificate for a name's `serial`th key. The first byte keeps its length

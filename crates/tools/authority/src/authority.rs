@@ -18,7 +18,7 @@ use zeroize::Zeroizing;
 
 use crate::{
     Applicant, Batch, Bootstrap, Enroller, Error, Name, Paths, Plan, Provisioner, files,
-    ledger::Ledger, prefixes, root::Root,
+    ledger::Ledger, lineage::Lineage, prefixes, root::Root,
 };
 
 pub struct Authority {
@@ -57,6 +57,12 @@ impl Authority {
             &paths.simulation_secret(),
             &Secret::random(&mut rand::rng()),
         )?;
+        let lineage = Lineage {
+            root: root.public(),
+            successor: successor.public(),
+            backup_secret: Secret::random(&mut rand::rng()),
+        };
+        files::write_secret_json(&paths.lineage(), &lineage)?;
         let first_series = root.series_secret(
             KeyId {
                 series: 0,
@@ -85,6 +91,8 @@ impl Authority {
     pub(crate) fn write_group(mut self, first_series: &SeriesSecret) -> Result<Self, Error> {
         let (paths, plan) = (self.paths().clone(), self.plan().clone());
         let handshake_key = *first_series.handshake_key();
+        self.servers.founding.backup_key =
+            Lineage::read(&paths)?.backup_key(self.directory().group);
         self.issue(Identity::Admin("operator".into()), &paths.admin())?;
         self.issue(Identity::Reader("analyst".into()), &paths.reader())?;
         self.servers.founding.signed.credentials = self.credentials()?;
@@ -125,7 +133,7 @@ impl Authority {
             files::read_json::<Vec<_>>(&paths.rollovers())?,
         );
         let load = || Root::load(rollovers.len() as u8, &paths.root_key());
-        let (root, certifier) = (load()?, load()?.into_certifier(&folder)?);
+        let (root, certifier) = (load()?, load()?.into_certifier(&folder, founding.group)?);
         if root.public() != founding.roots().as_of(&rollovers).current() {
             return Err(Error::NotTheRoot(paths.root_key()));
         }
@@ -329,6 +337,8 @@ pub(crate) fn first_directory(
         quota: Default::default(),
         autosplit: Default::default(),
         blocked_names: Default::default(),
+        // Derived when the group is written, since a restore may yet change its id.
+        backup_key: Secret::new([0; 32]),
         archive: None,
         redundancy: Default::default(),
     }

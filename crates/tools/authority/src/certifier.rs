@@ -3,8 +3,8 @@
 use std::path::Path;
 
 use api::{
-    Identity,
-    credentials::{CERTIFICATE_FILE, KEY_FILE, ROOT_FILE},
+    Holder, Identity,
+    credentials::{CERTIFICATE_FILE, GROUP_FILE, KEY_FILE, ROOT_FILE},
 };
 use directory::VerifyingKey;
 use rcgen::{
@@ -26,6 +26,7 @@ pub(crate) struct Certifier {
     root_pem: String,
     /// What follows each certificate that it issues: its own, unless it is the root.
     chain_pem: String,
+    group: u64,
 }
 
 /// A root's X.509 key.
@@ -56,19 +57,24 @@ impl RootSigner {
         Ok(root_params(self.number).self_signed(&self.key)?.pem())
     }
 
-    pub fn into_certifier(self, root_pem: String) -> Certifier {
+    pub fn into_certifier(self, root_pem: String, group: u64) -> Certifier {
         Certifier {
             issuer: Issuer::new(root_params(self.number), self.key),
             root_pem,
             chain_pem: String::new(),
+            group,
         }
     }
 }
 
 impl Certifier {
-    pub fn provisioner(folder: &Path, identity: &Identity) -> Result<Self, Error> {
+    pub fn provisioner(folder: &Path, holder: &Holder) -> Result<Self, Error> {
         Ok(Self {
-            issuer: Issuer::new(params_for(identity)?, read_key(&folder.join(KEY_FILE))?),
+            group: holder.group,
+            issuer: Issuer::new(
+                params_for(&holder.identity, holder.group)?,
+                read_key(&folder.join(KEY_FILE))?,
+            ),
             root_pem: files::read(&folder.join(ROOT_FILE))?.to_string(),
             chain_pem: files::read(&folder.join(CERTIFICATE_FILE))?.to_string(),
         })
@@ -89,7 +95,7 @@ impl Certifier {
         let key = KeyPair::from_pkcs8_der_and_sign_algo(&der[..].into(), &PKCS_ED25519)?;
         let public = RootKey::from_seed(seed.expose()).public();
 
-        let mut params = params_for(identity)?;
+        let mut params = params_for(identity, self.group)?;
         params.serial_number = serial.map(|serial| api::serial_number(serial, public).into());
         let certificate = params.signed_by(&key, &self.issuer)?;
         files::write_secret(&folder.join(KEY_FILE), &Zeroizing::new(key.serialize_pem()))?;
@@ -98,6 +104,7 @@ impl Certifier {
             &(certificate.pem() + &self.chain_pem),
         )?;
         files::write_public(&folder.join(ROOT_FILE), &self.root_pem)?;
+        files::write_public(&folder.join(GROUP_FILE), &format!("{:016x}\n", self.group))?;
         Ok(public)
     }
 }
@@ -121,10 +128,11 @@ fn read_key(file: &Path) -> Result<KeyPair, Error> {
         .map_err(|problem| Error::invalid(file, problem))
 }
 
-fn params_for(identity: &Identity) -> Result<CertificateParams, Error> {
+fn params_for(identity: &Identity, group: u64) -> Result<CertificateParams, Error> {
     let mut params = timeless(identity.to_string());
     let shared_name = matches!(identity, Identity::Server(_)).then(|| Identity::ANY_SERVER.into());
-    let names = Vec::from_iter([identity.to_string()].into_iter().chain(shared_name));
+    let names = [identity.to_string(), api::group_name(group)];
+    let names = Vec::from_iter(names.into_iter().chain(shared_name));
     params.subject_alt_names = CertificateParams::new(names)?.subject_alt_names;
     params.key_usages = vec![KeyUsagePurpose::DigitalSignature];
     params.use_authority_key_identifier_extension = true;
@@ -134,7 +142,9 @@ fn params_for(identity: &Identity) -> Result<CertificateParams, Error> {
             params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
             params.key_usages = vec![KeyUsagePurpose::KeyCertSign];
             // TLS itself then refuses an admin or a reader of its making (RFC 5280, section 4.2.1.10).
-            let permitted_subtrees = vec![GeneralSubtree::DnsName(Identity::ANY_SERVER.into())];
+            let permitted_subtrees = [Identity::ANY_SERVER.into(), api::group_name(group)]
+                .map(GeneralSubtree::DnsName)
+                .into();
             params.name_constraints = Some(NameConstraints {
                 permitted_subtrees,
                 excluded_subtrees: vec![],
@@ -180,11 +190,12 @@ mod tests {
         let signer = RootSigner::create(0, &folder.join("root.key")).unwrap();
         let root_pem = signer.certificate().unwrap();
         let (root, ops) = (
-            signer.into_certifier(root_pem),
+            signer.into_certifier(root_pem, 1),
             Identity::Provisioner("ops".into()),
         );
         root.issue(&ops, Some(0), folder).unwrap();
-        let provisioner = Certifier::provisioner(folder, &ops).unwrap();
+        let provisioner =
+            Certifier::provisioner(folder, Credentials::load(folder).unwrap().holder()).unwrap();
 
         let server = Identity::Server(ServerId(4));
         let revoked = Revoked([(server.clone(), Ended::Before(2))].into());

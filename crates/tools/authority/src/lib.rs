@@ -13,6 +13,7 @@ mod enroller;
 mod error;
 mod files;
 mod ledger;
+mod lineage;
 mod paths;
 mod plan;
 mod prefixes;

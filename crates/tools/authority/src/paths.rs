@@ -114,6 +114,10 @@ impl Paths {
         self.authority().join("credentials.json")
     }
 
+    pub(crate) fn lineage(&self) -> PathBuf {
+        self.authority().join("lineage.json")
+    }
+
     pub fn vehicle_folder(&self, name: &Name) -> PathBuf {
         self.dir.join("vehicles").join(name.as_str())
     }

@@ -32,14 +32,15 @@ pub struct Provisioner {
 impl Provisioner {
     /// A delegate's, from the folder that was issued for it. It writes servers' folders into `paths`.
     pub fn open(folder: &Path, paths: &Paths) -> Result<Self, Error> {
-        let identity = Credentials::load(folder)?.identity().clone();
+        let credentials = Credentials::load(folder)?;
+        let identity = credentials.identity().clone();
         if !matches!(identity, Identity::Provisioner(_)) {
             return Err(Error::WrongRole(identity, "a provisioner"));
         }
         Ok(Self {
             paths: paths.clone(),
             folder: folder.into(),
-            certifier: Certifier::provisioner(folder, &identity)?,
+            certifier: Certifier::provisioner(folder, credentials.holder())?,
             founding: config::read_founding_file(&folder.join(FOUNDING_FILE))?,
             plan: Plan::load(&folder.join(PLAN_FILE))?,
         })

@@ -6,13 +6,15 @@
 use std::{fs, path::PathBuf};
 
 use api::Identity;
-use directory::{CredentialList, Directory, Layout, Roots, ServerId, Statements};
+use directory::{Credential, CredentialList, Directory, Layout, Roots, ServerId, Statements};
 use wire::{RootPublic, SignedHandshakeKey};
 
 use crate::{
     Authority, Error, Paths, Plan, ServerPlan,
     authority::{first_directory, today},
-    files, read_credential_list,
+    files,
+    lineage::Lineage,
+    read_credential_list,
     root::Root,
 };
 
@@ -21,6 +23,7 @@ pub struct OldAuthority {
     paths: Paths,
     root: Root,
     rollovers: Vec<SignedHandshakeKey>,
+    lineage: Lineage,
 }
 
 /// What a lost group's latest backup says of it.
@@ -42,6 +45,7 @@ impl OldAuthority {
         Ok(Self {
             root: Root::load(rollovers.len() as u8, &paths.root_key())?,
             rollovers,
+            lineage: Lineage::read(&paths)?,
             paths,
         })
     }
@@ -49,10 +53,16 @@ impl OldAuthority {
     /// Whether this is the root key of `group`, now or before a rollover.
     pub fn is_of(&self, group: &OldGroup<'_>) -> bool {
         let roots = self.roots_of(group);
-        roots.current() == self.root.public()
+        group.roots == (self.lineage.root, self.lineage.successor)
+            && roots.current() == self.root.public()
             && group
                 .signed
                 .are_from(group.id, &roots, &Statements::default())
+    }
+
+    /// What the backups of `group` are tagged under.
+    pub fn backup_key(&self, group: u64) -> wire::Secret {
+        self.lineage.backup_key(group)
     }
 
     fn roots_of(&self, group: &OldGroup<'_>) -> Roots {
@@ -101,7 +111,21 @@ impl OldAuthority {
         founding.signed.series = Some(*series.handshake_key());
         let mut credentials =
             CredentialList::from(read_credential_list(&self.paths.credential_list())?);
-        credentials.merge(&old.signed.credentials);
+        if old.signed.root_number() == self.root.number {
+            credentials.merge(&old.signed.credentials);
+        } else {
+            // That root may have been stolen, so all that is taken from it is the end of a key that is known here.
+            for record in Vec::from(old.signed.credentials.clone()) {
+                let as_ours = |ours: &Credential| Credential {
+                    revoked: true,
+                    ..ours.clone()
+                };
+                let holder = &record.value.holder;
+                if credentials.get(holder).map(as_ours).as_ref() == Some(&record.value) {
+                    credentials.insert(record);
+                }
+            }
+        }
         Ok(Draft {
             founding,
             plan,
@@ -123,6 +147,7 @@ impl OldAuthority {
             Paths::root_key,
             Paths::root_certificates,
             Paths::rollovers,
+            Paths::lineage,
             Paths::simulation_secret,
             Paths::ledger,
         ] {

@@ -40,10 +40,10 @@ impl Root {
     }
 
     /// What it issues will trust the roots that `folder` does.
-    pub fn into_certifier(self, folder: &Path) -> Result<Certifier, Error> {
+    pub fn into_certifier(self, folder: &Path, group: u64) -> Result<Certifier, Error> {
         Ok(self
             .signer
-            .into_certifier(files::read(&folder.join(ROOT_FILE))?.to_string()))
+            .into_certifier(files::read(&folder.join(ROOT_FILE))?.to_string(), group))
     }
 
     /// The key that certifies vehicles and handshake keys, and signs statements for the directory. It is derived,

@@ -5,11 +5,13 @@ use std::{
 };
 
 use config::server::Listen;
-use directory::{Bucket, LayoutError, Piece, ServerId, Site, SiteId};
+use directory::{Bucket, Credential, LayoutError, Piece, ServerId, Site, SiteId};
 use rustls::{ClientConnection, Connection, ServerConnection};
 use tempfile::TempDir;
 use wire::{Credentials, PublicKey, Secret};
-use wrenfield_authority::{Authority, Error, Plan, PlanError, RouterPlan, ServerPlan};
+use wrenfield_authority::{
+    Authority, Error, OldAuthority, OldGroup, Paths, Plan, PlanError, RouterPlan, ServerPlan,
+};
 
 fn site(number: u8) -> Site {
     Site {
@@ -284,4 +286,47 @@ fn a_vehicle_can_be_enrolled_without_its_private_key_leaving_it() {
         .unwrap();
     assert_eq!(credentials.certificate.public, PublicKey::of(&private_key));
     assert_eq!(authority.paths().look_up(&name).unwrap(), Some(session));
+}
+
+#[test]
+fn a_restore_takes_neither_roots_nor_an_earlier_roots_credentials_from_a_backup() {
+    let (dir, first) = found();
+    let (founding, thief) = (
+        first.directory().clone(),
+        wire::RootKey::from_seed(&[6; 32]).public(),
+    );
+    let is_ours = |roots| {
+        let (id, signed) = (founding.group, &Default::default());
+        let old = OldAuthority::open(dir.path()).unwrap();
+        old.is_of(&OldGroup { id, roots, signed })
+    };
+    assert!(is_ours((founding.root, founding.successor)));
+    assert!(!is_ours((founding.root, thief)));
+
+    // The first root's thief names an admin, and plants that in a backup after the root has been replaced.
+    let (eve, analyst) = (
+        api::Identity::Admin("eve".into()),
+        api::Identity::Reader("analyst".into()),
+    );
+    let record = founding.signed.credentials.get(&analyst).unwrap();
+    let mut signed = founding.signed.clone();
+    signed.credentials.insert(first.sign(Credential {
+        holder: eve.clone(),
+        ..record.clone()
+    }));
+    Authority::roll(dir.path(), &first.paths().successor_key(1), None).unwrap();
+    assert!(!is_ours((thief, founding.successor)));
+
+    let (old, new) = (
+        OldAuthority::open(dir.path()).unwrap(),
+        tempfile::tempdir().unwrap(),
+    );
+    let backup = OldGroup {
+        id: founding.group,
+        roots: (founding.root, founding.successor),
+        signed: &signed,
+    };
+    let draft = old.draft(&backup, old.plan_after(ServerId(6), None).unwrap());
+    let restored = old.found(&Paths::new(new.path()), draft.unwrap()).unwrap();
+    assert!(restored.credentials().unwrap().get(&eve).is_none());
 }

@@ -173,6 +173,15 @@ impl Group {
         self.refusing_only(revoked)
     }
 
+    /// The same servers, but believing nobody who shows a certificate for one of `ids`.
+    pub fn refusing_servers(&self, ids: impl Iterator<Item = ServerId>) -> Self {
+        let mut revoked = self.credentials.revoked().clone();
+        revoked
+            .0
+            .extend(ids.map(|id| (Identity::Server(id), api::Ended::All)));
+        self.refusing_only(revoked)
+    }
+
     /// Any one server's copy may be behind.
     pub fn latest_directory(&mut self) -> anyhow::Result<PublicDirectory> {
         let first = self.ask(Client::directory)?;
@@ -451,14 +460,21 @@ pub fn local_members(paths: &Paths) -> anyhow::Result<BTreeMap<ServerId, Member>
         .map_or(Ok(initial_voters), |plan| plan.members_in_service())?)
 }
 
-/// `wanted` is an id, or a name such as `lisbon.2`.
+/// `wanted` is an id, or a name such as `lisbon.2`. A number is only ever an id, since a thief can change names.
 pub fn find_server(members: &BTreeMap<ServerId, Member>, wanted: &str) -> anyhow::Result<ServerId> {
-    let found = members
-        .iter()
-        .find(|(id, member)| member.name == wanted || id.to_string() == wanted);
-    found
-        .map(|(&id, _)| id)
-        .with_context(|| format!("there is no server {wanted}; `wrenfield status` lists them"))
+    let is_number = wanted.bytes().all(|it| it.is_ascii_digit());
+    let found = members.iter().filter(|(id, member)| match is_number {
+        true => id.to_string() == wanted,
+        false => member.name == wanted,
+    });
+    match Vec::from_iter(found.map(|(&id, _)| id))[..] {
+        [id] => Ok(id),
+        [] => bail!("there is no server {wanted}; `wrenfield status` lists them"),
+        ref several => bail!(
+            "servers {} are all named {wanted}; give the id that is in the configuration of the one that you mean",
+            text::list(several)
+        ),
+    }
 }
 
 pub fn router_control(paths: &Paths) -> anyhow::Result<SocketAddr> {

@@ -28,6 +28,7 @@ pub(crate) struct Gossip {
     secrets: Vec<SeriesSecret>,
     digest: u32,
     next_ask: Duration,
+    next_ask_of_stranger: Duration,
     /// How many copies have been given, in the span that ends then.
     given: (usize, Duration),
     changed: bool,
@@ -48,6 +49,7 @@ impl Gossip {
             secrets: Vec::new(),
             digest: 0,
             next_ask: Duration::ZERO,
+            next_ask_of_stranger: Duration::ZERO,
             given: Default::default(),
             changed: true,
             matched: BTreeSet::new(),
@@ -95,6 +97,17 @@ impl Gossip {
         let ask = self.differs_from(header) && now >= self.next_ask;
         if ask {
             self.next_ask = now + ASK_INTERVAL;
+        }
+        ask
+    }
+
+    /// Likewise for a sender that is not a member, which must not be able to use up our turns to ask those who are.
+    pub fn should_ask_stranger(&mut self, header: &Header, now: Duration) -> bool {
+        let ask = header.directory_version > 0
+            && self.differs_from(header)
+            && now >= self.next_ask_of_stranger;
+        if ask {
+            self.next_ask_of_stranger = now + ASK_INTERVAL;
         }
         ask
     }

@@ -11,9 +11,9 @@ use directory::{
 };
 use keys::{GroupTime, Schedule, WallTime};
 use serde::{Deserialize, Serialize};
-use wire::{KeyId, RootPublic, ShardId};
+use wire::{KeyId, RootPublic, Secret, ShardId};
 
-use crate::{Checkpoint, Flush, manifest_at};
+use crate::{Checkpoint, Flush, encoding, manifest_at};
 
 /// Until the disk has made it, its checkpoint is a [`Flush`].
 #[derive(Clone, Serialize, Deserialize)]
@@ -25,6 +25,8 @@ pub struct Backup<C = Checkpoint> {
     pub group: GroupRecord,
     /// Its sessions are as of that entry, though only the reports of archived segments are in the store.
     pub checkpoint: C,
+    /// Of all the rest, under the group's [`Directory::backup_key`]. Zeros until the backup is made.
+    pub tag: [u8; 32],
 }
 
 /// Orders a shard's backups, as [`LogPosition`] orders its logs. A log that is taken back, as by an unsafe recovery,
@@ -64,11 +66,31 @@ impl Backup {
     pub fn manifest(&self) -> Option<Arc<Manifest>> {
         manifest_at(&self.checkpoint)
     }
+
+    /// Whether it is as a server that had `key` wrote it. A checksum stops nobody who can write to the store.
+    pub fn is_tagged_under(&self, key: &Secret) -> bool {
+        self.tag_under(key) == self.tag
+    }
+
+    /// Gives it the tag that its contents should have.
+    #[must_use]
+    pub fn tagged(mut self, key: &Secret) -> Self {
+        self.tag = self.tag_under(key);
+        self
+    }
+
+    fn tag_under(&self, key: &Secret) -> [u8; 32] {
+        let untagged = Self {
+            tag: [0; 32],
+            ..self.clone()
+        };
+        keys::tag(key, &encoding::to_bytes(&untagged))
+    }
 }
 
 impl Backup<Flush> {
     /// Brings every session up to date, which is a pass over the memtable. It is not for the loop.
-    pub fn make(self) -> Backup {
+    pub fn make(self, key: &Secret) -> Backup {
         let Ok(checkpoint) = self
             .checkpoint
             .make(|_| Ok::<_, std::convert::Infallible>(()));
@@ -78,7 +100,9 @@ impl Backup<Flush> {
             date: self.date,
             group: self.group,
             checkpoint,
+            tag: self.tag,
         }
+        .tagged(key)
     }
 }
 

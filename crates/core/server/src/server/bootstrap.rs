@@ -2,11 +2,15 @@
 //!
 //! The command first asks every server who its replicas are, and then names those same incarnations as
 //! initial voters. A server that has restarted or been wiped in between is therefore never bootstrapped.
+//!
+//! The root signs that list. An empty replica that is bootstrapped votes as if it had forgotten nothing, and an empty
+//! server cannot know which admins have been revoked, so no admin's word is enough.
 
-use replication::{Incarnation, quorum::RecoveryState};
+use directory::{Invalid, Signed};
+use replication::quorum::RecoveryState;
 
 use super::Server;
-use crate::{Answer, Refusal};
+use crate::{Answer, InitialVoters, Refusal};
 
 impl Server {
     pub(super) fn offer_initial_voters(&self) -> Result<Answer, Refusal> {
@@ -21,7 +25,12 @@ impl Server {
             .ok_or(Refusal::HasRun)
     }
 
-    pub(super) fn bootstrap(&mut self, initial_voters: &[Incarnation]) -> Result<Answer, Refusal> {
+    pub(super) fn bootstrap(&mut self, signed: &Signed<InitialVoters>) -> Result<Answer, Refusal> {
+        let directory = self.directory();
+        if !signed.is_from(directory.group, &directory.roots().current()) {
+            return Err(Invalid::Forged.into());
+        }
+        let initial_voters = &signed.value.incarnations;
         let (mut unsaved, mut can_take_part) = (Vec::new(), self.raft_groups.is_empty());
         for (&log, raft_group) in &mut self.raft_groups {
             let (is_named, is_blank) = (

@@ -25,6 +25,9 @@ impl Server {
         else {
             return self.load.counters.count(Dropped::BadFrame);
         };
+        if !self.cx.layout().has_server(from) {
+            return self.on_strangers_frame(from, frame);
+        }
         if let Some(stamp) = frame.header.stamp {
             self.cx.clock.hear(stamp);
             if self.cx.clock.is_of_later_era(stamp) {
@@ -57,6 +60,30 @@ impl Server {
         let messages = frame.messages.into_iter();
         for message in messages.filter(|it| !(refuses_time && matches!(it, Message::Time { .. }))) {
             self.on_message(from, message, out);
+        }
+    }
+
+    /// A server that is not listed may have joined since our directory was made. Or it may never have been added, or
+    /// have been left out by a recovery. So it is told nothing, and believed only if it has the latest secret.
+    fn on_strangers_frame(&mut self, from: ServerId, frame: Frame) {
+        if self
+            .cx
+            .gossip
+            .should_ask_stranger(&frame.header, self.cx.now)
+        {
+            self.rpc.send(from, Message::WantDirectory);
+        }
+        for message in frame.messages {
+            if let Message::Directory(directory, secrets) = message
+                && secrets
+                    .iter()
+                    .take(2)
+                    .any(|it| it.handshake_key() == directory.latest_key() && it.matches_its_key())
+                && directory.latest_series() >= self.directory().latest_series()
+                && self.cx.gossip.hear(&directory, secrets).is_err()
+            {
+                self.load.counters.count(Dropped::InvalidDirectory);
+            }
         }
     }
 

@@ -29,6 +29,11 @@ impl Server {
         self.slow.slowness()
     }
 
+    /// Whether it knows enough of who has been revoked to act on a caller's word.
+    pub fn may_take_commands(&self) -> bool {
+        self.cx.gossip.may_take_commands()
+    }
+
     pub fn counters(&self) -> &Counters {
         &self.load.counters
     }

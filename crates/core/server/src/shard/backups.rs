@@ -156,6 +156,7 @@ impl Backups {
             date: taken.date,
             group: GroupRecord::of(directory),
             checkpoint: checkpoint.with_state(state.clone()),
+            tag: [0; 32],
         });
         let epoch = archive.epoch;
         Some(Job::BackUp { epoch, backup })

@@ -2,8 +2,8 @@
 
 use std::{sync::Arc, time::Duration};
 
-use api::{Holder, Identity, Replicas, Revoked};
-use directory::{Directory, LogId, ServerId};
+use api::{Holder, Identity, Replicas};
+use directory::{Directory, LogId};
 use keys::{GroupTime, WallTime};
 use server::{Answer, LogStatus, Refusal, Request, ServerStatus};
 use tokio::{
@@ -11,6 +11,7 @@ use tokio::{
     time,
 };
 
+use super::Access;
 use crate::{
     clock,
     inbox::{self, Input},
@@ -58,6 +59,14 @@ pub enum Unavailable {
         "these credentials have been revoked or replaced; `wrenfield credential issue` makes new ones"
     )]
     Revoked,
+    #[error(
+        "these credentials were issued in another group; `wrenfield credential issue` makes new ones"
+    )]
+    OtherGroup,
+    #[error("this server has not heard that yours has been added; try again, or ask another")]
+    NotAMember,
+    #[error("{}", Refusal::NotCurrent)]
+    NotCurrent,
 }
 
 impl Call {
@@ -66,15 +75,19 @@ impl Call {
     }
 
     /// The loop asks this of every call, and so of every page of a stream, however old its connection is.
-    pub fn is_barred(&self, revoked: &Revoked, me: ServerId) -> bool {
+    pub fn check(&self, access: &Access) -> Result<(), Unavailable> {
         match self {
             // The records speak for themselves, and may be what lets the only admin back in.
-            Self::Ask(Request::Credentials(_), _) => false,
-            Self::Ask(_, responder) => revoked.refuses(&responder.holder),
-            Self::ProbeArchive(_, responder) => revoked.refuses(&responder.holder),
-            Self::Look(Responder { holder, .. }) => {
-                holder.identity != Identity::Server(me) && revoked.refuses(holder)
+            Self::Ask(Request::Credentials(_), _) => Ok(()),
+            Self::Look(Responder { holder, .. })
+            | Self::Ask(Request::Status, Responder { holder, .. })
+                if access.is_own(holder) =>
+            {
+                Ok(())
             }
+            Self::Ask(_, Responder { holder, .. })
+            | Self::ProbeArchive(_, Responder { holder, .. })
+            | Self::Look(Responder { holder, .. }) => access.check(holder),
         }
     }
 
@@ -103,13 +116,9 @@ impl<T> Responder<T> {
         self.answer.send(Ok(answer)).ok();
     }
 
-    pub fn answer_unless_revoked(self, answer: T, revoked: &Revoked) {
+    pub fn answer_unless_revoked(self, answer: T, access: &Access) {
         self.answer
-            .send(if revoked.refuses(&self.holder) {
-                Err(Unavailable::Revoked)
-            } else {
-                Ok(answer)
-            })
+            .send(access.check(&self.holder).map(|()| answer))
             .ok();
     }
 }

@@ -1,6 +1,7 @@
 //! The API's threads. One takes connections, answers health checks and, having a runtime to hand, waits for
 //! signals. Readers have a second and admins a third, and both give way to the loop.
 
+mod access;
 mod call;
 mod connections;
 mod metrics;
@@ -21,7 +22,10 @@ use std::{
 use api::Credentials;
 use tokio::{runtime, sync::oneshot};
 
-pub use self::call::{Call, Responder, Snapshot, Unavailable};
+pub use self::{
+    access::Access,
+    call::{Call, Responder, Snapshot, Unavailable},
+};
 use crate::{inbox, signals};
 
 /// Stops serving when dropped.

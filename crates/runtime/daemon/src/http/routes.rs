@@ -171,14 +171,8 @@ pub fn routes() -> Vec<(&'static str, MethodRouter)> {
         (
             "/v1/bootstrap",
             get(async |api| ask(api, Request::InitialVoters).await).post(
-                async |api, Json(InitialVoters { incarnations })| {
-                    ask(
-                        api,
-                        Request::Bootstrap {
-                            initial_voters: incarnations,
-                        },
-                    )
-                    .await
+                async |api, Json(initial_voters)| {
+                    ask(api, Request::Bootstrap { initial_voters }).await
                 },
             ),
         ),
@@ -513,7 +507,7 @@ impl Failure {
 
 impl From<Unavailable> for Failure {
     fn from(why: Unavailable) -> Self {
-        let is_revoked = matches!(why, Unavailable::Revoked);
+        let is_revoked = matches!(why, Unavailable::Revoked | Unavailable::OtherGroup);
         Self::new(
             if is_revoked {
                 StatusCode::FORBIDDEN

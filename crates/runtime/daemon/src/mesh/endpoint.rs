@@ -64,6 +64,7 @@ impl Members {
 /// Shared by the loop and the threads that copy files.
 pub struct Endpoint {
     pub(super) me: ServerId,
+    group: u64,
     dial_from: Option<IpAddr>,
     accepting: Arc<ServerConfig>,
     dialling: Arc<ClientConfig>,
@@ -78,6 +79,7 @@ impl Endpoint {
         let (accepting, dialling) = (Arc::new(accepting), Arc::new(credentials.dialling()));
         Self {
             me,
+            group: credentials.holder().group,
             dial_from,
             accepting,
             dialling,
@@ -136,8 +138,8 @@ impl Endpoint {
         ServerConnection::new(self.accepting.clone()).map_err(io::Error::other)
     }
 
-    /// Judges a finished handshake. A server that we have not heard of is let in: the root vouches
-    /// for it, and it may be the one that brings us the directory which names it.
+    /// Judges a finished handshake. A server of this group that we have not heard of is let in for frames, since it
+    /// may be the one that brings us the directory which names it. The server takes nothing else from it.
     pub(super) fn admit(&self, tls: &CommonState) -> io::Result<(ServerId, Protocol)> {
         let refuse = |why| Err(io::Error::new(io::ErrorKind::PermissionDenied, why));
         let Some(
@@ -149,6 +151,9 @@ impl Endpoint {
         else {
             return refuse("its certificate is not a server's");
         };
+        if holder.group != self.group {
+            return refuse("its certificate is another group's");
+        }
         if id == self.me {
             return refuse("it holds this server's own certificate");
         }
@@ -163,6 +168,9 @@ impl Endpoint {
             .into_iter()
             .find(|protocol| tls.alpn_protocol() == Some(&protocol.alpn()))
         {
+            Some(Protocol::Copies) if !members.addresses.contains_key(&id) => {
+                refuse("it is not a member")
+            }
             Some(protocol) => Ok((id, protocol)),
             None => refuse("it named no protocol"),
         }

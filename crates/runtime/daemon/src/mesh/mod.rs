@@ -116,7 +116,7 @@ impl Mesh {
         // A copy does not remember its peer's certificate, but it takes up where it left off.
         let is_revoking = members.revoked != self.endpoint.members().revoked;
         self.copies
-            .cut(|peer| is_revoking || members.removed.contains(&peer));
+            .cut(|peer| is_revoking || !members.addresses.contains_key(&peer));
         for &id in &members.removed {
             self.cut(id, "it has been removed", now);
         }

@@ -401,6 +401,7 @@ fn echo(stream: &mut dyn storage::Stream) -> io::Result<[u8; 4]> {
 
 /// A working copy that `one` is taking from `two`.
 fn copy(one: &mut Node, two: &mut Node) -> impl storage::Stream + use<> {
+    two.knows(1, &one.address);
     let dialler = one.dialler.clone();
     let copying = thread::spawn(move || {
         let mut stream = dialler.dial(ServerId(2), Duration::from_secs(10)).unwrap();
@@ -442,5 +443,42 @@ fn a_stalled_copy_ends_with_the_mesh_and_not_by_its_timeout() {
             .err()
             .map(|error| error.kind()),
         Some(io::ErrorKind::ConnectionAborted)
+    );
+}
+
+#[test]
+fn a_server_that_is_not_listed_gets_no_file() {
+    let (mut one, mut two) = pair(&TestGroup::found());
+    let dialler = one.dialler.clone();
+    let copying =
+        thread::spawn(move || echo(&mut dialler.dial(ServerId(2), Duration::from_secs(10))?));
+
+    run_until(&mut one, &mut two, |_, _| copying.is_finished());
+
+    assert!(copying.join().unwrap().is_err());
+}
+
+#[test]
+fn a_server_of_another_group_with_the_same_root_is_not_heard() {
+    let group = TestGroup::found();
+    let restored = group.restored();
+    let (mut spare, mut two) = (
+        Node::new(6, &restored.server(6)),
+        Node::new(2, &group.server(2)),
+    );
+    spare.knows(2, &two.address);
+
+    spare.send(2, "hello");
+    run_until(&mut spare, &mut two, |spare, two| {
+        assert!(two.received.is_empty());
+        two.mesh.counters().refused > 0 || spare.mesh.peers[&ServerId(2)].impersonated
+    });
+
+    assert_eq!(
+        [
+            spare.mesh.counters().connected,
+            two.mesh.counters().connected
+        ],
+        [0, 0]
     );
 }

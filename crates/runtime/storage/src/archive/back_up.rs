@@ -61,7 +61,7 @@ fn carry_out(shared: &Shared, epoch: u64, backup: Backup<Flush>) -> Result<(), E
     }
     let (path, bytes) = (
         backups::path(group, shard, rank),
-        checksummed::encode(&backup.make()),
+        checksummed::encode(&backup.make(&connection.backup_key)),
     );
     let checksum = connection.call(|store| {
         let mut upload = store.upload(&path);

@@ -59,6 +59,7 @@ type Opener = Box<dyn Fn(&str) -> Result<Store, Error> + Send>;
 pub struct Connection {
     url: String,
     group: u64,
+    backup_key: wire::Secret,
     store: Store,
     cache: Mutex<Cache>,
     /// Taken before `cache`.
@@ -158,15 +159,14 @@ pub fn connect(shared: &Shared, epoch: Option<u64>) -> Result<Arc<Connection>, E
     let directory = shared.directory();
     let named = directory
         .as_ref()
-        .and_then(|directory| Some((directory.group, directory.archive.as_ref()?)));
-    let (group, _) = named
+        .and_then(|directory| Some((directory, directory.archive.as_ref()?)));
+    let (directory, _) = named
         .filter(|(_, archive)| epoch.is_none_or(|epoch| epoch == archive.epoch))
         .ok_or_else(|| {
             Error::Invalid("it has yet to hear of the archive's latest settings".into())
         })?;
     let url = directory
-        .as_ref()
-        .and_then(|it| it.store_of(shared.data_dir.server()))
+        .store_of(shared.data_dir.server())
         .ok_or_else(|| Error::Invalid("its region has no archive".into()))?;
     let mut connection = lock(&shared.archive.connection);
     if shared.is_stopped() {
@@ -182,7 +182,8 @@ pub fn connect(shared: &Shared, epoch: Option<u64>) -> Result<Arc<Connection>, E
     Ok(connection
         .insert(Arc::new(Connection {
             url: url.clone(),
-            group,
+            group: directory.group,
+            backup_key: directory.backup_key.clone(),
             store,
             cache: Mutex::new(Cache::new(CACHE_BYTES)),
             fetches: Mutex::default(),

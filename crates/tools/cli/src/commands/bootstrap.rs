@@ -104,10 +104,13 @@ pub(super) fn advance(
     let nobody = InitialVoters {
         incarnations: Vec::new(),
     };
+    let signed = BTreeMap::from_iter(servers.iter().map(|(id, _)| {
+        let named = initial_voters.get(id).unwrap_or(&nobody);
+        (*id, authority.sign(named.clone()))
+    }));
     let (mut unfinished, mut taking_part) = (Vec::new(), BTreeSet::new());
     ask_each(&servers, is_done, |id, server| {
-        let progress = server.bootstrap(initial_voters.get(&id).unwrap_or(&nobody))?;
-        Ok(progress.is_done())
+        Ok(server.bootstrap(&signed[&id])?.is_done())
     });
     for (&id, answer) in &*is_done {
         match answer {

@@ -1,6 +1,10 @@
 //! `add`, `drain` and `remove`: changing which servers are in a running group.
 
-use std::{collections::BTreeSet, path::PathBuf, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    path::PathBuf,
+    time::Duration,
+};
 
 use anyhow::{Context, anyhow, bail, ensure};
 use api::credentials::REVOKED_FILE;
@@ -287,6 +291,48 @@ impl Servers {
         Ok(there)
     }
 
+    /// For servers that may be stolen. Their thief can write the group's directory, so only an id is taken from
+    /// that. Names, sites and addresses come from the files here.
+    fn look_up_stolen(
+        &self,
+        paths: &Paths,
+        group: &mut Group,
+    ) -> anyhow::Result<Vec<(ServerId, Member)>> {
+        let local = own_record_of_members(paths);
+        let listed = group.ask(api::Client::directory)?.layout;
+        let by_id =
+            "a thief can rename servers, so give each one's id, which is in its configuration";
+        if let Some(wanted) = &self.server {
+            let id = match find_server(&local, wanted) {
+                Ok(id) => id,
+                Err(_) if wanted.parse::<u16>().is_ok() => find_server(&listed.members, wanted)?,
+                Err(_) => bail!("the files here know of no server {wanted}; {by_id}"),
+            };
+            let member = local.get(&id).unwrap_or_else(|| &listed.members[&id]);
+            return Ok(vec![(id, member.clone())]);
+        }
+        let name = self.site.as_ref().expect("one of the two is required");
+        let unknown = listed.servers().map(|(id, _)| id);
+        let unknown = Vec::from_iter(unknown.filter(|id| !local.contains_key(id)));
+        ensure!(
+            unknown.is_empty(),
+            "the files here do not say which site {} is in; {by_id}",
+            text::servers(&unknown)
+        );
+        let there = Vec::from_iter(local.into_iter().filter(|(id, it)| {
+            listed.has_server(*id)
+                && it
+                    .name
+                    .rsplit_once('.')
+                    .is_some_and(|(site, _)| site == name)
+        }));
+        ensure!(
+            !there.is_empty(),
+            "there is no server in site {name}; `wrenfield status` lists them"
+        );
+        Ok(there)
+    }
+
     /// A site's servers all begin to drain, or none does. One at a time, each would hand its replicas to the next.
     fn begin_to_drain(
         &self,
@@ -393,9 +439,15 @@ pub struct Remove {
 impl Remove {
     pub fn run(self, paths: &Paths) -> anyhow::Result<()> {
         let mut group = self.target.connect(paths)?;
-        let servers = self.servers.look_up(&mut group)?;
+        let servers = match self.now {
+            true => self.servers.look_up_stolen(paths, &mut group)?,
+            false => self.servers.look_up(&mut group)?,
+        };
         servers.iter().for_each(|(_, member)| group.avoid(member));
-        if !self.now {
+        if self.now {
+            // It may have listed a false address for itself, and would say that it had been removed.
+            group = group.refusing_servers(servers.iter().map(|(id, _)| *id));
+        } else {
             self.servers.begin_to_drain(&mut group, &servers)?;
         }
         for (id, member) in &servers {
@@ -484,9 +536,10 @@ impl Remove {
 
 /// Tells the router, the files beside the root key and the operator that a server has gone.
 pub fn note_removal(paths: &Paths, id: ServerId, layout: &Layout) -> anyhow::Result<()> {
-    let member = layout
-        .members
+    let local = own_record_of_members(paths);
+    let member = local
         .get(&id)
+        .or(layout.members.get(&id))
         .ok_or(LayoutError::UnknownServer(id))?;
     tell_router(paths, |router| Ok(router.remove_server(&member.name)?));
     match Authority::open(paths.dir()) {
@@ -501,6 +554,13 @@ pub fn note_removal(paths: &Paths, id: ServerId, layout: &Layout) -> anyhow::Res
     }
     println!("removed server {id} ({}); it can never rejoin", member.name);
     Ok(())
+}
+
+/// Every server that the files here know of, in service or not. There may be no such files.
+fn own_record_of_members(paths: &Paths) -> BTreeMap<ServerId, Member> {
+    let planned = paths.read_plan().ok().and_then(|it| it.members().ok());
+    let founded = || Some(paths.read_founding_file().ok()?.layout.members);
+    planned.or_else(founded).unwrap_or_default()
 }
 
 /// The group has changed whether or not its router can be told, so failing here is only a warning.

@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, fs};
 
 use authority::Authority;
-use directory::ServerId;
+use directory::{ServerId, Signed};
 use rustix::process::Signal;
 
 use crate::rig::{INITIAL_VOTERS, ManualGroup, assert_mentions, signal, wait_until};
@@ -18,15 +18,39 @@ fn moved() -> ManualGroup {
 }
 
 /// What the first half of `bootstrap` does.
-fn begin_bootstrap(group: &ManualGroup) -> BTreeMap<ServerId, api::InitialVoters> {
+fn begin_bootstrap(group: &ManualGroup) -> BTreeMap<ServerId, Signed<api::InitialVoters>> {
     let initial_voters = BTreeMap::from(
         INITIAL_VOTERS.map(|id| (ServerId(id), group.api(id).initial_voters().unwrap())),
     );
-    Authority::open(group.paths.dir())
-        .unwrap()
-        .begin_bootstrap(initial_voters.clone())
-        .unwrap();
-    initial_voters
+    let authority = Authority::open(group.paths.dir()).unwrap();
+    authority.begin_bootstrap(initial_voters.clone()).unwrap();
+    let signed = initial_voters.into_iter();
+    signed.map(|(id, it)| (id, authority.sign(it))).collect()
+}
+
+#[test]
+fn an_empty_server_begins_no_log_and_probes_no_store_on_an_admins_word() {
+    let mut group = ManualGroup::init();
+    group.shell.run("bootstrap");
+    group.send("first", 1, 100).succeeds();
+    group.kill(&[2, 3, 4, 5]);
+    group.restart_empty(&[1]);
+    let server = group.api(1);
+
+    let founding = group.paths.read_founding_file().unwrap();
+    let offer = server.initial_voters().unwrap();
+    let forged = Signed::new(offer, founding.group, &wire::RootKey::from_seed(&[6; 32]));
+    let refusal = server.bootstrap(&forged).unwrap_err();
+
+    assert_mentions(&refusal.to_string(), &["the root's signature"]);
+    assert!(server.initial_voters().is_ok(), "it is still untouched");
+    let probe = api::ArchiveProbe {
+        url: group.shell.path("lake").display().to_string(),
+        token: 1,
+        step: api::ProbeStep::Write,
+    };
+    let refusal = server.probe_archive(&probe).unwrap_err();
+    assert_mentions(&refusal.to_string(), &["who has been revoked"]);
 }
 
 #[test]

@@ -119,6 +119,18 @@ fn restore_beside_the_old_group(url: &str, credentials: &str) {
     let [was, is] = [old.api(1), new.api(7)].map(|it| it.directory().unwrap());
     assert!(was.group != is.group && was.handshake_key.public != is.handshake_key.public);
     assert!((1..=6).all(|id| is.layout.removed.contains(&ServerId(id))));
+    let as_leaked = || {
+        let leaked = api::Credentials::load(&old.path("leaked")).unwrap();
+        api::Client::new(&leaked, new.api_address(7))
+            .status()
+            .unwrap_err()
+    };
+    assert_mentions(&as_leaked().to_string(), &["admin/group.id"]);
+    fs::copy(
+        new.paths.admin().join("group.id"),
+        old.path("leaked/group.id"),
+    )
+    .unwrap();
     let leaked = api::Credentials::load(&old.path("leaked")).unwrap();
     let refusal = api::Client::new(&leaked, new.api_address(7)).status();
     assert_mentions(&refusal.unwrap_err().to_string(), &["revoked"]);

@@ -190,3 +190,33 @@ fn a_fresh_rekey_replaces_the_group_secret_and_no_data_disk_shows_the_new_one() 
     let _restarted = Vec::from_iter((1..=6).map(|id| group.start_server(id)));
     (1..=6).for_each(|id| van.report(group.server(id)));
 }
+
+#[test]
+fn a_stolen_server_is_removed_by_its_id_or_its_name_whatever_its_thief_has_named_the_others() {
+    for by_name in [false, true] {
+        let group = Group::new();
+        let members = group.paths.read_founding_file().unwrap().layout.members;
+        let wanted = if by_name {
+            &members[&ServerId(6)].name
+        } else {
+            "6"
+        };
+        assert!(steal(&group, |it| {
+            it["layout"]["members"]["2"]["name"] = wanted.into();
+            it["layout"]["members"]["6"]["name"] = members[&ServerId(2)].name.as_str().into();
+        }));
+        let directory = |id| group.api(id).directory().unwrap();
+        wait_until("the lie to spread", || {
+            (1..=5).all(|id| directory(id).version >= 1_000_000)
+        });
+
+        // The control group cannot outbid the thief's version, so this goes on waiting for the repair.
+        let removal = group.start(&format!("remove --now {wanted} --yes"), "");
+        wait_until("the removal", || {
+            removal.stdout().contains("removed server")
+        });
+
+        wait_until("it to spread", || !directory(1).layout.removed.is_empty());
+        assert_eq!(directory(1).layout.removed, [ServerId(6)].into());
+    }
+}

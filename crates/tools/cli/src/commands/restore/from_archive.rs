@@ -39,6 +39,8 @@ pub(super) fn run(args: &Restore, old_dir: &Path, paths: &Paths) -> anyhow::Resu
         old_dir.display()
     );
 
+    super::check_backups(backups(), &old.backup_key(old_id))?;
+
     let last_server = record.layout.members.keys().chain(&record.layout.removed);
     let plan = args.plan.as_deref().map(Plan::load).transpose()?;
     let plan = old.plan_after(last_server.max().copied().unwrap_or(ServerId(0)), plan)?;
@@ -59,6 +61,11 @@ pub(super) fn run(args: &Restore, old_dir: &Path, paths: &Paths) -> anyhow::Resu
 
     draft.founding.group = new_group_id(paths, draft.founding.group)?;
     let salvage = copy_objects(&found, draft.founding.group)?;
+    // A backup may have been replaced meanwhile.
+    super::check_backups(
+        salvage.values().map(|it| &it.backup),
+        &old.backup_key(old_id),
+    )?;
     let missing = salvage.values().map(|it| it.missing.len()).sum::<usize>();
     if missing > 0 {
         args.consent.ask(&format!(
@@ -118,7 +125,9 @@ fn find_group(old: &OldAuthority, sources: &[Source]) -> anyhow::Result<u64> {
     let describe = |(id, last): (&u64, &_)| format!("{id:016x} (backed up at {})", date(*last));
     match Vec::from_iter(found.keys())[..] {
         [&only] => Ok(only),
-        [] => bail!("no group with this root key has a backup there; check --from and --old-dir"),
+        [] => bail!(
+            "no group with this root key has a backup there; check --from and --old-dir, and that nobody has altered the backups"
+        ),
         _ => bail!(
             "several groups there have this root key, so choose one with --group: {}",
             text::list(found.iter().map(describe))
@@ -148,7 +157,9 @@ fn stores_by_region<'a>(
 }
 
 fn take_settings(new: &mut Directory, old: &GroupRecord, stores: &BTreeMap<Region, &Source>) {
-    (new.flush_bytes, new.quota, new.autosplit) = (old.flush_bytes, old.quota, old.autosplit);
+    // It can never be changed, and a stolen server may have written it.
+    new.flush_bytes = old.flush_bytes.clamp(1 << 10, Directory::USUAL_FLUSH_BYTES);
+    (new.quota, new.autosplit) = (old.quota, old.autosplit);
     new.retention = old.retention.map(|it| Retention::new(it.age_s));
     new.redundancy.scheme = old.redundancy.scheme;
     new.blocked_names.clone_from(&old.blocked_names);

@@ -35,6 +35,7 @@ pub(super) fn run(args: &Restore, paths: &Paths) -> anyhow::Result<()> {
         found => found
             .context("cannot read the archive's backups; to go on without them, give --revoked")?,
     };
+    super::check_backups(backups.values(), &authority.directory().backup_key)?;
     let mut roots = backups.values().map(|it| it.group.signed.root_number());
     ensure!(
         roots.all(|it| it <= authority.root_number()),

@@ -127,6 +127,23 @@ fn read_backups(
     })
 }
 
+/// Others can write to the store, so nothing in a backup is acted on before this.
+fn check_backups<'a>(
+    backups: impl IntoIterator<Item = &'a Backup>,
+    key: &wire::Secret,
+) -> anyhow::Result<()> {
+    let is_sound = |it: &&Backup| it.is_tagged_under(key) && it.group.layout.is_well_formed();
+    let forged = backups.into_iter().filter(|it| !is_sound(it));
+    let forged = Vec::from_iter(forged.map(|it| it.shard));
+    ensure!(
+        forged.is_empty(),
+        "the backups of shards {} are not as the group's servers wrote them, so someone else has written to the store; \
+         replace its credentials, and put earlier versions of them back, or to go on without them move each one's folder out of backups/",
+        crate::text::list(&forged)
+    );
+    Ok(())
+}
+
 fn for_each_shard<T: Send, U: Send>(
     shards: BTreeMap<ShardId, T>,
     work: impl Fn(ShardId, T) -> anyhow::Result<U> + Sync,

@@ -1,0 +1,110 @@
+//! Whose keys open the API, by one directory.
+
+use std::sync::Arc;
+
+use api::{Holder, Identity, Revoked};
+use directory::Directory;
+
+use super::Unavailable;
+
+pub struct Access {
+    /// This process's own certificate.
+    me: Holder,
+    pub revoked: Revoked,
+    pub directory: Arc<Directory>,
+}
+
+impl Access {
+    pub fn new(me: Holder, directory: Arc<Directory>) -> Self {
+        Self {
+            me,
+            revoked: Revoked::from(&directory.signed.credentials),
+            directory,
+        }
+    }
+
+    /// Whether the key counts. What its role may call is for `roles` to say.
+    pub fn check(&self, holder: &Holder) -> Result<(), Unavailable> {
+        let layout = &self.directory.layout;
+        match holder.identity {
+            _ if self.is_foreign(holder) => Err(Unavailable::OtherGroup),
+            _ if self.revoked.refuses(holder) => Err(Unavailable::Revoked),
+            Identity::Server(id) if layout.removed.contains(&id) => Err(Unavailable::Revoked),
+            Identity::Server(id) if !layout.has_server(id) => Err(Unavailable::NotAMember),
+            _ => Ok(()),
+        }
+    }
+
+    /// Whatever the group thinks of this server, its own machine may ask how it is.
+    pub fn is_own(&self, holder: &Holder) -> bool {
+        (&holder.identity, holder.key) == (&self.me.identity, self.me.key)
+    }
+
+    /// A restored group lists the keys that it has taken over from the old one. No server's is among them.
+    fn is_foreign(&self, holder: &Holder) -> bool {
+        let record = self.directory.signed.credentials.get(&holder.identity);
+        holder.group != self.directory.group && record.is_none_or(|it| it.key != holder.key)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use api::Credentials;
+    use authority::{Authority, Provisioner};
+
+    use super::*;
+    use crate::test_group::TestGroup;
+
+    fn issue(group: &TestGroup, identity: Identity) -> Holder {
+        let folder = group.paths.credential_folder(&identity);
+        let authority = Authority::open(group.paths.dir()).unwrap();
+        authority.issue(identity, &folder).unwrap();
+        Credentials::load(&folder).unwrap().holder().clone()
+    }
+
+    fn access_to(group: &TestGroup, server: u16) -> Access {
+        let founding = group.paths.read_founding_file().unwrap();
+        Access::new(group.server(server).holder().clone(), founding.into())
+    }
+
+    #[test]
+    fn a_restored_group_takes_over_the_old_ones_credentials_and_gives_it_none() {
+        let live = TestGroup::found();
+        let dashboard = issue(&live, Identity::Reader("dashboard".into()));
+        let rehearsal = live.restored();
+        let tester = issue(&rehearsal, Identity::Admin("tester".into()));
+        let later = issue(&live, Identity::Admin("later".into()));
+        let spare = rehearsal.server(6).holder().clone();
+
+        let opens = |access: Access| {
+            [&dashboard, &later, &tester, &spare].map(|it| access.check(it).is_ok())
+        };
+        assert_eq!(opens(access_to(&live, 1)), [true, true, false, false]);
+        assert_eq!(opens(access_to(&rehearsal, 7)), [true, false, true, true]);
+    }
+
+    #[test]
+    fn only_a_member_may_call_as_a_server() {
+        let group = TestGroup::found();
+        let ops = Identity::Provisioner("ops".into());
+        issue(&group, ops.clone());
+        let folder = group.paths.credential_folder(&ops);
+        let mut ops = Provisioner::open(&folder, &group.paths).unwrap();
+        let mut server = ops.plan().servers[0].clone();
+        for address in [
+            &mut server.listen.vehicles,
+            &mut server.listen.peers,
+            &mut server.listen.api,
+        ] {
+            address.set_port(address.port() + 10);
+        }
+        ops.provision(server, None).unwrap();
+        let mut directory = group.paths.read_founding_file().unwrap();
+        directory.layout.removed.insert(directory::ServerId(3));
+        let access = Access::new(group.server(1).holder().clone(), directory.into());
+
+        let opens = [2, 3, 6].map(|id| access.check(group.server(id).holder()).is_ok());
+
+        assert_eq!(opens, [true, false, false]);
+    }
+}
