@@ -386,7 +386,8 @@ paths:
                 token: { type: integer, description: "Random, and the same at every server." }
                 step:
                   oneOf:
-                    - { enum: [write, delete, mark] }
+                    - { enum: [write, delete, mark, claim, leave] }
+                    - { type: object, properties: { call_roll: { type: object, properties: { history: { type: integer } } } } }
                     - { type: object, properties: { compare: { type: object, properties: { shard: { type: integer } } } } }
                     - { type: object, properties: { read: { type: object, properties: { writer: { type: integer } } } } }
       responses:
@@ -394,7 +395,7 @@ paths:
           description: After a read, whether the store has the group's mark. After a comparison, how many of the shard's archived objects it lacks, or null while it is being listed, and then the call is to be repeated.
           content:
             application/json:
-              schema: { type: object, properties: { is_marked: { type: boolean }, lacking: { type: [integer, "null"] } } }
+              schema: { type: object, properties: { is_anothers: { type: boolean }, answered: { type: array, items: { type: integer } }, is_marked: { type: boolean }, lacking: { type: [integer, "null"] } } }
         default: { $ref: "#/components/responses/Problem" }
 
   /v1/bootstrap:

@@ -183,6 +183,7 @@ impl World {
         self.processes += 1;
         let (pid, machine) = (self.processes, &self.machines[&me]);
         let tuning = Tuning {
+            answers_roll_calls: false,
             log_file_bytes: self.shape.log_file_bytes,
             recovery_threads: 1,
             log_scrub_interval: REST_BETWEEN_SCRUBS,

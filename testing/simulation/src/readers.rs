@@ -172,6 +172,23 @@ impl World {
             Err(Refusal::Expired { .. }) if self.shape.retention.is_some() => {
                 return reader.start_again();
             }
+            // It has passed the point to which an unsafe recovery took the log back.
+            Err(Refusal::Lost {
+                resume: Some(resume),
+                ..
+            }) if resume.recovery > cursor.recovery && resume.from <= cursor.from => {
+                reader.moves += 1;
+                let (cursor, since_move) = (*resume, reader.moves);
+                reader.places.insert(
+                    cursor.shard,
+                    Place {
+                        cursor,
+                        since_move,
+                        ..asked.place
+                    },
+                );
+                return;
+            }
             Err(Refusal::Lost { .. }) if has_abandoned => return,
             Err(refusal) => panic!("the feed refused {cursor}: {refusal}"),
         };

@@ -28,7 +28,8 @@ pub struct ColdCopy(Vec<u64>);
 
 impl World {
     /// Copies the objects of these backups, which may be out of date by now, and works out a group on the same machines.
-    pub fn restore_from(&mut self, backups: BTreeMap<ShardId, Backup>) -> NewGroup {
+    pub fn restore_from(&mut self, mut backups: BTreeMap<ShardId, Backup>) -> NewGroup {
+        server::pedigree::retain_present(&mut backups, |it| it);
         let (old, series) = (self.directory().clone(), self.fresh_series());
         let group = !old.group;
         let salvage = backups.into_iter().map(|(shard, backup)| {
@@ -138,6 +139,7 @@ impl World {
             history,
             key: secret.handshake_key().id(),
             is_open,
+            copied_in: self.directory().signed.history_rank(),
         };
         let signed = Box::new(Statements {
             restoration: Some(Signed::new(restoration, self.founding.group, &self.root)),
@@ -150,6 +152,9 @@ impl World {
             removed,
         });
         self.run_until_commands_are_done();
+        for url in self.archive_urls.iter().filter(|_| !is_open) {
+            storage::ownership::claim(&self.store_at(url), self.founding.group, history).unwrap();
+        }
     }
 
     /// Its step 2.

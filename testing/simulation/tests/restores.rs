@@ -307,7 +307,7 @@ fn a_group_on_copies_of_its_disks_serves_nobody_until_it_is_restored_and_then_ha
 }
 
 #[test]
-fn a_blackout_ends_by_itself_though_two_disks_are_copies_or_the_store_is_down() {
+fn a_blackout_ends_by_itself_though_two_disks_are_copies_and_as_soon_as_the_store_is_back() {
     let mut world = archiving(14);
     // Each pair becomes original as it rejoins, or the next would make four.
     for pair in [[1, 2], [3, 4], [5, 6]] {
@@ -326,8 +326,76 @@ fn a_blackout_ends_by_itself_though_two_disks_are_copies_or_the_store_is_down() 
             }
         }
         world.push_reports(0, 1);
+        if pair == [3, 4] {
+            let before = acked(&world);
+            world.run_for(seconds(20));
+            assert_eq!(acked(&world), before);
+        }
         world.run_until_acked(seconds(15));
         world.run_until_whole(TIMEOUT);
     }
     world.audit();
+}
+
+fn restore_in_place(world: &mut World, history: u64) {
+    world.sign_restoration(history, false);
+    world.reinstate_from_backups();
+    world.sign_restoration(history, true);
+}
+
+#[test]
+fn snapshots_whose_store_is_down_serve_nobody_and_keep_the_later_backups() {
+    let mut world = archiving(15);
+    report_for(&mut world, seconds(10));
+    let copy = world.take_cold_copy();
+    report_for(&mut world, seconds(10));
+    revoke(&mut world);
+
+    world.inflict(Fault::Store(StoreFault::Down, seconds(50)));
+    world.return_to(&copy, false);
+    for sign in [Rollback::Unchecked, Rollback::BehindBackup] {
+        assert_eq!(assert_serves_nobody(&mut world), [Some(sign)].into());
+    }
+    restore_in_place(&mut world, 77);
+
+    assert_goes_on(&mut world, &[REVOKED]);
+}
+
+#[test]
+fn the_root_key_opens_a_group_that_is_waiting_for_a_store_which_has_gone() {
+    let mut world = group(16, shape(), Some(Archive::new("lake".into(), 3600)));
+    report_for(&mut world, seconds(5));
+    world.inflict(Fault::Store(StoreFault::Down, seconds(3600)));
+    let copy = world.take_cold_copy();
+    world.return_to(&copy, false);
+    assert_serves_nobody(&mut world);
+
+    world.sign_restoration(77, false);
+    world.sign_restoration(77, true);
+
+    world.run_until_acked(TIMEOUT);
+}
+
+#[test]
+fn a_split_that_was_undone_is_not_taken_up_by_a_later_restore_from_the_archive() {
+    let mut world = archiving(17);
+    report_for(&mut world, seconds(10));
+    let (copy, parent) = (world.take_cold_copy(), world.shard_of(REVOKED));
+    world.run_until_whole(TIMEOUT);
+    world.split(parent);
+    report_for(&mut world, seconds(30));
+    let children = world.children_of(parent).unwrap();
+    assert!(children.iter().all(|it| world.backups().contains_key(it)));
+    world.return_to(&copy, true);
+    restore_in_place(&mut world, 77);
+    report_for(&mut world, seconds(10));
+    revoke(&mut world);
+    world.run_for(seconds(60));
+    let before = acked(&world);
+
+    let new = world.restore_from(world.backups());
+    world.start_new_group(new);
+
+    assert_eq!((acked(&world), world.children_of(parent)), (before, None));
+    assert_eq!(assert_goes_on(&mut world, &[REVOKED]), 0);
 }

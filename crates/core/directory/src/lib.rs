@@ -37,7 +37,7 @@ pub use chunked::{ChunkedVec, Slice};
 pub use credentials::{Credential, CredentialList, VerifyingKey};
 pub use directory::Directory;
 pub use history::{
-    Description, Durable, Erasure, Erasures, FLUSHES_IN_A_SEGMENT, Holders, Manifest,
+    Cut, Description, Durable, Erasure, Erasures, FLUSHES_IN_A_SEGMENT, Holders, Manifest,
     ManifestChange, Object, ObjectFault, PARITY, PARITY_FILE, PARTS, Piece, PieceId, Pieces,
     Redundancy, RedundancySetting, Segment, SegmentId, Segments,
 };
@@ -50,7 +50,7 @@ pub use prefixes::{PrefixClaim, PrefixClaims};
 pub use quota::Quota;
 pub use recovery::{ReplicaReports, ReplicaStage, ReplicaState};
 pub use region::Region;
-pub use restoration::Restoration;
+pub use restoration::{HistoryRank, Restoration};
 pub use retention::Retention;
 pub use roots::Roots;
 pub use shards::{Phase, Shard};

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 use wire::{KeyId, ShardId};
 
-use crate::{Directory, Layout, LayoutError, Placement, Site, SiteId, Statement};
+use crate::{Directory, Layout, LayoutError, Placement, Site, SiteId, Statement, Statements};
 
 /// The root's word that the group goes on from copies of its disks. What it did after they were taken is lost.
 ///
@@ -18,6 +18,24 @@ pub struct Restoration {
     /// Of the series that begins with it, whose keys the lost history never had.
     pub key: KeyId,
     pub is_open: bool,
+    /// The history in which the copies were taken. Those before it have had their erasures repeated already, and
+    /// gave the same sequence numbers to other reports.
+    pub copied_in: HistoryRank,
+}
+
+/// Orders a group's histories, by the root and the date of the key that opened each. The first has zeros.
+pub type HistoryRank = (u8, u32);
+
+impl Statements {
+    /// While a restoration has the group shut, it is still that of the copies.
+    pub fn history_rank(&self) -> HistoryRank {
+        match self.restoration.as_ref().map(|it| it.value) {
+            Some(Restoration {
+                is_open: true, key, ..
+            }) => (key.root_number(), key.date),
+            shut => shut.map(|it| it.copied_in).unwrap_or_default(),
+        }
+    }
 }
 
 impl Statement for Restoration {

@@ -65,6 +65,7 @@ mod load;
 mod messages;
 mod outbox;
 pub mod overload;
+pub mod pedigree;
 pub mod prefetch;
 mod raft_group;
 mod receiver;

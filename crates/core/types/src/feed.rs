@@ -51,6 +51,8 @@ pub struct Cursor {
     pub since: Option<WallTime>,
     /// The [history](directory::Directory::history) that has been read, or 0 before the first page.
     pub history: u64,
+    /// The latest of the group's unsafe recoveries that had taken the shard's log back when this was given out.
+    pub recovery: u8,
 }
 
 /// Of the reports from [`Cursor::from`] and before `until`, those up to `last` have been read too.
@@ -71,6 +73,7 @@ impl Cursor {
             partly_read: None,
             since: None,
             history: 0,
+            recovery: 0,
         }
     }
 
@@ -100,6 +103,10 @@ impl fmt::Display for Cursor {
         match self.history {
             0 => Ok(()),
             history => write!(f, "-of-{history:016x}"),
+        }?;
+        match self.recovery {
+            0 => Ok(()),
+            recovery => write!(f, "-after-{recovery}"),
         }
     }
 }
@@ -118,6 +125,7 @@ impl FromStr for Cursor {
         fn field<T: FromStr>(text: &str) -> Result<T, BadCursor> {
             text.parse().map_err(|_| BadCursor)
         }
+        let (text, recovery) = text.split_once("-after-").unwrap_or((text, "0"));
         let (text, history) = text.split_once("-of-").unwrap_or((text, "0"));
         let fields: Vec<_> = text.split('-').collect();
         let [CURSOR_VERSION, shard, from, ref rest @ ..] = fields[..] else {
@@ -125,6 +133,7 @@ impl FromStr for Cursor {
         };
         let mut cursor = Self::new(ShardId(field(shard)?), GroupTime(field(from)?));
         cursor.history = u64::from_str_radix(history, 16).map_err(|_| BadCursor)?;
+        cursor.recovery = field(recovery)?;
         match *rest {
             [] => {}
             ["since", date] => cursor.since = Some(WallTime(field(date)?)),
@@ -135,6 +144,27 @@ impl FromStr for Cursor {
             _ => return Err(BadCursor),
         }
         Ok(cursor)
+    }
+}
+
+/// Writes a cursor in JSON as the text that every call takes.
+pub(crate) mod as_text {
+    use serde::{Deserialize, Deserializer, Serialize, Serializer, de::Error};
+
+    use super::Cursor;
+
+    pub fn serialize<S: Serializer>(
+        cursor: &Option<Box<Cursor>>,
+        to: S,
+    ) -> Result<S::Ok, S::Error> {
+        cursor.as_ref().map(ToString::to_string).serialize(to)
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(
+        from: D,
+    ) -> Result<Option<Box<Cursor>>, D::Error> {
+        let parse = |text: String| text.parse().map(Box::new).map_err(D::Error::custom);
+        Option::deserialize(from)?.map(parse).transpose()
     }
 }
 
@@ -256,6 +286,14 @@ mod tests {
                 "v1-3-50-of-00000000000000ab",
                 Cursor {
                     history: 0xab,
+                    ..whole
+                },
+            ),
+            (
+                "v1-3-50-of-00000000000000ab-after-2",
+                Cursor {
+                    history: 0xab,
+                    recovery: 2,
                     ..whole
                 },
             ),

@@ -332,6 +332,7 @@ pub enum Refusal {
         /// Which reports are gone.
         gap: Gap,
         /// `None` for a query of one session.
+        #[serde(with = "crate::feed::as_text")]
         resume: Option<Box<Cursor>>,
     },
     /// The cursor names a place that this group's feed has never had.

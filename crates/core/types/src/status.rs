@@ -171,6 +171,8 @@ pub struct TurnedAway {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Rollback {
+    /// It may not have, but every server has been down, and the archive cannot be asked.
+    Unchecked,
     /// The data directory is a copy, and no server that has an original has begun an era.
     CopiedDisk,
     /// The archive has a backup from after the end of its log.

@@ -112,6 +112,15 @@ pub enum ProbeStep {
     },
     /// Marks the store as this group's. From then on, an object that it lacks counts as missing.
     Mark,
+    /// If another of the group's histories owns the store, asks there whether that is still running.
+    CallRoll {
+        /// The history that is asking.
+        history: u64,
+    },
+    /// Ends that roll call, and takes the store unless it was answered.
+    Claim,
+    /// Notes in the present archive that the group is leaving it for this store, or for none if they are the same.
+    Leave,
 }
 
 /// What a step of an [`ArchiveProbe`] found.
@@ -121,4 +130,8 @@ pub struct Probed {
     pub is_marked: bool,
     /// After a comparison: how many of the shard's objects the store lacks. `None` while it is still being listed.
     pub lacking: Option<u64>,
+    /// After calling the roll: whether another history owns the store.
+    pub is_anothers: bool,
+    /// After a claim: that history's servers which are still running, so that it was refused.
+    pub answered: Vec<ServerId>,
 }

@@ -242,6 +242,14 @@ impl Store {
         self.block_on(self.head(name, READ_TIMEOUT * 2))
     }
 
+    /// Whether there is such an object. It is for a steady poll, which would hide the [traffic](Self::traffic) that matters.
+    pub fn has_uncounted(&self, name: &str) -> Result<bool, Error> {
+        match self.wait_for(READ_TIMEOUT, self.objects()?.head(&name.into())) {
+            Err(Error::Missing(_)) => Ok(false),
+            found => found.map(|_| true),
+        }
+    }
+
     async fn head(&self, name: &str, timeout: Duration) -> Result<Option<u64>, Error> {
         let objects = self.objects()?;
         self.counts.requests.fetch_add(1, Relaxed);

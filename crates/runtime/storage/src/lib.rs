@@ -55,6 +55,7 @@ mod inspect;
 mod jobs;
 mod log;
 mod outage;
+pub mod ownership;
 mod pacing;
 mod pieces;
 mod reads;

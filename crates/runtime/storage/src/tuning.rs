@@ -26,6 +26,8 @@ pub struct Tuning {
     pub rest_between_scrubs: Duration,
     /// From when a shard leaves this server until the log is wiped of it. Shards tend to move together.
     pub wipe_after_move: Duration,
+    /// It takes a steady poll of the store, which the simulation has no second group to need.
+    pub answers_roll_calls: bool,
 }
 
 impl Default for Tuning {
@@ -42,6 +44,7 @@ impl Default for Tuning {
             first_scrub_after: Duration::from_secs(30),
             rest_between_scrubs: Duration::from_secs(6 * 3600),
             wipe_after_move: Duration::from_secs(600),
+            answers_roll_calls: true,
         }
     }
 }

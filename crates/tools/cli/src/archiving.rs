@@ -1,5 +1,7 @@
 //! The procedures that change a group's archive. None of them may leave history where servers cannot read it.
 
+mod ownership;
+
 use std::{
     collections::{BTreeMap, BTreeSet},
     thread,
@@ -12,6 +14,8 @@ use archive::Location;
 use directory::{Archive, Layout, LogId, Region, ServerId};
 use health::{Role, Roles};
 
+use self::ownership::note_leaving;
+pub use self::ownership::{Claim, claim};
 use crate::{
     consent::Consent,
     group::Group,
@@ -83,6 +87,7 @@ pub fn set(
         }
         if same.is_some() {
             probe.mark(group, marker)?;
+            claim(group, region, &url)?.insist()?;
             return change(group, &present, &Some(wanted));
         }
         let strands_nothing_unasked = |group: &mut Group| {
@@ -90,7 +95,8 @@ pub fn set(
                 lacking > 0 || probe.objects_lacking(group)? == 0,
                 "that would strand history which was archived a moment ago; run `wrenfield archive pause`, and copy again"
             );
-            probe.mark(group, marker)
+            probe.mark(group, marker)?;
+            claim(group, region, &url)?.insist()
         };
         leave(group, present, strands_nothing_unasked, &Some(wanted))
     })
@@ -235,6 +241,7 @@ fn leave(
         change(group, &paused, &present)?;
         return Err(refusal);
     }
+    note_leaving(group, present.as_ref(), wanted.as_ref())?;
     change(group, &paused, wanted)
 }
 

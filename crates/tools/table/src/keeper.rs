@@ -6,7 +6,10 @@ use anyhow::{Context, Result, bail};
 use archive::Store;
 use directory::Manifest;
 use rand::seq::SliceRandom;
-use server::{Checkpoint, Rank};
+use server::{
+    Backup, Checkpoint, Rank,
+    pedigree::{self, Pedigree},
+};
 use storage::backups;
 use wire::{Prefix, ShardId};
 
@@ -26,6 +29,10 @@ pub struct Keeper<'a> {
     latest: BTreeMap<Prefix, Ranks>,
     /// Those that the tables agree with.
     followed: BTreeMap<Prefix, Ranks>,
+    /// Of the backups that have been read. They say which shards exist only in a lost history.
+    pedigrees: BTreeMap<ShardId, Pedigree>,
+    /// The latest series of keys in which a backup has been read. Every history begins a new one.
+    series: (u8, u32),
 }
 
 /// Of the shards of one prefix. A parent comes before its children.
@@ -50,6 +57,8 @@ impl<'a> Keeper<'a> {
             vehicles: Vehicles::new(store, group),
             latest: BTreeMap::new(),
             followed: BTreeMap::new(),
+            pedigrees: BTreeMap::new(),
+            series: (0, 0),
         }
     }
 
@@ -73,7 +82,7 @@ impl<'a> Keeper<'a> {
         self.reports.create()?;
         self.vehicles.create()?;
 
-        let mut failures = Vec::new();
+        let mut failures = Vec::from_iter(self.look_for_a_new_history().err());
         // If keepers never reached the end of a round, the log would grow, and each would take longer to start.
         if self.followed.is_empty() {
             failures.extend(self.reports.tidy(self.keep, std::iter::empty()).err());
@@ -101,16 +110,44 @@ impl<'a> Keeper<'a> {
         }
     }
 
+    /// A root that a restore has undone makes no more backups, so only another's can show that.
+    fn look_for_a_new_history(&mut self) -> Result<()> {
+        let latest = self
+            .latest
+            .values()
+            .flatten()
+            .max_by_key(|(_, rank)| rank.series);
+        if let Some((&id, &Rank { series, .. })) = latest.filter(|(_, it)| it.series > self.series)
+        {
+            self.read(id)?;
+            self.series = series;
+            self.followed.clear();
+        }
+        Ok(())
+    }
+
     fn follow(&mut self, prefix: Prefix, ranks: &Ranks) -> Result<()> {
-        let shards = ranks.keys().map(|shard| self.follow_reports(*shard));
+        let shards = ranks
+            .keys()
+            .filter_map(|shard| self.follow_reports(*shard).transpose());
         let shards = shards.collect::<Result<Vec<_>>>()?;
         self.vehicles.follow(prefix, &shards)
     }
 
-    fn follow_reports(&mut self, id: ShardId) -> Result<Shard> {
+    fn read(&mut self, id: ShardId) -> Result<Backup> {
+        let backup = backups::read(self.store, self.group, id)?;
+        let backup = backup.with_context(|| format!("the backup of shard {id} has gone"))?;
+        self.pedigrees.insert(id, Pedigree::of(&backup));
+        Ok(backup)
+    }
+
+    /// `None` for a shard of a lost history. Its parent must have been followed.
+    fn follow_reports(&mut self, id: ShardId) -> Result<Option<Shard>> {
         for _ in 0..MAX_TRIES {
-            let backup = backups::read(self.store, self.group, id)?;
-            let backup = backup.with_context(|| format!("the backup of shard {id} has gone"))?;
+            let backup = self.read(id)?;
+            if pedigree::lost_among(&self.pedigrees).contains(&id) {
+                return self.reports.forget(id).map(|()| None);
+            }
             let shard = Shard {
                 id,
                 rank: backup.rank,
@@ -118,7 +155,7 @@ impl<'a> Keeper<'a> {
                 checkpoint: backup.checkpoint,
             };
             if self.reports.follow(&shard)? {
-                return Ok(shard);
+                return Ok(Some(shard));
             }
         }
         bail!("the backup of shard {id} is replaced faster than it can be read")

@@ -100,9 +100,17 @@ impl<'a> Reports<'a> {
         let gone = present.iter().filter(|it| !wanted.contains_key(it));
         self.log
             .commit(added, gone.map(|it| path(id, *it)).collect())?;
-        self.holds_up_a_purge |=
-            objects(self.log.earlier_paths(&folder(id))).any(|it| shard.manifest.has_purged(it));
+        self.holds_up_a_purge |= objects(self.log.earlier_paths(&folder(id)))
+            .any(|it| shard.manifest.has_purged(it) || !shard.manifest.is_own(it));
         Ok(true)
+    }
+
+    /// Takes a lost history's shard out of every version, since no backup says when a purge needs its objects.
+    pub fn forget(&mut self, shard: ShardId) -> Result<()> {
+        let paths = Vec::from_iter(self.log.paths(&folder(shard)).cloned());
+        self.log.commit(Vec::new(), paths)?;
+        self.holds_up_a_purge |= self.log.earlier_paths(&folder(shard)).next().is_some();
+        Ok(())
     }
 
     /// Deletes old versions, and lets go of their objects. Renews the holds of `shards`.

@@ -171,8 +171,8 @@ fn an_archive_that_is_down_costs_only_the_parked_vehicles_reports() {
 
     // With no cache of the archive left, and before any more can be archived.
     world.is_reading = false;
-    world.inflict(Fault::Store(StoreFault::Down, seconds(100)));
     black_out(&mut world);
+    world.inflict(Fault::Store(StoreFault::Down, seconds(100)));
     drive(&mut world, 8, 1);
     let expected = (0..VEHICLES).map(|nth| (nth < 8).then_some(Missing::Unavailable));
     assert_eq!(missing(&mut world), Vec::from_iter(expected));

@@ -127,23 +127,23 @@ impl Erasures {
         Some(move |session, seq| below.get(&session).is_none_or(|below| seq >= *below))
     }
 
-    /// A repeat changes nothing.
+    /// It never takes back any of an earlier one.
     pub fn add(&mut self, erasure: Erasure) {
-        if erasure.below > self.below(erasure.session) {
-            let place = self.count();
-            let list = Arc::make_mut(&mut self.list);
-            list.places.insert(erasure.session, place);
-            list.all.push(erasure);
-        }
+        let (place, below) = (self.count(), erasure.below.max(self.below(erasure.session)));
+        let list = Arc::make_mut(&mut self.list);
+        list.places.insert(erasure.session, place);
+        list.all.push(Erasure { below, ..erasure });
     }
 
     /// For a child that is opening. It has none of those reports, so it has nothing to purge.
     pub fn inherit(&mut self, erasures: &[Erasure]) {
         for &erasure in erasures {
-            self.add(Erasure {
-                flushes: 0,
-                ..erasure
-            });
+            if erasure.below > self.below(erasure.session) {
+                self.add(Erasure {
+                    flushes: 0,
+                    ..erasure
+                });
+            }
         }
         let count = self.before(0);
         (self.due, self.rewritten, self.finished) = (count, count, count);

@@ -5,8 +5,8 @@ use std::{collections::BTreeMap, ops::Range};
 use serde::{Deserialize, Serialize};
 
 use super::{
-    Description, Erasures, Holders, Object, ObjectFault, PARTS, PieceId, Pieces, RedundancySetting,
-    SegmentId,
+    Cut, Description, Erasures, Holders, Object, ObjectFault, PARTS, PieceId, Pieces,
+    RedundancySetting, SegmentId,
 };
 use crate::{ChunkedVec, Milestone, ServerId, Slice};
 
@@ -38,6 +38,8 @@ pub struct Manifest {
     /// The objects that a leader has failed to read, so that the next does not have to find them again.
     pub bad_objects: BTreeMap<Object, ObjectFault>,
     pub erasures: Erasures,
+    /// Oldest first.
+    pub cuts: Vec<Cut>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -135,13 +137,6 @@ impl ManifestChange {
 }
 
 impl Segment {
-    pub fn ends_at(&self) -> Milestone {
-        Milestone {
-            term: self.id.term,
-            index: self.last_index,
-        }
-    }
-
     /// Whether it is worth compacting, and can be.
     pub fn is_small(&self) -> bool {
         self.id.last - self.id.first < FLUSHES_IN_A_SEGMENT / 2
@@ -239,7 +234,7 @@ impl Manifest {
         let id = SegmentId {
             first: self.flushes,
             last: self.flushes,
-            term: at.term,
+            term: at.term ^ self.mark_at(self.flushes),
             purged: 0,
         };
         self.segments.push(Segment {

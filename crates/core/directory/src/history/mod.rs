@@ -4,11 +4,13 @@
 //! flushes: one at first, and many after compaction. It is stored as files called *pieces*. The shard's
 //! [`Manifest`] lists its segments, and says where their pieces belong.
 
+mod cuts;
 mod erasures;
 mod manifest;
 mod objects;
 mod pieces;
 
+pub use cuts::Cut;
 pub use erasures::{Erasure, Erasures};
 pub use manifest::{Durable, FLUSHES_IN_A_SEGMENT, Manifest, ManifestChange, Segment, Segments};
 pub use objects::{Object, ObjectFault};

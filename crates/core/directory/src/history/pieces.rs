@@ -39,8 +39,8 @@ const HASH_BITS: u32 = 48;
 pub struct SegmentId {
     pub first: u64,
     pub last: u64,
-    /// Of the log entry that ended the last flush. An unsafe recovery can roll a log back, so that a flush's
-    /// number is used again for other reports. That happens in a new term.
+    /// Of the log entry that ended the last flush, mixed with the mark of any [cut](super::Cut) before that. A log
+    /// that is taken back uses its flushes' numbers again for other reports.
     pub term: u64,
     /// It leaves out the reports of this many of the shard's [erasures](super::Erasures), and no others. So all
     /// its holders write the same bytes, and a segment that is purged takes a new name.

@@ -76,7 +76,7 @@ pub struct Sweep {
     pub shard: ShardId,
     pub epoch: u64,
     pub manifest: Arc<Manifest>,
-    /// How many changes of membership the log has applied.
+    /// How many changes of membership the log has applied, with its unsafe recoveries in the top byte.
     pub generation: u32,
     /// These are read whole. The rest are only checked to be there, and of the right length.
     pub to_read: Vec<Object>,

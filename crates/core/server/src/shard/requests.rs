@@ -170,6 +170,7 @@ impl Shard {
                 .unwrap_or_default()
                 .min(HistoryRead::MAX_TIME_LEFT);
         self.reads.history = cx.directory().history();
+        self.reads.recovery = self.state.ledger.unsafe_recoveries();
         let read = Read {
             requester,
             call: id,

@@ -53,6 +53,10 @@ impl Shard {
                 self.rollback.is_behind(&self.state, replica, cx),
                 Rollback::BehindBackup,
             ),
+            (
+                self.rollback.is_unchecked(&self.state, replica, cx),
+                Rollback::Unchecked,
+            ),
         ];
         status.rolled_back = signs.into_iter().find(|it| it.0).map(|it| it.1);
         status.turned_away = self.turned_away(cx).unwrap_or_default();

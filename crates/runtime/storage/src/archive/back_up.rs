@@ -33,8 +33,8 @@ pub fn back_up(shared: &Arc<Shared>, epoch: u64, backup: Backup<Flush>) {
 
 pub fn find_backup(shared: &Arc<Shared>, shard: ShardId) {
     spawn(shared, Work::FindBackup(shard), move |shared| {
-        let found =
-            connect(shared, None).and_then(|it| backups::latest_of(&it.store, it.group, shard));
+        let found = connect(shared, None)
+            .and_then(|it| it.call(|store| backups::latest_of(store, it.group, shard)));
         let found = found
             .map_err(|error| error.to_string())
             .inspect_err(|error| {

@@ -8,6 +8,7 @@ mod check;
 pub mod indexes;
 mod inspect;
 mod object;
+mod owner;
 mod probe;
 mod purge;
 mod sample;
@@ -65,6 +66,8 @@ pub struct Connection {
     /// Taken before `cache`.
     fetches: Mutex<object::Fetches>,
     failure: Mutex<Option<Error>>,
+    /// The history that was last seen to own the store, and when.
+    owned: Mutex<Option<(u64, Instant)>>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -154,8 +157,18 @@ pub fn spawn(shared: &Arc<Shared>, work: Work, job: impl FnOnce(&Shared) + Send 
     true
 }
 
-/// The store that this server's directory names for its region. With `epoch`, only if it has those very settings.
+/// The store that this server's directory names for its region. Whoever means to change it gives an `epoch`, and gets
+/// it only under those very settings, and if this history owns it. That may take a request.
 pub fn connect(shared: &Shared, epoch: Option<u64>) -> Result<Arc<Connection>, Error> {
+    if epoch.is_some()
+        && let Some(directory) = shared.directory()
+    {
+        connection_under(shared, epoch)?.check_is_ours(&directory)?;
+    }
+    connection_under(shared, epoch)
+}
+
+fn connection_under(shared: &Shared, epoch: Option<u64>) -> Result<Arc<Connection>, Error> {
     let directory = shared.directory();
     let named = directory
         .as_ref()
@@ -188,6 +201,7 @@ pub fn connect(shared: &Shared, epoch: Option<u64>) -> Result<Arc<Connection>, E
             cache: Mutex::new(Cache::new(CACHE_BYTES)),
             fetches: Mutex::default(),
             failure: Mutex::default(),
+            owned: Mutex::default(),
         }))
         .clone())
 }
@@ -223,10 +237,14 @@ impl Connection {
 /// Finds out when a store that was failing works again, and now and then whether one still does.
 pub fn keep_checking(shared: &Shared) {
     let mut checked: Option<(String, Instant)> = None;
+    let mut lookout = owner::Lookout::default();
     while shared.rest(None, CHECK_INTERVAL_WHILE_FAILING) {
         let Ok(connection) = connect(shared, None) else {
             continue;
         };
+        if shared.data_dir.tuning().answers_roll_calls {
+            lookout.tick(shared, &connection);
+        }
         let is_fresh = checked
             .as_ref()
             .is_some_and(|(url, at)| *url == connection.url && at.elapsed() < CHECK_INTERVAL);

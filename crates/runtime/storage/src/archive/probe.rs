@@ -73,7 +73,7 @@ fn group(shared: &Shared) -> Result<u64, Error> {
 
 fn carry_out(
     shared: &Shared,
-    ArchiveProbe { url, token, step }: &ArchiveProbe,
+    probe @ ArchiveProbe { url, token, step }: &ArchiveProbe,
 ) -> Result<Probed, Error> {
     let group = group(shared)?;
     let store = shared.archive.open(url)?;
@@ -101,6 +101,9 @@ fn carry_out(
                 Err(other) => return Err(other),
             }
             probed.is_marked = store.ping(group, MARK_TIMEOUT).is_ok();
+        }
+        ProbeStep::CallRoll { .. } | ProbeStep::Claim | ProbeStep::Leave => {
+            return super::owner::take_step(shared, &store, probe);
         }
         ProbeStep::Delete => store.delete(&path(shared.data_dir.server()))?,
         ProbeStep::Mark => store.mark(group)?,

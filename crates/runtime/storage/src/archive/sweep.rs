@@ -8,7 +8,7 @@ use server::{Done, Sweep, Transferred};
 use wire::ShardId;
 
 use super::{
-    Work, connect, spawn,
+    Connection, Work, connect, spawn,
     transfer::{RECEIPT_SUFFIX, receipted_by},
 };
 use crate::{backups, shared::Shared};
@@ -75,7 +75,7 @@ fn carry_out(shared: &Shared, sweep: &Sweep, may_delete: bool) -> Result<Done, E
     // An orphan may be the best that is left of a damaged object's reports. Or an unsafe recovery may have taken
     // the log back, and given its flushes' numbers to other reports. So may a fork, or a restore.
     // Erased reports must go even so, unless they are in another log's objects or beside those last copies.
-    let is_sound = is_latest(&connection.store, group, *shard, *generation) && damaged.is_empty();
+    let is_sound = is_latest(shared, &connection, *shard, *generation) && damaged.is_empty();
     let keeps_orphans = !is_sound
         || shared
             .directory()
@@ -112,7 +112,10 @@ fn carry_out(shared: &Shared, sweep: &Sweep, may_delete: bool) -> Result<Done, E
             return purged.map(|_| format!("{path} is still there"));
         }
         // The archive may have been paused since, to be copied.
-        let deleted = connect(shared, Some(*epoch)).ok()?.store.delete(&path);
+        let deleted = match connect(shared, Some(*epoch)) {
+            Err(Error::Invalid(_)) => return None,
+            connection => connection.and_then(|it| it.store.delete(&path)),
+        };
         deleted
             .err()
             .map(|error| format!("{path} is no longer needed, and cannot be deleted: {error}"))
@@ -195,8 +198,12 @@ fn retain_needed(
 ///
 /// Former voters that have been revived number their flushes as the rightful ones do, and would take those
 /// objects for orphans. They may be cut off from every server that knows better, but not from this.
-fn is_latest(store: &Store, group: u64, shard: ShardId, generation: u32) -> bool {
-    let folder = format!("group-{group:016x}/generations/{shard}");
+/// Each history counts its own.
+fn is_latest(shared: &Shared, connection: &Connection, shard: ShardId, generation: u32) -> bool {
+    let Connection { store, group, .. } = connection;
+    let restoration = shared.directory().and_then(|it| it.restoration());
+    let history = restoration.map_or(String::new(), |it| format!("-{:016x}", it.history));
+    let folder = format!("group-{group:016x}/generations/{shard}{history}");
     let Ok(listed) = store.list(&folder) else {
         return false;
     };

@@ -252,6 +252,16 @@ impl<'a> Reader<'a> {
                     continue;
                 }
                 Err(why) => {
+                    // Reports are called lost only if no segment that could not be read may have them.
+                    obstacle.take_if(|it| {
+                        matches!(
+                            (&*it, &why),
+                            (
+                                Obstacle::Lost(_),
+                                Obstacle::Unavailable(_) | Obstacle::Damaged(_)
+                            )
+                        )
+                    });
                     obstacle.get_or_insert(why);
                     continue;
                 }

@@ -151,6 +151,13 @@ impl Overview {
 
     fn about_rollback(&self, logs: &str) -> String {
         let sign = match self.logs().filter_map(|log| log.rolled_back).max() {
+            Some(Rollback::Unchecked) => {
+                return format!(
+                    "Every server has been down, and the archive cannot be asked whether the disks are the latest, so \
+                     nothing is served: {logs}. They go on as soon as their leaders can reach the store. If it is gone \
+                     for good, or cannot be waited for, run `wrenfield restore --in-place --revoked FILE`."
+                );
+            }
             Some(Rollback::Shut) => "A restore has shut the group, and has yet to open it",
             Some(Rollback::BehindBackup) => {
                 "The archive has later backups than the disks have logs"

@@ -254,10 +254,11 @@ fn a_group_that_is_killed_in_the_middle_of_an_upload_loses_nothing_and_finishes_
             .iter()
             .all(|it| fs::metadata(it).unwrap().len() < 1 << 20)
     );
+    // After a blackout, shards wait for their store.
+    store.end_outage();
     group.resume("--vehicles 0");
     assert!(group.query("lorry") == saved);
 
-    store.end_outage();
     wait_until_archived(&group, &saved);
     assert!(group.query("lorry") == saved);
 }

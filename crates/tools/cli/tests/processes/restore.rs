@@ -1,6 +1,6 @@
 //! Every disk is lost, and the operator follows the guide to disaster recovery.
 
-use std::{env, fs};
+use std::{env, fs, path::PathBuf};
 
 use directory::ServerId;
 
@@ -209,4 +209,101 @@ fn with_no_archive_a_cold_copy_opens_only_once_the_operator_has_said_who_was_rev
     group.stop();
     group.resume("--vehicles 0");
     van.report(group.router());
+}
+
+fn folder_in(group: &Group, store: &str) -> PathBuf {
+    let id = group.api(1).directory().unwrap().group;
+    group.path(format!("{store}/group-{id:016x}"))
+}
+
+fn files_in(folder: PathBuf) -> Vec<PathBuf> {
+    let Ok(entries) = fs::read_dir(&folder) else {
+        return Vec::from_iter(folder.is_file().then_some(folder));
+    };
+    let mut files = Vec::from_iter(entries.flatten().flat_map(|it| files_in(it.path())));
+    files.sort();
+    files
+}
+
+/// Spare machines have the running group's addresses, so this test takes each side of the roll call in turn.
+#[test]
+fn a_rehearsal_cannot_take_the_running_groups_store_and_changes_nothing_in_it() {
+    let mut group = Group::with("--vehicles 0 --archive lake --archive-after 1s");
+    let mut van = group.enroll("van");
+    van.report(group.router());
+    wait_until_archived(&group);
+    group.take_cold_copy();
+    wait_for_backups(&group, || {});
+    let folder = folder_in(&group, "lake");
+    let (roll_call, answers) = (folder.join("roll-call"), folder.join("answers"));
+    fs::write(&roll_call, "77 1").unwrap();
+    wait_until("every server to answer", || {
+        files_in(answers.clone())
+            .iter()
+            .filter(|it| !it.to_string_lossy().contains('#'))
+            .count()
+            == 6
+    });
+    fs::remove_file(&roll_call).unwrap();
+    fs::remove_dir_all(&answers).unwrap();
+
+    group.return_to_cold_copy();
+    let before = files_in(folder.clone());
+    let mut restore = group.start("restore --in-place --yes", "");
+    wait_until("a roll call", || roll_call.exists());
+    let token: u64 = fs::read_to_string(&roll_call)
+        .unwrap()
+        .split_once(' ')
+        .unwrap()
+        .1
+        .parse()
+        .unwrap();
+    fs::create_dir_all(answers.join(format!("{token:016x}"))).unwrap();
+    fs::write(answers.join(format!("{token:016x}/9")), "").unwrap();
+    assert_mentions(&restore.fails(), &["still running", "--rehearse"]);
+
+    group.run("restore --in-place --rehearse --yes");
+    van.report(group.router());
+    assert_eq!(group.query("van"), ["report 0", "report 1"]);
+    group.run("erase van --yes");
+    group.run("retain 1s --yes");
+    wait_until("status to say whose the store is", || {
+        group.status()["advice"]
+            .to_string()
+            .contains("belongs to history")
+    });
+    assert_eq!(files_in(folder.clone()), before);
+
+    // Nobody answers now, so it was no rehearsal after all.
+    group.run(&format!("archive set {}", group.path("lake").display()));
+    wait_for_backups(&group, || {});
+}
+
+#[test]
+fn a_cold_copy_takes_its_revocations_from_the_store_that_the_group_had_moved_to() {
+    let mut group = Group::with("--vehicles 0 --archive lake --archive-after 1h");
+    let [mut van, mut stolen] = ["van", "stolen"].map(|it| group.enroll(it));
+    wait_until("every shard to be backed up", || {
+        let mut shards = group.api(1).status().unwrap().logs.into_iter().skip(1);
+        shards.all(|(_, seen)| seen.is_some_and(|it| it.archive.backed_up.is_some()))
+    });
+    group.take_cold_copy();
+    let next = group.path("next");
+    fs::create_dir(&next).unwrap();
+    group.run(&format!("archive set {} --after 1s", next.display()));
+    group.run("revoke stolen");
+    wait_for_backups(&group, || {});
+
+    group.return_to_cold_copy();
+    assert_mentions(
+        &group.refuse("restore --in-place --yes"),
+        &["out of date", &next.display().to_string(), "--from"],
+    );
+    group.run(&format!(
+        "restore --in-place --from {} --yes",
+        next.display()
+    ));
+
+    van.report(group.router());
+    assert_is_not_heard(&mut stolen, group.router());
 }

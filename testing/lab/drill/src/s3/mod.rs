@@ -134,7 +134,10 @@ async fn answer(
     headers: HeaderMap,
     body: Bytes,
 ) -> Response {
-    shared.requests.fetch_add(1, Relaxed);
+    // Servers look for that all the time, whatever they are asked.
+    if !uri.path().ends_with("/roll-call") {
+        shared.requests.fetch_add(1, Relaxed);
+    }
     if shared.outages.load(Relaxed) > 0 {
         return std::future::pending().await;
     }

@@ -94,6 +94,9 @@ impl Archiver {
         let (Some(archive), Some(time)) = (&view.directory.archive, view.time) else {
             return Vec::new();
         };
+        if view.directory.is_shut() {
+            return Vec::new();
+        }
         let manifest = view.manifest();
         // Our directory may also be older than the last leader's.
         let has_store = view.directory.store_of(view.me).is_some();
@@ -276,7 +279,7 @@ impl Archiver {
         rng: &mut impl Rng,
         out: &mut Output,
     ) {
-        let (manifest, generation) = (&view.state.manifest, view.replica.position().generation);
+        let (manifest, generation) = (&view.state.manifest, view.generation());
         let as_of = (
             archive.epoch,
             manifest.first_kept(),

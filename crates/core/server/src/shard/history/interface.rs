@@ -38,6 +38,11 @@ impl View<'_> {
         &self.state.manifest
     }
 
+    /// How many changes of membership the log has had. An unsafe recovery may have lost some, and outranks them all.
+    pub fn generation(&self) -> u32 {
+        u32::from(self.state.ledger.unsafe_recoveries()) << 24 | self.replica.position().generation
+    }
+
     pub fn layout(&self) -> &Layout {
         &self.directory.layout
     }

@@ -191,7 +191,7 @@ impl History {
         let segments = manifest.segments().iter();
         segments
             .filter(|it| it.durable.is_none())
-            .map(|it| it.ends_at())
+            .map(|it| manifest.end_of(it))
             .collect()
     }
 

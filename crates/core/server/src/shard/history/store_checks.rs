@@ -193,7 +193,7 @@ impl PurgeCheck {
                 .copied()
                 .filter(|it| site(*it) != site(view.me));
             let question = Question::Purged {
-                generation: view.replica.position().generation,
+                generation: view.generation(),
             };
             let check = StoreCheck {
                 id: rng.random(),

@@ -7,6 +7,8 @@
 //! A shard that has split ends its feed with a page that names its children's cursors. Readers come to a child only
 //! that way, so they have had a session's earlier reports by then.
 
+use std::ops::Range;
+
 use keys::{GroupTime, WallTime};
 use wire::{SessionId, ShardId};
 
@@ -195,20 +197,36 @@ impl Feed<'_> {
     /// The reader came here from a parent whose feed ended sooner than it had when this shard opened. So an unsafe
     /// recovery has taken the end of the parent's log.
     fn lost_by_parent(&self, cursor: Cursor) -> Refusal {
-        let State {
-            calendar,
-            inherited_until,
-            ..
-        } = self.state;
-        let prefix = cursor.shard.prefix();
+        let until = self.state.inherited_until;
+        self.lost(cursor.from..until, Cursor::new(cursor.shard, until))
+    }
+
+    /// Refuses a cursor that has passed the point to which an unsafe recovery has since taken the log back. Its reader
+    /// may have had reports whose numbers have been given out again, and new reports may lie before it.
+    pub fn beyond_a_cut(&self, cursor: Cursor) -> Option<Refusal> {
+        let mut cuts = self.state.manifest.cuts.iter();
+        let cut = cuts.find(|it| !it.is_inherited && it.recovery > cursor.recovery)?;
+        let reached = cursor.partly_read.map_or(cursor.from, |it| it.until);
+        // A child may have had to import its sessions again. And 0 would pass over whatever has expired.
+        let end = cut.end.max(self.state.inherited_until).max(GroupTime(1));
+        let resume = Cursor {
+            from: cursor.from.min(end),
+            partly_read: None,
+            ..cursor
+        };
+        (cursor.history != 0 && reached > end).then(|| self.lost(end..reached.max(cut.at), resume))
+    }
+
+    fn lost(&self, span: Range<GroupTime>, resume: Cursor) -> Refusal {
+        let prefix = resume.shard.prefix();
         Refusal::Lost {
             gap: Gap {
                 first_session: SessionId::new(prefix, 0),
                 last_session: SessionId::new(prefix, u64::MAX),
-                from: calendar.date_of(cursor.from),
-                until: calendar.date_of(*inherited_until),
+                from: self.state.calendar.date_of(span.start),
+                until: self.state.calendar.date_of(span.end),
             },
-            resume: Some(Box::new(Cursor::new(cursor.shard, *inherited_until))),
+            resume: Some(Box::new(resume)),
         }
     }
 

@@ -99,6 +99,7 @@ pub(crate) struct Reads {
     pub silent: Vec<ServerId>,
     /// What every cursor that leaves is marked with.
     pub history: u64,
+    pub recovery: u8,
     /// Each with the token of the ReadIndex that it needs.
     waiting: VecDeque<(u64, Read)>,
     /// These have their index, and are waiting for a turn with time to spare.
@@ -125,6 +126,7 @@ impl Reads {
             shard,
             silent: Vec::new(),
             history: 0,
+            recovery: 0,
             waiting: VecDeque::new(),
             ready: Queue::new(TARGET_DELAY, MAX_DELAY),
             catching_up: VecDeque::new(),
@@ -394,6 +396,9 @@ impl Reads {
                 until,
                 ..
             } => {
+                if let Some(refusal) = feed.beyond_a_cut(cursor) {
+                    return self.answer(read, Err(refusal), rpc);
+                }
                 let cursor = until.map_or(cursor, |until| feed.skip_from(until, cursor));
                 let is_local = read.requester.origin.server == cx.me;
                 let page_bytes = if is_local {
@@ -721,7 +726,8 @@ impl Reads {
     }
 
     fn answer(&mut self, read: Read, mut answer: Result<Answer, Refusal>, rpc: &mut Rpc) {
-        let mark = |cursor: &mut Cursor| cursor.history = self.history;
+        let mark =
+            |cursor: &mut Cursor| (cursor.history, cursor.recovery) = (self.history, self.recovery);
         match &mut answer {
             Ok(Answer::Feed(page)) => {
                 mark(&mut page.next);

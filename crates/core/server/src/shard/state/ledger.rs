@@ -49,6 +49,8 @@ pub(crate) struct Ledger {
     pub expire_before: GroupTime,
     /// Of a child or an added root. See [`directory::Shard::log_number`].
     pub log_number: Option<u64>,
+    /// Of the last restoration that this log has been [cut](directory::Cut) for, or 0.
+    pub history: u64,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -89,6 +91,10 @@ pub(crate) enum Command {
     /// The group's `count`-th unsafe recovery may have lost entries from just before this one.
     UnsafeRecovery {
         count: u8,
+    },
+    /// The log goes on from a copy, or has begun since the group did, in this [history](directory::Restoration::history).
+    Restored {
+        history: u64,
     },
     /// Changes nothing, and shows that a report would have been saved.
     Probe,
@@ -217,6 +223,7 @@ impl Ledger {
                 }
             }
             Command::GrantNonces => self.grants += 1,
+            Command::Restored { history } => self.history = history,
             Command::SetTarget(configuration) => self.configuration = Some(configuration),
             Command::UnsafeRecovery { count } => self.grants = u32::from(count) << GRANT_BITS,
             Command::Flush

@@ -26,7 +26,9 @@ pub mod timeline;
 use std::{ops::Range, sync::Arc};
 
 use bytes::Bytes;
-use directory::{Erasure, Manifest, ManifestChange, Milestone, Piece, ReplicaStage, SegmentId};
+use directory::{
+    Cut, Erasure, Manifest, ManifestChange, Milestone, Piece, ReplicaStage, SegmentId,
+};
 use keys::{GroupTime, WallTime};
 use serde::{Deserialize, Serialize};
 use wire::{SessionId, ShardId};
@@ -130,6 +132,8 @@ impl State {
                 Command::Import { reports_until } => {
                     self.inherited_until = self.inherited_until.max(reports_until)
                 }
+                Command::Restored { history } => self.cut(history, 0),
+                Command::UnsafeRecovery { count } => self.cut(self.ledger.history, count),
                 Command::Probe => effects.probe = true,
                 Command::BackUp => effects.back_up = true,
                 Command::Manifest(change) => {
@@ -147,7 +151,22 @@ impl State {
         (entry, effects)
     }
 
+    fn cut(&mut self, history: u64, recovery: u8) {
+        let cut = Cut {
+            flush: self.manifest.flushes(),
+            end: self.reports_end(),
+            at: self.time,
+            history,
+            recovery,
+            is_inherited: false,
+        };
+        Arc::make_mut(&mut self.manifest).cuts.push(cut);
+    }
+
     fn erase(&mut self, session: SessionId, below: u64) {
+        if !self.manifest.would_erase(session, below) {
+            return;
+        }
         let has_unflushed = self.timeline.end > self.timeline.last_flush_end();
         let manifest = Arc::make_mut(&mut self.manifest);
         manifest.erasures.add(Erasure {

@@ -76,8 +76,10 @@ impl Restored {
     pub fn erase(&mut self, erased: &BTreeMap<SessionId, u64>) {
         let known = self.state.manifest.erasures.count();
         for (session, position) in session_snapshot::positions_at(&self.checkpoint) {
-            if let Some(&below) = erased.get(&session) {
-                self.state.erase(session, below.min(position.next));
+            if let Some(below) = erased.get(&session).map(|it| position.next.min(*it))
+                && below > self.state.manifest.erasures.below(session)
+            {
+                self.state.erase(session, below);
             }
         }
         if self.state.manifest.erasures.count() > known {
@@ -135,7 +137,11 @@ impl Restored {
         if state.timeline.end > state.timeline.last_flush_end() {
             state.flush(at);
         }
-        Arc::make_mut(&mut state.manifest).keep_only_the_archive(voters, missing);
+        let manifest = Arc::make_mut(&mut state.manifest);
+        manifest.keep_only_the_archive(voters, missing);
+        for cut in &mut manifest.cuts {
+            cut.is_inherited = true;
+        }
         // With no era, its first leader ends every ticket and takes up the new group's series.
         let expire_before = state.ledger.expire_before;
         state.ledger = Ledger::default();

@@ -37,7 +37,7 @@ impl Leader {
             } if self.stage.accepts(session) => self.replace_key(session, public_key, view),
             Call::Reinstate(ref records) => records.iter().for_each(|it| self.reinstate(it, view)),
             Call::Erase { session, below } if self.stage.has_had(session) => {
-                return self.erase(session, below, view);
+                return self.erase(session, below, view, cx);
             }
             _ => return None,
         }
@@ -154,10 +154,20 @@ impl Leader {
 
     /// A closed shard, and a feed that is far behind, are read without a quorum's word. So the reply waits for the
     /// caller's repeat until no earlier leader can still hold a lease, and give the reports out.
-    fn erase(&mut self, session: SessionId, below: u64, view: &LeaderView<'_>) -> Option<Reply> {
+    fn erase(
+        &mut self,
+        session: SessionId,
+        below: u64,
+        view: &LeaderView<'_>,
+        cx: &Context,
+    ) -> Option<Reply> {
         let below = below.min(self.session(session, view).position.next);
-        if below > view.state.manifest.erasures.below(session) {
+        if view.state.manifest.would_erase(session, below) {
             self.command(Command::Erase { session, below }, view);
+            // It is repeated from a lost history, which may have said that the bytes were gone.
+            if cx.directory().is_shut() {
+                self.command(Command::Purge, view);
+            }
         }
         (view.now >= self.since + LEASE).then(|| match self.stage.children() {
             Some(children) => Reply::Closed { children },

@@ -1,5 +1,6 @@
 //! When a leader ends its shard's keys or tickets: at a rekey, a new series, a blackout or an unsafe recovery.
 
+use directory::Restoration;
 use keys::{ClockOffset, GroupTime, WallTime};
 use wire::SignedHandshakeKey;
 
@@ -32,6 +33,11 @@ impl Leader {
         );
         self.draft.follow_clock(stamp.time(), offset);
 
+        if let Some(Restoration { history, .. }) = cx.directory().restoration()
+            && history != self.ledger.history
+        {
+            self.draft_command(Command::Restored { history });
+        }
         let key = cx.directory().seeds.handshake_key();
         let has_begun = self.ledger.era != Era::default();
         if has_begun && stamp.era != self.ledger.era {

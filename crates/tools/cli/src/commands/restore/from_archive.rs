@@ -13,7 +13,7 @@ use server::{
 use storage::backups;
 use wire::ShardId;
 
-use super::{Restore, Source, advise_readers, date, for_each_shard, read_backups};
+use super::{Restore, Source, advise_readers, date, for_each_shard, now, read_backups};
 use crate::text;
 
 /// Holds the new group's id until that is founded, so that a second run finds the objects that the first has copied.
@@ -27,7 +27,8 @@ pub(super) fn run(args: &Restore, old_dir: &Path, paths: &Paths) -> anyhow::Resu
     );
     let (old, sources) = (OldAuthority::open(old_dir)?, args.sources([].into_iter())?);
     let old_id = args.group.map_or_else(|| find_group(&old, &sources), Ok)?;
-    let found = read_backups(&sources, old_id)?;
+    let mut found = read_backups(&sources, old_id)?;
+    server::pedigree::retain_present(&mut found, |(backup, _)| backup);
     let backups = || found.values().map(|(backup, _)| backup);
     let record = restore::latest(backups())
         .with_context(|| format!("there is no backup of group {old_id:016x} there"))?
@@ -92,7 +93,7 @@ pub(super) fn run(args: &Restore, old_dir: &Path, paths: &Paths) -> anyhow::Resu
         "Withdraw the old group's routes, and never use the root key on it again. Once it has stopped for good, delete \
          group-{old_id:016x}/ from the store, since no retention or erasure reaches that."
     );
-    advise_readers();
+    advise_readers(now());
     Ok(())
 }
 

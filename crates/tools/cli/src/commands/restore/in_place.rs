@@ -8,15 +8,20 @@
 
 use std::{collections::BTreeMap, fs, path::Path};
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail, ensure};
 use api::{FreshRekey, KeyRecord};
 use authority::{Authority, Name, Paths};
 use directory::{Archive, Restoration, Statements};
 use server::Backup;
 use wire::{KeyId, ShardId};
 
-use super::{Restore, advise_readers, date, read_backups};
-use crate::{commands::keys, group::Group, text};
+use super::{Restore, advise_readers, date, now, read_backups};
+use crate::{
+    archiving::{self, Claim},
+    commands::keys,
+    group::Group,
+    text,
+};
 
 pub(super) fn run(args: &Restore, paths: &Paths) -> anyhow::Result<()> {
     let (mut authority, mut group) = (Authority::open(paths.dir())?, args.target.connect(paths)?);
@@ -41,6 +46,10 @@ pub(super) fn run(args: &Restore, paths: &Paths) -> anyhow::Result<()> {
         roots.all(|it| it <= authority.root_number()),
         "the root was replaced after this copy of the authority's folder was made; first run `wrenfield root roll` as you did then"
     );
+    // An earlier history's endings are in the copies already, and it gave their sequence numbers to other reports.
+    let copied_in = authority.verified(&directory.signed).history_rank();
+    let mut backups = backups;
+    backups.retain(|_, it| it.group.signed.history_rank() >= copied_in);
     let open_shards = || directory.layout.open_shards();
     let unknown = Vec::from_iter(open_shards().filter(|it| !backups.contains_key(it)));
     ensure!(
@@ -86,6 +95,7 @@ pub(super) fn run(args: &Restore, paths: &Paths) -> anyhow::Result<()> {
             history,
             key: last_key,
             is_open,
+            copied_in,
         };
         let signed = Statements {
             restoration: Some(authority.sign(restoration)),
@@ -102,6 +112,31 @@ pub(super) fn run(args: &Restore, paths: &Paths) -> anyhow::Result<()> {
     };
 
     restore(&mut group, false)?;
+    let shut_at = group
+        .ask(api::Client::status)?
+        .date
+        .unwrap_or_else(now)
+        .min(now());
+    for (region, url) in directory
+        .archive
+        .iter()
+        .flat_map(Archive::stores)
+        .filter(|_| !args.rehearse)
+    {
+        match archiving::claim(&mut group, &region, url)? {
+            Claim::Granted => {}
+            Claim::InUse(why) => bail!(
+                "{why}. These servers stay shut, and have changed nothing there. For a rehearsal, run this again with \
+                 --rehearse. Otherwise stop those servers for good, and run it again"
+            ),
+            Claim::Unreachable(why) if args.revoked.is_some() => eprintln!(
+                "{why}. The group will change nothing there until you run `wrenfield archive set`, with that store or another"
+            ),
+            Claim::Unreachable(why) => bail!(
+                "{why}. The group stays shut until you run this again; to go on without that store, give --revoked"
+            ),
+        }
+    }
     let mut records = Vec::from_iter(
         backups
             .values()
@@ -114,27 +149,28 @@ pub(super) fn run(args: &Restore, paths: &Paths) -> anyhow::Result<()> {
     for name in revoked.iter().flatten() {
         keys::revoke(&mut group, paths, name, true)?;
     }
-    let mut to_purge = BTreeMap::new();
     for (session, below) in server::restore::erased_in(backups.values()) {
-        // Later numbers will be given to other reports.
-        if let Some(shard) = directory.layout.shard_of(session)
+        // A shard erases no more than it has, since later numbers will be given to other reports. It purges them at once.
+        if directory.layout.shard_of(session).is_some()
             && let Some(summary) = group.ask(|server| server.summary(session))?
-            && let below @ 1.. = below.min(summary.reports)
+            && below > summary.erased
         {
-            group.finish(|server| server.erase(session, below))?;
-            if below > summary.erased || !to_purge.contains_key(&shard) {
-                to_purge.insert(shard, session);
-            }
+            group.finish(|server| server.erase(session, below.min(summary.reports)))?;
         }
     }
     restore(&mut group, true)?;
-    // The lost history may have deleted objects that the copies name. A purge finds those that it put in their place.
-    for session in to_purge.into_values() {
-        let _begun = group.ask(|server| server.purge(session))?;
-    }
 
     println!("restored: the group is open, with new keys, as history {history:016x}");
-    advise_readers();
+    let mut used = directory.archive.iter().flat_map(Archive::stores);
+    if !args.from.is_empty()
+        && used.any(|(_, url)| args.from.iter().all(|it| it.to_string() != *url))
+    {
+        println!(
+            "It uses the stores that the copies name. No retention or erasure reaches any other, so delete the group's \
+             folder there, or move to it again with `wrenfield archive set`."
+        );
+    }
+    advise_readers(shut_at);
     Ok(())
 }
 

@@ -17,7 +17,7 @@ use api::WallTime;
 use archive::{Location, Store};
 use authority::Paths;
 use server::Backup;
-use storage::backups;
+use storage::{backups, ownership::Farewell};
 use wire::ShardId;
 
 use crate::{consent::Consent, group::Target};
@@ -57,6 +57,10 @@ pub struct Restore {
     /// required if no archive says which they are. Give /dev/null if there are none
     #[arg(long, value_name = "FILE", requires = "in_place")]
     revoked: Option<PathBuf>,
+    /// With --in-place: these are spare machines, and the real group is still running. They will read its archive,
+    /// and change nothing there
+    #[arg(long, requires = "in_place")]
+    rehearse: bool,
     #[command(flatten)]
     consent: Consent,
     #[command(flatten)]
@@ -121,10 +125,40 @@ fn read_backups(
     // A store that the group has left may still have an earlier one.
     listed.sort_by_key(|(rank, ..)| *rank);
     let listed = BTreeMap::from_iter(listed.into_iter().map(|(_, shard, source)| (shard, source)));
-    for_each_shard(listed, |shard, source| {
+    let found = for_each_shard(listed, |shard, source| {
         let backup = backups::read(&source.store, group, shard)?;
         Ok((backup.context("its backup has just been deleted")?, source))
-    })
+    })?;
+    check_none_was_left(sources, group, &found)?;
+    Ok(found)
+}
+
+/// The backups in a store that the group has left lack every later revocation and erasure.
+fn check_none_was_left(
+    sources: &[Source],
+    group: u64,
+    found: &BTreeMap<ShardId, (Backup, &Source)>,
+) -> anyhow::Result<()> {
+    for Source { url, store, .. } in sources {
+        let Some(note) = Farewell::read(store, group).with_context(|| url.clone())? else {
+            continue;
+        };
+        let mut taken = found
+            .values()
+            .filter(|(_, source)| source.url == *url)
+            .peekable();
+        let went = match note.to.as_str() {
+            "" => "turned its archive off".into(),
+            to => format!("moved to {to}, which you should check and give as --from"),
+        };
+        ensure!(
+            taken.peek().is_none() || taken.any(|(backup, _)| note.is_before(backup)),
+            "the backups in {url} are out of date, since the group then {went}. If there are no later ones, delete \
+             {} there, and afterwards repeat every later revocation and erasure",
+            Farewell::path(group)
+        );
+    }
+    Ok(())
 }
 
 /// Others can write to the store, so nothing in a backup is acted on before this.
@@ -175,8 +209,14 @@ fn date(date: WallTime) -> String {
     humantime::format_rfc3339_seconds(UNIX_EPOCH + date.since(WallTime(0))).to_string()
 }
 
-fn advise_readers() {
-    let now = humantime::format_rfc3339_seconds(SystemTime::now());
+fn now() -> WallTime {
+    let since = SystemTime::now().duration_since(UNIX_EPOCH);
+    WallTime(since.unwrap_or_default().as_millis() as u64)
+}
+
+/// `shut_at` must be from before the new history could take any report.
+fn advise_readers(shut_at: WallTime) {
+    let now = date(shut_at);
     println!(
         "Sequence numbers that were lost are given out again, so the feed refuses every cursor from before now. A reader \
          that had caught up should go on from {now}, as with `wrenfield feed --since {now}`."

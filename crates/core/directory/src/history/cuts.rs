@@ -1,0 +1,62 @@
+//! Where a shard's log was taken back, by a restore or an unsafe recovery.
+//!
+//! The history that is lost there has used the same numbers for its flushes, and perhaps the same terms. So the id of
+//! each later segment carries the cut's *mark*, and no two histories give one name to different reports.
+
+use keys::GroupTime;
+use serde::{Deserialize, Serialize};
+use wire::SessionId;
+
+use super::{Manifest, Object, Segment};
+use crate::Milestone;
+
+/// A mark takes the bits of a segment's term from this one up.
+const MARK_SHIFT: u32 = 32;
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Cut {
+    /// The first flush that the two histories do not share.
+    pub flush: u64,
+    /// The end of the last report that they do.
+    pub end: GroupTime,
+    /// When the log went on.
+    pub at: GroupTime,
+    /// Of the last restoration before it, or 0.
+    pub history: u64,
+    /// Which of the group's unsafe recoveries made it, or 0 if a restoration did.
+    pub recovery: u8,
+    /// It was made in a group from whose archive this one was restored, so no cursor has to do with it.
+    pub is_inherited: bool,
+}
+
+impl Manifest {
+    /// What is mixed into the term of a segment that ends with `flush`.
+    pub(super) fn mark_at(&self, flush: u64) -> u64 {
+        let cut = self.cuts.iter().rfind(|it| it.flush <= flush);
+        cut.map_or(0, |it| {
+            (it.history << 8 | u64::from(it.recovery)) << MARK_SHIFT
+        })
+    }
+
+    /// The log entry that ended a segment's last flush.
+    pub fn end_of(&self, segment: &Segment) -> Milestone {
+        Milestone {
+            term: segment.id.term ^ self.mark_at(segment.id.last),
+            index: segment.last_index,
+        }
+    }
+
+    /// Whether an object's flushes are this history's, so that their numbers say which reports it has.
+    pub fn is_own(&self, object: Object) -> bool {
+        let id = object.id.segment;
+        (id.term ^ self.mark_at(id.last)) >> MARK_SHIFT == 0
+    }
+
+    /// Whether to erase these reports would add anything. The first erasure of a session after a cut always does,
+    /// since the lost history's objects may have reports that this one never counted.
+    pub fn would_erase(&self, session: SessionId, below: u64) -> bool {
+        let latest = self.erasures.count_through(session).checked_sub(1);
+        let at = latest.map(|place| self.erasures.all()[place as usize].at);
+        below > self.erasures.below(session) || self.cuts.last().map(|it| it.at) > at
+    }
+}

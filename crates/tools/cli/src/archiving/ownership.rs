@@ -1,0 +1,112 @@
+//! Has a group take a store for its present history, or note that it is leaving one. See [`storage::ownership`].
+
+use std::{thread, time::Duration};
+
+use anyhow::bail;
+use api::{ArchiveProbe, ProbeStep, Probed};
+use directory::{Archive, Layout, Region};
+
+use crate::{group::Group, text};
+
+/// A running group looks for a roll call about twice a second, and each of a small one's servers does in two.
+const ROLL_CALL_LASTS: Duration = Duration::from_secs(6);
+/// A store that so many cannot reach is down, and each may take seconds to say so.
+const MAX_SERVERS_ASKED: usize = 3;
+
+pub enum Claim {
+    Granted,
+    InUse(String),
+    Unreachable(String),
+}
+
+impl Claim {
+    pub fn insist(self) -> anyhow::Result<()> {
+        match self {
+            Self::Granted => Ok(()),
+            Self::InUse(why) => bail!("{why}; stop them for good, or choose another store"),
+            Self::Unreachable(why) => bail!("{why}"),
+        }
+    }
+}
+
+/// It is granted at once if the store is this history's already.
+pub fn claim(group: &mut Group, region: &Region, url: &str) -> anyhow::Result<Claim> {
+    let directory = group.latest_directory()?;
+    let (history, token) = (u64::from_str_radix(&directory.history, 16)?, rand::random());
+    let take = |step| {
+        let url = url.into();
+        ask_any(
+            group,
+            &directory.layout,
+            region,
+            &ArchiveProbe { url, token, step },
+        )
+    };
+    let claimed = take(ProbeStep::CallRoll { history }).and_then(|called| {
+        if !called.is_anothers {
+            return Ok(called);
+        }
+        thread::sleep(ROLL_CALL_LASTS);
+        take(ProbeStep::Claim)
+    });
+    Ok(match claimed {
+        Ok(probed) if probed.answered.is_empty() => Claim::Granted,
+        Ok(probed) => Claim::InUse(format!(
+            "another history of this group is still running, and uses {url}: its servers {} have answered there",
+            text::list(&probed.answered)
+        )),
+        Err(why) => Claim::Unreachable(format!(
+            "cannot find out whether another history still uses {url}: {why}"
+        )),
+    })
+}
+
+/// So that no restore takes those stores' backups for the latest. One that is gone for good must not keep the group there.
+pub fn note_leaving(
+    group: &mut Group,
+    present: Option<&Archive>,
+    wanted: Option<&Archive>,
+) -> anyhow::Result<()> {
+    let layout = group.ask(api::Client::directory)?.layout;
+    for (region, url) in present.into_iter().flat_map(Archive::stores) {
+        let next = wanted.and_then(|it| it.url_in(&region));
+        let probe = ArchiveProbe {
+            url: next.unwrap_or(url).clone(),
+            token: 0,
+            step: ProbeStep::Leave,
+        };
+        if next != Some(url)
+            && let Err(why) = ask_any(group, &layout, &region, &probe)
+        {
+            eprintln!(
+                "cannot note in {url} that the group has left it, so never restore from there: {why}"
+            );
+        }
+    }
+    Ok(())
+}
+
+fn ask_any(
+    group: &Group,
+    layout: &Layout,
+    region: &Region,
+    probe: &ArchiveProbe,
+) -> Result<Probed, String> {
+    let (mut why, mut refusals) = (format!("no server of {region} answers"), 0);
+    for (id, member) in layout
+        .servers()
+        .filter(|(_, it)| layout.region_of(it.site) == region)
+    {
+        match group.at(member).probe_archive(probe) {
+            Ok(probed) => return Ok(probed),
+            Err(api::Error::Rejected { message, .. }) => {
+                (why, refusals) = (format!("server {id} says: {message}"), refusals + 1)
+            }
+            Err(_) => {}
+        }
+        if refusals == MAX_SERVERS_ASKED {
+            break;
+        }
+    }
+    Err(why)
+}

@@ -1,0 +1,11 @@
+# Bug 49: `restore --in-place` trusted a store that the group had left
+
+Status: fixed.
+
+The archive moved after a cold copy. The restore read the old store's backups, so a revoked vehicle got in and erased reports came back.
+
+The copies name the old store, and nothing there said that it was out of date.
+
+`archive set` and `archive off` now leave a note, `group-ID/left`, in the store that they leave. Both kinds of restore refuse backups that are older than such a note, and say which store to give as `--from`. If the old store cannot be written to, the command says never to restore from it.
+
+`a_cold_copy_takes_its_revocations_from_the_store_that_the_group_had_moved_to` shows the refusal and the way forward.
