@@ -47,6 +47,12 @@ paths:
     post:
       operationId: registerVehicles
       summary: Tell the group of enrolled vehicles. From then on no other key opens their sessions
+      description: |
+        A name has one session in the whole group. The call is refused with 409 (`NameTaken`) if another vehicle has one of these
+        names, or a name with the same hash. To tell, it needs a shard under every prefix.
+      parameters:
+        - { name: dry_run, in: query, description: "Register nothing, and only refuse if any vehicle has one of the names.", schema: { type: boolean } }
+        - { name: over_revoked, in: query, description: "For an admin. Let them have names that revoked sessions have.", schema: { type: boolean } }
       requestBody:
         required: true
         content:
@@ -68,6 +74,9 @@ paths:
     get:
       operationId: findVehicle
       summary: Find a vehicle's session by the name that it was enrolled under
+      description: |
+        A vehicle that has never been registered is matched by 48 bits of the name's hash alone. If several sessions answer to the
+        name, the call is refused with 409, and `AmbiguousName` lists them.
       parameters: [{ name: name, in: path, required: true, schema: { type: string } }]
       responses:
         "200":
@@ -482,6 +491,10 @@ paths:
       description: The old key stops at once, and any revocation ends. A session that the group does not know is answered with 404.
       parameters:
         - $ref: "#/components/parameters/session"
+        - name: renew
+          in: query
+          description: The very key that was revoked is refused with 409 (`KeyRevoked`). To trust it again, give that refusal's `key_serial` here.
+          schema: { type: integer }
       requestBody:
         required: true
         content:

@@ -47,7 +47,8 @@ pub struct Cursor {
     pub from: GroupTime,
     /// Set while the reader is part of the way through a span that is read in order of key.
     pub partly_read: Option<PartlyRead>,
-    /// The reader has yet to begin, which it does at the first report with this date or a later one.
+    /// The reader has yet to begin, which it does at the first report with this date or a later one. With date 0 it
+    /// begins at the oldest that is kept.
     pub since: Option<WallTime>,
     /// The [history](directory::Directory::history) that has been read, or 0 before the first page.
     pub history: u64,

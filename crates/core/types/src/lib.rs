@@ -24,7 +24,7 @@ pub use feed::{
     BadCursor, Batch, BatchedReport, Cursor, FeedPage, LoggedReport, PartlyRead, ReportKey,
 };
 pub use latencies::{Histogram, Latencies};
-pub use name::{BadName, Name, Names};
+pub use name::{BadName, Name, Names, Namesake};
 pub use query::{Query, QueryKind, Start};
 pub use raft::{FollowerStatus, Incarnation, InitialVoters, RaftStatus};
 pub use request::{

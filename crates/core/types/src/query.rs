@@ -25,7 +25,7 @@ pub enum Query {
         /// Whether it is of [`QueryKind::Admin`].
         by_admin: bool,
     },
-    /// The session whose id ends in these bits, in whichever shard it is.
+    /// The vehicles whose session ids end in these bits, under any prefix.
     Find {
         /// All of the id below the shard's number, which a vehicle's name determines.
         within_shard: u64,
@@ -103,7 +103,7 @@ impl QueryKind {
 }
 
 impl Query {
-    /// A name gives all of a session's id but its shard. Enrolment keeps those bits unique.
+    /// A name gives all of a session's id but its prefix. [`Namesake::choose`](crate::Namesake::choose) takes the answer.
     pub fn find(name: &str, by_admin: bool) -> Self {
         Self::Find {
             within_shard: SessionId::of_name(Prefix(0), name).0,

@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use wire::{Fingerprint, SessionId, ShardId};
 
 use crate::{
-    Cursor, Dropped, FeedPage, Gap, GroupStatus, Incarnation, InitialVoters, Name, Query,
+    Cursor, Dropped, FeedPage, Gap, GroupStatus, Incarnation, InitialVoters, Name, Namesake, Query,
     VehiclePage,
 };
 
@@ -66,6 +66,7 @@ pub enum Request {
         initial_voters: Signed<InitialVoters>,
     },
     /// Tells the group of vehicles that have been enrolled. From then on no other key opens their sessions.
+    /// It is refused if a vehicle under any other prefix has the hash of one of their names.
     Register {
         /// Each one's session, the fingerprint of its key, and its name. A name that does not give that session is ignored.
         vehicles: Vec<(SessionId, Fingerprint, Name)>,
@@ -78,6 +79,19 @@ pub enum Request {
         session: SessionId,
         /// Of the new device's key.
         public_key: Fingerprint,
+    },
+    /// Like `Register` by an admin, but a session that has been revoked gives up its name.
+    RegisterOverRevoked(Vec<(SessionId, Fingerprint, Name)>),
+    /// Is refused if any vehicle has the hash in one of these ids, under any prefix. It registers nothing.
+    CheckNames(Vec<SessionId>),
+    /// Ends a revocation and every ticket, and leaves the session its key.
+    RenewKey {
+        /// The session whose device is to be trusted again.
+        session: SessionId,
+        /// Of the key that it has.
+        public_key: Fingerprint,
+        /// As [`Refusal::KeyRevoked`] gave it. Renewal changes it, so a late repeat undoes no later revocation.
+        key_serial: u8,
     },
     /// It need not be a session that the group knows.
     Revoke {
@@ -205,8 +219,8 @@ pub enum Answer {
     Reports(Page),
     /// `None` if the session has never connected, nor been registered or revoked.
     Summary(Option<Summary>),
-    /// `None` if no such vehicle has connected or been registered.
-    Found(Option<SessionId>),
+    /// For [`Query::Find`]: those that have connected or been registered.
+    Found(Vec<Namesake>),
     /// For [`Query::Feed`].
     Feed(FeedPage),
     /// For [`Query::Roots`], in order.
@@ -311,6 +325,31 @@ pub enum Refusal {
         "session {0} is registered with another key, so its name was enrolled twice; choose another name"
     )]
     SessionTaken(SessionId),
+    /// Another vehicle has the name that was to be registered, or a name with the same hash.
+    #[error(
+        "session {holder} already has the name of session {wanted}, or one with the same hash; choose another name"
+    )]
+    NameTaken {
+        /// The session that was to be registered.
+        wanted: SessionId,
+        /// The one that has the name.
+        holder: SessionId,
+    },
+    /// Several vehicles answer to the name that was looked up.
+    #[error(
+        "that name has more than one session: {}. Give a session id instead. To settle it, `wrenfield revoke` each \
+         false one by its id, and if the true one is not registered, run `wrenfield register --over-revoked`",
+        Vec::from_iter(.0.iter().map(SessionId::to_string)).join(" and ")
+    )]
+    AmbiguousName(Vec<SessionId>),
+    /// The key that was to replace a revoked session's is the one that was revoked.
+    #[error(
+        "that is the key that was revoked; to trust it again, repeat the call with renew={key_serial}"
+    )]
+    KeyRevoked {
+        /// For [`Request::RenewKey`].
+        key_serial: u8,
+    },
     /// Retention has deleted reports that the cursor had yet to read.
     #[error(
         "reports after this cursor have expired unread: the history of shard {shard} now starts at {} ms since 1970; \

@@ -132,6 +132,24 @@ impl Registration {
     pub const MAX_IN_A_CALL: usize = 4096;
 }
 
+/// The query string of a call to register vehicles.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields, default)]
+pub struct RegisterQuery {
+    /// Register nothing, and only refuse if any vehicle has one of these names.
+    pub dry_run: bool,
+    /// Let them have names that revoked sessions have. Only an admin may.
+    pub over_revoked: bool,
+}
+
+/// The query string of a call to replace a vehicle's key.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields, default)]
+pub struct ReplaceKeyQuery {
+    /// To trust a revoked key again: the `key_serial` with which the same call was refused.
+    pub renew: Option<u8>,
+}
+
 /// The query string of a call to revoke a vehicle.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields, default)]

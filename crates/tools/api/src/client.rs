@@ -390,7 +390,17 @@ impl Client {
 
     /// Tells the group of up to [`Registration::MAX_IN_A_CALL`] enrolments.
     pub fn register(&self, vehicles: &[Registration]) -> Result<Progress, Error> {
-        self.call(self.request(Method::POST, "vehicles").json(vehicles))
+        self.register_with(vehicles, Default::default())
+    }
+
+    /// The same, or whatever else `query` asks for.
+    pub fn register_with(
+        &self,
+        vehicles: &[Registration],
+        query: crate::RegisterQuery,
+    ) -> Result<Progress, Error> {
+        let request = self.request(Method::POST, "vehicles").query(&query);
+        self.call(request.json(vehicles))
     }
 
     /// Repeats what a restore has lost, for at most [`KeyRecord::MAX_IN_A_CALL`](crate::KeyRecord::MAX_IN_A_CALL) sessions.
@@ -398,16 +408,24 @@ impl Client {
         self.call(self.request(Method::POST, "key-records").json(records))
     }
 
-    /// Lets only `public` open a session from now on, and ends every ticket that it has.
+    /// Lets only `public` open a session from now on, and ends any revocation, even of that same key.
     pub fn replace_key(
         &self,
         session: SessionId,
         public: wire::PublicKey,
     ) -> Result<Progress, Error> {
-        self.call(
-            self.request(Method::PUT, &format!("sessions/{session}/key"))
-                .json(&public),
-        )
+        let put = |renew| {
+            let request = self.request(Method::PUT, &format!("sessions/{session}/key"));
+            self.call(
+                request
+                    .query(&crate::ReplaceKeyQuery { renew })
+                    .json(&public),
+            )
+        };
+        match put(None) {
+            Err(Error::Refused(Refusal::KeyRevoked { key_serial })) => put(Some(key_serial)),
+            answer => answer,
+        }
     }
 
     /// A session that the group does not know is refused.

@@ -20,8 +20,8 @@ pub mod vehicles;
 
 pub use bodies::{
     Compact, Erase, FreshRekey, NewServer, Page, Problem, Progress, PublicDirectory, Recover,
-    Registration, Rekey, Replicas, Report, ReportsQuery, Retain, RevokeQuery, UnsafeRecovery,
-    Vehicle,
+    RegisterQuery, Registration, Rekey, ReplaceKeyQuery, Replicas, Report, ReportsQuery, Retain,
+    RevokeQuery, UnsafeRecovery, Vehicle,
 };
 pub use client::{Client, Error, TIMEOUT_HEADER};
 pub use counters::{Counters, PeerCounters, ProcessCounters, SocketCounters};

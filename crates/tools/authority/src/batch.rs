@@ -51,14 +51,21 @@ impl Batch {
     }
 
     /// Enrols one vehicle, and writes [`Paths::vehicle_credentials`].
-    pub fn enroll_one(
+    pub fn enroll_one(self, paths: &Paths, applicant: Applicant) -> Result<Registration, Error> {
+        self.enroll_one_if(paths, applicant, |_| Ok(()))
+    }
+
+    /// Likewise, unless `check` refuses it.
+    pub fn enroll_one_if<E: From<Error>>(
         mut self,
         paths: &Paths,
         applicant: Applicant,
-    ) -> Result<Registration, Error> {
+        check: impl FnOnce(&Registration) -> Result<(), E>,
+    ) -> Result<Registration, E> {
         let name = applicant.name.clone();
         let enrolled = self.add(&[applicant])?.remove(0);
-        self.hand_out(paths, &name, enrolled)
+        check(&enrolled.registration)?;
+        Ok(self.hand_out(paths, &name, enrolled)?)
     }
 
     /// Certifies a new key for a vehicle's session. `tell_group` runs first, so that credentials which
@@ -85,14 +92,17 @@ impl Batch {
         name: &Name,
         enrolled: Enrolled,
     ) -> Result<Registration, Error> {
-        self.commit()?;
         let text = Zeroizing::new(format!("{}\n", *enrolled.credentials));
-        files::write_secret(&paths.vehicle_credentials(name), &text)?;
+        self.commit_with(|| files::write_secret(&paths.vehicle_credentials(name), &text))?;
         Ok(enrolled.registration)
     }
 
-    pub fn commit(self) -> Result<(), Error> {
-        self.ledger.commit()
+    /// Takes the names, and then calls `hand_out` to save their credentials. If either fails, nobody is enrolled.
+    pub fn commit_with<E: From<Error>>(
+        self,
+        hand_out: impl FnOnce() -> Result<(), E>,
+    ) -> Result<(), E> {
+        self.ledger.commit_with(hand_out)
     }
 }
 

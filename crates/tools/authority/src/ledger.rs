@@ -8,7 +8,8 @@
 use std::{
     collections::{HashMap, HashSet},
     fs::{File, OpenOptions},
-    io::{Read, Write},
+    io::Read,
+    os::unix::fs::FileExt,
     path::{Path, PathBuf},
 };
 
@@ -22,6 +23,8 @@ use crate::{Error, Name, files};
 pub(crate) struct Ledger {
     path: PathBuf,
     file: File,
+    /// Of what has been committed.
+    length: u64,
     by_name: HashMap<String, SessionId>,
     /// By their bits within the shard.
     sessions: HashMap<SessionId, SessionId>,
@@ -42,8 +45,12 @@ pub fn read_ledger(path: &Path) -> Result<Vec<Registration>, Error> {
     Ok(entries)
 }
 
-/// A line torn by a crash was never synced, so its credentials were never handed out.
+/// Stands for the first byte of some new lines until all of them are on the disk, so that a crash leaves all or none.
+const UNCOMMITTED: char = '\0';
+
+/// Lines that a crash has torn or left uncommitted never had their credentials handed out.
 fn whole_lines(text: &str) -> &str {
+    let text = text.split(UNCOMMITTED).next().unwrap_or(text);
     &text[..text.rfind('\n').map_or(0, |end| end + 1)]
 }
 
@@ -75,8 +82,9 @@ impl Ledger {
         let mut text = String::new();
         let opened = OpenOptions::new()
             .read(true)
-            .append(true)
+            .write(true)
             .create(true)
+            .truncate(false)
             .open(path)
             .and_then(|mut file| {
                 file.lock()?;
@@ -89,6 +97,7 @@ impl Ledger {
         let mut ledger = Self {
             path: path.into(),
             file,
+            length: whole_lines(&text).len() as u64,
             by_name,
             sessions,
             names_like_ids,
@@ -108,6 +117,12 @@ impl Ledger {
 
     pub(crate) fn session(&self, name: &Name) -> Option<SessionId> {
         self.by_name.get(name.as_str()).copied()
+    }
+
+    /// The name that `session` is listed under.
+    pub(crate) fn name(&self, session: SessionId) -> Option<Name> {
+        let is_its = |(name, id): &(&String, &SessionId)| **id == session && session.is_named(name);
+        self.by_name.iter().find(is_its)?.0.parse().ok()
     }
 
     /// The session that has `word` as its id.
@@ -144,12 +159,32 @@ impl Ledger {
         self.index(name.to_string(), session);
     }
 
-    pub(crate) fn commit(mut self) -> Result<(), Error> {
-        let appended = self
-            .file
-            .write_all(self.unwritten.as_bytes())
-            .and_then(|()| self.file.sync_data());
-        appended.map_err(Error::io("write", &self.path))
+    pub(crate) fn commit(self) -> Result<(), Error> {
+        self.commit_with(|| Ok(()))
+    }
+
+    /// Writes the new entries, and then calls `hand_out`. If either fails, the ledger is as it was.
+    pub(crate) fn commit_with<E: From<Error>>(
+        self,
+        hand_out: impl FnOnce() -> Result<(), E>,
+    ) -> Result<(), E> {
+        let Some((&first, rest)) = self.unwritten.as_bytes().split_first() else {
+            return hand_out();
+        };
+        let write = |first: u8, rest: &[u8]| {
+            let written = (self.file.write_all_at(&[first], self.length))
+                .and_then(|()| self.file.write_all_at(rest, self.length + 1))
+                .and_then(|()| self.file.sync_data());
+            written.map_err(|cause| E::from(Error::io("write", &self.path)(cause)))
+        };
+        let outcome = write(UNCOMMITTED as u8, rest)
+            .and_then(|()| write(first, &[]))
+            .and_then(|()| hand_out());
+        if outcome.is_err() {
+            let undone = (self.file.set_len(self.length)).and_then(|()| self.file.sync_data());
+            undone.map_err(Error::io("take the new lines out of", &self.path))?;
+        }
+        outcome
     }
 }
 
@@ -159,6 +194,8 @@ fn in_any_shard(session: SessionId) -> SessionId {
 
 #[cfg(test)]
 mod tests {
+    use std::io::Write;
+
     use super::*;
 
     const KEY: PublicKey = PublicKey([7; 32]);
@@ -209,6 +246,34 @@ mod tests {
             ledger.record(&name("van"), SessionId(0xab), KEY),
             Err(Error::SessionTaken(..))
         ));
+    }
+
+    #[test]
+    fn entries_whose_credentials_were_not_handed_out_are_taken_back() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        enter(file.path(), "van", 1);
+        let before = std::fs::read(file.path()).unwrap();
+
+        let mut ledger = Ledger::lock(file.path()).unwrap();
+        ledger.record(&name("bike"), SessionId(2), KEY).unwrap();
+        assert!(ledger.commit_with(|| Err(Error::NoSeriesLeft)).is_err());
+
+        assert_eq!(std::fs::read(file.path()).unwrap(), before);
+    }
+
+    #[test]
+    fn a_batch_that_a_crash_has_cut_short_is_forgotten_with_its_whole_lines() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        enter(file.path(), "van", 1);
+        let length = file.as_file().metadata().unwrap().len();
+        enter(file.path(), "bike", 2);
+        enter(file.path(), "bus", 3);
+        let uncommitted = [UNCOMMITTED as u8];
+        file.as_file().write_all_at(&uncommitted, length).unwrap();
+
+        assert_eq!(read_ledger(file.path()).unwrap().len(), 1);
+        enter(file.path(), "bus", 3);
+        assert_eq!(read_ledger(file.path()).unwrap().len(), 2);
     }
 
     #[test]

@@ -162,6 +162,14 @@ impl Paths {
         Ok(ledger.and_then(|ledger| ledger.session(word).or_else(|| ledger.session_by_id(word))))
     }
 
+    /// The name that the ledger here has for `session`.
+    pub fn name_of(&self, session: SessionId) -> Result<Option<Name>, Error> {
+        match self.ledger().exists() {
+            true => Ok(Ledger::lock(&self.ledger())?.name(session)),
+            false => Ok(None),
+        }
+    }
+
     /// The credentials for the archive that the servers' folders here have, if any do.
     pub fn archive_credentials(
         &self,

@@ -35,7 +35,7 @@ pub fn parse_age(text: &str) -> anyhow::Result<Duration> {
     let age = text
         .parse()
         .map(Duration::from_secs)
-        .or_else(|_| humantime::parse_duration(text))?;
+        .or_else(|_| crate::times::whole_seconds(text))?;
     ensure!(age.as_secs() > 0, "give a second or more");
     Ok(age)
 }

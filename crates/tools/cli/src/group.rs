@@ -10,7 +10,7 @@ use std::{
 };
 
 use anyhow::{Context, anyhow, bail};
-use api::{Client, Credentials, Health, Identity, Progress, PublicDirectory, Revoked};
+use api::{Client, Credentials, Health, Identity, Progress, PublicDirectory, Refusal, Revoked};
 use authority::{Name, Paths};
 use directory::{CredentialList, Member, ServerId};
 use rand::seq::IteratorRandom;
@@ -351,15 +351,37 @@ impl Group {
     }
 
     /// The session of the vehicle that has `word` as its name or its session id, if the files here or the
-    /// group know of one. Enrolment sees to it that no two vehicles answer to one word.
+    /// group know of one. It is an error if they know of two.
     pub fn look_up_vehicle(
         &mut self,
         paths: &Paths,
         word: &Name,
     ) -> anyhow::Result<Option<SessionId>> {
-        match paths.look_up(word)? {
-            Some(session) => Ok(Some(session)),
-            None => self.ask(|server| server.look_up(word.as_str())),
+        let ours = paths.look_up(word)?;
+        if ours.is_some() && ours == word.as_session() {
+            return Ok(ours);
+        }
+        let theirs = self.ask(|server| match server.look_up(word.as_str()) {
+            // A shard that is down must not keep an operator from a vehicle that they enrolled.
+            Err(api::Error::Refused(Refusal::Unavailable(log))) if ours.is_some() => {
+                eprintln!("note: {log} did not answer, so {word} is taken to be the vehicle that is listed here");
+                Ok(ours)
+            }
+            answer => answer,
+        })?;
+        let Some(ours) = ours.filter(|&it| Some(it) != theirs) else {
+            // Of a vehicle that was never registered, the group knows only the hash.
+            return match theirs.filter(|&it| ours.is_none() && Some(it) != word.as_session()) {
+                Some(it) if paths.name_of(it)?.is_some_and(|name| name != *word) => Ok(None),
+                _ => Ok(theirs),
+            };
+        };
+        match (self.ask(|server| server.summary(ours))?, theirs) {
+            // The files here list an enrolment that the group refused, or that has been given up.
+            (Some(it), _) if it.name.as_ref().is_some_and(|name| name != word) => Ok(theirs),
+            (Some(it), Some(_)) if it.revoked => Ok(theirs),
+            (_, Some(theirs)) => Err(Refusal::AmbiguousName(vec![ours, theirs]).into()),
+            (_, None) => Ok(Some(ours)),
         }
     }
 

@@ -17,6 +17,7 @@ mod readers;
 mod safety;
 mod sink;
 mod text;
+mod times;
 mod vehicle_status;
 mod waiting;
 

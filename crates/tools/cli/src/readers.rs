@@ -6,15 +6,15 @@ use std::{
     collections::{BTreeMap, BTreeSet},
     sync::mpsc::{self, Receiver, RecvTimeoutError, Sender, SyncSender},
     thread,
-    time::{Duration, SystemTime},
+    time::Duration,
 };
 
-use anyhow::{Context, bail, ensure};
+use anyhow::{bail, ensure};
 use api::{Cursor, FeedPage, GroupTime, Refusal, WallTime, feed::FeedQuery};
 use directory::{Bucket, Layout, LogId, Phase};
 use wire::ShardId;
 
-use crate::{group::Group, overview::reports_in, sink::Lane};
+use crate::{group::Group, overview::reports_in, sink::Lane, times::moment};
 
 /// Pages that have been fetched and not yet taken, beside one for each reader. About 16 MB.
 const MAX_PAGES_WAITING: usize = 16;
@@ -37,21 +37,6 @@ pub struct Selection {
     /// Read only the roots of this lane, now and as sites are added.
     #[arg(skip)]
     lane: Option<Lane>,
-}
-
-pub fn moment(text: &str) -> anyhow::Result<WallTime> {
-    // Milliseconds since 1970, as in `received_ms` and in a refusal.
-    if let Ok(ms) = text.parse() {
-        return Ok(WallTime(ms));
-    }
-    let ago = || SystemTime::now().checked_sub(humantime::parse_duration(text).ok()?);
-    let time = humantime::parse_rfc3339_weak(text).ok().or_else(ago);
-    let time =
-        time.context("give a time in UTC, like 2027-01-04T16:00:00Z, or a span, like 15min")?;
-    Ok(WallTime::from_unix(
-        time.duration_since(SystemTime::UNIX_EPOCH)
-            .unwrap_or_default(),
-    ))
 }
 
 pub fn ensure_in_order(since: Option<WallTime>, until: Option<WallTime>) -> anyhow::Result<()> {
@@ -252,15 +237,20 @@ impl Reader {
             },
             page_bytes: None,
         };
-        while end.is_none_or(|end| cursor.from < end) {
-            let fetch = |server: &api::Client| server.feed_with(cursor, query);
-            // Asking the group costs a second call, to check on the server first.
-            let page = match fetch(&self.group.last_to_answer()) {
-                Ok(page) => page,
+        // Even a shard with nothing new is asked once. It may have a loss to tell of, or a better cursor to give.
+        loop {
+            let skip_lost = self.skip_lost;
+            let fetch = |server: &api::Client| match server.feed_with(cursor, query) {
                 Err(api::Error::Refused(Refusal::Lost {
                     gap,
                     resume: Some(resume),
-                })) if self.skip_lost => {
+                })) if skip_lost => Ok(Err((gap, resume))),
+                answer => answer.map(Ok),
+            };
+            // Asking the group costs a second call, to check on the server first.
+            let page = match fetch(&self.group.last_to_answer()).or_else(|_| self.ask(fetch))? {
+                Ok(page) => page,
+                Err((gap, resume)) => {
                     eprintln!(
                         "shard {shard}: skipping {}, which were abandoned",
                         reports_in(&gap)
@@ -268,7 +258,6 @@ impl Reader {
                     cursor = *resume;
                     continue;
                 }
-                Err(_) => self.ask(fetch)?,
             };
             let has_caught_up = page.end.is_some() && page.reports.0.is_empty();
             let children = page.children.clone();
@@ -278,6 +267,8 @@ impl Reader {
             } else if let Some(children) = children {
                 let layout = self.ask(api::Client::directory)?.layout;
                 children.iter().for_each(|&it| self.start(it, &layout));
+                break;
+            } else if end.is_some_and(|end| cursor.from >= end) {
                 break;
             } else if has_caught_up {
                 thread::sleep(REST);

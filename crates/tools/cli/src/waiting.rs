@@ -18,7 +18,7 @@ pub struct Waiting {
     #[arg(long)]
     pub wait: bool,
     /// Stop waiting after this long, such as 10min, and give the answer as it is
-    #[arg(long, value_name = "SPAN", requires = "wait", value_parser = humantime::parse_duration)]
+    #[arg(long, value_name = "SPAN", requires = "wait", value_parser = crate::times::span)]
     timeout: Option<Duration>,
 }
 

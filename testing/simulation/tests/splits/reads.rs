@@ -162,7 +162,7 @@ fn whatever_is_asked_of_a_shard_that_has_just_closed_is_done_by_its_children() {
         within_shard,
         by_admin: false,
     }));
-    assert!(matches!(answer, Answer::Found(Some(it)) if it == session));
+    assert!(matches!(answer, Answer::Found(it) if it.len() == 1 && it[0].session == session));
 
     // They differ in the bit by which the third split divides sessions.
     let strangers = [0, 4].map(|bit| SessionId(session.0 ^ (1 << 30) ^ bit));

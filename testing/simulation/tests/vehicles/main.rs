@@ -40,11 +40,15 @@ fn carry_out(world: &mut World, request: Request) {
     });
 }
 
-/// Asks again for as long as a client would.
 fn ask(world: &mut World, query: Query) -> Result<Answer, Refusal> {
+    insist(world, Request::Query(query))
+}
+
+/// Asks again for as long as a client would.
+fn insist(world: &mut World, request: Request) -> Result<Answer, Refusal> {
     let give_up_at = world.now() + TIMEOUT;
     loop {
-        match world.answer_to(Request::Query(query)) {
+        match world.answer_to(request.clone()) {
             Err(refusal) if refusal.is_transient() && world.now() < give_up_at => {
                 world.run_for(Duration::from_millis(250))
             }

@@ -113,3 +113,135 @@ fn only_its_own_name_is_taken_and_from_an_enroller_only_with_the_registered_key(
     carry_out(&mut world, by_an_enroller);
     assert_eq!(in_summaries(&mut world), expected(&world, VEHICLES));
 }
+
+/// As an enroller would register `name` under this prefix.
+fn enrolment(prefix: u16, name: &str) -> (SessionId, Request) {
+    let session = SessionId::of_name(wire::Prefix(prefix), name);
+    let vehicles = vec![(session, key(7), name.parse().unwrap())];
+    let by_admin = false;
+    (session, Request::Register { vehicles, by_admin })
+}
+
+fn key(number: u64) -> wire::Fingerprint {
+    wire::Fingerprint(number.try_into().unwrap())
+}
+
+fn summary(world: &mut World, session: SessionId) -> Option<server::Summary> {
+    let by_admin = true;
+    match ask(world, Query::Summary { session, by_admin }) {
+        Ok(Answer::Summary(summary)) => summary,
+        other => panic!("{other:?}"),
+    }
+}
+
+fn look_up(world: &mut World, name: &str) -> Result<Option<SessionId>, Refusal> {
+    match world.answer_to(Request::Query(Query::find(name, false)))? {
+        Answer::Found(found) => server::Namesake::choose(name, found),
+        other => panic!("{other:?}"),
+    }
+}
+
+#[test]
+fn of_enrollers_that_race_for_a_name_only_one_gets_it_whatever_leader_fails_meanwhile() {
+    let mut world = reporting(3);
+    let servers = world.servers();
+    for round in 0..60 {
+        let name = format!("raced-{round}");
+        let rivals = [0, 1, 2].map(|nth| enrolment((round + nth * 2) as u16 % 5, &name));
+        let leader = world.leader_of(LogId::Shard(rivals[round % 3].0.prefix().root()));
+        for (nth, (_, request)) in rivals.iter().enumerate() {
+            world.command_once_at(servers[(round / 5 + nth) % 5], request.clone());
+            world.run_for(Duration::from_millis(round as u64 % 20 * 3));
+            if let Some(leader) = leader.filter(|_| round % 4 == 0 && nth == round % 3) {
+                world.inflict(Fault::Pause(leader));
+                world.inflict_after(seconds(1), Fault::Resume(leader));
+            }
+        }
+        world.run_for(seconds(9));
+
+        let is_registered = |(session, _): &&(_, _)| summary(&mut world, *session).is_some();
+        let winners = rivals.iter().filter(is_registered).count();
+        assert!(winners <= 1, "{name} has {winners} sessions");
+        // Whatever the race left behind, a repeat settles it.
+        let answers = rivals.map(|(_, request)| insist(&mut world, request));
+        let is_taken = |it: &&_| matches!(it, Err(Refusal::NameTaken { .. }));
+        assert_eq!(answers.iter().filter(is_taken).count(), 2, "{answers:?}");
+    }
+}
+
+#[test]
+fn a_name_is_not_taken_for_another_with_the_same_hash() {
+    let mut world = reporting(4);
+    let (session, first) = enrolment(0, "van-4275327");
+    carry_out(&mut world, first);
+
+    for prefix in [0, 1] {
+        let answer = world.answer_to(enrolment(prefix, "van-20624869").1);
+        assert!(matches!(answer, Err(Refusal::NameTaken { holder, .. }) if holder == session));
+    }
+    assert_eq!(look_up(&mut world, "van-4275327"), Ok(Some(session)));
+    assert_eq!(look_up(&mut world, "van-20624869"), Ok(None));
+}
+
+#[test]
+fn a_shard_that_is_down_stops_registrations_but_hides_no_other_shards_registered_vehicle() {
+    let mut world = World::new(5, Shape::calm(5, 2, 10));
+    world.run_until_whole(TIMEOUT);
+    let (session, request) = enrolment(0, "van");
+    carry_out(&mut world, request.clone());
+    let own = world.holders(LogId::Shard(session.prefix().root()));
+    let others = Vec::from_iter(world.servers().into_iter().filter(|it| !own.contains(it)));
+    (others.iter()).for_each(|&it| world.inflict(Fault::CutPower(it)));
+    world.run_for(seconds(2));
+
+    assert_eq!(look_up(&mut world, "van"), Ok(Some(session)));
+    assert!(look_up(&mut world, "bike").is_err());
+    let mut is_done =
+        |request| matches!(world.answer_to(request), Ok(Answer::WaitingFor(it)) if it.is_empty());
+    assert!(is_done(request));
+    assert!(!is_done(enrolment(0, "bike").1));
+}
+
+#[test]
+fn a_name_that_is_registered_after_splits_reaches_the_reports_from_before_them() {
+    let mut world = reporting(6);
+    for _ in 0..2 {
+        split(&mut world, 0);
+        world.run_for(seconds(2));
+    }
+    let registration = world.registration(0..VEHICLES, true);
+    carry_out(&mut world, registration);
+    assert_eq!(in_the_feed(&mut world), expected(&world, VEHICLES));
+
+    carry_out(&mut world, Request::Flush);
+    black_out(&mut world);
+    assert_eq!(in_the_feed(&mut world), expected(&world, VEHICLES));
+    world.audit();
+}
+
+#[test]
+fn a_revoked_key_is_trusted_again_only_on_purpose_and_not_by_a_late_repeat() {
+    let mut world = reporting(7);
+    let ((session, request), public_key) = (enrolment(0, "van"), key(7));
+    carry_out(&mut world, request);
+    carry_out(&mut world, Request::Revoke { session });
+
+    let answer = world.answer_to(Request::ReplaceKey {
+        session,
+        public_key,
+    });
+    let Err(Refusal::KeyRevoked { key_serial }) = answer else {
+        panic!("{answer:?}")
+    };
+    let renewal = Request::RenewKey {
+        session,
+        public_key,
+        key_serial,
+    };
+    carry_out(&mut world, renewal.clone());
+    assert!(!summary(&mut world, session).unwrap().revoked);
+
+    carry_out(&mut world, Request::Revoke { session });
+    assert!(world.answer_to(renewal).is_err());
+    assert!(summary(&mut world, session).unwrap().revoked);
+}

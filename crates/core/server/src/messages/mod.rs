@@ -5,6 +5,7 @@
 //! server need not know who leads, or even be able to reach them.
 
 mod inventory;
+mod registration;
 mod slowness;
 mod split;
 mod verdict;
@@ -22,6 +23,7 @@ use serde::{Deserialize, Serialize};
 use wire::{Fingerprint, SessionId, ShardId};
 
 pub(crate) use self::inventory::{Inventory, InventoryReply, ReplicaProgress, Unprotected};
+pub(crate) use self::registration::{Enrolment, RegistrationStep, Reservation};
 pub(crate) use self::slowness::{DiskLag, LatencyProbe, Suspicion, Symptom};
 pub(crate) use self::split::{PageRequest, SessionPage, SplitProgress};
 pub(crate) use self::verdict::{Forwarded, Packet, Uncommitted, Verdict};
@@ -180,7 +182,6 @@ pub(crate) enum Call {
     // To a shard.
     Ping,
     GrantNonces,
-    /// To [`Query::Find`], [`Reply::Done`] means "not in this shard".
     Query(Query),
     /// To a shard that has closed, on the word of its child.
     Inherited(Inherited),
@@ -189,14 +190,13 @@ pub(crate) enum Call {
     },
     /// Answered once the shard has left all earlier series behind.
     ReachSeries(u16),
-    /// Each shard takes the vehicles that are its own.
-    Register {
-        vehicles: Vec<(SessionId, Fingerprint, crate::Name)>,
-        by_admin: bool,
-    },
+    /// One step of a registration. Each shard takes the vehicles that concern it.
+    Register(RegistrationStep),
     ReplaceKey {
         session: SessionId,
         public_key: Fingerprint,
+        /// See [`Request::RenewKey`](crate::Request::RenewKey).
+        renew: Option<u8>,
     },
     Revoke {
         session: SessionId,
@@ -349,6 +349,10 @@ pub(crate) enum Reply {
         /// `None` unless most wall clocks agree.
         date: Option<Reading>,
     },
+    /// To [`RegistrationStep::Reserve`], with the sessions that have yet to be registered and named.
+    Reserved(Reservation, Vec<SessionId>),
+    /// To [`RegistrationStep::Commit`], with the sessions that have their names and have reports in an ancestor.
+    Registered(Vec<SessionId>),
     /// The rest of the answer is in an ancestor.
     Onward {
         parent: ShardId,

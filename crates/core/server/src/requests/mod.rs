@@ -6,6 +6,7 @@
 //! This is where a read enters the group, so it is where excess is cheapest to refuse, and where retries are limited.
 
 mod plan;
+mod registration;
 mod trail;
 
 use std::{
@@ -19,14 +20,15 @@ use wire::ShardId;
 
 use self::{
     plan::{heirs, plan},
+    registration::Registration,
     trail::{Step, Trail},
 };
 use crate::{
-    Answer, Counters, GroupStatus, HistoryRead, LogStatus, Outbox, Query, QueryKind, Refusal,
-    Request, RequestId, ServerStatus,
+    Answer, Counters, GroupStatus, HistoryRead, LogStatus, Namesake, Outbox, Query, QueryKind,
+    Refusal, Request, RequestId, ServerStatus,
     context::Context,
     control,
-    messages::{Call, Reply, RequestBody},
+    messages::{Call, RegistrationStep, Reply, RequestBody},
     overload::{QueryGate, QueryLimits, RetryBudget},
     rpc::Rpc,
 };
@@ -36,6 +38,9 @@ const RETRY_AFTER: Duration = Duration::from_millis(350);
 const GIVE_UP_AFTER: Duration = HistoryRead::MAX_TIME_LEFT;
 /// Time to try three replicas of a log. Whoever asks for status wants what there is, soon.
 const GIVE_UP_ON_STATUS_AFTER: Duration = Duration::from_millis(1300);
+/// A look-up that has found the vehicle that is registered under a name waits no longer than this for other shards, which
+/// could only have sessions with no right to it. So a shard that is down costs no other shard its vehicles' names.
+const AWAIT_NAMESAKES_FOR: Duration = GIVE_UP_ON_STATUS_AFTER;
 /// More are refused at once. Reads may take only half, so that an operator can always be heard.
 const MAX_OPEN: usize = 8192;
 /// Status calls every log, and any reader may ask for it. So callers beyond this many wait, and share the next round.
@@ -69,6 +74,9 @@ struct Open {
     answered: BTreeSet<LogId>,
     /// For reports that lie before a split.
     trail: Option<Box<Trail>>,
+    registration: Option<Box<Registration>>,
+    /// For a look-up by name: what the shards have found so far.
+    namesakes: Vec<Namesake>,
     retry_at: Duration,
     give_up_at: Duration,
     /// For status: the other callers that share the answer, and what has been gathered.
@@ -88,6 +96,7 @@ impl Requests {
         out: &mut Outbox,
     ) {
         self.queries += u64::from(matches!(what, Request::Query(_)));
+        let registration = Registration::of(&what).map(Box::new);
         let planned = plan(what, &mut cx.gossip, &cx.redirects)
             .and_then(|(call, logs)| self.admit(&call, &logs, cx.now).map(|()| (call, logs)));
         let (call, unanswered) = match planned {
@@ -109,13 +118,13 @@ impl Requests {
         let mut open = Open {
             request,
             lane: unanswered.first().copied().zip(call.query_kind()),
-            roots: call
-                .is_for_every_prefix()
-                .then(|| cx.layout().roots().count() as u16),
+            roots: call.roots_to_reach(cx),
             call,
             unanswered,
             answered: BTreeSet::new(),
             trail: None,
+            registration,
+            namesakes: Vec::new(),
             retry_at,
             give_up_at,
             sharers: Vec::new(),
@@ -206,6 +215,9 @@ impl Requests {
         }
         let answer = match reply {
             Reply::Closed { children } if let LogId::Shard(parent) = log => {
+                open.registration
+                    .iter_mut()
+                    .for_each(|it| it.on_closed(parent));
                 let heirs = heirs(&open.call, parent, children, cx.layout());
                 open.unanswered.extend(heirs.difference(&open.answered));
                 open.send_first(id, &heirs, &mut self.retries, cx, rpc);
@@ -227,6 +239,29 @@ impl Requests {
             }
             Reply::Onward { parent, onward } if open.lane.is_some() => {
                 return self.take_step(id, Step::Call(parent, Call::Onward(onward)), cx, rpc, out);
+            }
+            Reply::Reserved(reservation, new)
+                if let (Some(it), LogId::Shard(shard)) = (&mut open.registration, log) =>
+            {
+                it.on_reserved(shard, reservation, new);
+                None
+            }
+            Reply::Registered(sessions)
+                if let (Some(it), LogId::Shard(shard)) = (&mut open.registration, log) =>
+            {
+                it.on_registered(shard, sessions);
+                None
+            }
+            Reply::Answer(Ok(Answer::Found(found)))
+                if matches!(open.call, Call::Query(Query::Find { .. })) =>
+            {
+                if found.iter().any(Namesake::is_rightful) {
+                    // Well before its caller gives up.
+                    let wait = AWAIT_NAMESAKES_FOR.min(open.give_up_at.saturating_sub(cx.now) / 2);
+                    open.give_up_at = cx.now + wait;
+                }
+                open.namesakes.extend(found);
+                None
             }
             Reply::Answer(answer) if let Some(trail) = &mut open.trail => {
                 let step = trail.on_answer(answer);
@@ -251,7 +286,13 @@ impl Requests {
             }
             _ => None,
         };
-        if answer.is_some() || open.unanswered.is_empty() {
+        if let (None, Some(it), Call::Register(done)) =
+            (&answer, &mut open.registration, &open.call)
+            && open.unanswered.is_empty()
+        {
+            let step = it.after(done, cx.layout());
+            self.take_step(id, step, cx, rpc, out);
+        } else if answer.is_some() || open.unanswered.is_empty() {
             let open = self.open.remove(&id).expect("it was found above");
             self.close(open, answer, cx, out);
         }
@@ -259,18 +300,18 @@ impl Requests {
 
     fn take_step(&mut self, id: u64, step: Step, cx: &Context, rpc: &mut Rpc, out: &mut Outbox) {
         let mut open = self.open.remove(&id).expect("it has just had a reply");
-        match step {
-            Step::Finish(answer) => self.close(open, Some(answer), cx, out),
-            Step::Call(shard, call) => {
-                let logs = BTreeSet::from([LogId::Shard(shard)]);
-                (open.call, open.unanswered) = (call, logs.clone());
-                open.answered.clear();
-                // A shard may be called twice, and a repeat of its first reply is no reply to the second call.
-                self.last_call += 1;
-                open.send_first(self.last_call, &logs, &mut self.retries, cx, rpc);
-                self.open.insert(self.last_call, open);
-            }
-        }
+        let (logs, call) = match step {
+            Step::Finish(answer) => return self.close(open, Some(answer), cx, out),
+            Step::Call(shard, call) => ([LogId::Shard(shard)].into(), call),
+            Step::CallEach(logs, call) => (logs, call),
+        };
+        open.roots = call.roots_to_reach(cx);
+        (open.call, open.unanswered) = (call, logs.clone());
+        open.answered.clear();
+        // A shard may be called twice, and a repeat of its first reply is no reply to the second call.
+        self.last_call += 1;
+        open.send_first(self.last_call, &logs, &mut self.retries, cx, rpc);
+        self.open.insert(self.last_call, open);
     }
 
     fn close(
@@ -344,6 +385,11 @@ impl Requests {
 }
 
 impl Call {
+    fn roots_to_reach(&self, cx: &Context) -> Option<u16> {
+        self.is_for_every_prefix()
+            .then(|| cx.layout().roots().count() as u16)
+    }
+
     fn is_for_every_prefix(&self) -> bool {
         matches!(
             self,
@@ -352,6 +398,7 @@ impl Call {
                 | Self::Flush
                 | Self::Compact { .. }
                 | Self::MarkHistoryLost
+                | Self::Register(RegistrationStep::Check { .. })
                 | Self::Query(Query::Find { .. } | Query::Roots)
         )
     }
@@ -426,16 +473,22 @@ impl Open {
                     .map(|(log, _)| (log, self.logs.remove(&log)))
                     .collect(),
             }))),
+            (Call::Query(Query::Find { .. }), silent)
+                if silent.is_none() || self.namesakes.iter().any(Namesake::is_rightful) =>
+            {
+                Ok(Answer::Found(self.namesakes))
+            }
             (Call::Query(_) | Call::Inherited(_) | Call::Onward(_), Some(&log)) => self
                 .trail
                 .and_then(|trail| trail.page_so_far())
                 .ok_or(Refusal::Unavailable(log)),
-            (Call::Query(Query::Find { .. }), None) => Ok(Answer::Found(None)),
             (Call::Query(Query::Roots), None) => {
                 Ok(Answer::Roots(directory.layout.roots().collect()))
             }
             // Only a reply that no honest shard gives leaves a read with nobody to ask.
             _ if let Some((log, _)) = self.lane => Err(Refusal::Unavailable(log)),
+            // Or a registration that had stopped half way would pass for one that is done.
+            (_, None) if self.registration.is_some() => Err(Refusal::Unavailable(LogId::Control)),
             // A root may have been added just before, which this server has heard of only from the replies.
             (Call::Rekey { .. } | Call::ReachSeries(_), None) => {
                 let is_covered = |shard: &ShardId| {

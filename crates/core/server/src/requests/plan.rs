@@ -1,15 +1,16 @@
 //! Turns a request into a call and the logs to make it to. A change that must not wait for a quorum takes effect here.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use directory::{Directory, Invalid, Layout, LogId};
 use keys::SeriesSecret;
-use wire::{SessionId, ShardId};
+use wire::{Prefix, SessionId, ShardId};
 
+use super::registration::shards_of_namesakes;
 use crate::{
     Cursor, Query, Refusal, Request, VehicleCursor,
     context::{Gossip, Redirects},
-    messages::{Call, Change},
+    messages::{Call, Change, RegistrationStep},
 };
 
 /// The call that carries out a request, and the logs to make it to.
@@ -104,12 +105,28 @@ fn plan_as_listed(
                 }
             }
         },
-        Request::Register { vehicles, by_admin } => {
+        Request::Register { vehicles, .. } | Request::RegisterOverRevoked(vehicles) => {
+            let mut by_hash = BTreeMap::new();
+            for &(wanted, ..) in &vehicles {
+                let holder = by_hash.insert(SessionId::new(Prefix(0), wanted.0), wanted);
+                if let Some(holder) = holder.filter(|it| *it != wanted) {
+                    return Err(Refusal::NameTaken { wanted, holder });
+                }
+            }
             let logs = vehicles
                 .iter()
                 .map(|&(session, ..)| log_of(session))
                 .collect::<Result<_, _>>()?;
-            Ok((Call::Register { vehicles, by_admin }, logs))
+            Ok((Call::Register(RegistrationStep::Reserve(vehicles)), logs))
+        }
+        Request::CheckNames(sessions) => {
+            let logs = shards_of_namesakes(&sessions, layout);
+            let check = RegistrationStep::Check {
+                sessions,
+                over_revoked: false,
+                is_dry_run: true,
+            };
+            Ok((Call::Register(check), logs))
         }
         Request::Reinstate(records) => {
             let logs = records.iter().map(|it| log_of(it.session));
@@ -124,6 +141,19 @@ fn plan_as_listed(
             Call::ReplaceKey {
                 session,
                 public_key,
+                renew: None,
+            },
+        ),
+        Request::RenewKey {
+            session,
+            public_key,
+            key_serial,
+        } => to_shard(
+            session,
+            Call::ReplaceKey {
+                session,
+                public_key,
+                renew: Some(key_serial),
             },
         ),
         Request::Revoke { session } => to_shard(session, Call::Revoke { session }),

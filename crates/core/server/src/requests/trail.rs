@@ -2,6 +2,9 @@
 //!
 //! Each step is one call to one shard, and all of them share the query's deadline. See `shard/read/lineage.rs`.
 
+use std::collections::BTreeSet;
+
+use directory::LogId;
 use wire::{SessionId, ShardId};
 
 use crate::{
@@ -27,6 +30,7 @@ pub(super) struct Trail {
 
 pub(super) enum Step {
     Call(ShardId, Call),
+    CallEach(BTreeSet<LogId>, Call),
     Finish(Result<Answer, Refusal>),
 }
 

@@ -271,6 +271,7 @@ impl Shard {
         let view = LeaderView {
             state: &self.state,
             index: self.index.as_ref()?,
+            memtable: &self.memtable,
             now: cx.now,
             time,
             date,

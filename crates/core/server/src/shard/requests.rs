@@ -11,7 +11,7 @@ use crate::{
     HistoryRead, Query, QueryKind, Refusal,
     context::Context,
     load::Load,
-    messages::{Call, Onward, Reply, RequestBody, Requester, ResponseBody},
+    messages::{Call, Onward, RegistrationStep, Reply, RequestBody, Requester, ResponseBody},
     rpc::Rpc,
 };
 
@@ -100,12 +100,8 @@ impl Shard {
                 leader.withhold(requester, ResponseBody::Reply { id, reply: done });
                 return Ok(());
             }
-            Call::Register {
-                mut vehicles,
-                by_admin,
-            } => {
-                vehicles.retain(|(session, ..)| leader.stage.accepts(*session));
-                let reply = leader.register(&vehicles, by_admin, &view);
+            Call::Register(step) => {
+                let reply = leader.take_registration_step(shard, step, &view);
                 leader.withhold(requester, ResponseBody::Reply { id, reply });
                 return Ok(());
             }
@@ -228,7 +224,11 @@ fn id_to_redirect(body: &RequestBody) -> Option<u64> {
             Call::Ping
                 | Call::Rekey { .. }
                 | Call::ReachSeries(_)
-                | Call::Register { .. }
+                | Call::Register(
+                    RegistrationStep::Reserve(_)
+                        | RegistrationStep::Check { .. }
+                        | RegistrationStep::Commit { .. }
+                )
                 | Call::Reinstate(_)
                 | Call::ReplaceKey { .. }
                 | Call::Revoke { .. }

@@ -2,7 +2,8 @@
 
 use api::{
     Compact, Erase, FreshRekey, Identity, InitialVoters, NewServer, Problem, Progress,
-    PublicDirectory, Recover, Registration, Rekey, Retain, RevokeQuery, UnsafeRecovery, Vehicle,
+    PublicDirectory, Recover, RegisterQuery, Registration, Rekey, ReplaceKeyQuery, Retain,
+    RevokeQuery, UnsafeRecovery, Vehicle,
 };
 use axum::{
     Extension, Json, Router, body,
@@ -17,7 +18,7 @@ use axum::{
     routing::{MethodRouter, get, post, put},
 };
 use directory::{CredentialList, ServerId};
-use server::{Answer, Query, Refusal, Request};
+use server::{Answer, Namesake, Query, Refusal, Request};
 use tracing::info;
 use wire::{Fingerprint, SessionId};
 
@@ -130,13 +131,7 @@ pub fn routes() -> Vec<(&'static str, MethodRouter)> {
         ),
         ("/v1/archive", put(set_archive)),
         ("/v1/archive/probe", post(probe_archive)),
-        (
-            "/v1/vehicles/{name}",
-            get(async |api: Api, Path::<String>(name)| {
-                let query = Query::find(&name, api.is_admin());
-                ask(api, Request::Query(query)).await
-            }),
-        ),
+        ("/v1/vehicles/{name}", get(find)),
         (
             "/v1/status",
             get(async |api| ask(api, Request::Status).await),
@@ -351,7 +346,20 @@ async fn publish(api: Api, Json(list): Json<CredentialList>) -> Reply {
     ask(api, Request::Credentials(list)).await
 }
 
-async fn register(api: Api, Json(vehicles): Json<Vec<Registration>>) -> Reply {
+async fn find(api: Api, Path(name): Path<String>) -> Reply {
+    let query = Query::find(&name, api.is_admin());
+    let Answer::Found(found) = reports::ask(&api, query, 0).await? else {
+        unreachable!("a name was looked up")
+    };
+    let session = Namesake::choose(&name, found)?;
+    Ok(Json(session.map(|session| Vehicle { session })).into_response())
+}
+
+async fn register(
+    api: Api,
+    Parameters(query): Parameters<RegisterQuery>,
+    Json(vehicles): Json<Vec<Registration>>,
+) -> Reply {
     let invalid = |why| Err(Failure::new(StatusCode::BAD_REQUEST, why));
     if !(1..=Registration::MAX_IN_A_CALL).contains(&vehicles.len()) {
         return invalid(format!(
@@ -366,6 +374,12 @@ async fn register(api: Api, Json(vehicles): Json<Vec<Registration>>) -> Reply {
             "{session} is not the session of a vehicle named {name}"
         ));
     }
+    if query.over_revoked && (query.dry_run || !api.is_admin()) {
+        return invalid("`over_revoked` is only for an admin, and not with `dry_run`".into());
+    } else if query.dry_run {
+        let sessions = vehicles.iter().map(|it| it.session).collect();
+        return ask(api, Request::CheckNames(sessions)).await;
+    }
     if let who @ Identity::Enroller(_) = &api.holder.identity {
         // If its key turns out to be stolen, these are the vehicles to check.
         info!(%who, sessions = ?Vec::from_iter(vehicles.iter().map(|it| it.session.to_string())), "registering");
@@ -375,31 +389,35 @@ async fn register(api: Api, Json(vehicles): Json<Vec<Registration>>) -> Reply {
         Ok((it.session, key, it.name.parse()?))
     });
     let vehicles = vehicles.collect::<Result<_, api::BadName>>();
+    let vehicles = vehicles.map_err(|bad| Failure::new(StatusCode::BAD_REQUEST, bad))?;
     let by_admin = api.is_admin();
-    ask(
-        api,
-        Request::Register {
-            vehicles: vehicles.map_err(|bad| Failure::new(StatusCode::BAD_REQUEST, bad))?,
-            by_admin,
-        },
-    )
-    .await
+    let request = match query.over_revoked {
+        true => Request::RegisterOverRevoked(vehicles),
+        false => Request::Register { vehicles, by_admin },
+    };
+    ask(api, request).await
 }
 
 async fn replace_key(
     api: Api,
     Session(session): Session,
+    Parameters(ReplaceKeyQuery { renew }): Parameters<ReplaceKeyQuery>,
     Json(public): Json<wire::PublicKey>,
 ) -> Reply {
     ensure_known(&api, session).await?;
-    ask(
-        api,
-        Request::ReplaceKey {
+    let public_key = Fingerprint::of(session, public);
+    let request = match renew {
+        Some(key_serial) => Request::RenewKey {
             session,
-            public_key: Fingerprint::of(session, public),
+            public_key,
+            key_serial,
         },
-    )
-    .await
+        None => Request::ReplaceKey {
+            session,
+            public_key,
+        },
+    };
+    ask(api, request).await
 }
 
 async fn revoke(
@@ -452,15 +470,13 @@ async fn ask(Extension(caller): Api, request: Request) -> Reply {
         {
             Answer::Reports(_)
             | Answer::Feed(_)
+            | Answer::Found(_)
             | Answer::Roots(_)
             | Answer::Span(_)
             | Answer::Vehicles(_) => {
                 unreachable!("the calls that read reports take their own answers")
             }
             Answer::Summary(summary) => Json(summary).into_response(),
-            Answer::Found(session) => {
-                Json(session.map(|session| Vehicle { session })).into_response()
-            }
             Answer::Status(status) => Json(status).into_response(),
             Answer::InitialVoters(incarnations) => {
                 Json(InitialVoters { incarnations }).into_response()

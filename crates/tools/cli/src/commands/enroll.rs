@@ -16,10 +16,13 @@ use indicatif::{ProgressBar, ProgressStyle};
 use serde::Deserialize;
 use wire::PublicKey;
 
-use super::register::{register, register_if_reachable};
+use super::register::{
+    TAKEN_MEANWHILE, check_names_are_free, ensure_none, register_all_that_may_be,
+    register_if_reachable,
+};
 use crate::{
     atomic_file::AtomicFile,
-    group::{Group, Target, unknown_vehicle},
+    group::Target,
     text::{self, count},
 };
 
@@ -80,30 +83,45 @@ impl Enroll {
             let directory = group.ask(api::Client::directory)?;
             delegate.check(&directory)?;
             let _known_there = group.ask(|server| server.publish(delegate.record()))?;
-            self.check_name_is_free(&mut group)?;
-            let enrolled =
-                self.enroll(paths, delegate.begin_batch(&directory)?, &directory.layout)?;
-            return register(&mut group, enrolled)
-                .context("they cannot report until they are registered; run `wrenfield register`");
+            let batch = delegate.begin_batch(&directory)?;
+            let check = |vehicles: &[_]| check_names_are_free(&mut group, vehicles);
+            let enrolled = self.enroll(paths, batch, &directory.layout, check)?;
+            let refused = register_all_that_may_be(&mut group, enrolled, Default::default())
+                .context(
+                    "they cannot report until they are registered; run `wrenfield register`",
+                )?;
+            return ensure_none(&refused).context(TAKEN_MEANWHILE);
         }
         let authority = Authority::open(paths.dir())?;
-        // The ledger here lacks what enrollers have done, so the group is asked if it is there.
-        if authority.credentials()?.enrollers().next().is_some()
-            && let Ok(mut group) = self.target.connect(paths)
-            && group.ask(api::Client::health).is_ok()
-        {
-            self.check_name_is_free(&mut group)?;
-        }
-        let enrolled = self.enroll(paths, authority.begin_batch()?, &authority.layout())?;
+        let has_enrollers = authority.credentials()?.enrollers().next().is_some();
+        // The ledger here lacks what enrollers have done, and may be an old copy. So the group is asked if it is there.
+        let check = |vehicles: &[_]| {
+            if let Ok(mut group) = self.target.connect(paths)
+                && group.ask(api::Client::health).is_ok()
+                && let Err(error) = check_names_are_free(&mut group, vehicles)
+                && (has_enrollers || error.is::<api::Refusal>())
+            {
+                return Err(error);
+            }
+            Ok(())
+        };
+        let enrolled = self.enroll(paths, authority.begin_batch()?, &authority.layout(), check)?;
         register_if_reachable(&self.target, paths, enrolled)
     }
 
     fn replace_key(&self, paths: &Paths) -> anyhow::Result<()> {
-        let name = self.name.as_ref().expect("it is required without --csv");
+        let word = self.name.as_ref().expect("it is required without --csv");
         let (authority, mut group) = (Authority::open(paths.dir())?, self.target.connect(paths)?);
-        let session = group
-            .ask(|server| server.look_up(name.as_str()))?
-            .with_context(|| unknown_vehicle(name))?;
+        let session = group.find_session(paths, word)?;
+        // The word may be a session id, and the ledger goes by names.
+        let registered = group.ask(|server| server.summary(session))?;
+        let name = registered
+            .and_then(|it| it.name)
+            .or(paths.name_of(session)?);
+        let name = name.or_else(|| session.is_named(word.as_str()).then(|| word.clone()));
+        let name = &name.with_context(|| {
+            format!("no name is on record for session {session}; give its name instead")
+        })?;
         authority.begin_batch()?.replace_key(
             paths,
             (name, session),
@@ -118,8 +136,10 @@ impl Enroll {
                 Ok(())
             },
         )?;
+        // A key that was given may be the one that it had.
+        let stopped = self.public_key.map_or("the old", |_| "every other");
         println!(
-            "replaced the key of {name}; session {session} and its history stay, and the old key has stopped"
+            "replaced the key of {name}; session {session} and its history stay, and {stopped} key has stopped"
         );
         self.say_where_credentials_are(paths, name);
         Ok(())
@@ -137,21 +157,13 @@ impl Enroll {
         );
     }
 
-    fn check_name_is_free(&self, group: &mut Group) -> anyhow::Result<()> {
-        let Some(name) = &self.name else {
-            return Ok(());
-        };
-        let taken = group.ask(|server| server.look_up(name.as_str()))?;
-        taken.map_or(Ok(()), |_| {
-            Err(authority::Error::NameTaken(name.clone()).into())
-        })
-    }
-
+    /// `check` is given the vehicles before anything is kept.
     fn enroll(
         &self,
         paths: &Paths,
         batch: Batch,
         layout: &Layout,
+        check: impl FnOnce(&[Registration]) -> anyhow::Result<()>,
     ) -> anyhow::Result<Vec<Registration>> {
         let mut homes = Homes {
             layout,
@@ -159,19 +171,20 @@ impl Enroll {
             checked: BTreeSet::new(),
         };
         if let (Some(csv), Some(out)) = (&self.csv, &self.out) {
-            return enroll_fleet(batch, &mut homes, csv, out).context("nobody was enrolled");
+            return enroll_fleet(batch, &mut homes, csv, out, check).context("nobody was enrolled");
         }
         let (name, public_key) = (
             self.name.as_ref().expect("it is required without --csv"),
             self.public_key,
         );
-        let enrolled = batch.enroll_one(
+        let enrolled = batch.enroll_one_if(
             paths,
             Applicant {
                 name: name.clone(),
                 home: homes.find(None)?,
                 public_key,
             },
+            |vehicle| check(std::slice::from_ref(vehicle)),
         )?;
         let session = enrolled.session;
 
@@ -237,6 +250,7 @@ fn enroll_fleet(
     homes: &mut Homes,
     csv: &Path,
     out: &Path,
+    check: impl FnOnce(&[Registration]) -> anyhow::Result<()>,
 ) -> anyhow::Result<Vec<Registration>> {
     ensure!(
         !out.exists(),
@@ -257,10 +271,10 @@ fn enroll_fleet(
         }
         progress.inc(some.len() as u64);
     }
+    check(&registrations)?;
     // A full disk must not leave names taken with no credentials, nor a crash credentials with no names.
     draft.sync()?;
-    batch.commit()?;
-    draft.commit()?;
+    batch.commit_with(|| draft.commit())?;
     progress.finish_and_clear();
     println!(
         "enrolled {}; their credentials are in {}",

@@ -1,9 +1,8 @@
 //! `erase`: destroys one vehicle's reports.
 
-use anyhow::Context;
-use api::{Client, Summary};
+use anyhow::{Context, ensure};
+use api::Client;
 use authority::{Name, Paths};
-use wire::SessionId;
 
 use crate::{
     consent::Consent,
@@ -33,31 +32,29 @@ impl Erase {
         let (mut group, name) = (self.target.connect(paths)?, &self.name);
         let session = group.find_session(paths, name)?;
         let summary = group.ask(|server| server.summary(session))?;
-        let mut sessions = vec![(session, summary.with_context(|| unknown_vehicle(name))?)];
-        if session.is_named(name.as_str()) {
-            sessions.extend(namesakes(&mut group, session)?);
-        }
-        let doomed = |(_, it): &(_, Summary)| it.reports.saturating_sub(it.erased);
-        let count = sessions.iter().map(doomed).sum::<u64>();
+        let summary = summary.with_context(|| unknown_vehicle(name))?;
+        ensure!(
+            summary.name.is_some()
+                || name.as_session() == Some(session)
+                || paths.look_up(name)? == Some(session),
+            "session {session} has never been registered, so only a hash says that it is {name}; \
+             give its session id instead, or first run `wrenfield register`"
+        );
+        let count = summary.reports.saturating_sub(summary.erased);
         let reports = text::count(count, "report");
         if count > 0 {
-            let ids = text::list(sessions.iter().map(|(id, _)| id));
             self.consent.ask(&format!(
-                "This destroys {reports} of {name} (session {ids}), for good: all that it has saved, less any that have expired."
+                "This destroys {reports} of {name} (session {session}), for good: all that it has saved, less any that have expired."
             ))?;
         }
         // Even if all are erased already, since the first attempt may have ended before that was safe to say.
-        for (session, summary) in &sessions {
-            group.finish(|server| server.erase(*session, summary.reports))?;
-        }
+        group.finish(|server| server.erase(session, summary.reports))?;
         match count {
             0 => println!("{name} has no reports that are not erased already"),
             _ => println!("erased {reports} of {name}"),
         }
         if self.now {
-            for (session, _) in &sessions {
-                group.finish(|server| server.purge(*session))?;
-            }
+            group.finish(|server| server.purge(session))?;
             println!(
                 "their bytes are gone from the servers that hold its shards, and from the archive"
             );
@@ -67,27 +64,13 @@ impl Erase {
                 "their bytes will be gone within 30 days; to destroy them now, repeat this with --now"
             );
         }
-        if sessions.iter().any(|(_, it)| !it.revoked) {
+        if !summary.revoked {
             println!(
                 "its later reports are still saved; to stop that, run `wrenfield revoke {name}`"
             );
         }
         Ok(())
     }
-}
-
-/// Enrollers keep ledgers of their own, so one name can be in several shards.
-fn namesakes(group: &mut Group, session: SessionId) -> anyhow::Result<Vec<(SessionId, Summary)>> {
-    let (directory, mut found) = (group.ask(Client::directory)?, Vec::new());
-    if directory.signed.credentials.enrollers().next().is_some() {
-        let others = directory.layout.roots();
-        let others = others.map(|shard| SessionId::new(shard.prefix(), session.0));
-        for other in others.filter(|other| *other != session) {
-            let summary = group.ask(|server| server.summary(other))?;
-            found.extend(summary.filter(|it| it.reports > 0).map(|it| (other, it)));
-        }
-    }
-    Ok(found)
 }
 
 /// A shard that has replaced such a server no longer waits for it.

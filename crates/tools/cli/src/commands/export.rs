@@ -8,8 +8,9 @@ use indicatif::{ProgressBar, ProgressStyle};
 use crate::{
     atomic_file::AtomicFile,
     group::Target,
-    readers::{Selection, Until, ensure_in_order, moment},
+    readers::{Selection, Until, ensure_in_order},
     text::count,
+    times::moment,
 };
 
 /// Write every report acknowledged so far to a Parquet file, for DuckDB and the like

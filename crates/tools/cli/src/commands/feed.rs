@@ -173,12 +173,10 @@ impl Progress {
         let moves = cursor_moves(page);
         // "The oldest kept" moves on by itself, so a rerun from there would not be told what had expired.
         let is_first = match self.confirmed.get(&shard) {
-            Some(&cursor) => {
-                Cursor {
-                    history: 0,
-                    ..cursor
-                } == Cursor::new(shard, GroupTime(0))
-            }
+            Some(cursor) => match cursor.since {
+                Some(date) => date == WallTime(0),
+                None => cursor.from == GroupTime(0) && cursor.partly_read.is_none(),
+            },
             None => shard.is_root(),
         };
         if is_first && page.children.is_some() {

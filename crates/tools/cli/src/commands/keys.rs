@@ -156,11 +156,7 @@ pub fn revoke(
     if let Some(session) = group.look_up_vehicle(paths, name)? {
         group.finish(|server| server.revoke_unregistered(session))?;
         println!("revoked {name} (session {session}): no more of its reports will be saved");
-        return if session.is_named(name.as_str()) {
-            revoke_namesakes(group, session)
-        } else {
-            Ok(())
-        };
+        return Ok(());
     }
     ensure!(
         unregistered,
@@ -184,28 +180,6 @@ fn revoke_under_every_prefix(group: &mut Group, name: &Name) -> anyhow::Result<(
     for root in group.ask(api::Client::directory)?.layout.roots() {
         let session = SessionId::of_name(root.prefix(), name.as_str());
         group.finish(|server| server.revoke_unregistered(session))?;
-    }
-    Ok(())
-}
-
-/// Enrollers keep ledgers of their own, so two of them, or a thief, can have put one name in two shards.
-fn revoke_namesakes(group: &mut Group, session: SessionId) -> anyhow::Result<()> {
-    let directory = group.ask(api::Client::directory)?;
-    if directory.signed.credentials.enrollers().next().is_none() {
-        return Ok(());
-    }
-    for other in directory
-        .layout
-        .roots()
-        .map(|shard| SessionId::new(shard.prefix(), session.0))
-    {
-        if group
-            .ask(|server| server.summary(other))?
-            .is_some_and(|it| !it.revoked)
-        {
-            group.finish(|server| server.revoke_unregistered(other))?;
-            println!("revoked session {other} too, which was enrolled under the same name");
-        }
     }
     Ok(())
 }

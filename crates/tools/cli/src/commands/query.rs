@@ -6,11 +6,7 @@ use api::{Report, Start, WallTime};
 use authority::{Name, Paths};
 use serde::Serialize;
 
-use crate::{
-    escape,
-    group::Target,
-    readers::{ensure_in_order, moment},
-};
+use crate::{escape, group::Target, readers::ensure_in_order, times::moment};
 
 /// Print a vehicle's reports in order: all that were acknowledged before the query began
 #[derive(clap::Args)]

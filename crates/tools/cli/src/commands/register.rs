@@ -2,8 +2,8 @@
 
 use std::path::PathBuf;
 
-use anyhow::ensure;
-use api::Registration;
+use anyhow::{Context, bail, ensure};
+use api::{Refusal, RegisterQuery, Registration};
 use authority::{Delegate, Paths};
 
 use crate::{
@@ -18,6 +18,9 @@ use crate::{
 pub struct Register {
     /// A copy of the list of vehicles, which holds no secrets [default: the authority's, or the enroller's]
     file: Option<PathBuf>,
+    /// Let them have names that revoked sessions have, to settle a name that was given to two
+    #[arg(long)]
+    over_revoked: bool,
     #[command(flatten)]
     target: Target,
 }
@@ -32,7 +35,17 @@ impl Register {
             .unwrap_or_else(|| paths.ledger());
         let vehicles = authority::read_ledger(&ledger)?;
         let registered = count(vehicles.len(), "vehicle");
-        register(&mut group, vehicles)?;
+        let query = RegisterQuery {
+            over_revoked: self.over_revoked,
+            dry_run: false,
+        };
+        let refused = register_all_that_may_be(&mut group, vehicles, query)?;
+        ensure_none(&refused).with_context(|| {
+            format!(
+                "the rest are registered; delete these from {}",
+                ledger.display()
+            )
+        })?;
         println!("registered {registered}");
         Ok(())
     }
@@ -44,35 +57,93 @@ pub fn register_if_reachable(
     paths: &Paths,
     vehicles: Vec<Registration>,
 ) -> anyhow::Result<()> {
-    match target
+    let told = target
         .connect(paths)
-        .and_then(|mut group| register(&mut group, vehicles))
-    {
-        Err(error)
-            if !matches!(
-                error.downcast_ref(),
-                Some(api::Error::Refused(api::Refusal::SessionTaken(_)))
-            ) =>
-        {
+        .and_then(|mut group| register_all_that_may_be(&mut group, vehicles, Default::default()));
+    match told {
+        Ok(refused) => ensure_none(&refused).context(TAKEN_MEANWHILE),
+        Err(error) => {
             eprintln!(
                 "note: the group has not been told, so run `wrenfield register` later: {error:#}"
             );
             Ok(())
         }
-        done => done,
     }
 }
 
-pub fn register(group: &mut Group, mut vehicles: Vec<Registration>) -> anyhow::Result<()> {
+/// For vehicles that were enrolled just now, and whose names the group turns out to have given to others.
+pub const TAKEN_MEANWHILE: &str = "these names were taken meanwhile, so do not use their credentials, and delete \
+     their lines from vehicles.csv; any others are registered";
+
+/// A vehicle that the group will not register, and why.
+pub type Refused = (Registration, Refusal);
+
+pub fn ensure_none(refused: &[Refused]) -> anyhow::Result<()> {
+    let lines = refused
+        .iter()
+        .map(|(it, why)| format!("{}: {why}", it.name));
+    ensure!(refused.is_empty(), "{}", Vec::from_iter(lines).join("\n"));
+    Ok(())
+}
+
+/// Passes over those whose names or sessions are taken, and returns them.
+pub fn register_all_that_may_be(
+    group: &mut Group,
+    mut vehicles: Vec<Registration>,
+    query: RegisterQuery,
+) -> anyhow::Result<Vec<Refused>> {
     // In this order a call concerns one shard, or very few.
     vehicles.sort_unstable_by_key(|vehicle| vehicle.session);
+    let mut refused = Vec::new();
+    for mut some in vehicles
+        .chunks(Registration::MAX_IN_A_CALL)
+        .map(<[_]>::to_vec)
+    {
+        while !some.is_empty()
+            && let Some((place, why)) = first_refused(group, &some, query)?
+        {
+            refused.push((some.remove(place), why));
+        }
+    }
+    Ok(refused)
+}
+
+/// Fails if the group has a vehicle with one of these names, or with the hash of one.
+pub fn check_names_are_free(group: &mut Group, vehicles: &[Registration]) -> anyhow::Result<()> {
+    let query = RegisterQuery {
+        dry_run: true,
+        over_revoked: false,
+    };
     for some in vehicles.chunks(Registration::MAX_IN_A_CALL) {
-        let progress = group.ask(|server| server.register(some))?;
-        ensure!(
-            progress.is_done(),
-            "{} did not answer",
-            text::logs(&progress.waiting_for)
-        );
+        if let Some((place, why)) = first_refused(group, some, query)? {
+            let name = &some[place].name;
+            return Err(why).context(format!(
+                "{name} is already enrolled, or has the hash of a name that is"
+            ));
+        }
     }
     Ok(())
+}
+
+/// `None` if the call was done for all of them.
+fn first_refused(
+    group: &mut Group,
+    vehicles: &[Registration],
+    query: RegisterQuery,
+) -> anyhow::Result<Option<(usize, Refusal)>> {
+    let error = match group.ask(|server| server.register_with(vehicles, query)) {
+        Ok(progress) if progress.is_done() => return Ok(None),
+        Ok(progress) => bail!("{} did not answer", text::logs(&progress.waiting_for)),
+        Err(error) => error,
+    };
+    if let Some(api::Error::Refused(why)) = error.downcast_ref()
+        && let Refusal::SessionTaken(session)
+        | Refusal::NameTaken {
+            wanted: session, ..
+        } = why
+        && let Some(place) = vehicles.iter().position(|it| it.session == *session)
+    {
+        return Ok(Some((place, why.clone())));
+    }
+    Err(error)
 }

@@ -29,7 +29,7 @@ fn age(text: &str) -> anyhow::Result<Age> {
     if text == "forever" {
         return Ok(Age(None));
     }
-    let seconds = NonZeroU64::new(humantime::parse_duration(text)?.as_secs());
+    let seconds = NonZeroU64::new(crate::times::whole_seconds(text)?.as_secs());
     Ok(Age(Some(
         seconds.context("give a second or more, or `forever`")?,
     )))

@@ -6,7 +6,7 @@ use anyhow::{Context, ensure};
 use api::{Client, Credentials, Identity, Refusal, Registration};
 use authority::{Authority, Paths};
 
-use super::{keys::rekey_fresh, register::register};
+use super::{keys::rekey_fresh, register::register_all_that_may_be};
 use crate::{
     consent::Consent,
     group::{Group, PROBE_TIMEOUT, Target},
@@ -205,30 +205,18 @@ impl Retire {
 }
 
 /// A session that has another key is passed over, or whoever took it could keep the old root in service.
-fn pin_keys(group: &mut Group, mut vehicles: Vec<Registration>) -> anyhow::Result<()> {
-    vehicles.sort_unstable_by_key(|vehicle| vehicle.session);
-    for mut some in vehicles
-        .chunks(Registration::MAX_IN_A_CALL)
-        .map(<[_]>::to_vec)
+fn pin_keys(group: &mut Group, vehicles: Vec<Registration>) -> anyhow::Result<()> {
+    let count = vehicles.len();
+    for (Registration { name, .. }, why) in
+        register_all_that_may_be(group, vehicles, Default::default())?
     {
-        while let Err(error) = register(group, some.clone()) {
-            let Some(&api::Error::Refused(Refusal::SessionTaken(session))) = error.downcast_ref()
-            else {
-                return Err(error);
-            };
-            let taken = some
-                .iter()
-                .position(|it| it.session == session)
-                .ok_or(error)?;
-            let name = some.remove(taken).name;
-            println!(
+        match why {
+            Refusal::SessionTaken(_) => println!(
                 "{name} is registered with a key that is not on record here; `wrenfield enroll --replace` ends that"
-            );
+            ),
+            why => println!("{name} cannot be registered: {why}"),
         }
     }
-    println!(
-        "registered the keys of {}",
-        text::count(vehicles.len(), "vehicle")
-    );
+    println!("registered the keys of {}", text::count(count, "vehicle"));
     Ok(())
 }

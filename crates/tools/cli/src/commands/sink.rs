@@ -18,8 +18,8 @@ use authority::Paths;
 use super::feed::stop_on_signals;
 use crate::{
     group::Target,
-    readers::moment,
     sink::{self, Lane, Share, find_helper},
+    times::moment,
 };
 
 /// For the lanes to end their transactions. One that is left open holds up consumers until the broker ends it.

@@ -24,7 +24,7 @@ pub struct Table {
     #[arg(long, value_name = "ID", value_parser = parse_group)]
     group: Option<u64>,
     /// How long to rest between rounds
-    #[arg(long, value_name = "TIME", default_value = "1min", value_parser = humantime::parse_duration)]
+    #[arg(long, value_name = "TIME", default_value = "1min", value_parser = crate::times::span)]
     every: Duration,
     /// How long a version stays readable after the next has replaced it. Make it longer than any query
     #[arg(long, value_name = "TIME", default_value = "1h", value_parser = parse_age)]

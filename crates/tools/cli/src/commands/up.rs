@@ -104,6 +104,7 @@ impl Up {
         running.follow_plan()?;
         if running.wait_until_ready(&authority)? {
             self.set_archive(paths)?;
+            register_fleet(paths, &fleet);
             say(&format!(
                 "ready: {} in {}, behind {}, with {}",
                 count(running.started.len(), "server"),
@@ -175,12 +176,31 @@ impl Up {
             .numbered_sites()
             .map(|(id, _)| id)
             .collect();
-        let names = (1..=self.vehicles)
-            .map(|number| format!("demo-{number}").parse().expect("a valid name"));
+        let names = demo_names()
+            .take(self.vehicles as usize)
+            .map(|name| name.parse().expect("a valid name"));
         let fleet: Vec<_> = names.zip(homes.into_iter().cycle()).collect();
         authority
             .enroll_simulated(&fleet)
             .context("cannot enrol the demo vehicles; use fewer --vehicles")
+    }
+}
+
+fn demo_names() -> impl Iterator<Item = String> {
+    (1..).map(|number| format!("demo-{number}"))
+}
+
+/// They can report without this, but would have no names.
+fn register_fleet(paths: &Paths, fleet: &[Credentials]) {
+    let describe = |(name, it): (_, &Credentials)| api::Registration {
+        name,
+        session: it.session(),
+        public_key: it.certificate.public,
+    };
+    let vehicles = demo_names().zip(fleet).map(describe).collect();
+    if let Err(error) = super::register::register_if_reachable(&Target::default(), paths, vehicles)
+    {
+        eprintln!("warning: {error:#}");
     }
 }
 

@@ -1,5 +1,7 @@
 //! A word means one vehicle or none, on whichever machine a command is run.
 
+use std::fs;
+
 use authority::Authority;
 use directory::SiteId;
 use wire::SessionId;
@@ -134,4 +136,75 @@ fn a_blocked_name_is_blocked_in_the_shard_of_a_site_that_is_added_later() {
     let said = group.run("enroll ghost --home north");
     assert_mentions(&said, &["under shard 6"]);
     assert_revoked(&group, "ghost");
+}
+
+#[test]
+fn a_fleet_with_a_name_that_is_in_use_is_refused_whole_and_leaves_nothing_behind() {
+    let group = Group::new();
+    group.run("credential issue enroller factory");
+    let factory = "--credentials wrenfield-group/credentials/factory.enroller";
+    group.run("enroll by-root --home 1");
+    group.run(&format!("enroll by-factory --home 1 {factory}"));
+
+    for (taken, enroller) in [("by-root", factory), ("by-factory", "")] {
+        let enroll = format!("enroll --csv fleet.csv --out {taken}.jsonl --home 2 {enroller}");
+        let fresh = format!("name\nnot-{taken}\n");
+        fs::write(group.path("fleet.csv"), format!("{fresh}{taken}\n")).unwrap();
+        assert_mentions(&group.refuse(&enroll), &["nobody was enrolled", taken]);
+
+        fs::write(group.path("fleet.csv"), fresh).unwrap();
+        group.run(&enroll);
+    }
+}
+
+/// As after a return to an older copy of the authority's folder, on a machine with no network.
+#[test]
+fn a_name_with_two_sessions_is_refused_by_every_command_until_the_operator_settles_it() {
+    let group = Group::new();
+    let away = group.away(ADMIN, 1);
+    let ledger = group.paths.ledger();
+    let mut first = group.enroll("van");
+    first.report(group.router());
+    fs::write(&ledger, "").unwrap();
+    enroll_offline(&group, "van");
+    let mut second = group.van("van");
+    (0..2).for_each(|_| _ = second.report(group.router()));
+    let [false_id, true_id] = [&first, &second].map(|it| it.vehicle.session().to_string());
+
+    let commands = ["query van", "vehicle van", "revoke van", "erase van --yes"];
+    let elsewhere = commands.map(|command| format!("{command} {away}"));
+    let here = commands.into_iter().chain(["enroll van --replace"]);
+    for line in here.chain(elsewhere.iter().map(String::as_str)) {
+        assert_mentions(&group.refuse(line), &[&false_id, &true_id]);
+    }
+    assert_mentions(&group.refuse("register --over-revoked"), &[&false_id]);
+
+    group.run(&format!("revoke {false_id}"));
+    assert_mentions(&group.refuse("register"), &[&false_id]);
+    group.run("register --over-revoked");
+    assert_eq!(group.query("van"), second.reports);
+    assert_eq!(group.query(&format!("van {away}")), second.reports);
+    assert_eq!(group.query(&false_id), first.reports);
+
+    group.run(&format!("enroll {true_id} --replace"));
+    group.run("register");
+}
+
+#[test]
+fn an_unregistered_vehicle_is_not_erased_on_the_word_of_a_hash() {
+    let group = Group::new();
+    enroll_offline(&group, "van-4275327");
+    let mut van = group.van("van-4275327");
+    van.report(group.router());
+
+    assert_mentions(&group.refuse("query van-20624869"), &["no vehicle"]);
+    let erase = format!("erase van-20624869 --yes {}", group.away(ADMIN, 1));
+    assert_mentions(&group.refuse(&erase), &["never been registered"]);
+    assert_eq!(group.query("van-4275327"), van.reports);
+}
+
+#[test]
+fn the_vehicles_of_up_have_their_names() {
+    let group = Group::with("--vehicles 2");
+    assert_mentions(&group.run("vehicles"), &["demo-1", "demo-2"]);
 }

@@ -77,32 +77,47 @@ impl Feed<'_> {
         let (timeline, children) = (&state.timeline, state.stage.children());
         let history_starts = self.history_starts();
         let is_new = cursor.from == GroupTime(0) && cursor.partly_read.is_none();
-        if is_new
-            && !timeline.holds_reports()
-            && cursor.since.is_none()
-            && let Some(children) = children
-        {
-            // It has been given nothing, so it begins with the oldest that they have kept.
-            return Ok(self.last_page(cursor, children, |child| Cursor::new(child, GroupTime(0))));
-        } else if is_new && cursor.since.is_none_or(|date| date >= history_starts) {
-            cursor.from = timeline.starts;
-        } else if cursor.from < timeline.starts {
+        let wants_oldest = cursor.since.map_or(is_new, |date| date == WallTime(0));
+        // The first position that the reader would miss.
+        let wanted = match cursor.since {
+            _ if wants_oldest => cursor.from.max(timeline.starts),
+            Some(date) if is_new && date >= history_starts => timeline.starts,
+            Some(date) => state.calendar.first_dated(date, cursor.from),
+            None => cursor.from,
+        };
+        if wanted < timeline.starts {
             return Err(Refusal::Expired {
                 shard: cursor.shard,
                 history_starts,
             });
-        } else if !is_new && cursor.from < state.inherited_until && cursor.since.is_none() {
-            return Err(self.lost_by_parent(cursor));
+        } else if !is_new && wanted < state.inherited_until {
+            return Err(self.lost_by_parent(cursor, wanted));
         }
+        // A child compares this with where the feed ended when it opened. It is not 0, which is for a reader that
+        // begins at the child.
+        let into = |child, since| Cursor {
+            since,
+            ..Cursor::new(child, state.reports_end().max(GroupTime(1)))
+        };
+        if wants_oldest {
+            if let Some(children) = children.filter(|_| !timeline.holds_reports()) {
+                // It has been given nothing, so it begins with the oldest that they have kept.
+                return Ok(self.last_page(cursor, children, |it| into(it, Some(WallTime(0)))));
+            }
+            cursor.since = None;
+        }
+        cursor.from = cursor.from.max(timeline.starts);
         if let Some(date) = cursor.since {
             let first = state.calendar.first_dated(date, cursor.from);
             if let Some(children) = children.filter(|_| first >= timeline.end) {
-                return Ok(self.last_page(cursor, children, |child| Cursor::since(child, date)));
+                return Ok(self.last_page(cursor, children, |it| into(it, Some(date))));
             }
             // Until the log gets there, a step of the clocks could bring that date sooner.
             if first >= self.closed_before {
                 let next = Cursor {
-                    from: cursor.from.max(self.closed_before).max(GroupTime(1)),
+                    from: (cursor.from.max(self.closed_before))
+                        .max(state.inherited_until)
+                        .max(GroupTime(1)),
                     ..cursor
                 };
                 return Ok(Next::Page(FeedPage {
@@ -117,9 +132,7 @@ impl Feed<'_> {
             cursor = Cursor::new(cursor.shard, first);
         }
         if let Some(children) = children.filter(|_| cursor.from >= timeline.end) {
-            // Not 0, which would pass over whatever they have let expire.
-            let from = state.reports_end().max(GroupTime(1));
-            return Ok(self.last_page(cursor, children, |child| Cursor::new(child, from)));
+            return Ok(self.last_page(cursor, children, |it| into(it, None)));
         }
         // Or the next cursor could be taken for one from a parent that has lost reports.
         if cursor.partly_read.is_none() {
@@ -196,9 +209,13 @@ impl Feed<'_> {
 
     /// The reader came here from a parent whose feed ended sooner than it had when this shard opened. So an unsafe
     /// recovery has taken the end of the parent's log.
-    fn lost_by_parent(&self, cursor: Cursor) -> Refusal {
+    fn lost_by_parent(&self, cursor: Cursor, wanted: GroupTime) -> Refusal {
         let until = self.state.inherited_until;
-        self.lost(cursor.from..until, Cursor::new(cursor.shard, until))
+        let resume = Cursor {
+            since: cursor.since,
+            ..Cursor::new(cursor.shard, until)
+        };
+        self.lost(wanted..until, resume)
     }
 
     /// Refuses a cursor that has passed the point to which an unsafe recovery has since taken the log back. Its reader
@@ -333,6 +350,67 @@ mod tests {
             after(&state, page.next),
             Err(Refusal::Expired { .. })
         ));
+    }
+
+    fn page_after(state: &State, cursor: Cursor) -> Result<FeedPage, Refusal> {
+        let feed = Feed {
+            state,
+            memtable: &Memtable::new(cursor.shard, 1 << 20, None),
+            closed_before: state.reports_end(),
+            end: Some(state.reports_end()),
+        };
+        feed.after(cursor, 1).map(|next| match next {
+            Next::Page(page) => page,
+            _ => panic!("nothing is on disk"),
+        })
+    }
+
+    #[test]
+    fn a_reader_that_awaits_a_date_is_told_of_an_expiry_only_if_it_has_missed_reports() {
+        let mut state = State::new(ShardId(0));
+        let waiting = [30, 70].map(|date| {
+            let cursor = Cursor::since(ShardId(0), WallTime(date));
+            page_after(&state, cursor).unwrap().next
+        });
+
+        state.timeline.add_reports(GroupTime(50));
+        state.timeline.flush(GroupTime(60));
+
+        let [missed, missed_none] = waiting.map(|cursor| page_after(&state, cursor));
+        assert!(matches!(missed, Err(Refusal::Expired { .. })));
+        assert_eq!(missed_none.unwrap().next.since, Some(WallTime(70)));
+    }
+
+    #[test]
+    fn the_lost_end_of_a_parent_stops_every_reader_that_wants_any_of_it_and_no_other() {
+        let (root, children) = (ShardId(0), [ShardId(10_000), ShardId(20_000)]);
+        let mut child = State::new(children[0]);
+        child.inherited_until = GroupTime(90);
+        // What is left of the parent has no report, or its last is at 40.
+        for (last_report, since) in [(None, 0), (None, 30), (Some(40), 60), (Some(40), 95)] {
+            let mut parent = State::new(root);
+            if let Some(last) = last_report {
+                parent.timeline.add_reports(GroupTime(last));
+            }
+            parent.stage.apply(&Command::Close {
+                children: children.map(|id| directory::Child {
+                    id,
+                    log_number: 1,
+                    initial_voters: [directory::ServerId(1); 5],
+                }),
+                close_id: 1,
+            });
+            let last_page = page_after(&parent, Cursor::since(root, WallTime(since))).unwrap();
+            let saved = last_page.children.unwrap()[0].to_string();
+
+            match page_after(&child, saved.parse().unwrap()) {
+                Err(Refusal::Lost { resume, .. }) if since < 90 => {
+                    page_after(&child, *resume.unwrap()).unwrap();
+                }
+                Ok(_) if since >= 90 => {}
+                other => panic!("since {since}: {other:?}"),
+            }
+        }
     }
 
     #[test]

@@ -24,8 +24,8 @@ use self::{
     seek::Sought,
 };
 use crate::{
-    Answer, Batch, Cursor, FeedPage, Found, HistoryRead, Job, Kept, Lookup, Outbox, Page, Query,
-    Refusal, Refused, Scan, Start, Summary, VehiclePage,
+    Answer, Batch, Cursor, FeedPage, Found, HistoryRead, Job, Kept, Lookup, Namesake, Outbox, Page,
+    Query, Refusal, Refused, Scan, Start, Summary, VehiclePage,
     context::Context,
     messages::{Inherited, Onward, Origin, Reply, Requester, Seek},
     overload::{BYTES_A_REPORT, Queue},
@@ -275,7 +275,7 @@ impl Reads {
                 read,
                 index,
                 &Feed {
-                    end: Some(feed.state.timeline.end),
+                    end: Some(feed.state.reports_end()),
                     ..*feed
                 },
                 cx,
@@ -380,13 +380,13 @@ impl Reads {
             }
             Query::Find { within_shard, .. } => {
                 let id = SessionId::new(self.shard.prefix(), within_shard);
-                match index
-                    .session(id)
-                    .is_some_and(|session| session.is_a_vehicles())
-                {
-                    true => self.answer(read, Ok(Answer::Found(Some(id))), rpc),
-                    false => self.reply(read, Reply::Done, rpc),
-                }
+                let session = index.session(id).filter(|it| it.is_a_vehicles());
+                let found = session.map(|session| Namesake {
+                    session: id,
+                    name: index.name(id).and_then(|name| name.parse().ok()),
+                    revoked: session.revoked,
+                });
+                self.answer(read, Ok(Answer::Found(Vec::from_iter(found))), rpc);
             }
             // Its caller would have been refused by now, had it missed any.
             Query::Roots => self.reply(read, Reply::Done, rpc),

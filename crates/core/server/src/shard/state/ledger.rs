@@ -127,6 +127,8 @@ pub(crate) enum Command {
     },
     /// Has every erasure so far purged. It ends the present flush, and has every flush so far compacted.
     Purge,
+    /// Changes nothing. Once it has committed, the leader knows that it still led when it drafted this.
+    NoOp,
 }
 
 impl Ledger {
@@ -230,6 +232,7 @@ impl Ledger {
             | Command::Manifest(_)
             | Command::Probe
             | Command::BackUp
+            | Command::NoOp
             | Command::Erase { .. }
             | Command::Purge
             | Command::Import { .. }

@@ -1,4 +1,4 @@
-//! What a leader writes for a server or an operator, and not for a vehicle: nonce grants, rekeys, registrations,
+//! What a leader writes for a server or an operator, and not for a vehicle: nonce grants, rekeys, new keys,
 //! revocations and erasures.
 
 use std::mem;
@@ -7,10 +7,10 @@ use wire::{Fingerprint, Prefix, SessionId};
 
 use super::leader::{Leader, LeaderView};
 use crate::{
-    KeyRecord, Name, Refusal,
+    KeyRecord, Refusal,
     context::{Context, LEASE},
     messages::{Call, Reply},
-    shard::state::{Command, Stage, entry::Record, session::Session},
+    shard::state::{Command, Stage, entry::Record},
 };
 
 impl Leader {
@@ -34,7 +34,12 @@ impl Leader {
             Call::ReplaceKey {
                 session,
                 public_key,
-            } if self.stage.accepts(session) => self.replace_key(session, public_key, view),
+                renew,
+            } if self.stage.accepts(session) => {
+                if let Err(refusal) = self.replace_key(session, public_key, renew, view) {
+                    return Some(Reply::Answer(Err(refusal)));
+                }
+            }
             Call::Reinstate(ref records) => records.iter().for_each(|it| self.reinstate(it, view)),
             Call::Erase { session, below } if self.stage.has_had(session) => {
                 return self.erase(session, below, view, cx);
@@ -42,53 +47,6 @@ impl Leader {
             _ => return None,
         }
         Some(Reply::Done)
-    }
-
-    /// Notes all of `vehicles` or, if one is registered with another key, none. Nothing shows that a session
-    /// which connected before it was registered used this key, so for that only an admin's word will do.
-    pub fn register(
-        &mut self,
-        vehicles: &[(SessionId, Fingerprint, Name)],
-        by_admin: bool,
-        view: &LeaderView<'_>,
-    ) -> Reply {
-        let is_taken = |&&(id, key, _): &&_| {
-            self.session(id, view)
-                .public_key
-                .is_some_and(|it| it != key)
-        };
-        if let Some(&(id, ..)) = vehicles.iter().find(is_taken) {
-            return Reply::Answer(Err(Refusal::SessionTaken(id)));
-        }
-        let drafted = self.draft.bytes();
-        for &(id, public_key, ref name) in vehicles {
-            let session = self.session(id, view);
-            if !session.is_a_vehicles() || by_admin && { session.public_key }.is_none() {
-                self.draft.push(&Record::Register {
-                    session: id,
-                    public_key,
-                });
-                self.change(
-                    id,
-                    Session {
-                        public_key: Some(public_key),
-                        ..session
-                    },
-                );
-            }
-            // An id has only 48 bits of its name's hash, so the name alone does not show whose it is.
-            if { self.session(id, view).public_key } == Some(public_key)
-                && view.index.name(id).is_none()
-                && id.is_named(name.as_str())
-            {
-                let name = name.as_str();
-                self.draft.push(&Record::Name { session: id, name });
-            }
-        }
-        if self.draft.bytes() > drafted {
-            self.back_up_soon();
-        }
-        Reply::Done
     }
 
     /// The record may be older than what we have, since a copy of the disks may be later than the backup.
@@ -107,10 +65,12 @@ impl Leader {
         }
         if let Some(key) = record.public_key {
             if keys_ahead > 0 {
-                self.replace_key(id, key, view);
+                // The key may be the same one, if it was trusted again after a revocation.
+                let renew = (!record.revoked).then(|| ours.generation.get().key_serial());
+                self.replace_key(id, key, renew, view).ok();
             }
             if let Some(name) = &record.name {
-                self.register(&[(id, key, name.clone())], true, view);
+                self.register(&[(id, key, name.clone())], true, view).ok();
             }
         }
         if record.revoked {
@@ -118,20 +78,34 @@ impl Leader {
         }
     }
 
-    /// A repeat changes nothing, so it neither fences off the new device nor undoes a later revocation.
-    fn replace_key(&mut self, id: SessionId, public_key: Fingerprint, view: &LeaderView<'_>) {
+    /// A repeat changes nothing, so it neither fences off the new device nor undoes a later revocation. To end the
+    /// revocation of the same key, the caller must show that it knows of it.
+    fn replace_key(
+        &mut self,
+        id: SessionId,
+        public_key: Fingerprint,
+        renew: Option<u8>,
+        view: &LeaderView<'_>,
+    ) -> Result<(), Refusal> {
         let mut session = self.session(id, view);
-        if { session.public_key } != Some(public_key) {
-            self.meter.forgive(id);
-            let record = Record::ReplaceKey {
-                session: id,
-                public_key,
-            };
-            session.apply(&record, view.time);
-            self.draft.push(&record);
-            self.change(id, session);
-            self.back_up_soon();
+        let key_serial = session.generation.get().key_serial();
+        if { session.public_key } == Some(public_key) {
+            if !session.revoked {
+                return Ok(());
+            } else if renew != Some(key_serial) {
+                return Err(Refusal::KeyRevoked { key_serial });
+            }
         }
+        self.meter.forgive(id);
+        let record = Record::ReplaceKey {
+            session: id,
+            public_key,
+        };
+        session.apply(&record, view.time);
+        self.draft.push(&record);
+        self.change(id, session);
+        self.back_up_soon();
+        Ok(())
     }
 
     /// Comes before any packet is judged. A vehicle that has since been given a new key is left alone.

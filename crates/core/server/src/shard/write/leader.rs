@@ -26,6 +26,7 @@ use super::{
     meter::Meter,
     probes::Probes,
     refusals::Refusals,
+    registration::Reservations,
     reorder::{Held, Reorder},
     traffic::Traffic,
 };
@@ -36,7 +37,7 @@ use crate::{
     messages::{Forwarded, Packet, Requester, ResponseBody, Uncommitted, Verdict},
     overload::{Class, Shedder},
     shard::state::{
-        Command, Index, Ledger, Stage, State,
+        Command, Index, Ledger, Memtable, Stage, State,
         compression::Compression,
         entry::{Draft, Record},
         session::Session,
@@ -59,6 +60,7 @@ pub(crate) struct Leader {
     pub(super) changes: Changes,
     pub(super) grace: Grace,
     reorder: Reorder,
+    pub(super) reservations: Reservations,
     pub refusals: Refusals,
     pub meter: Meter,
     pub traffic: Traffic,
@@ -82,6 +84,7 @@ pub(crate) struct Leader {
 pub(crate) struct LeaderView<'a> {
     pub state: &'a State,
     pub index: &'a Index,
+    pub memtable: &'a Memtable,
     /// Monotonic.
     pub now: Duration,
     pub time: GroupTime,
@@ -101,6 +104,7 @@ impl Leader {
             changes: Changes::new(),
             grace: Grace::default(),
             reorder: Reorder::default(),
+            reservations: Reservations::default(),
             refusals: Refusals::default(),
             traffic: Traffic::new(cx.now),
             meter: Meter::new(cx.directory().quota),

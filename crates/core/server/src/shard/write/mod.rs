@@ -13,6 +13,7 @@ pub mod leader;
 mod meter;
 mod probes;
 mod refusals;
+mod registration;
 mod reorder;
 mod traffic;
 

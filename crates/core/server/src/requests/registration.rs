@@ -1,0 +1,121 @@
+//! Registers vehicles so that a name has one session in the whole group, though each prefix has its own logs.
+//!
+//! 1. **Reserve.** The vehicles' own leaders note, in memory, the sessions that are new.
+//! 2. **Check.** Under every other prefix, the shard that would have a namesake refuses if it has one. Otherwise it
+//!    cancels any reservation for one.
+//! 3. **Commit.** Their own leaders register them, if the same leaders have held the reservations since step 1.
+//! 4. **Name.** Closed ancestors that have their earlier reports are given the names.
+//!
+//! Of two registrations of one name, each reserves before it checks. So at least one check comes after the other's
+//! reservation, and either finds it committed or cancels it. One that stops half way leaves nothing that lasts.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    mem,
+};
+
+use directory::{Layout, LogId};
+use wire::{SessionId, ShardId};
+
+use super::trail::Step;
+use crate::{
+    Answer, Request,
+    messages::{Call, Enrolment, RegistrationStep, Reservation},
+};
+
+#[derive(Default)]
+pub(super) struct Registration {
+    vehicles: Vec<Enrolment>,
+    by_admin: bool,
+    over_revoked: bool,
+    reservations: BTreeMap<ShardId, Reservation>,
+    /// What the replies to the present step have listed.
+    sessions: BTreeSet<SessionId>,
+    /// Those that have replied to the commit with any session.
+    heirs: BTreeSet<ShardId>,
+    /// Those that have replied that they have closed. This server's directory may not show their children.
+    closed: BTreeSet<ShardId>,
+}
+
+impl Registration {
+    pub fn of(request: &Request) -> Option<Self> {
+        let (vehicles, by_admin, over_revoked) = match request {
+            Request::Register { vehicles, by_admin } => (vehicles, *by_admin, false),
+            Request::RegisterOverRevoked(vehicles) => (vehicles, true, true),
+            _ => return None,
+        };
+        Some(Self {
+            vehicles: vehicles.clone(),
+            by_admin,
+            over_revoked,
+            ..Self::default()
+        })
+    }
+
+    pub fn on_reserved(&mut self, shard: ShardId, reservation: Reservation, new: Vec<SessionId>) {
+        self.reservations.insert(shard, reservation);
+        self.sessions.extend(new);
+    }
+
+    pub fn on_registered(&mut self, shard: ShardId, with_earlier_reports: Vec<SessionId>) {
+        if !with_earlier_reports.is_empty() {
+            self.heirs.insert(shard);
+        }
+        self.sessions.extend(with_earlier_reports);
+    }
+
+    pub fn on_closed(&mut self, shard: ShardId) {
+        self.closed.insert(shard);
+    }
+
+    /// What follows once every shard has replied to `done`.
+    pub fn after(&mut self, done: &RegistrationStep, layout: &Layout) -> Step {
+        let sessions = mem::take(&mut self.sessions);
+        let (step, logs) = match done {
+            RegistrationStep::Reserve(_) if !sessions.is_empty() => {
+                let sessions = Vec::from_iter(sessions);
+                let logs = shards_of_namesakes(&sessions, layout);
+                let check = RegistrationStep::Check {
+                    sessions,
+                    over_revoked: self.over_revoked,
+                    is_dry_run: false,
+                };
+                (check, logs)
+            }
+            RegistrationStep::Reserve(_) | RegistrationStep::Check { .. } => {
+                let logs = self.reservations.keys().copied().map(LogId::Shard);
+                let commit = RegistrationStep::Commit {
+                    vehicles: self.vehicles.clone(),
+                    by_admin: self.by_admin,
+                    reservations: self.reservations.clone(),
+                };
+                (commit, logs.collect())
+            }
+            RegistrationStep::Commit { .. } if !sessions.is_empty() => {
+                let is_near =
+                    |it: &&ShardId| self.heirs.iter().any(|heir| heir.prefix() == it.prefix());
+                let parents = self
+                    .heirs
+                    .iter()
+                    .filter_map(|&it| layout.ancestry(it).nth(1));
+                let closed = parents.chain(self.closed.iter().filter(is_near).copied());
+                let logs = closed.flat_map(|it| layout.ancestry(it)).map(LogId::Shard);
+                let named = self.vehicles.iter().filter(|it| sessions.contains(&it.0));
+                let names = named.map(|(id, _, name)| (*id, name.clone())).collect();
+                (RegistrationStep::Name(names), logs.collect())
+            }
+            _ => return Step::Finish(Ok(Answer::WaitingFor(Vec::new()))),
+        };
+        Step::CallEach(logs, Call::Register(step))
+    }
+}
+
+/// The open shards that would have a session with the same hash as one of these.
+pub(super) fn shards_of_namesakes(sessions: &[SessionId], layout: &Layout) -> BTreeSet<LogId> {
+    let is_concerned = |shard: &ShardId| {
+        let bucket = layout.shards[shard].bucket;
+        (sessions.iter()).any(|it| bucket.contains(SessionId::new(shard.prefix(), it.0)))
+    };
+    let concerned = layout.open_shards().filter(is_concerned);
+    concerned.map(LogId::Shard).collect()
+}
