@@ -1,20 +1,28 @@
 //! A lane's cursors are kept in Kafka, so that they commit with its reports: in its own partition of a compacted topic.
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use futures_executor::block_on;
 use rdkafka::{
     ClientConfig, Message, Offset, TopicPartitionList,
     admin::{AdminClient, AdminOptions, NewTopic, TopicReplication},
     consumer::{BaseConsumer, Consumer},
     error::{KafkaError, RDKafkaErrorCode},
+    metadata::Metadata,
 };
 
-use crate::TIMEOUT;
+use crate::{TIMEOUT, failure::Permanent};
 
 /// The key of the record that holds them. Compaction keeps the latest.
 pub const KEY: &str = "cursors";
 /// The newest segment is never compacted, and a helper reads all of it as it starts.
 const SEGMENT_BYTES: &str = "16777216";
+const ENOUGH_REPLICAS: usize = 3;
+
+/// The fewest that any partition has. One that is being moved lists its old replicas and its new.
+pub fn replicas_in(known: &Metadata) -> usize {
+    let partitions = known.topics().iter().flat_map(|it| it.partitions());
+    partitions.map(|it| it.replicas().len()).min().unwrap_or(1)
+}
 
 #[derive(Clone, Copy)]
 pub struct CursorLog<'a> {
@@ -23,17 +31,39 @@ pub struct CursorLog<'a> {
 }
 
 impl CursorLog<'_> {
-    /// Unless it exists already.
-    pub fn create(&self, settings: &ClientConfig, partitions: i32) -> anyhow::Result<()> {
+    /// Unless it exists already. Cursors that were lost would have every report delivered again, so they must have as
+    /// many replicas as the reports do.
+    pub fn create(
+        &self,
+        settings: &ClientConfig,
+        partitions: i32,
+        replicas: usize,
+    ) -> anyhow::Result<()> {
         let admin: AdminClient<_> = settings.create()?;
         // Asked first, so that a sink needs no right to create a topic that is there.
         let known = admin.inner().fetch_metadata(Some(self.topic), TIMEOUT)?;
         if known.topics().iter().any(|it| it.error().is_none()) {
+            let (has, needs) = (replicas_in(&known), replicas.min(ENOUGH_REPLICAS));
+            ensure!(
+                has >= needs,
+                Permanent(format!(
+                    "{} has too few replicas ({has}), so a lost broker would have every report delivered again; \
+                     give it {needs} with kafka-reassign-partitions.sh, and do not delete it",
+                    self.topic
+                ))
+            );
             return Ok(());
         }
-        let as_the_brokers_prefer = TopicReplication::Fixed(-1);
-        let topic = NewTopic::new(self.topic, partitions, as_the_brokers_prefer)
+        // A broker's defaults are one replica, and an acknowledgement from one.
+        let in_sync = if replicas >= ENOUGH_REPLICAS {
+            "2"
+        } else {
+            "1"
+        };
+        let replication = TopicReplication::Fixed(replicas.try_into()?);
+        let topic = NewTopic::new(self.topic, partitions, replication)
             .set("cleanup.policy", "compact")
+            .set("min.insync.replicas", in_sync)
             .set("segment.bytes", SEGMENT_BYTES);
         let options = AdminOptions::new().request_timeout(Some(TIMEOUT));
         match block_on(admin.create_topics([&topic], &options))?.pop() {

@@ -60,8 +60,8 @@ fn serve(arguments: &Arguments) -> anyhow::Result<()> {
         partition: arguments.lane,
     };
     let mut transactions = Transactions::new(&settings, &log)?;
-    transactions.ensure_exists(&arguments.topic)?;
-    log.create(&settings, arguments.lanes)?;
+    let replicas = transactions.ensure_exists(&arguments.topic)?;
+    log.create(&settings, arguments.lanes, replicas)?;
     let mark = transactions.take_over()?;
     println!("ready {}", log.read_up_to(mark, &settings)?);
 

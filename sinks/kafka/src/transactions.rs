@@ -76,15 +76,19 @@ impl<'a> Transactions<'a> {
         })
     }
 
-    pub fn ensure_exists(&self, topic: &str) -> anyhow::Result<()> {
-        let known = self.producer.client().fetch_metadata(Some(topic), TIMEOUT);
-        match known?
+    /// Gives the number of replicas that the topic has.
+    pub fn ensure_exists(&self, topic: &str) -> anyhow::Result<usize> {
+        let known = self
+            .producer
+            .client()
+            .fetch_metadata(Some(topic), TIMEOUT)?;
+        match known
             .topics()
             .iter()
             .find_map(|it| it.error())
             .map(Into::into)
         {
-            None => Ok(()),
+            None => Ok(cursors::replicas_in(&known)),
             Some(RDKafkaErrorCode::UnknownTopicOrPartition) => Err(anyhow!(Permanent(format!(
                 "there is no topic {topic}; create it, with as many partitions as its consumers will need"
             )))),
@@ -98,7 +102,10 @@ impl<'a> Transactions<'a> {
         self.producer.init_transactions(TIMEOUT)?;
         self.commit_with("taken over", "")?;
         let mark = self.producer.context().mark.get();
-        Ok(*mark.expect("a record that has been committed has been delivered"))
+        let mark = *mark.expect("a record that has been committed has been delivered");
+        // A broker may answer a repeated request without saying where the record went.
+        ensure!(mark >= 0, "the broker gave no offset for a record");
+        Ok(mark)
     }
 
     pub fn add(&mut self, topic: &str, key: &str, value: &str) -> anyhow::Result<()> {

@@ -168,7 +168,7 @@ fn a_name_with_two_sessions_is_refused_by_every_command_until_the_operator_settl
     fs::write(&ledger, "").unwrap();
     enroll_offline(&group, "van");
     let mut second = group.van("van");
-    (0..2).for_each(|_| _ = second.report(group.router()));
+    (0..2).for_each(|_| second.report(group.router()));
     let [false_id, true_id] = [&first, &second].map(|it| it.vehicle.session().to_string());
 
     let commands = ["query van", "vehicle van", "revoke van", "erase van --yes"];
