@@ -1,13 +1,15 @@
 """A rehearsed restore, which docs/disaster-recovery.md advises, leaves a copy of the whole archive in the
-running group's store. Nothing says to delete it, and a later `erase --now` says that the bytes are gone
-from the archive. It holds if they are gone, or if `restore` or `erase` names that folder."""
+running group's store. A later `erase --now` must not say that the bytes are gone while that is there. It
+must name the folder, and end once that has been deleted."""
 
+import atexit
 import os
 import subprocess as sp
 import time
+from pathlib import Path
 
 from group import verdict
-from stores_rig import Bucket, Fleet, Restored
+from stores_rig import Bucket, Fleet, Restored, until
 
 store, group = Bucket(), Fleet().found()
 group.must("archive", "set", store.url, "--after", "1s")
@@ -23,12 +25,26 @@ group.await_archived()
 time.sleep(4)
 
 rehearsal = Restored(group, store.url).found()
-folder, said = f"group-{rehearsal.id}", rehearsal.said.stdout + rehearsal.said.stderr
+folder = f"group-{rehearsal.id}"
 rehearsal.close()
-done = group.run("erase", "private", "--now", "--yes")
-print(done.stdout)
-left = [name for name, body in list(store.objects.items()) if secret[:32] in body]
+
+
+def left():
+    return [name for name, body in list(store.objects.items()) if secret[:32] in body]
+
+
+said = Path(group.root, "erase.txt")
+command = group.command("erase", "private", "--now", "--yes")
+erase = sp.Popen(command, stdout=said.open("w"), stderr=sp.STDOUT)
+atexit.register(erase.kill)
+until(lambda: erase.poll() is not None or folder in said.read_text(), 120)
+is_named, has_lied = folder in said.read_text(), erase.poll() == 0 and bool(left())
+if not has_lied:
+    for name in [it for it in list(store.objects) if it.startswith(folder)]:
+        del store.objects[name]
+    until(lambda: erase.poll() is not None, 120)
+print(said.read_text())
 verdict(
-    bool(left) and done.returncode == 0 and folder not in said + done.stdout + done.stderr,
-    f"the erased report is in {left}",
+    has_lied or not is_named or erase.poll() != 0 or bool(left()),
+    f"`erase --now` named the copy: {is_named}; it exited {erase.poll()}; the erased report is in {left()}",
 )

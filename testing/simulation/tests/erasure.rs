@@ -187,6 +187,31 @@ fn an_upload_that_arrives_after_a_purge_is_deleted_without_waiting_for_a_routine
     world.run_until_purged_everywhere(seconds(300));
 }
 
+/// A small segment's purge is nearly all waiting for the store, so a shard with many would take long over them.
+#[test]
+fn several_archived_segments_are_purged_at_once() {
+    let mut world = reporting(23, Some(1));
+    world.run_for(seconds(20));
+    let (shard, mut most) = (format!("/shard-{}/", world.shard_of(VAN)), 0);
+
+    world.erase_now(VAN);
+    while !world.has_done_all_commands() {
+        world.run_for(Duration::from_millis(20));
+        let names = world.names_in_archive();
+        let under_way = names.iter().filter_map(|name| {
+            let (flushes, _) = name
+                .strip_suffix(".receipt")?
+                .split_once(&shard)?
+                .1
+                .split_once("p1-")?;
+            Some(flushes)
+        });
+        most = most.max(std::collections::BTreeSet::from_iter(under_way).len());
+    }
+
+    assert!(most > 2, "at most {most} were under way");
+}
+
 #[test]
 fn expired_reports_leave_every_file_of_every_disk() {
     let mut world = reporting(22, None);

@@ -18,6 +18,7 @@ use object_store::{
     aws::{AmazonS3ConfigKey, AwsCredentialProvider},
     local::LocalFileSystem,
     memory::InMemory,
+    multipart::MultipartStore,
     path::Path as Key,
     prefix::PrefixStore,
 };
@@ -72,6 +73,8 @@ struct Handles {
     objects: Arc<dyn ObjectStore>,
     /// It never repeats a request. A write that seemed to fail could arrive after its repeat had been checked.
     sent_once: Arc<dyn ObjectStore>,
+    /// `None` but for S3.
+    bucket: Option<Arc<dyn MultipartStore>>,
     /// `None` if requests are not signed.
     keys: Option<AwsCredentialProvider>,
 }
@@ -80,6 +83,7 @@ impl Handles {
     fn local(objects: Arc<dyn ObjectStore>) -> Self {
         Self {
             sent_once: objects.clone(),
+            bucket: None,
             objects,
             keys: None,
         }
@@ -357,9 +361,24 @@ impl Store {
         }
     }
 
+    /// Has S3 drop the parts of an unfinished upload of `name`, which was [noted in](Upload::noted_in) `note`.
+    pub fn abort_noted_upload(&self, name: &str, note: &str) -> Result<(), Error> {
+        let Some(bucket) = self.bucket()? else {
+            return Ok(());
+        };
+        let aborted = self.read_whole(note).and_then(|id| {
+            let id = String::from_utf8_lossy(&id).into_owned();
+            self.request(TRANSFER_TIMEOUT, bucket.abort_multipart(&name.into(), &id))
+        });
+        match aborted {
+            Err(Error::Missing(_)) => Ok(()),
+            aborted => aborted,
+        }
+    }
+
     /// Deletes what crashed uploads left in a folder, if `is_doomed` says so of the object's name and the file's
     /// date. The library names those files `NAME#1`
-    /// and hides them. S3 has no such files, and a lifecycle rule of the bucket does the same there.
+    /// and hides them. S3 has no such files.
     pub fn delete_unfinished_uploads(
         &self,
         folder: &str,
@@ -495,6 +514,10 @@ impl Store {
         Ok(self.handles()?.sent_once)
     }
 
+    pub(crate) fn bucket(&self) -> Result<Option<Arc<dyn MultipartStore>>, Error> {
+        Ok(self.handles()?.bucket)
+    }
+
     fn handles(&self) -> Result<Handles, Error> {
         let (location, credentials_file) = match &self.backend {
             Backend::Real {
@@ -618,6 +641,7 @@ fn connect(location: &Location, credentials: &str) -> Result<Handles, Error> {
     let prefix = Key::from_url_path(prefix).map_err(|error| Error::Invalid(error.to_string()))?;
     let keys = is_signed.then(|| bucket.credentials().clone());
     Ok(Handles {
+        bucket: Some(Arc::new(PrefixStore::new(bucket.clone(), prefix.clone()))),
         objects: Arc::new(PrefixStore::new(bucket, prefix.clone())),
         sent_once: Arc::new(PrefixStore::new(sent_once, prefix)),
         keys,

@@ -1,8 +1,16 @@
 //! Writes one object of any size, holding one part of it in memory.
 
-use std::{mem, sync::atomic::Ordering::Relaxed, time::Duration};
+use std::{
+    mem,
+    sync::{Arc, atomic::Ordering::Relaxed},
+    time::Duration,
+};
 
-use object_store::{MultipartUpload, ObjectStoreExt, path::Path as Key};
+use object_store::{
+    MultipartUpload, ObjectStoreExt,
+    multipart::{MultipartStore, PartId},
+    path::Path as Key,
+};
 
 use crate::{Error, Store, store::TRANSFER_TIMEOUT};
 
@@ -17,7 +25,20 @@ pub struct Upload<'a> {
     name: Key,
     buffer: Vec<u8>,
     /// `None` while the object may yet fit in one request.
-    multipart: Option<Box<dyn MultipartUpload>>,
+    multipart: Option<Multipart>,
+    /// Where to write the id of a multipart upload.
+    note: Option<String>,
+}
+
+enum Multipart {
+    /// S3 keeps these parts, unlisted, until somebody who knows the `id` aborts the upload.
+    Hidden {
+        bucket: Arc<dyn MultipartStore>,
+        id: String,
+        parts: Vec<PartId>,
+    },
+    /// In a folder or in memory.
+    Local(Box<dyn MultipartUpload>),
 }
 
 impl<'a> Upload<'a> {
@@ -27,7 +48,14 @@ impl<'a> Upload<'a> {
             name,
             buffer: Vec::new(),
             multipart: None,
+            note: None,
         }
+    }
+
+    /// If it goes to S3 in parts, first writes their id to the object `note`, for [`Store::abort_noted_upload`].
+    pub fn noted_in(mut self, note: String) -> Self {
+        self.note = Some(note);
+        self
     }
 
     pub fn write(&mut self, mut bytes: &[u8]) -> Result<(), Error> {
@@ -52,23 +80,62 @@ impl<'a> Upload<'a> {
         }
         self.send_part()?;
         let multipart = self.multipart.as_mut().expect("it was checked above");
-        self.store.request(TRANSFER_TIMEOUT, multipart.complete())?;
-        self.multipart = None;
+        self.store.request(TRANSFER_TIMEOUT, async {
+            match multipart {
+                Multipart::Hidden { bucket, id, parts } => {
+                    bucket
+                        .complete_multipart(&self.name, id, mem::take(parts))
+                        .await
+                }
+                Multipart::Local(upload) => upload.complete().await,
+            }
+        })?;
+        self.forget();
         Ok(())
     }
 
     fn send_part(&mut self) -> Result<(), Error> {
-        let (store, part) = (self.store, self.take_buffer());
-        let multipart = match &mut self.multipart {
-            Some(multipart) => multipart,
-            none => none.insert(
-                store.request(TRANSFER_TIMEOUT, store.objects()?.put_multipart(&self.name))?,
-            ),
-        };
+        if self.multipart.is_none() {
+            self.begin()?;
+        }
+        let part = self.take_buffer().into();
         // Inside the future, because a folder's store looks for the runtime as soon as it is called.
-        store.request(TRANSFER_TIMEOUT, async {
-            multipart.put_part(part.into()).await
+        self.store.request(TRANSFER_TIMEOUT, async {
+            match self.multipart.as_mut().expect("it has begun") {
+                Multipart::Hidden { bucket, id, parts } => {
+                    let sent = bucket.put_part(&self.name, id, parts.len(), part).await;
+                    sent.map(|it| parts.push(it))
+                }
+                Multipart::Local(upload) => upload.put_part(part).await,
+            }
         })
+    }
+
+    fn begin(&mut self) -> Result<(), Error> {
+        let store = self.store;
+        let Some(bucket) = store.bucket()? else {
+            let upload =
+                store.request(TRANSFER_TIMEOUT, store.objects()?.put_multipart(&self.name))?;
+            self.multipart = Some(Multipart::Local(upload));
+            return Ok(());
+        };
+        let id = store.request(TRANSFER_TIMEOUT, bucket.create_multipart(&self.name))?;
+        self.multipart = Some(Multipart::Hidden {
+            bucket,
+            id: id.clone(),
+            parts: Vec::new(),
+        });
+        self.note
+            .iter()
+            .try_for_each(|note| store.put(note, id.as_bytes()))
+    }
+
+    /// The store has no parts of it any longer.
+    fn forget(&mut self) {
+        if let (Some(Multipart::Hidden { .. }), Some(note)) = (self.multipart.take(), &self.note) {
+            // A note of nothing does no harm.
+            let _ = self.store.delete(note);
+        }
     }
 
     fn take_buffer(&mut self) -> Vec<u8> {
@@ -83,8 +150,18 @@ impl<'a> Upload<'a> {
 impl Drop for Upload<'_> {
     fn drop(&mut self) {
         if let Some(multipart) = &mut self.multipart {
-            // If this fails too, the parts are left to the bucket's lifecycle rule.
-            let _ = self.store.request(ABORT_TIMEOUT, multipart.abort());
+            let aborted = self.store.request(ABORT_TIMEOUT, async {
+                match multipart {
+                    Multipart::Hidden { bucket, id, .. } => {
+                        bucket.abort_multipart(&self.name, id).await
+                    }
+                    Multipart::Local(upload) => upload.abort().await,
+                }
+            });
+            // Otherwise the parts are left to whoever finds the note, or to the bucket's lifecycle rule.
+            if aborted.is_ok() {
+                self.forget();
+            }
         }
     }
 }

@@ -9,7 +9,9 @@ use server::{Backup, Checkpoint, restore::Salvage};
 use wire::ShardId;
 
 use crate::{
-    DataDir, Failure, backups,
+    DataDir, Failure,
+    archive::copies,
+    backups,
     disk::{checksummed, data_dir::replica_folder, replica::CHECKPOINT},
     list,
 };
@@ -29,6 +31,7 @@ pub fn salvage(
         let listed = store.list(&Object::folder(to, shard))?;
         let copied = BTreeSet::from_iter(listed.into_iter().map(|it| (it.name, it.bytes)));
         let (manifest, mut missing) = (backup.manifest().expect("it was read"), Vec::new());
+        copies::note(store, (from, to), shard, &manifest)?;
         for (object, bytes) in manifest.objects() {
             let (source, copy) = (object.path(from, shard), object.path(to, shard));
             if !copied.contains(&(object.to_string(), bytes)) {

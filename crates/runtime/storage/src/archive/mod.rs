@@ -5,6 +5,7 @@
 
 mod back_up;
 mod check;
+pub mod copies;
 pub mod indexes;
 mod inspect;
 mod object;
@@ -15,9 +16,10 @@ mod sample;
 mod sweep;
 mod transfer;
 
-use std::{collections::BTreeMap, mem, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, mem, ops::Range, sync::Arc, time::Duration};
 
 use archive::{Error, Store};
+use directory::Object;
 use host::{sync::Mutex, thread, time::Instant};
 use types::ArchiveStatus;
 use wire::ShardId;
@@ -68,6 +70,8 @@ pub struct Connection {
     failure: Mutex<Option<Error>>,
     /// The history that was last seen to own the store, and when.
     owned: Mutex<Option<(u64, Instant)>>,
+    /// For each shard, a range that a query could not get, until a sample has got it.
+    refused: Mutex<BTreeMap<ShardId, (Object, Range<u64>)>>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -202,6 +206,7 @@ fn connection_under(shared: &Shared, epoch: Option<u64>) -> Result<Arc<Connectio
             fetches: Mutex::default(),
             failure: Mutex::default(),
             owned: Mutex::default(),
+            refused: Mutex::default(),
         }))
         .clone())
 }

@@ -45,9 +45,14 @@ impl Connection {
                 offset,
                 bytes: Bytes::copy_from_slice(&bytes),
             };
-            let fetched = self.read_object(&path, object.id, range).await.map(copy);
-            if let Ok(fetched) = &fetched {
-                lock(&self.cache).insert(object, fetched.clone());
+            let fetched = self
+                .read_object(&path, object.id, range.clone())
+                .await
+                .map(copy);
+            match &fetched {
+                Ok(fetched) => lock(&self.cache).insert(object, fetched.clone()),
+                Err(Error::Damaged { .. }) => {}
+                Err(_) => drop(lock(&self.refused).insert(shard, (object, range))),
             }
             let waiting = lock(&self.fetches).remove(&key);
             for then in waiting.into_iter().flatten() {

@@ -3,12 +3,13 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use directory::{ObjectFault, PieceId};
+use directory::{Object, ObjectFault, PieceId};
 use segments::{Error, Part, ReadAt};
 use server::{Done, Sample};
+use wire::ShardId;
 
 use super::{Connection, Work, connect, spawn};
-use crate::shared::Shared;
+use crate::{lock, shared::Shared};
 
 pub fn sample(
     shared: &Arc<Shared>,
@@ -19,7 +20,15 @@ pub fn sample(
     }: Sample,
 ) {
     spawn(shared, Work::Sample(shard), move |shared| {
-        let id = object.id;
+        let (id, refused) = (object.id, still_refused(shared, shard));
+        if let Some(other) = refused.filter(|it| *it != object) {
+            let (object, fault) = (other, Some(ObjectFault::Refused));
+            shared.done(Done::Sampled {
+                shard,
+                object,
+                fault,
+            });
+        }
         let read = connect(shared, None)
             .map_err(|_| Error::Unavailable(id))
             .and_then(|connection| {
@@ -37,6 +46,7 @@ pub fn sample(
                 .description())
             });
         let fault = match read {
+            Ok(_) if refused == Some(object) => Some(ObjectFault::Refused),
             Ok(description) if description.fingerprint == object.fingerprint => None,
             Ok(_) | Err(Error::Damaged { .. }) => Some(ObjectFault::Damaged),
             Err(_) => Some(ObjectFault::Refused),
@@ -47,6 +57,19 @@ pub fn sample(
             fault,
         });
     });
+}
+
+/// A sample is small, and a store may give that and still fail a query. So what one has failed to get is tried again.
+fn still_refused(shared: &Shared, shard: ShardId) -> Option<Object> {
+    let connection = connect(shared, None).ok()?;
+    let (object, range) = lock(&connection.refused).remove(&shard)?;
+    shared.manifest(shard)?.checksum_of(object)?;
+    let path = object.path(connection.group, shard);
+    let read = connection.read_object(&path, object.id, range.clone());
+    matches!(connection.store.block_on(read), Err(Error::Unavailable(_))).then(|| {
+        lock(&connection.refused).insert(shard, (object, range));
+        object
+    })
 }
 
 struct Uncached {

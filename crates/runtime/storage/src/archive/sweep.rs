@@ -8,8 +8,8 @@ use server::{Done, Sweep, Transferred};
 use wire::ShardId;
 
 use super::{
-    Connection, Work, connect, spawn,
-    transfer::{RECEIPT_SUFFIX, receipted_by},
+    Connection, Work, connect, copies, spawn,
+    transfer::{PARTS_SUFFIX, RECEIPT_SUFFIX, receipted_by},
 };
 use crate::{backups, shared::Shared};
 
@@ -100,6 +100,12 @@ fn carry_out(shared: &Shared, sweep: &Sweep, may_delete: bool) -> Result<Done, E
             found.modified <= orphaned_before && !keeps_orphans && manifest.is_superseded(object)
         }
         // Whatever else is in the folder is not ours.
+        None if let Some(object) = begun_by(&found.name) => {
+            manifest.has_expired(object)
+                || manifest.has_purged(object)
+                || manifest.is_superseded(object)
+                || manifest.checksum_of(object).is_some()
+        }
         None if receipted_by(&found.name).is_some() => {
             expected(&found.name, ABANDONED_AFTER).is_none()
         }
@@ -108,13 +114,20 @@ fn carry_out(shared: &Shared, sweep: &Sweep, may_delete: bool) -> Result<Done, E
     let delete = |name: &str| {
         let path = format!("{folder}/{name}");
         if !may_delete {
-            let purged = Object::from_name(name).filter(|it| manifest.has_purged(*it));
+            let purged = Object::from_name(name)
+                .or(begun_by(name))
+                .filter(|it| manifest.has_purged(*it));
             return purged.map(|_| format!("{path} is still there"));
         }
         // The archive may have been paused since, to be copied.
         let deleted = match connect(shared, Some(*epoch)) {
             Err(Error::Invalid(_)) => return None,
-            connection => connection.and_then(|it| it.store.delete(&path)),
+            connection => connection.and_then(|it| {
+                if let Some(unfinished) = path.strip_suffix(PARTS_SUFFIX) {
+                    it.store.abort_noted_upload(unfinished, &path)?;
+                }
+                it.store.delete(&path)
+            }),
         };
         deleted
             .err()
@@ -136,6 +149,8 @@ fn carry_out(shared: &Shared, sweep: &Sweep, may_delete: bool) -> Result<Done, E
         .store
         .delete_unfinished_uploads(&folder, |name, modified| modified < late || is_purged(name));
     let undeleted = undeleted.or(unfinished.err().map(|it| it.to_string()));
+    let undeleted =
+        undeleted.or_else(|| copies::obstacle(&connection.store, group, *shard, manifest));
     // A purge waits for as long as the sender of such an upload would.
     held.extend(purged_but_expected(TRANSFER_TIMEOUT));
     let (rewritten, finished) = (manifest.erasures.rewritten(), manifest.erasures.finished());
@@ -161,6 +176,11 @@ fn carry_out(shared: &Shared, sweep: &Sweep, may_delete: bool) -> Result<Done, E
         held,
         purged,
     })
+}
+
+/// The object whose multipart upload left the receipt `name`.
+fn begun_by(name: &str) -> Option<Object> {
+    Object::from_name(name.strip_suffix(PARTS_SUFFIX)?)
 }
 
 /// How many erasures a restore would keep. This fails if the archive has been paused, so that deletions were skipped.

@@ -19,6 +19,8 @@ use super::{Connection, Work, connect, indexes, purge, spawn};
 use crate::{lock, pieces::sources::Sources, shared::Shared};
 
 pub(super) const RECEIPT_SUFFIX: &str = ".receipt";
+/// Such a receipt holds the id under which S3 keeps the parts of an upload that is unfinished.
+pub(super) const PARTS_SUFFIX: &str = ".parts.receipt";
 const READ_BYTES: u64 = 1 << 20;
 /// How many purges of one of a shard's parts this server may have under way.
 const PURGE_LANES: u64 = 8;
@@ -222,7 +224,9 @@ fn upload(
     // So that no part is sent into an outage.
     connection.call(|_| Ok(()))?;
     // A refused write is not noted as the store's failure, since reads may well still work.
-    let mut upload = store.upload(&path);
+    let mut upload = store
+        .upload(&path)
+        .noted_in(format!("{path}{PARTS_SUFFIX}"));
     let mut checksum = Xxh3::new();
     for offset in (0..piece.bytes()).step_by(READ_BYTES as usize) {
         if shared.is_stopped() {

@@ -1,14 +1,22 @@
 //! `erase`: destroys one vehicle's reports.
 
+use std::{
+    collections::BTreeSet,
+    time::{Duration, Instant},
+};
+
 use anyhow::{Context, ensure};
 use api::Client;
 use authority::{Name, Paths};
+use wire::SessionId;
 
 use crate::{
     consent::Consent,
     group::{Group, Target, unknown_vehicle},
     text,
 };
+
+const LOOK_EVERY: Duration = Duration::from_secs(3);
 
 /// Erase all of one vehicle's reports, for good. It says how many, and asks first
 ///
@@ -54,9 +62,10 @@ impl Erase {
             _ => println!("erased {reports} of {name}"),
         }
         if self.now {
-            group.finish(|server| server.purge(session))?;
+            purge(&mut group, session)?;
+            // The folder of a group that this one was restored from is not its to purge.
             println!(
-                "their bytes are gone from the servers that hold its shards, and from the archive"
+                "their bytes are gone from the servers that hold its shards, and from this group's folder in the archive"
             );
             warn_of_absent_servers(&mut group)?;
         } else if count > 0 {
@@ -71,6 +80,25 @@ impl Erase {
         }
         Ok(())
     }
+}
+
+/// Says what holds it up in the archive, since that may be for the operator to mend.
+fn purge(group: &mut Group, session: SessionId) -> anyhow::Result<()> {
+    let (mut said, mut looked_at) = (BTreeSet::new(), Instant::now());
+    group.finish(|server| {
+        let progress = server.purge(session)?;
+        if !progress.is_done() && looked_at.elapsed() > LOOK_EVERY {
+            looked_at = Instant::now();
+            let logs = server.status()?.logs.into_iter();
+            for (log, seen) in logs.filter(|(log, _)| progress.waiting_for.contains(log)) {
+                let obstacle = seen.and_then(|it| it.archive.obstacle);
+                if let Some(why) = obstacle.filter(|why| said.insert(why.clone())) {
+                    eprintln!("{log} is held up: {why}");
+                }
+            }
+        }
+        Ok(progress)
+    })
 }
 
 /// A shard that has replaced such a server no longer waits for it.

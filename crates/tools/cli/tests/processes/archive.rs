@@ -261,6 +261,10 @@ fn a_group_that_is_killed_in_the_middle_of_an_upload_loses_nothing_and_finishes_
 
     wait_until_archived(&group, &saved);
     assert!(group.query("lorry") == saved);
+
+    // The part that was sent is in no listing, and has reports all the same.
+    group.run("erase lorry --now --yes");
+    assert_eq!(store.unfinished_uploads(), 0);
 }
 
 #[test]

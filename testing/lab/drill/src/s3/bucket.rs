@@ -29,7 +29,7 @@ pub struct Options {
 pub struct Bucket {
     pub objects: PathBuf,
     /// A folder for each multipart upload, and a file for each object that is being written.
-    staging: PathBuf,
+    pub staging: PathBuf,
 }
 
 impl Bucket {

@@ -98,6 +98,13 @@ impl S3Server {
         self.shared.bucket.objects.clone()
     }
 
+    /// How many multipart uploads have been neither completed nor aborted.
+    pub fn unfinished_uploads(&self) -> usize {
+        let staged = std::fs::read_dir(&self.shared.bucket.staging);
+        let staged = staged.into_iter().flatten().flatten();
+        staged.filter(|it| it.path().is_dir()).count()
+    }
+
     /// From now on it accepts connections, and never answers what it is asked on them.
     pub fn begin_outage(&self) {
         self.shared.outages.fetch_add(1, Relaxed);

@@ -93,6 +93,10 @@ pub(super) fn run(args: &Restore, old_dir: &Path, paths: &Paths) -> anyhow::Resu
         "Withdraw the old group's routes, and never use the root key on it again. Once it has stopped for good, delete \
          group-{old_id:016x}/ from the store, since no retention or erasure reaches that."
     );
+    println!(
+        "If this is a rehearsal, delete group-{new_id:016x}/ instead when it is over. Until then the running group \
+         cannot finish an erasure."
+    );
     advise_readers(now());
     Ok(())
 }
