@@ -640,6 +640,7 @@ paths:
       description: It serves nothing until the root key has confirmed its prefix, and is dropped if that is not claimed within a minute. `wrenfield add` does all of this.
       parameters:
         - { name: site, in: path, required: true, schema: { type: integer } }
+        - { name: prefix, in: query, description: A reserved prefix that the site had before a restore., schema: { type: integer } }
       responses: *command
 
   /v1/prefixes:

@@ -21,6 +21,6 @@ for named in (lost, [3, 4, 5]):
 works = group.report("van", ["c"], patience=15) and group.query("van")[0] == ["a", "b", "c"]
 rekey = group.run("rekey", timeout=15).returncode
 verdict(
-    not works,
+    not works or rekey != 0,
     f"the shard with two sound replicas {'works' if works else 'cannot be brought back'}; `rekey` ended with {rekey} (124: never)",
 )

@@ -298,6 +298,9 @@ impl World {
                 self.gone.extend(&servers);
                 let mut layout = self.directory().layout.clone();
                 layout
+                    .give_up(&self.shards_with_no_replica(&layout))
+                    .expect("there are few");
+                layout
                     .unsafe_recovery(&servers.into_iter().collect())
                     .expect("every log has a replica left");
                 let unsafe_recoveries =

@@ -232,3 +232,23 @@ fn a_server_that_only_the_lost_knew_of_cannot_bring_their_directory_back() {
     report(&mut world);
     world.audit();
 }
+
+/// They are away for so long that the planner has named stand-ins, which never get anything.
+#[test]
+fn a_shard_that_has_lost_all_five_holds_up_no_other_and_no_rekey() {
+    let mut world = World::new(1, Shape::calm(10, 1, 4));
+    world.run_until_whole(TIMEOUT);
+    let lost = Vec::from_iter((1..=5).map(ServerId));
+    lost.iter()
+        .for_each(|&id| world.inflict(Fault::CutPower(id)));
+    world.run_for(15 * TIMEOUT);
+
+    world.inflict(Fault::UnsafeRecovery(lost));
+    finish_commands(&mut world);
+    let given_up = &world.directory().layout.unsafe_recoveries.shards;
+    assert_eq!(Vec::from_iter(given_up.iter().map(|it| it.0)), [0, 1, 2]);
+    for rekey in [Fault::Rekey, Fault::FreshRekey] {
+        world.inflict(rekey);
+        finish_commands(&mut world);
+    }
+}

@@ -34,6 +34,17 @@ impl Autosplit {
         Duration::from_secs(self.window_s.get().max(Self::SAMPLES_IN_A_WINDOW).into())
     }
 
+    /// These settings, but no more eager than the usual ones. A split cannot be undone, and a thief may have chosen them.
+    #[must_use]
+    pub fn at_most_usual(self) -> Self {
+        let usual = Self::default();
+        Self {
+            enabled: self.enabled,
+            min_reports_per_s: self.min_reports_per_s.max(usual.min_reports_per_s),
+            window_s: self.window_s.max(usual.window_s),
+        }
+    }
+
     pub fn sample_interval(self) -> Duration {
         self.window() / Self::SAMPLES_IN_A_WINDOW
     }

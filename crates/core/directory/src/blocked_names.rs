@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 use serde::{Deserialize, Serialize};
 use wire::{Prefix, SessionId};
 
-/// Each as its session's id under prefix 0. Only a recovery takes any off.
+/// Each as its session's id under prefix 0. Only `recover --unblock-names` takes any off.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(transparent)]
 pub struct BlockedNames(BTreeSet<u64>);
@@ -23,6 +23,11 @@ impl BlockedNames {
             self.0.insert(within_prefix);
         }
         self.contains(within_prefix)
+    }
+
+    /// Adds as many of `other`'s as there is room for.
+    pub fn merge(&mut self, other: &Self) {
+        other.0.iter().for_each(|&name| _ = self.insert(name));
     }
 
     pub fn contains(&self, within_prefix: u64) -> bool {

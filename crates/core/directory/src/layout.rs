@@ -34,9 +34,11 @@ pub struct Layout {
 pub struct UnsafeRecoveries {
     /// The removed servers without which a log goes on, even if fewer than three of its voters are left.
     pub servers: BTreeSet<ServerId>,
-    /// How many times that set has grown. A shard numbers its grants of nonces by this, since its own
+    /// How many times either set has grown. A shard numbers its grants of nonces by this, since its own
     /// count of them may be among what was lost.
     pub count: u8,
+    /// Those that had no replica left to go on from. They stay listed, but never serve or move, and nothing waits for them.
+    pub shards: BTreeSet<ShardId>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
@@ -58,13 +60,17 @@ pub enum LayoutError {
     UnknownSite(SiteId),
     #[error("server {0} already exists or once did, and ids are never reused; choose a new one")]
     IdTaken(ServerId),
+    #[error("the group has another site with the number {0}, or with that site's name")]
+    SiteTaken(SiteId),
     #[error(
         "{log} has already lost two replicas, and removing server {server} too could lose acknowledged reports; \
          bring it back with its disk, and wait until `wrenfield status` shows the repair done, or if that \
          disk is gone for good see `wrenfield unsafe-recover --help`"
     )]
     WouldLoseData { server: ServerId, log: LogId },
-    #[error("{0} would have no replica left to go on from; bring one of its servers back")]
+    #[error(
+        "{0} would have no replica left to go on from; bring one of its servers back, or see `wrenfield restore --help`"
+    )]
     NothingLeft(LogId),
     #[error("this group has had the most unsafe recoveries that it can count; found a new one")]
     TooManyUnsafeRecoveries,
@@ -197,16 +203,24 @@ impl Layout {
         [(LogId::Control, &self.control)].into_iter().chain(shards)
     }
 
-    /// Leaves out pending children, which hold nothing, never move, and are dropped if they lose a server.
+    /// Leaves out pending children, which hold nothing, never move, and are dropped if they lose a server. Shards that
+    /// have been given up are left out too.
     pub fn lasting_placements(&self) -> impl Iterator<Item = (LogId, &Placement)> {
-        self.placements().filter(
-            |(log, _)| !matches!(*log, LogId::Shard(id) if self.phase(id) == Some(Phase::Pending)),
-        )
+        self.placements().filter(|(log, _)| self.is_lasting(*log))
+    }
+
+    fn is_lasting(&self, log: LogId) -> bool {
+        !matches!(log, LogId::Shard(id) if self.phase(id) == Some(Phase::Pending))
+            && !self.has_given_up(log)
+    }
+
+    pub fn has_given_up(&self, log: LogId) -> bool {
+        matches!(log, LogId::Shard(id) if self.unsafe_recoveries.shards.contains(&id))
     }
 
     pub fn logs_held_by(&self, server: ServerId) -> impl Iterator<Item = LogId> {
         self.placements()
-            .filter(move |(_, placement)| placement.holders.contains(&server))
+            .filter(move |(log, it)| it.holders.contains(&server) && !self.has_given_up(*log))
             .map(|(log, _)| log)
     }
 
@@ -272,6 +286,14 @@ impl Layout {
         {
             return Err(LayoutError::IdTaken(id));
         }
+        // Two folders may each have given the next number to a site, and in different regions.
+        let clashes = |site: &Site| match self.sites.get(&member.site) {
+            Some(known) => known != site,
+            None => self.sites.values().any(|it| it.name == site.name),
+        };
+        if site.as_ref().is_some_and(clashes) {
+            return Err(LayoutError::SiteTaken(member.site));
+        }
         if let Entry::Vacant(new) = self.sites.entry(member.site) {
             new.insert(site.ok_or(LayoutError::UnknownSite(member.site))?);
         }
@@ -319,6 +341,17 @@ impl Layout {
         }
     }
 
+    /// Gives up `shards`, which have no replica left. It counts as an unsafe recovery.
+    pub fn give_up(&mut self, shards: &BTreeSet<ShardId>) -> Result<(), LayoutError> {
+        let so_far = &mut self.unsafe_recoveries;
+        if !shards.is_subset(&so_far.shards) {
+            let count = so_far.count.checked_add(1);
+            so_far.count = count.ok_or(LayoutError::TooManyUnsafeRecoveries)?;
+            so_far.shards.extend(shards);
+        }
+        Ok(())
+    }
+
     /// Removes `servers` whatever that loses, and lets their logs go on from the replicas that are left.
     pub fn unsafe_recovery(&mut self, servers: &BTreeSet<ServerId>) -> Result<(), LayoutError> {
         if let Some(&unknown) = servers.iter().find(|id| !self.members.contains_key(id)) {
@@ -356,9 +389,8 @@ impl Layout {
 
     /// The removed holders of `log`, if there are more than it can spare.
     pub fn lost_holders(&self, log: LogId) -> Option<BTreeSet<ServerId>> {
-        let is_pending = matches!(log, LogId::Shard(id) if self.phase(id) == Some(Phase::Pending));
         Some(&self.placement(log)?.holders & &self.removed)
-            .filter(|lost| lost.len() > SPARE_REPLICAS && !is_pending)
+            .filter(|lost| lost.len() > SPARE_REPLICAS && self.is_lasting(log))
     }
 
     pub fn knows_removals_of(&self, other: &Layout) -> bool {

@@ -9,6 +9,9 @@
 //!    the log that a confirmed claim names ever serves.
 //!
 //! The authority remembers nothing that this depends on, so an old copy of its folder is as safe as the latest.
+//!
+//! A group that goes back to copies of its disks loses the roots that it had added since, but their vehicles keep
+//! their prefixes. The root key *reserves* those. A reserved prefix is given out only when it is asked for by number.
 
 use std::collections::BTreeMap;
 
@@ -36,6 +39,21 @@ impl Statement for PrefixClaim {
 }
 
 impl PrefixClaim {
+    /// A claim for no log.
+    pub fn reservation(prefix: Prefix) -> Self {
+        Self {
+            prefix,
+            log_number: 0,
+            home: SiteId(0),
+            initial_voters: [ServerId(0); REPLICAS],
+            is_confirmed: false,
+        }
+    }
+
+    fn is_reservation(&self) -> bool {
+        *self == Self::reservation(self.prefix)
+    }
+
     /// Its confirmation, if that is safe when some of the group's `servers` have been `seen` to hold these claims.
     ///
     /// Two such looks have a third of the servers in common, and an honest one shows the later look both claims.
@@ -59,13 +77,24 @@ impl PrefixClaims {
         self.0.values().flatten().map(|it| &it.value)
     }
 
+    /// Those that name a log.
     fn of(&self, prefix: Prefix) -> impl Iterator<Item = &PrefixClaim> {
         let claims = self.0.get(&prefix).into_iter().flatten();
-        claims.map(|it| &it.value)
+        claims.map(|it| &it.value).filter(|it| !it.is_reservation())
     }
 
     pub fn contains(&self, claim: &PrefixClaim) -> bool {
-        self.of(claim.prefix).any(|it| it == claim)
+        let mut claims = self.0.get(&claim.prefix).into_iter().flatten();
+        claims.any(|it| it.value == *claim)
+    }
+
+    pub fn is_reserved(&self, prefix: Prefix) -> bool {
+        self.contains(&PrefixClaim::reservation(prefix))
+    }
+
+    /// Whether `prefix` is reserved, and no log has claimed it since.
+    pub fn awaits_its_site(&self, prefix: Prefix) -> bool {
+        self.is_reserved(prefix) && self.of(prefix).next().is_none()
     }
 
     pub fn has_claim_for(&self, claim: &PrefixClaim) -> bool {
@@ -160,11 +189,12 @@ impl Layout {
         self.added_roots().find(is_for_it).map(|(id, _)| id)
     }
 
-    /// Lists a `Pending` root, under a prefix that no earlier one has had.
+    /// Lists a `Pending` root, under the `reserved` prefix, or else one that no earlier root has had.
     pub(crate) fn list_root(
         &mut self,
         home: SiteId,
         voters: [ServerId; REPLICAS],
+        reserved: Option<Prefix>,
         claims: &PrefixClaims,
     ) -> Result<(), LayoutError> {
         let used = self.last_serials.keys().chain(claims.0.keys());
@@ -172,7 +202,11 @@ impl Layout {
             .map(|it| it.0.saturating_add(1))
             .fold(self.founding_prefixes, u16::max);
         let prefix = Some(Prefix(next)).filter(|_| next < Prefix::LIMIT);
-        let prefix = prefix.ok_or(LayoutError::NoPrefixLeft)?;
+        let prefix = match reserved {
+            Some(it) if claims.awaits_its_site(it) && self.may_yet_add(it) => it,
+            Some(it) => return Err(LayoutError::RootGone(it.root())),
+            None => prefix.ok_or(LayoutError::NoPrefixLeft)?,
+        };
         let shard = Shard {
             phase: Phase::Pending,
             ..Shard::root(prefix, Placement::found(home, voters))

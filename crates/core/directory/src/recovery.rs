@@ -10,8 +10,8 @@ use serde::{Deserialize, Serialize};
 use wire::ShardId;
 
 use crate::{
-    Child, Directory, Layout, LogId, LogPosition, Phase, Placement, REPLICAS, Recovery,
-    SPARE_REPLICAS, ServerId, Statements,
+    Child, Directory, Layout, LogId, LogPosition, Phase, Placement, REPLICAS, Recovery, ServerId,
+    Statements,
 };
 
 /// What each server said of its replicas, when all were asked. They answer at different moments.
@@ -41,7 +41,7 @@ pub enum ReplicaStage {
 }
 
 impl ReplicaState {
-    fn has_opened(&self) -> bool {
+    pub fn has_opened(&self) -> bool {
         !matches!(self.stage, ReplicaStage::Unopened { .. })
     }
 }
@@ -97,7 +97,7 @@ impl Layout {
     }
 
     /// A thief can have a shard close to a child that does not exist, whose sessions then have no shard at all.
-    /// These are the children that have not opened, and are on too few servers ever to do so.
+    /// These are the children that have not opened, and of whose log no server has any trace.
     ///
     /// One round of answers cannot show that: a whole split may pass between its first answer and its last. But a real
     /// child's log is on five servers before its parent closes, so a round that begins after the `Close` finds it.
@@ -121,14 +121,9 @@ impl Layout {
         let are_false = children.filter(|&(&id, child)| {
             let replicas = || stages.get(&LogId::Shard(id)).into_iter().flatten();
             let log_number = Some(child.log_number);
-            let waiting =
-                replicas().filter(|(_, it)| it.stage == ReplicaStage::Unopened { log_number });
-            let waiting = BTreeSet::from_iter(waiting.map(|(server, _)| server)).len();
-            let target = child.placement.target.iter();
-            // Those may have opened it and acknowledged reports, and only an unsafe recovery may give them up.
-            let has_lost_a_quorum =
-                target.filter(|id| self.removed.contains(id)).count() > SPARE_REPLICAS;
-            let may_open = waiting > REPLICAS / 2 || waiting > 0 && has_lost_a_quorum;
+            // The rest of its servers may have opened it and acknowledged reports, and then lost their disks.
+            let may_open =
+                replicas().any(|(_, it)| it.stage == ReplicaStage::Unopened { log_number });
             !replicas().any(|(_, it)| it.has_opened())
                 && (signed.has_abandoned(id) || named.contains(&id) && !may_open)
         });

@@ -122,9 +122,15 @@ impl Layout {
 
     /// The roots whose home is nearest to `site`, in its region if that has any. A vehicle based there is best enrolled under one of their prefixes.
     pub fn roots_near(&self, site: SiteId) -> Vec<ShardId> {
-        let remoteness = |root| {
+        let remoteness = |root: ShardId| {
             let home = self.shards[&root].placement.home;
-            (!self.may_hold(home, site), self.remoteness(site, home))
+            let mut given_up = self.unsafe_recoveries.shards.iter();
+            let is_lost = given_up.any(|it| it.prefix() == root.prefix());
+            (
+                !self.may_hold(home, site),
+                is_lost,
+                self.remoteness(site, home),
+            )
         };
         let least = self.roots().map(remoteness).min();
         let near = self.roots().filter(|&root| Some(remoteness(root)) == least);

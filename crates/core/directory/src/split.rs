@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 use wire::ShardId;
 
-use crate::{Bucket, Layout, LayoutError, Phase, Placement, REPLICAS, ServerId, Shard};
+use crate::{Bucket, Directory, Layout, LayoutError, Phase, Placement, REPLICAS, ServerId, Shard};
 
 /// A series has this many serial numbers for each prefix. An unsafe recovery or a recovery from a theft begins a
 /// series, so an id that lost or forged entries may have used never comes again.
@@ -216,6 +216,11 @@ impl Layout {
             }
             self.drop_children(parent);
             self.list_children(parent, children, Phase::Ready);
+            // Their replicas may have seen revisions of an earlier series, and would ignore any lower one.
+            for child in children {
+                let listed = self.shards.get_mut(&child.id).expect("it is listed");
+                listed.placement.revision = Directory::first_revision_of(series);
+            }
             // `recover` replaces one child at a time, and its sibling may have moved or split since it opened.
             let kept = opened.into_iter().map(|(half, it)| (children[half].id, it));
             self.shards.extend(kept);

@@ -55,6 +55,8 @@ pub enum Request {
         recovery: Signed<Recovery>,
         /// The members and placements to go on with.
         layout: Box<Layout>,
+        /// Those to go on with.
+        blocked_names: directory::BlockedNames,
     },
     /// Adds to the list of credentials. It takes effect without a quorum; the wait is for the control group.
     Credentials(CredentialList),
@@ -160,6 +162,13 @@ pub enum Request {
     AddRoot {
         /// Its home.
         site: SiteId,
+    },
+    /// Likewise, under a prefix that the root key has reserved, since the site had it before a restore.
+    ReturnPrefix {
+        /// Its home.
+        site: SiteId,
+        /// The one that its vehicles have.
+        prefix: wire::Prefix,
     },
     /// Records the root key's claim of a prefix for that log, or its confirmation.
     ClaimPrefix(Signed<PrefixClaim>),

@@ -73,7 +73,7 @@ impl Process {
         let data_dir =
             DataDir::lock(&config.data_dir, founding.group, id)?.with_capacity(capacity_bytes);
         log_data_dir(&data_dir);
-        if data_dir.was_empty() {
+        if data_dir.has_yet_to_begin().unwrap_or(data_dir.was_empty()) {
             let folder = config
                 .founding_file
                 .with_file_name(config::FIRST_CHECKPOINTS_FOLDER);

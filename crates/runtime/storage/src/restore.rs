@@ -81,12 +81,26 @@ pub fn first_checkpoints(folder: &Path) -> Result<Vec<(ShardId, Checkpoint)>, Fa
 }
 
 impl DataDir {
-    /// Gives a directory that is empty the checkpoints with which a restored group's logs begin.
+    /// Whether it is empty, or no log has saved a checkpoint in it.
+    pub fn has_yet_to_begin(&self) -> Result<bool, Failure> {
+        let mut folders = list(&self.path().join("shards"))?;
+        folders.push(replica_folder(self.path(), LogId::Control));
+        for file in folders.into_iter().map(|it| it.join(CHECKPOINT)) {
+            if crate::fs::exists(&file).map_err(Failure::reading(&file))? {
+                return Ok(self.was_empty());
+            }
+        }
+        Ok(true)
+    }
+
+    /// Gives a directory that has no checkpoint those with which a restored group's logs begin. Its server may have
+    /// been started before they were copied to its machine.
     ///
     /// A disk that is wiped later gets them again. That is harmless, since each is a true beginning of its log, and
     /// the replica is blank all the same.
     pub fn begin_from(&self, checkpoints: &[(ShardId, Checkpoint)]) -> Result<(), Failure> {
-        for (shard, checkpoint) in checkpoints.iter().filter(|_| self.was_empty()) {
+        let is_new = self.has_yet_to_begin()?;
+        for (shard, checkpoint) in checkpoints.iter().filter(|_| is_new) {
             let folder = replica_folder(self.path(), LogId::Shard(*shard));
             create_folder(&folder)?;
             checksummed::save(&folder.join(CHECKPOINT), checkpoint, drop)?;

@@ -158,6 +158,14 @@ pub struct RevokeQuery {
     pub unregistered: bool,
 }
 
+/// The query of a call to give a site a shard.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields, default)]
+pub struct NewRoot {
+    /// A reserved prefix, which the site had before a restore. Without it, the shard gets a new one.
+    pub prefix: Option<wire::Prefix>,
+}
+
 /// A [`Directory`] without its key seeds.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct PublicDirectory {
@@ -185,6 +193,8 @@ pub struct PublicDirectory {
     pub quota: Quota,
     /// Whether shards split by themselves, and for how much load.
     pub autosplit: Autosplit,
+    /// What the shards of sites that are added later will revoke.
+    pub blocked_names: directory::BlockedNames,
     /// `None` if all history stays on the servers' disks.
     pub archive: Option<Archive>,
     /// How history is protected against lost disks.
@@ -206,6 +216,7 @@ impl From<&Directory> for PublicDirectory {
             retention: directory.retention,
             quota: directory.quota,
             autosplit: directory.autosplit,
+            blocked_names: directory.blocked_names.clone(),
             archive: directory.archive.clone(),
             redundancy: directory.redundancy.scheme,
         }
@@ -277,6 +288,8 @@ pub struct Recover {
     pub recovery: Signed<Recovery>,
     /// The members and placements to go on with.
     pub layout: Layout,
+    /// Those to go on with.
+    pub blocked_names: directory::BlockedNames,
 }
 
 /// What one server holds, whatever its directory says that it should.

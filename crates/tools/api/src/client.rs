@@ -526,6 +526,13 @@ impl Client {
         self.call(self.request(Method::PUT, &format!("sites/{site}/shard")))
     }
 
+    /// Likewise, under a prefix that is reserved for it.
+    pub fn return_prefix(&self, site: SiteId, prefix: wire::Prefix) -> Result<Progress, Error> {
+        let request = self.request(Method::PUT, &format!("sites/{site}/shard"));
+        let prefix = Some(prefix);
+        self.call(request.query(&crate::NewRoot { prefix }))
+    }
+
     /// Records the root key's claim of a prefix, or its confirmation.
     pub fn claim_prefix(&self, claim: &Signed<PrefixClaim>) -> Result<Progress, Error> {
         self.call(self.request(Method::POST, "prefixes").json(claim))

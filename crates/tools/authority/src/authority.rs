@@ -105,6 +105,7 @@ impl Authority {
         self.adopt_handshake_key(handshake_key)?;
         self.record_bootstrap(&Bootstrap::NotBegun)?;
         files::write_secret_json(&self.paths().last_series(), &handshake_key.id())?;
+        files::write_secret_json(&self.paths().founding_copy(), &self.servers.founding)?;
         files::write_secret_json(&self.paths().founding_file(), &self.servers.founding)?;
         Ok(self)
     }
@@ -186,6 +187,11 @@ impl Authority {
 
     pub fn servers(&mut self) -> &mut Provisioner {
         &mut self.servers
+    }
+
+    /// Fails unless these files were made for the group that has this id.
+    pub fn check_group(&self, group: u64) -> Result<(), Error> {
+        self.servers.check_group(group)
     }
 
     pub fn into_provisioner(self) -> Provisioner {

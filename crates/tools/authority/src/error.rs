@@ -81,6 +81,21 @@ pub enum Error {
         "those credentials are for {0}, and this needs {1}'s; `wrenfield credential issue` makes them"
     )]
     WrongRole(Identity, &'static str),
+    #[error(
+        "the records here and the group disagree: {0}. If an `add` from here was interrupted, and another has taken its \
+         number, run `wrenfield add --reconcile`. If the group's side is none of yours, a thief has written it: run \
+         `wrenfield recover`"
+    )]
+    Conflict(String),
+    #[error(
+        "{folder} was made for group {ours:016x}, and this is group {theirs:016x}; after a restore, use the directory \
+         that it wrote, and issue a new provisioner there with `wrenfield credential issue`"
+    )]
+    OtherGroup {
+        folder: PathBuf,
+        ours: u64,
+        theirs: u64,
+    },
     #[error(transparent)]
     Credentials(#[from] api::CredentialsError),
     #[error(transparent)]

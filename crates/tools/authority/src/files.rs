@@ -75,3 +75,12 @@ pub(crate) fn distrust(
     revoked.0.extend(names);
     write_public(&folder.join(REVOKED_FILE), &revoked.to_string())
 }
+
+/// Takes `name` off what `folder` lists as revoked, unless only its earlier keys are.
+pub(crate) fn trust_again(folder: &Path, name: &Identity) -> Result<(), Error> {
+    let mut revoked = Revoked::load(folder)?;
+    if revoked.0.remove(name) != Some(Ended::All) {
+        return Ok(());
+    }
+    write_public(&folder.join(REVOKED_FILE), &revoked.to_string())
+}

@@ -6,6 +6,7 @@
 mod authority;
 mod batch;
 mod bootstrap;
+mod catch_up;
 mod certifier;
 mod credentials;
 mod delegate;
@@ -33,5 +34,6 @@ pub use error::Error;
 pub use ledger::read_ledger;
 pub use paths::Paths;
 pub use plan::{Plan, PlanError, RouterPlan, ServerPlan, routed};
+pub use prefixes::LostPrefix;
 pub use provisioner::Provisioner;
 pub use restore::{Draft, OldAuthority, OldGroup};

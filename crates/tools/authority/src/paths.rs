@@ -127,11 +127,15 @@ impl Paths {
     }
 
     pub fn read_founding_file(&self) -> Result<Directory, Error> {
-        let file = self.founding_file();
-        if !file.exists() {
-            return Err(Error::NoGroup(self.dir.clone()));
-        }
+        let mut files = [self.founding_file(), self.founding_copy()].into_iter();
+        let file = files.find(|it| it.exists());
+        let file = file.ok_or_else(|| Error::NoGroup(self.dir.clone()))?;
         Ok(config::read_founding_file(&file)?)
+    }
+
+    /// So that the authority's folder is all that need be kept for a disaster.
+    pub(crate) fn founding_copy(&self) -> PathBuf {
+        self.authority().join(FOUNDING_FILE)
     }
 
     pub fn read_plan(&self) -> Result<Plan, Error> {

@@ -57,6 +57,12 @@ pub struct ServerPlan {
     /// It was removed. It stays listed so that later servers keep their numbers.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub retired: bool,
+    /// Its id is spent, but nothing is known here of the server that has it, which may be in service.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub unknown: bool,
+    /// The group's name for it, if that does not follow from its place in this list.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub name: Option<String>,
 }
 
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
@@ -119,7 +125,7 @@ impl Plan {
 
     pub fn in_service(&self) -> impl Iterator<Item = (ServerId, &ServerPlan)> {
         self.numbered_servers()
-            .filter(|(_, server)| !server.retired)
+            .filter(|(_, server)| !server.retired && !server.unknown)
     }
 
     pub fn retired(&self) -> impl Iterator<Item = ServerId> {
@@ -128,7 +134,7 @@ impl Plan {
             .map(|(id, _)| id)
     }
 
-    /// Every server as the directory lists it. The third in site `north` is named `north.3`.
+    /// Every server that is known here, as the directory lists it. The third in site `north` is named `north.3`.
     pub fn members(&self) -> Result<BTreeMap<ServerId, Member>, PlanError> {
         let mut in_site = BTreeMap::<SiteId, usize>::new();
         let member = |(id, server): (ServerId, &ServerPlan)| {
@@ -137,7 +143,8 @@ impl Plan {
                 .entry(site)
                 .and_modify(|count| *count += 1)
                 .or_insert(1);
-            let name = format!("{}.{number}", server.site);
+            let usual = || format!("{}.{number}", server.site);
+            let name = server.name.clone().unwrap_or_else(usual);
             Ok((
                 id,
                 Member {
@@ -148,15 +155,14 @@ impl Plan {
                 },
             ))
         };
-        self.numbered_servers().map(member).collect()
+        let known = self.numbered_servers().filter(|(_, it)| !it.unknown);
+        known.map(member).collect()
     }
 
     pub fn members_in_service(&self) -> Result<BTreeMap<ServerId, Member>, PlanError> {
-        let members = self.members()?.into_iter().zip(&self.servers);
-        Ok(members
-            .filter(|(_, server)| !server.retired)
-            .map(|(member, _)| member)
-            .collect())
+        let mut members = self.members()?;
+        self.retired().for_each(|id| _ = members.remove(&id));
+        Ok(members)
     }
 
     pub(crate) fn routed_servers(&self) -> Result<Vec<config::router::Server>, PlanError> {
@@ -254,6 +260,8 @@ impl ServerPlan {
             dial_from: None,
             data_dir: None,
             retired: false,
+            unknown: false,
+            name: None,
         }
     }
 

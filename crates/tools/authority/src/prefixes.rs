@@ -1,18 +1,33 @@
 //! The record of the roots that have been added, so that vehicles can be enrolled in them while the group is out of reach.
 //!
-//! Safety does not rest on it. If it is out of date, enrolment says that a site has no shard.
+//! Safety does not rest on it. If it is out of date, enrolment says that a site has no shard. If it lacks a prefix that a
+//! restore has lost, that prefix stays reserved, and its vehicles are refused.
 
-use std::path::PathBuf;
+use std::{collections::BTreeMap, path::PathBuf};
 
-use directory::{Layout, PrefixClaim, PrefixClaims};
+use api::KeyRecord;
+use directory::{Layout, PrefixClaim, PrefixClaims, Site};
+use serde::{Deserialize, Serialize};
+use wire::Prefix;
 
 use crate::{Authority, Error, Paths, files};
 
+/// What must outlive a root that a restore has undone, until its site is added again.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct LostPrefix {
+    /// The only one that may have it again.
+    pub site: Option<Site>,
+    pub keys: Vec<KeyRecord>,
+}
+
 impl Authority {
-    /// Notes the confirmed claims among those that [`Self::verified`] has passed.
+    /// Notes the confirmed claims among those that [`Self::verified`] has passed, and forgets any that they show to be
+    /// of a lost history.
     pub fn note_prefixes(&mut self, claims: &PrefixClaims) -> Result<(), Error> {
         let _lock = self.lock()?;
         let mut known = read(self.paths())?;
+        known.retain(|it| !is_superseded(it, claims));
         known.extend(claims.iter().filter(|it| it.is_confirmed));
         known.sort();
         known.dedup();
@@ -23,10 +38,24 @@ impl Authority {
 
     /// Those on record, as the present root key signs them.
     pub fn prefixes(&self) -> PrefixClaims {
-        self.prefixes
-            .iter()
-            .map(|&claim| self.sign(claim))
-            .collect()
+        self.prefixes_beside(&PrefixClaims::default())
+    }
+
+    /// Likewise, but for any that the group's `claims` show to be of a lost history.
+    pub fn prefixes_beside(&self, claims: &PrefixClaims) -> PrefixClaims {
+        let standing = self.prefixes.iter().filter(|it| !is_superseded(it, claims));
+        standing.map(|&claim| self.sign(claim)).collect()
+    }
+
+    pub fn lost_prefixes(&self) -> Result<BTreeMap<Prefix, LostPrefix>, Error> {
+        match lost_file(self.paths()) {
+            file if file.exists() => files::read_json(&file),
+            _ => Ok(BTreeMap::new()),
+        }
+    }
+
+    pub fn save_lost_prefixes(&self, lost: &BTreeMap<Prefix, LostPrefix>) -> Result<(), Error> {
+        files::write_secret_json(&lost_file(self.paths()), lost)
     }
 
     /// The sites and servers on record, and each root where it began.
@@ -53,4 +82,12 @@ pub(crate) fn read(paths: &Paths) -> Result<Vec<PrefixClaim>, Error> {
 
 fn file(paths: &Paths) -> PathBuf {
     paths.authority().join("prefixes.json")
+}
+
+fn lost_file(paths: &Paths) -> PathBuf {
+    paths.authority().join("lost-prefixes.json")
+}
+
+fn is_superseded(ours: &PrefixClaim, theirs: &PrefixClaims) -> bool {
+    !theirs.contains(ours) && (theirs.is_reserved(ours.prefix) || theirs.has_rival_of(ours))
 }

@@ -1,24 +1,20 @@
 //! Keeps the list of servers, and writes each one's folder. The root can do this, and so can a delegate.
 
 use std::{
-    fs::File,
-    net::SocketAddr,
+    fs::{self, File},
     path::{Path, PathBuf},
 };
 
 use api::{Credentials, Ended, Identity};
-use config::server::Listen;
-use directory::{Directory, Layout, LayoutError, Member, ServerId, Site};
+use directory::{Directory, Layout, Member, ServerId, Site};
 
 use crate::{
     Error, Paths, Plan, ServerPlan,
+    catch_up::unknown_server,
     certifier::Certifier,
     files,
     paths::{DATA_DIR, FOUNDING_FILE, PLAN_FILE},
 };
-
-/// An id is spent even if its `add` is interrupted, so a few may be missing from the group's list.
-const MAX_IDS_SKIPPED: u16 = 16;
 
 pub struct Provisioner {
     pub(crate) paths: Paths,
@@ -55,59 +51,59 @@ impl Provisioner {
         &self.founding.layout
     }
 
-    /// Lists the sites and servers that someone else has added, so that their ids are not given again.
+    /// Fails unless these files were made for the group that has this id.
+    pub fn check_group(&self, group: u64) -> Result<(), Error> {
+        let ours = self.founding.group;
+        (ours == group).then_some(()).ok_or(Error::OtherGroup {
+            folder: self.folder.clone(),
+            ours,
+            theirs: group,
+        })
+    }
+
+    /// Lists the sites and servers that someone else has added. If one has an id that means another here, nothing changes.
     pub fn catch_up(&mut self, layout: &Layout) -> Result<(), Error> {
-        let (_lock, mut plan) = self.lock_plan()?;
-        while let Some((id, site)) = layout
-            .sites
-            .iter()
-            .find(|(id, _)| is_next(id.0, plan.sites.len()))
-        {
-            let unused = |nth| Site {
-                name: format!("unused-{nth}"),
-                ..site.clone()
-            };
-            plan.sites.extend(
-                (plan.sites.len() + 1..id.0.into())
-                    .map(unused)
-                    .chain([site.clone()]),
-            );
+        let (_lock, plan) = self.lock_plan()?;
+        match plan.conflicts_with(layout)? {
+            conflicts if conflicts.is_empty() => self.take_from(layout, plan),
+            conflicts => Err(Error::Conflict(conflicts.join("; "))),
         }
-        while let Some((id, member)) = layout
-            .members
-            .iter()
-            .find(|(id, _)| is_next(id.0, plan.servers.len()))
-        {
-            let site = plan.numbered_sites().find(|(site, _)| *site == member.site);
-            let site = site.ok_or(LayoutError::UnknownSite(member.site))?.1;
-            // Only its own configuration says where it listens.
-            let unknown = SocketAddr::from(([0; 4], 0));
-            let server = ServerPlan {
-                advertise: Some(member.addresses.clone()),
-                retired: layout.removed.contains(id),
-                ..ServerPlan::new(
-                    &site.name,
-                    Listen {
-                        vehicles: unknown,
-                        peers: unknown,
-                        api: unknown,
-                    },
-                )
-            };
-            plan.servers.resize(
-                usize::from(id.0) - 1,
-                ServerPlan {
-                    retired: true,
-                    ..server.clone()
-                },
-            );
-            plan.servers.push(server);
-        }
+    }
+
+    /// Likewise, but where the two differ it takes the group's word. Returns what they differed in.
+    pub fn reconcile(&mut self, layout: &Layout) -> Result<Vec<String>, Error> {
+        let (_lock, plan) = self.lock_plan()?;
+        let conflicts = plan.conflicts_with(layout)?;
+        self.take_from(layout, plan).map(|()| conflicts)
+    }
+
+    fn take_from(&mut self, layout: &Layout, mut plan: Plan) -> Result<(), Error> {
+        plan.take_from(layout)?;
         if plan == self.plan {
             Ok(())
         } else {
             self.save_plan(plan)
         }
+    }
+
+    /// Keeps these ids from being given to other servers.
+    pub fn spend(&mut self, ids: impl IntoIterator<Item = ServerId>) -> Result<(), Error> {
+        let (_lock, mut plan) = self.lock_plan()?;
+        ids.into_iter().for_each(|id| _ = plan.spend(id));
+        self.save_plan(plan)
+    }
+
+    /// Undoes a [`provision`](Self::provision) that the group has refused, since its key would pass for another server's.
+    pub fn withdraw(&mut self, id: ServerId) -> Result<(), Error> {
+        let (_lock, mut plan) = self.lock_plan()?;
+        let folder = self.paths.server_folder(id);
+        fs::remove_dir_all(&folder).map_err(Error::io("delete", &folder))?;
+        let ours = std::mem::replace(&mut plan.servers[usize::from(id.0) - 1], unknown_server());
+        let is_last = plan.sites.last().is_some_and(|it| it.name == ours.site);
+        if is_last && plan.servers.iter().all(|it| it.site != ours.site) {
+            plan.sites.pop();
+        }
+        self.save_plan(plan)
     }
 
     /// Writes the folder of one more server. `new_site` describes its site if it is the first there.
@@ -145,21 +141,39 @@ impl Provisioner {
     /// and lists it as revoked in every credentials folder here.
     pub fn retire(&mut self, id: ServerId) -> Result<(), Error> {
         let (_lock, mut plan) = self.lock_plan()?;
-        let server = usize::from(id.0)
-            .checked_sub(1)
-            .and_then(|index| plan.servers.get_mut(index));
-        server.ok_or(LayoutError::UnknownServer(id))?.retired = true;
+        if plan.spend(id) {
+            plan.servers[usize::from(id.0) - 1].retired = true;
+        }
         // A folder that has been moved to its machine is not made again.
         let servers = plan
             .in_service()
             .map(|(id, _)| self.paths.server_folder(id))
             .filter(|it| it.exists());
         for folder in servers.chain(self.paths.clients()) {
-            files::distrust(
-                &folder,
-                plan.retired().map(|id| (Identity::Server(id), Ended::All)),
-            )?;
+            let ended = plan.retired().chain([id]);
+            files::distrust(&folder, ended.map(|id| (Identity::Server(id), Ended::All)))?;
         }
+        self.save_plan(plan)
+    }
+
+    /// Undoes [`retire`](Self::retire). A later server at its address is retired in its place.
+    pub fn reinstate(&mut self, id: ServerId) -> Result<(), Error> {
+        let (_lock, mut plan) = self.lock_plan()?;
+        for folder in self.paths.credentials_folders() {
+            files::trust_again(&folder, &Identity::Server(id))?;
+        }
+        let Some(index) = plan
+            .retired()
+            .find(|it| *it == id)
+            .map(|_| usize::from(id.0) - 1)
+        else {
+            return Ok(());
+        };
+        let peers = plan.servers[index].addresses().peers;
+        for other in plan.servers.iter_mut().filter(|it| !it.unknown) {
+            other.retired |= other.addresses().peers == peers;
+        }
+        plan.servers[index].retired = false;
         self.save_plan(plan)
     }
 
@@ -213,8 +227,4 @@ impl Provisioner {
         };
         files::write_toml(&self.paths.server_config(id), config.to_toml())
     }
-}
-
-fn is_next(id: u16, listed: usize) -> bool {
-    (listed + 1..=listed + usize::from(MAX_IDS_SKIPPED)).contains(&id.into())
 }

@@ -74,7 +74,8 @@ impl OldAuthority {
         let old = self.paths.read_plan()?;
         let spent = old.servers.len().max(last.0.into());
         let mut plan = plan.unwrap_or(old);
-        plan.servers.retain(|it| !it.retired);
+        plan.servers.retain(|it| !it.retired && !it.unknown);
+        plan.servers.iter_mut().for_each(|it| it.name = None);
         let retired = plan
             .servers
             .iter()

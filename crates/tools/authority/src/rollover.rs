@@ -6,12 +6,15 @@
 use std::path::{Path, PathBuf};
 
 use api::{Ended, Identity, credentials::ROOT_FILE};
-use directory::{Credential, CredentialList, Statements};
+use directory::{Credential, CredentialList, PrefixClaim, PrefixClaims, Statements};
 use wire::{KeyId, SignedHandshakeKey};
 
 use crate::{Authority, Error, Paths, files, read_credential_list, root::Root};
 
 const PEM_END: &str = "-----END CERTIFICATE-----\n";
+
+/// How far the group's count of a name's keys may be ahead of ours. A thief must not be able to use the count up.
+const MAX_SERIALS_AHEAD: u32 = 1 << 20;
 
 impl Authority {
     /// Makes the key in `key_file` the root of the files in `dir`. It names as its own successor the key in
@@ -52,45 +55,79 @@ impl Authority {
         Ok(authority)
     }
 
-    /// What this root says in the place of all that the group has been `seen` to hold, and the records of
-    /// credentials that it leaves out. Those are unknown here, so they may be a thief's. Revocations are
-    /// kept, since they are made without the root key. So are unsafe recoveries and claims to prefixes, since none can be taken back.
-    pub fn sign_again(&self, seen: &[Statements]) -> Result<(Statements, Vec<Credential>), Error> {
+    /// What this root says in the place of all that the group has been `seen` to hold, and the records of credentials
+    /// among those that were not made here. It writes nothing.
+    ///
+    /// This folder may be a backup, so those records are kept. That gives a thief nothing, since whatever the old root
+    /// has certified works until it is retired. With `is_stolen` they are left out, but for the revocation of a name
+    /// that is unknown here. Unsafe recoveries and claims to prefixes are kept, since none can be taken back.
+    pub fn sign_again(
+        &self,
+        seen: &[Statements],
+        is_stolen: bool,
+    ) -> Result<(Statements, Vec<Credential>), Error> {
         let mut theirs = Statements::default();
         seen.iter()
             .filter(|it| self.is_from_some_root(it))
             .for_each(|it| theirs.merge(it));
-        let (ours, mut revocations, mut left_out) = (self.credentials()?, Vec::new(), Vec::new());
+        // What this root has signed stands, whichever copy of the folder it was in.
+        let is_settled = theirs.root_number() == self.root.number;
+        let (ours, mut foreign) = (self.credentials()?, Vec::new());
+        let mut credentials = ours.clone();
         for record in theirs.credentials.iter() {
-            match ours.get(&record.holder) {
-                Some(our) if our.serial > record.serial || our == record => {}
-                Some(our)
-                    if our.key == record.key && !matches!(our.holder, Identity::Server(_)) =>
-                {
-                    revocations.push(self.sign(Credential {
-                        revoked: our.revoked || record.revoked,
-                        ..our.clone()
-                    }));
+            let our = ours.get(&record.holder);
+            let is_server = matches!(record.holder, Identity::Server(_));
+            let kept = match our {
+                _ if is_settled => record.clone(),
+                Some(our) if our.serial > record.serial || our == record => continue,
+                Some(our) if our.key == record.key && !is_server => Credential {
+                    revoked: our.revoked || record.revoked,
+                    ..our.clone()
+                },
+                _ => {
+                    foreign.push(record.clone());
+                    let may_be_ours = record.revoked && our.is_none() && !is_server;
+                    if is_stolen && !may_be_ours {
+                        continue;
+                    }
+                    if let (Some(our), Identity::Enroller(_)) = (our, &record.holder) {
+                        let revoked = our.revoked || record.revoked;
+                        credentials.insert(self.sign(Credential {
+                            revoked,
+                            ..our.clone()
+                        }));
+                    }
+                    adopted(record, our, theirs.root_number())
                 }
-                _ => left_out.push(record.clone()),
-            }
+            };
+            credentials.insert(self.sign(kept));
         }
-        self.note_credentials(&revocations.into())?;
-        let mut prefixes = self.prefixes();
-        theirs
-            .prefixes
-            .iter()
-            .for_each(|&claim| prefixes.insert(self.sign(claim)));
         let statements = Statements {
-            prefixes,
+            prefixes: self.claims_again(&theirs.prefixes, is_stolen && !is_settled),
             rollovers: self.rollovers.clone(),
             series: None,
             unsafe_recoveries: theirs.unsafe_recoveries.map(|it| self.sign(it.value)),
             recovery: theirs.recovery.map(|it| self.sign(it.value)),
             restoration: theirs.restoration.map(|it| self.sign(it.value)),
-            credentials: self.credentials()?,
+            credentials,
         };
-        Ok((statements, left_out))
+        Ok((statements, foreign))
+    }
+
+    /// A claim that only this folder has is of a history that a restore has undone. It must not be confirmed again,
+    /// since its log is gone, and nor may its prefix go to another site.
+    fn claims_again(&self, theirs: &PrefixClaims, is_stolen: bool) -> PrefixClaims {
+        let is_forged = |claim: &PrefixClaim| {
+            let mut ours = self.prefixes.iter().filter(|it| theirs.contains(it));
+            is_stolen
+                && claim.is_confirmed
+                && ours.any(|it| it.prefix == claim.prefix && it != claim)
+        };
+        let lost = self.prefixes.iter().filter(|it| !theirs.contains(it));
+        (theirs.iter().copied().filter(|it| !is_forged(it)))
+            .chain(lost.map(|it| PrefixClaim::reservation(it.prefix)))
+            .map(|claim| self.sign(claim))
+            .collect()
     }
 
     /// The root before this one, if there was one.
@@ -131,6 +168,28 @@ impl Authority {
         }
         self.note_credentials(&retirement.credentials)
     }
+}
+
+/// A `record` that root number `signer` made elsewhere, in a form that does not outlast that root.
+fn adopted(record: &Credential, our: Option<&Credential>, signer: u8) -> Credential {
+    let next = our.map_or(0, |it| it.serial.saturating_add(1));
+    let mut kept = Credential {
+        serial: record
+            .serial
+            .clamp(next, next.saturating_add(MAX_SERIALS_AHEAD)),
+        root: record.root.min(signer),
+        ..record.clone()
+    };
+    // Vehicles are known by their enroller's key, so neither of two that share a name may displace the other.
+    if let (Some(_), Identity::Enroller(_)) = (our, &record.holder) {
+        kept.holder = Identity::Enroller(format!("key-{}", hex::encode(&record.key.0[..8])));
+        return Credential {
+            serial: 0,
+            revoked: true,
+            ..kept
+        };
+    }
+    kept
 }
 
 /// The rollover has happened once its record is written, so all that it names is written first.

@@ -330,3 +330,26 @@ fn a_restore_takes_neither_roots_nor_an_earlier_roots_credentials_from_a_backup(
     let restored = old.found(&Paths::new(new.path()), draft.unwrap()).unwrap();
     assert!(restored.credentials().unwrap().get(&eve).is_none());
 }
+
+#[test]
+fn an_id_that_the_group_has_yet_to_list_is_neither_removed_nor_given_again() {
+    let (_dir, mut authority) = found();
+    let mut theirs = plan(3);
+    theirs.servers.extend([server(1, 3), server(1, 4)]);
+    let mut layout = authority.layout();
+    layout.members = theirs.members().unwrap();
+    let late = layout.members.remove(&ServerId(7)).unwrap();
+
+    authority.servers().catch_up(&layout).unwrap();
+    assert_eq!(authority.plan().retired().count(), 0);
+    assert_eq!(authority.plan().members().unwrap(), layout.members);
+    let (id, ours) = authority.servers().provision(server(2, 3), None).unwrap();
+    assert_eq!(id, ServerId(9));
+
+    layout.members.extend([(ServerId(7), late), (id, ours)]);
+    authority.servers().catch_up(&layout).unwrap();
+    assert_eq!(
+        authority.plan().members_in_service().unwrap(),
+        layout.members
+    );
+}

@@ -182,6 +182,14 @@ impl Group {
         self.refusing_only(revoked)
     }
 
+    /// Asks `members` from now on, unless there are none.
+    pub fn of(mut self, members: &BTreeMap<ServerId, Member>) -> Self {
+        if !members.is_empty() {
+            self.servers = members.values().map(|it| self.at(it)).collect();
+        }
+        self
+    }
+
     /// Any one server's copy may be behind.
     pub fn latest_directory(&mut self) -> anyhow::Result<PublicDirectory> {
         let first = self.ask(Client::directory)?;

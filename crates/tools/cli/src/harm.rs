@@ -140,3 +140,17 @@ fn describe(objections: Vec<Objection>) -> Vec<String> {
     };
     logs_of.into_iter().map(line).collect()
 }
+
+/// Those of `servers` that are running with a key that `records` end.
+pub fn refused_by(
+    records: &CredentialList,
+    group: &Group,
+    servers: &BTreeMap<ServerId, directory::Member>,
+) -> Vec<ServerId> {
+    let running = |group: &Group| crate::survey::ask_each(group, servers, api::Client::replicas);
+    let afterwards = group.refusing_also(records).at_each(servers, |server| {
+        server.with_timeout(PROBE_TIMEOUT).replicas()
+    });
+    let is_refused = |id: &ServerId| matches!(afterwards[id], Err(api::Error::Distrusted { .. }));
+    running(group).into_keys().filter(is_refused).collect()
+}

@@ -9,7 +9,7 @@ use std::{
 };
 
 use anyhow::{Context, ensure};
-use api::{Client, Refusal};
+use api::{Client, KeyRecord, Refusal};
 use authority::Authority;
 use directory::{Layout, LayoutError, PrefixClaim, PrefixClaims, Region, SiteId};
 
@@ -44,8 +44,18 @@ pub fn add_shard(
     is_starting: bool,
 ) -> anyhow::Result<PrefixClaim> {
     let waits_until = Instant::now() + STEP_TIMEOUT / 2;
+    let seen = group.latest_directory()?;
+    let mut lost = authority.lost_prefixes()?.into_iter();
+    let reserved = lost.find(|(prefix, it)| {
+        it.site.as_ref() == seen.layout.sites.get(&site)
+            && seen.signed.prefixes.awaits_its_site(*prefix)
+    });
+    let start = |server: &Client| match &reserved {
+        Some((prefix, _)) => server.return_prefix(site, *prefix),
+        None => server.add_root(site),
+    };
     let claim = repeat("its log did not start", || {
-        let started = group.ask(|server| match server.add_root(site) {
+        let started = group.ask(|server| match start(server) {
             Err(api::Error::Refused(Refusal::Layout(LayoutError::NoPlaceForShard(_))))
                 if is_starting && Instant::now() < waits_until =>
             {
@@ -81,7 +91,30 @@ pub fn confirm(
     group: &mut Group,
     claim: PrefixClaim,
 ) -> anyhow::Result<PrefixClaim> {
+    let lost = authority.lost_prefixes()?.remove(&claim.prefix);
+    let seen = group.latest_directory()?;
+    let home = seen.layout.sites.get(&claim.home);
+    ensure!(
+        lost.as_ref()
+            .map_or(!seen.signed.prefixes.is_reserved(claim.prefix), |it| it
+                .site
+                .as_ref()
+                == home),
+        "shard {} was lost in a restore, and the records here do not give it to this site; use the authority's \
+         folder that the restore was run with",
+        claim.prefix.root()
+    );
     let confirmed = publish(authority, group, claim)?;
+    // It serves nobody until it is confirmed, so no key that had been ended is ever let in.
+    for keys in lost
+        .iter()
+        .flat_map(|it| it.keys.chunks(KeyRecord::MAX_IN_A_CALL))
+    {
+        repeat("it did not take its vehicles' keys", || {
+            let progress = group.ask(|server| server.reinstate(keys))?;
+            Ok(progress.is_done().then_some(()))
+        })?;
+    }
     // Waiting for this to spread too means that few servers will have to be told of it by a refusal.
     publish(authority, group, confirmed)?;
     let signed = authority.sign(confirmed);
@@ -109,17 +142,24 @@ fn publish(
                 Client::directory(&it.with_timeout(PROBE_TIMEOUT))
             });
             let answers = Vec::from_iter(answers.into_values().flatten());
-            let (asked, layouts) = (servers.len(), answers.iter().map(|it| &it.layout));
+            let asked = BTreeSet::from_iter(servers.keys().copied());
+            let layouts = answers.iter().map(|it| &it.layout);
             let named = layouts
                 .flat_map(Layout::servers)
                 .map(|(id, it)| (id, it.clone()));
             servers = BTreeMap::from_iter(named.chain(servers.clone()));
+            // It may have been removed from another machine.
+            let is_removed = |id| {
+                let saying_so = answers.iter().filter(|it| it.layout.removed.contains(&id));
+                2 * saying_so.count() > answers.len()
+            };
+            servers.retain(|id, _| !is_removed(*id));
             // Only servers that the root key has certified can answer, and a lie of theirs is no worse unsigned.
             let seen = answers.into_iter().map(|it| it.signed.prefixes);
             let seen = Vec::from_iter(seen.filter(|it| !claim.is_confirmed || it.contains(&claim)));
             Ok(claim
                 .confirm(&seen, servers.len())
-                .filter(|_| asked == servers.len()))
+                .filter(|_| asked.iter().eq(servers.keys())))
         },
     )
 }

@@ -5,7 +5,7 @@
 
 use std::cmp::Reverse;
 
-use wire::ShardId;
+use wire::{Prefix, ShardId};
 
 use super::{LEADER_WEIGHT, Observed, Place, Planner, ShardLoad};
 use crate::{
@@ -37,6 +37,17 @@ impl Layout {
         claims: &PrefixClaims,
         observed: &Observed,
     ) -> Result<(), LayoutError> {
+        self.add_root_under(None, site, claims, observed)
+    }
+
+    /// Likewise, but under a `reserved` prefix if one is given.
+    pub fn add_root_under(
+        &mut self,
+        reserved: Option<Prefix>,
+        site: SiteId,
+        claims: &PrefixClaims,
+        observed: &Observed,
+    ) -> Result<(), LayoutError> {
         // Its root would at once be given another home, and each repeat of the request would spend a prefix.
         if !self.servers().any(|(_, it)| it.site == site) {
             return Err(LayoutError::EmptySite(site));
@@ -51,7 +62,7 @@ impl Layout {
             .or_else(|| planner.place_on(site, DiskSpace::has_headroom));
         let place =
             place.ok_or_else(|| LayoutError::NoPlaceForShard(self.region_of(site).clone()))?;
-        self.list_root(site, place.target, claims)
+        self.list_root(site, place.target, reserved, claims)
     }
 
     pub(super) fn begin_planned_split(

@@ -20,10 +20,10 @@ pub(super) fn apply(change: &Change, leader: &mut Leader, cx: &Context) -> Resul
             let observed = leader.observe(cx);
             leader.draft.layout.split(*shard, &observed)?
         }
-        Change::AddRoot(site) => {
+        Change::AddRoot(site, reserved) => {
             let observed = leader.observe(cx);
             let Directory { layout, signed, .. } = &mut leader.draft;
-            layout.add_root(*site, &signed.prefixes, &observed)?
+            layout.add_root_under(*reserved, *site, &signed.prefixes, &observed)?
         }
         Change::ClaimPrefix(claim) => claim_prefix(claim, draft)?,
         Change::BlockName(name) => {
@@ -91,7 +91,7 @@ pub(crate) fn outstanding(change: &Change, committed: &Directory) -> Vec<LogId> 
     let layout = &committed.layout;
     match change {
         Change::Add { id, .. } if layout.members.contains_key(id) => Vec::new(),
-        Change::AddRoot(site)
+        Change::AddRoot(site, _)
             if let Some(root) = layout.root_added_for(*site, &committed.signed.prefixes) =>
         {
             Vec::from_iter((layout.phase(root) < Some(Phase::Ready)).then_some(LogId::Shard(root)))
@@ -117,7 +117,7 @@ pub(crate) fn outstanding(change: &Change, committed: &Directory) -> Vec<LogId> 
         {
             let unrepaired = layout
                 .placements()
-                .filter(|(_, placement)| !placement.holders.is_disjoint(servers));
+                .filter(|(log, it)| !it.holders.is_disjoint(servers) && !layout.has_given_up(*log));
             unrepaired.map(|(log, _)| log).collect()
         }
         Change::Split(shard)

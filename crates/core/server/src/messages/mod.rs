@@ -289,7 +289,8 @@ pub(crate) enum Change {
         site: Option<Site>,
     },
     BlockName(u64),
-    AddRoot(SiteId),
+    /// Under a reserved prefix, or else the next.
+    AddRoot(SiteId, Option<wire::Prefix>),
     ClaimPrefix(Signed<PrefixClaim>),
     Drain(ServerId),
     Remove(ServerId),

@@ -494,6 +494,7 @@ impl Open {
                 let is_covered = |shard: &ShardId| {
                     let mut line = directory.layout.ancestry(*shard);
                     line.any(|it| self.answered.contains(&LogId::Shard(it)))
+                        || directory.layout.has_given_up(LogId::Shard(*shard))
                 };
                 let missed = directory.layout.open_shards().filter(|it| !is_covered(it));
                 Ok(Answer::WaitingFor(missed.map(LogId::Shard).collect()))

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use directory::{Directory, Invalid, Layout, LogId};
+use directory::{Directory, Invalid, Layout, LogId, Phase};
 use keys::SeriesSecret;
 use wire::{Prefix, SessionId, ShardId};
 
@@ -62,10 +62,10 @@ fn plan_as_listed(
     };
     let to_shard = |session, call| log_of(session).map(|log| (call, [log].into()));
     // If any of them has closed since, its reply adds its children.
-    let to_open_shards = |call| Ok((call, layout.open_shards().map(LogId::Shard).collect()));
+    let to_open_shards = |call| Ok((call, serving(layout, layout.open_shards())));
     let to_all_history = |call| {
         let with_ancestors = layout.open_shards().flat_map(|it| layout.ancestry(it));
-        Ok((call, with_ancestors.map(LogId::Shard).collect()))
+        Ok((call, serving(layout, with_ancestors)))
     };
     let to_control = |change| Ok((Call::Change(Box::new(change)), [LogId::Control].into()));
     match request {
@@ -129,7 +129,11 @@ fn plan_as_listed(
             Ok((Call::Register(check), logs))
         }
         Request::Reinstate(records) => {
-            let logs = records.iter().map(|it| log_of(it.session));
+            // A root that is getting a reserved prefix must have them before it serves.
+            let logs = records.iter().map(|it| match it.session.prefix().root() {
+                root if layout.phase(root) == Some(Phase::Ready) => Ok(LogId::Shard(root)),
+                _ => log_of(it.session),
+            });
             let logs = logs.collect::<Result<_, _>>()?;
             Ok((Call::Reinstate(records), logs))
         }
@@ -190,6 +194,7 @@ fn plan_as_listed(
             secret,
             recovery,
             layout,
+            blocked_names,
         } => {
             let version = Directory::first_version_of(secret.series());
             begin_series(gossip, *secret, |directory| {
@@ -197,7 +202,8 @@ fn plan_as_listed(
                 directory.layout.unsafe_recoveries = directory.signed.unsafe_recoveries();
                 (directory.version, directory.retention, directory.quota) =
                     (version, None, Default::default());
-                (directory.autosplit, directory.blocked_names) = Default::default();
+                directory.autosplit = directory.autosplit.at_most_usual();
+                directory.blocked_names = blocked_names;
                 // A thief may have named a store of their own. `status` asks for the real one.
                 directory.archive = None;
             })
@@ -211,7 +217,8 @@ fn plan_as_listed(
         }
         Request::Add { id, member, site } => to_control(Change::Add { id, member, site }),
         Request::BlockName { within_prefix } => to_control(Change::BlockName(within_prefix)),
-        Request::AddRoot { site } => to_control(Change::AddRoot(site)),
+        Request::AddRoot { site } => to_control(Change::AddRoot(site, None)),
+        Request::ReturnPrefix { site, prefix } => to_control(Change::AddRoot(site, Some(prefix))),
         Request::ClaimPrefix(claim) => to_control(Change::ClaimPrefix(claim)),
         Request::Retain { age_s } => to_control(Change::Retain { age_s }),
         Request::SetArchive { wanted, if_epoch } => to_control(Change::Archive {
@@ -236,7 +243,9 @@ fn plan_as_listed(
             if !servers.is_subset(&layout.unsafe_recoveries.servers)
                 || secret.series() > gossip.directory().latest_series()
             {
-                layout.clone().unsafe_recovery(&servers)?;
+                let mut trial = layout.clone();
+                trial.give_up(&unsafe_recoveries.value.shards)?;
+                trial.unsafe_recovery(&servers)?;
                 // It must count as a new one, or shards would not skip the nonces that it has lost.
                 if !servers.is_subset(&layout.unsafe_recoveries.servers)
                     && unsafe_recoveries.value.count <= layout.unsafe_recoveries.count
@@ -251,6 +260,12 @@ fn plan_as_listed(
             to_control(Change::UnsafeRecovery(servers))
         }
     }
+}
+
+/// Leaves out those that have been given up.
+fn serving(layout: &Layout, shards: impl Iterator<Item = ShardId>) -> BTreeSet<LogId> {
+    let logs = shards.map(LogId::Shard);
+    logs.filter(|log| !layout.has_given_up(*log)).collect()
 }
 
 /// Those of a closed shard's `children` that `call` concerns. A shard refuses a session that is not its own, so
@@ -327,15 +342,11 @@ fn begin_series(
         })?;
     }
     // It is the control group's business until our own directory has the new seeds, and then the shards'.
+    let layout = &gossip.directory().layout;
     Ok(match gossip.directory().seeds.series() == series {
         true => (
             Call::ReachSeries(series),
-            gossip
-                .directory()
-                .layout
-                .open_shards()
-                .map(LogId::Shard)
-                .collect(),
+            serving(layout, layout.open_shards()),
         ),
         false => (
             Call::Change(Box::new(Change::FreshRekey)),

@@ -27,7 +27,16 @@ impl Shard {
         load: &mut Load,
     ) -> Result<(), RequestBody> {
         let (shard, log) = (self.id, self.log());
-        if self.is_unconfirmed(cx) && !is_about_history(&body)
+        let reinstates = matches!(
+            &body,
+            RequestBody::Call {
+                call: Call::Reinstate(_),
+                ..
+            }
+        );
+        if self.is_unconfirmed(cx) && !is_about_history(&body) && !reinstates
+            // No rekey waits for it, so it must not serve even if a replica turns up.
+            || cx.layout().has_given_up(log)
             || cx.directory().is_shut() && is_for_vehicles_or_readers(&body)
         {
             return Err(body);

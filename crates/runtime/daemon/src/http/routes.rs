@@ -237,10 +237,7 @@ pub fn routes() -> Vec<(&'static str, MethodRouter)> {
                 ask(api, Request::BlockName { within_prefix }).await
             }),
         ),
-        (
-            "/v1/sites/{site}/shard",
-            put(async |api, Path(site)| ask(api, Request::AddRoot { site }).await),
-        ),
+        ("/v1/sites/{site}/shard", put(add_root)),
         (
             "/v1/prefixes",
             post(async |api, Json(claim)| ask(api, Request::ClaimPrefix(claim)).await),
@@ -304,6 +301,17 @@ async fn add(
     ask(api, Request::Add { id, member, site }).await
 }
 
+async fn add_root(
+    api: Api,
+    Path(site): Path<directory::SiteId>,
+    Parameters(api::NewRoot { prefix }): Parameters<api::NewRoot>,
+) -> Reply {
+    match prefix {
+        Some(prefix) => ask(api, Request::ReturnPrefix { site, prefix }).await,
+        None => ask(api, Request::AddRoot { site }).await,
+    }
+}
+
 async fn rekey_fresh(
     api: Api,
     Json(FreshRekey {
@@ -329,6 +337,7 @@ async fn recover(
         secret,
         recovery,
         layout,
+        blocked_names,
     }): Json<Recover>,
 ) -> Reply {
     ask(
@@ -337,6 +346,7 @@ async fn recover(
             secret: secret.into(),
             recovery,
             layout: Box::new(layout),
+            blocked_names,
         },
     )
     .await

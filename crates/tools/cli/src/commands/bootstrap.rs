@@ -89,6 +89,13 @@ pub(super) fn advance(
             match answer {
                 Ok(replicas) => drop(initial_voters.insert(id, replicas.clone())),
                 Err(error) if error.is_transient() => silent.push(id),
+                Err(error @ api::Error::Refused(Refusal::HasRun))
+                    if layout.placements().any(|(_, it)| it.settled_at.index > 0) =>
+                {
+                    bail!(
+                        "server {id} refuses: {error}. If its folder lacks restored/, copy that in, and restart it"
+                    )
+                }
                 Err(error) => bail!("server {id} refuses: {error}"),
             }
         }

@@ -1,15 +1,18 @@
 //! `rekey` and `revoke`: putting an end to keys.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Context, ensure};
 use api::FreshRekey;
 use authority::{Authority, Name, Paths};
-use directory::{Layout, ServerId, Statements};
+use directory::{Member, ServerId, Statements};
 use keys::SeriesSecret;
 use wire::{KeyId, SessionId};
 
-use crate::group::{Group, PROBE_TIMEOUT, Target, unknown_vehicle};
+use crate::{
+    group::{Group, Target, unknown_vehicle},
+    survey::Survey,
+};
 
 /// Move every session to a new key now, ahead of the schedule
 ///
@@ -53,12 +56,23 @@ pub fn rekey_fresh(
     group: &mut Group,
     signed: Statements,
 ) -> anyhow::Result<u16> {
+    rekey_fresh_at(authority, group, signed, &BTreeMap::new())
+}
+
+/// Likewise, but it is first given to each of `cut_off`, which their peers do not listen to.
+pub fn rekey_fresh_at(
+    authority: &mut Authority,
+    group: &mut Group,
+    signed: Statements,
+    cut_off: &BTreeMap<ServerId, Member>,
+) -> anyhow::Result<u16> {
     let (secret, removed) = begin_series(authority, group, KeyId::default())?;
     let rekey = FreshRekey {
         secret,
         removed,
         signed,
     };
+    group.at_each(cut_off, |server| server.rekey_fresh(&rekey));
     group.finish(|server| server.rekey_fresh(&rekey))?;
     authority.adopt_handshake_key(*rekey.secret.handshake_key())?;
     Ok(rekey.secret.series())
@@ -70,10 +84,10 @@ pub fn begin_series(
     group: &mut Group,
     also: KeyId,
 ) -> anyhow::Result<(SeriesSecret, BTreeSet<ServerId>)> {
-    let in_use = authority
-        .verified(&group.ask(api::Client::directory)?.signed)
-        .key_id();
-    let removed = keep_from_the_removed(authority, group)?;
+    let survey = Survey::take(authority, group)?;
+    let in_use = survey.signed(authority).key_id();
+    let removed = survey.removals(authority, "recover")?;
+    keep_from_the_removed(authority, &survey, group)?;
     let latest = if also.is_after(in_use) && also.root_number() == in_use.root_number() {
         KeyId {
             series: also.series.max(in_use.series),
@@ -85,31 +99,19 @@ pub fn begin_series(
     Ok((authority.fresh_series(latest)?, removed))
 }
 
-/// Returns the servers that are on record here as removed. One may have been removed from another machine, so
-/// `group` is also kept away from any that most servers say is.
+/// A server may have been removed from another machine, so `group` is kept away from any that most servers say is.
 fn keep_from_the_removed(
     authority: &Authority,
+    survey: &Survey,
     group: &mut Group,
-) -> anyhow::Result<BTreeSet<ServerId>> {
-    let members = authority.plan().members_in_service()?;
-    let seen = group.at_each(&members, |server| {
-        server.with_timeout(PROBE_TIMEOUT).directory()
-    });
-    let layouts: Vec<_> = seen
-        .into_values()
-        .flatten()
-        .map(|directory| directory.layout)
-        .collect();
-    for (id, member) in &members {
-        let most_say = |claim: &dyn Fn(&Layout) -> bool| {
-            2 * layouts.iter().filter(|it| claim(it)).count() > layouts.len()
-        };
-        if most_say(&|layout| layout.removed.contains(id)) {
+) -> anyhow::Result<()> {
+    for (id, member) in &authority.plan().members_in_service()? {
+        if survey.most_say(|layout| layout.removed.contains(id)) {
             eprintln!(
                 "server {id} has been removed, but not from here; if a thief did that, run `wrenfield recover`"
             );
             group.avoid(member);
-        } else if most_say(&|layout| {
+        } else if survey.most_say(|layout| {
             layout
                 .members
                 .get(id)
@@ -120,7 +122,7 @@ fn keep_from_the_removed(
             );
         }
     }
-    Ok(authority.plan().retired().collect())
+    Ok(())
 }
 
 /// Stop accepting a vehicle's reports, for good. Those already saved can still be read

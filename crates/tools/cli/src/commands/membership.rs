@@ -32,7 +32,7 @@ const FAREWELL: Duration = Duration::from_secs(1);
 #[derive(clap::Args)]
 pub struct Add {
     /// The name of its site
-    #[arg(long, required_unless_present = "resume")]
+    #[arg(long, required_unless_present_any = ["resume", "reconcile"])]
     site: Option<String>,
     /// Where that site is, if it is a new one
     #[arg(long, value_name = "X,Y", value_parser = several::<f64, 2>, allow_hyphen_values = true)]
@@ -49,6 +49,9 @@ pub struct Add {
     /// Finish adding this server, whose folder an earlier `add` has written, and give its site a shard
     #[arg(long, value_name = "SERVER", conflicts_with_all = ["site", "location", "region", "listen", "advertise"])]
     resume: Option<String>,
+    /// Add nothing, but take the group's word for each server or site whose number means another in the records here
+    #[arg(long, conflicts_with_all = ["site", "resume"])]
+    reconcile: bool,
     /// Certify it with this delegated key, from `wrenfield credential issue provisioner`, and not the root's
     #[arg(long, value_name = "DIR", env = "WRENFIELD_PROVISIONER")]
     provisioner: Option<PathBuf>,
@@ -65,6 +68,7 @@ impl Add {
         let mut group = self.target.connect(paths)?;
         // An id is never given twice, so spend none on a group that is not there.
         let directory = group.ask(api::Client::directory)?;
+        authority.check_group(directory.group)?;
         if let Some(folder) = &self.provisioner {
             let name = api::Credentials::load(folder)?.identity().clone();
             let is_revoked = directory
@@ -77,6 +81,16 @@ impl Add {
                 "{name} has been revoked, so no server would believe what it certifies"
             );
         }
+        if self.reconcile {
+            for conflict in authority.reconcile(&group.latest_directory()?.layout)? {
+                println!("took the group's word: {conflict}");
+            }
+            println!(
+                "the records here agree with the group. Delete any server's folder that was written here for a number \
+                 that another has taken, and never start it"
+            );
+            return Ok(());
+        }
         authority.catch_up(&directory.layout)?;
 
         let id = match &self.resume {
@@ -86,23 +100,37 @@ impl Add {
                 authority.provision(server, new_site)?.0
             }
         };
+        let mut member = authority.plan().members()?[&id].clone();
+        if let Some(listed) = directory.layout.members.get(&id) {
+            member.name.clone_from(&listed.name);
+        }
+        let (member, mut sites) = (&member, authority.plan().numbered_sites());
+        let site = sites
+            .find(|(site, _)| *site == member.site)
+            .map(|(_, site)| site.clone());
+        drop(sites);
+        let added = group.finish(|server| server.add(id, member.clone(), site.clone()));
+        if let Err(error) = &added
+            && let Some(api::Error::Refused(api::Refusal::Layout(
+                LayoutError::IdTaken(_) | LayoutError::SiteTaken(_),
+            ))) = error.downcast_ref()
+            && self.resume.is_none()
+        {
+            authority.withdraw(id)?;
+            return added.context(
+                "another `add` came first, so this one's folder has been deleted; run it again",
+            );
+        }
+        added.with_context(|| {
+            format!("server {id} is not added yet (`wrenfield add --resume {id}` tries again)")
+        })?;
+        // Only now is it certain that no other server has its id.
         if Pids::read(paths).is_none() {
             println!(
                 "start it with: wrenfield server --config {}",
                 paths.server_config(id).display()
             );
         }
-
-        let member = &authority.plan().members()?[&id];
-        let site = authority
-            .plan()
-            .numbered_sites()
-            .find(|(site, _)| *site == member.site);
-        group
-            .finish(|server| server.add(id, member.clone(), site.map(|(_, site)| site.clone())))
-            .with_context(|| {
-                format!("server {id} is not added yet (`wrenfield add --resume {id}` tries again)")
-            })?;
         tell_router(paths, |router| {
             Ok(router.add_server(authority::routed(member)?)?)
         });
@@ -447,11 +475,22 @@ impl Remove {
         if self.now {
             // It may have listed a false address for itself, and would say that it had been removed.
             group = group.refusing_servers(servers.iter().map(|(id, _)| *id));
-        } else {
+        }
+        // Before `bootstrap` there is no log, so nothing could drain or be repaired.
+        let record = Authority::open(paths.dir()).and_then(|it| it.bootstrap());
+        let has_begun = record.is_ok_and(|it| it == authority::Bootstrap::Finished)
+            || group.latest_directory()?.version > 0;
+        if !self.now && has_begun {
             self.servers.begin_to_drain(&mut group, &servers)?;
         }
         for (id, member) in &servers {
-            self.remove(paths, &mut group, *id, member)?;
+            self.remove(paths, &mut group, (*id, member), has_begun)?;
+        }
+        if !has_begun {
+            println!(
+                "the group has not begun, so its replicas are rebuilt after `wrenfield bootstrap`"
+            );
+            return Ok(());
         }
         // Only now, since a shard may have been waiting for two of them.
         println!("waiting for repair, which goes on if you Ctrl-C");
@@ -466,11 +505,12 @@ impl Remove {
         &self,
         paths: &Paths,
         group: &mut Group,
-        id: ServerId,
-        member: &Member,
+        (id, member): (ServerId, &Member),
+        has_begun: bool,
     ) -> anyhow::Result<()> {
         let health = || group.at(member).with_timeout(PROBE_TIMEOUT).health();
         let retires = !self.now
+            && has_begun
             && matches!(
                 health(),
                 Ok(Health::Healthy
@@ -544,8 +584,10 @@ pub fn note_removal(paths: &Paths, id: ServerId, layout: &Layout) -> anyhow::Res
     tell_router(paths, |router| Ok(router.remove_server(&member.name)?));
     match Authority::open(paths.dir()) {
         Ok(mut authority) => {
-            if !authority.plan().members()?.contains_key(&id) {
-                authority.servers().catch_up(layout)?;
+            if !authority.plan().members()?.contains_key(&id)
+                && let Err(error) = authority.servers().catch_up(layout)
+            {
+                eprintln!("warning: {error}");
             }
             authority.servers().retire(id)?;
         }

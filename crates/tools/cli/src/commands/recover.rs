@@ -1,32 +1,47 @@
 //! `recover`: undoing whatever a stolen server has written in the directory.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    path::PathBuf,
+};
 
 use anyhow::{Context, ensure};
-use api::PublicDirectory;
-use authority::{Authority, Paths};
-use directory::{Layout, LogId, Member, PrefixClaims, ReplicaReports, ServerId, Statements};
+use authority::{Authority, Paths, Plan};
+use directory::{
+    BlockedNames, Layout, LogId, Member, ReplicaReports, ReplicaStage, ServerId, Statements,
+};
+use wire::ShardId;
 
 use crate::{
     archiving,
     consent::Consent,
     group::{Group, PROBE_TIMEOUT, Target, find_server},
-    text,
+    roll_call::RollCall,
+    survey, text,
 };
 
 /// Rebuild the group's directory after a stolen server has written to it. This needs the root key
 ///
 /// It is for when `remove --now` or `rekey --fresh` fails, or `status` shows servers, addresses or removals that
-/// are not yours. It takes the servers from the records beside the root key, and each log's place from its own
-/// replicas. It is also a `rekey --fresh`. Retention, the archive and the quota go back to their defaults, and drains stop.
+/// are not yours. It takes the servers from the records beside the root key and from their own answers, and each log's
+/// place from its own replicas. It is also a `rekey --fresh`. Retention, the archive and the quota go back to their defaults, and drains stop.
 #[derive(clap::Args)]
 pub struct Recover {
     /// The ids or names of stolen servers that have not been removed from here yet
     #[arg(value_name = "STOLEN")]
     stolen: Vec<String>,
     /// Take back these servers, which the thief removed. With no ids, leave every removal as it is
-    #[arg(long, value_name = "ID,...", value_delimiter = ',', num_args = 0..=1)]
-    reinstate: Option<Vec<u16>>,
+    #[arg(long, value_name = "ID,...", value_parser = survey::server_ids, num_args = 0..=1, default_missing_value = "")]
+    reinstate: Option<BTreeSet<ServerId>>,
+    /// A provisioner's plan.toml, for servers that it added and that the thief has hidden. It may be repeated
+    #[arg(long, value_name = "FILE")]
+    plan: Vec<PathBuf>,
+    /// Replace these children even though some server holds a part of their logs. This may lose acknowledged reports
+    #[arg(long, value_name = "SHARD,...", value_delimiter = ',')]
+    abandon: Vec<u64>,
+    /// Forget the names that `revoke --unregistered` has blocked, if the thief has added to them
+    #[arg(long)]
+    unblock_names: bool,
     #[command(flatten)]
     consent: Consent,
     #[command(flatten)]
@@ -37,56 +52,59 @@ impl Recover {
     pub fn run(self, paths: &Paths) -> anyhow::Result<()> {
         let mut authority = Authority::open(paths.dir())?;
         let members = authority.plan().members()?;
-        let stolen = self
-            .stolen
-            .iter()
-            .map(|it| find_server(&members, it))
-            .collect::<Result<_, _>>()?;
+        // One that a provisioner added is on no record here, and a thief may have given any server its name.
+        let find = |it: &String| {
+            it.parse()
+                .map(ServerId)
+                .or_else(|_| find_server(&members, it))
+        };
+        let stolen: BTreeSet<_> = self.stolen.iter().map(find).collect::<Result<_, _>>()?;
+        let plans = self.plan.iter().map(|file| Plan::load(file));
+        let plans = plans.collect::<Result<Vec<_>, _>>()?;
+        let reinstated = &self.reinstate.clone().unwrap_or_default() - &stolen;
         self.ask_if_needed(&stolen, &authority, paths)?;
+        survey::reinstate(&mut authority, &reinstated, &self.consent)?;
         // First, so that nothing below listens to a thief.
-        for id in stolen {
+        for &id in &stolen {
             authority.servers().retire(id)?;
         }
-        let mut group = self.target.connect(paths)?;
-        let recorded = authority.plan().members_in_service()?;
-        let seen = group.at_each(&recorded, |server| {
-            server.with_timeout(PROBE_TIMEOUT).directory()
-        });
-        let seen: Vec<_> = seen.into_values().flatten().collect();
-        let latest = seen
-            .iter()
-            .max_by_key(|it| it.version)
-            .context("no server answers; start them first")?;
+        let ended = &stolen | &authority.plan().retired().collect();
+        let mut group = (self.target.connect(paths)?).refusing_servers(ended.iter().copied());
+
+        let mut roll = RollCall::take(&authority, &mut group, &plans, ended, &reinstated)?;
         let mut signed = Statements::default();
-        seen.iter()
-            .for_each(|it| signed.merge(&authority.verified(&it.signed)));
-
-        let mut layout = list_servers(&authority, &group, &seen)?;
-        signed.prefixes.merge(&authority.prefixes());
-        list_added_roots(&mut layout, &signed.prefixes, &seen)?;
-        layout.removed.extend(signed.unsafe_recoveries().servers);
-        let unexplained: BTreeSet<_> = (seen.iter().flat_map(|it| &it.layout.removed))
-            .filter(|id| layout.members.contains_key(id) && !layout.removed.contains(id))
-            .collect();
-        ensure!(
-            unexplained.is_empty() || self.reinstate.is_some(),
-            "servers {} have been removed, but not from here; repeat this with --reinstate and the ids of those \
-             that you did not remove yourself. Each will be given the new group secret",
-            text::list(&unexplained)
-        );
-        let reinstated = self.reinstate.unwrap_or_default();
-        layout.removed.extend(
-            unexplained
-                .into_iter()
-                .filter(|id| !reinstated.contains(&id.0)),
-        );
-
+        let mut blocked_names = BlockedNames::default();
+        for directory in &roll.seen {
+            signed.merge(&authority.verified(&directory.signed));
+            if !self.unblock_names {
+                blocked_names.merge(&directory.blocked_names);
+            }
+        }
+        signed
+            .prefixes
+            .merge(&authority.prefixes_beside(&signed.prefixes));
+        roll.layout.unsafe_recoveries = signed.unsafe_recoveries();
+        roll.layout
+            .removed
+            .extend(signed.unsafe_recoveries().servers);
+        roll.list_added_roots(&signed.prefixes)?;
+        let mut layout = roll.layout.clone();
         let servers: BTreeMap<_, _> = layout
             .servers()
             .map(|(id, member)| (id, member.clone()))
             .collect();
-        let earlier = ask_for_replicas(&group, &servers)?;
-        let replicas = ask_for_replicas(&group, &servers)?;
+        let earlier = self.ask_for_replicas(&group, &servers, &roll)?;
+        let replicas = self.ask_for_replicas(&group, &servers, &roll)?;
+        let in_doubt = roll.removals_in_doubt(&members, &replicas);
+        ensure!(
+            in_doubt.is_empty() || self.reinstate.is_some(),
+            "servers {} have been removed, but not from here; repeat this with --reinstate and the ids of those \
+             that you did not remove yourself, such as 3,7-9. Each will be given the new group secret",
+            text::list(&in_doubt)
+        );
+        roll.check_nobody_is_missing(&replicas)?;
+        self.ask_before_giving_up(&roll, [&earlier, &replicas], &signed)?;
+
         let secret = authority.fresh_series(signed.key_id())?;
         let series = secret.series();
         let recovery = layout.place_as_found([&earlier, &replicas], &signed, series);
@@ -95,16 +113,28 @@ impl Recover {
             .iter()
             .filter(|id| !signed.has_abandoned(**id));
         let replaced = Vec::from_iter(replaced.copied().map(LogId::Shard));
-        layout
-            .members
-            .iter()
-            .filter(|(id, _)| layout.removed.contains(id))
-            .for_each(|(_, it)| group.avoid(it));
+        // A left-out server may yet come back, so its id must not be given to another.
+        authority.servers().reconcile(&layout)?;
+        authority.servers().spend(roll.silent.iter().copied())?;
+        if !roll.removed_elsewhere.is_empty() {
+            println!(
+                "servers {} stay removed; if a thief did that, run this again with --reinstate",
+                text::list(&roll.removed_elsewhere)
+            );
+        }
+        for id in &roll.silent {
+            println!(
+                "leaving out server {id}, which is not on record here and does not answer; if it is yours, its \
+                 provisioner's `add --resume {id}` takes it back"
+            );
+        }
+        let mut group = group.of(&servers);
 
         let recover = api::Recover {
             secret,
             recovery: authority.sign(recovery),
             layout,
+            blocked_names,
         };
         for (id, answer) in group.at_each(&servers, |server| server.recover(&recover)) {
             let _begun =
@@ -125,6 +155,26 @@ impl Recover {
                 text::logs(&replaced)
             );
         }
+        for child in waiting_children(&recover.layout, &replicas) {
+            println!(
+                "shard {child} is on too few servers to open, and the others may have acknowledged reports before they \
+                 lost it. If their disks are gone, run `wrenfield unsafe-recover`; if a thief had it deleted, \
+                 `wrenfield recover --abandon {child}`"
+            );
+        }
+        let latest = roll.seen.iter().max_by_key(|it| it.version);
+        let latest = latest.expect("some server has answered");
+        if !latest.autosplit.enabled {
+            println!("`autosplit` is still off");
+        } else if latest.autosplit != latest.autosplit.at_most_usual() {
+            println!("`autosplit` was set to split sooner than it usually does, and no longer is");
+        }
+        if recover.blocked_names.count() > 0 {
+            let names = text::count(recover.blocked_names.count(), "name");
+            println!(
+                "sites that are added later will still refuse {names} that `revoke --unregistered` has blocked"
+            );
+        }
         if latest.retention.is_some() {
             println!("retention is now off; `wrenfield retain` sets it again");
         }
@@ -135,7 +185,7 @@ impl Recover {
             );
         }
         println!(
-            "repeat any `quota`, `revoke --unregistered` or unfinished `drain`, and watch `wrenfield status` for repair"
+            "repeat any `quota` or unfinished `drain`, and watch `wrenfield status` for repair"
         );
         Ok(())
     }
@@ -147,14 +197,13 @@ impl Recover {
         authority: &Authority,
         paths: &Paths,
     ) -> anyhow::Result<()> {
-        let (named, others): (BTreeMap<_, _>, _) = authority
-            .plan()
-            .members_in_service()?
-            .into_iter()
-            .partition(|(id, _)| stolen.contains(id));
+        let retired = BTreeSet::from_iter(authority.plan().retired());
+        let named = Vec::from_iter(stolen.difference(&retired).copied());
         if named.is_empty() {
             return Ok(());
         }
+        let mut others = authority.plan().members_in_service()?;
+        others.retain(|id, _| !stolen.contains(id));
         let group = self.target.connect(paths)?;
         let seen = group.at_each(&others, |server| {
             server.with_timeout(PROBE_TIMEOUT).directory()
@@ -162,11 +211,7 @@ impl Recover {
         let latest = seen.into_values().flatten().max_by_key(|it| it.version);
         let mut layout =
             latest.map_or_else(|| authority.directory().layout.clone(), |it| it.layout);
-        layout.removed = authority
-            .plan()
-            .retired()
-            .chain(named.keys().copied())
-            .collect();
+        layout.removed = &retired | stolen;
         let logs = layout.placements().map(|(log, _)| log);
         let stopped = Vec::from_iter(logs.filter(|log| layout.lost_holders(*log).is_some()));
         if stopped.is_empty() {
@@ -175,118 +220,98 @@ impl Recover {
         self.consent.ask(&format!(
             "This removes {} for good.\n* That would stop {}, until `wrenfield unsafe-recover`, which may lose \
              acknowledged reports.\nIf a server is only down, start it instead.",
-            text::servers(&Vec::from_iter(named.into_keys())),
+            text::servers(&named),
             text::logs(&stopped)
+        ))
+    }
+
+    fn ask_for_replicas(
+        &self,
+        group: &Group,
+        servers: &BTreeMap<ServerId, Member>,
+        roll: &RollCall,
+    ) -> anyhow::Result<ReplicaReports> {
+        let answers = group.at_each(servers, |server| {
+            server.with_timeout(PROBE_TIMEOUT).replicas()
+        });
+        let is_abandoned = |log| matches!(log, LogId::Shard(id) if self.abandon.contains(&id.0));
+        let reports = answers.into_iter().map(|(id, answer)| {
+            // A silent one could be all that knows where some log has got to.
+            let mut answer = answer.with_context(|| roll.why_it_must_answer(id))?;
+            ensure!(answer.server == id, "{}", roll.why_it_must_answer(id));
+            answer
+                .replicas
+                .retain(|it| it.has_opened() || !is_abandoned(it.log));
+            Ok((id, answer.replicas))
+        });
+        reports.collect()
+    }
+
+    /// A log of which no answer shows a trace may be a thief's invention, or be on servers that nobody here knows of.
+    fn ask_before_giving_up(
+        &self,
+        roll: &RollCall,
+        rounds: [&ReplicaReports; 2],
+        signed: &Statements,
+    ) -> anyhow::Result<()> {
+        let (mut trial, mut harms) = (roll.layout.clone(), Vec::new());
+        let recovery = trial.place_as_found(rounds, signed, signed.series().saturating_add(1));
+        let replaced = recovery
+            .abandoned
+            .into_iter()
+            .filter(|id| !signed.has_abandoned(*id));
+        let replaced = Vec::from_iter(replaced.map(LogId::Shard));
+        if !replaced.is_empty() {
+            harms.push(format!(
+                "* That would replace {}, which no server that answers has opened. Unless a thief made them up, every \
+                 report in them is lost.",
+                text::logs(&replaced)
+            ));
+        }
+        let held = rounds[1]
+            .values()
+            .flatten()
+            .filter(|it| it.applied.index > 0);
+        let held = BTreeSet::from_iter(held.map(|it| it.log));
+        let roots = trial.roots().map(LogId::Shard).chain([LogId::Control]);
+        let unheld = Vec::from_iter(roots.filter(|log| !held.contains(log)));
+        if !unheld.is_empty() {
+            harms.push(format!(
+                "* No server that answers holds {}.",
+                text::logs(&unheld)
+            ));
+        }
+        let holders = BTreeSet::from_iter(roll.seen.iter().flat_map(|it| it.layout.holders()));
+        let left_out = Vec::from_iter(roll.silent.intersection(&holders).copied());
+        if !left_out.is_empty() {
+            harms.push(format!(
+                "* That would leave out {}, which may hold history, unless a thief made them up.",
+                text::servers(&left_out)
+            ));
+        }
+        if harms.is_empty() {
+            return Ok(());
+        }
+        self.consent.ask(&format!(
+            "{}\nFirst see that every server of yours is running, and give the plan.toml of each provisioner as --plan.",
+            harms.join("\n")
         ))
     }
 }
 
-fn ask_for_replicas(
-    group: &Group,
-    servers: &BTreeMap<ServerId, Member>,
-) -> anyhow::Result<ReplicaReports> {
-    let answers = group.at_each(servers, |server| {
-        server.with_timeout(PROBE_TIMEOUT).replicas()
-    });
-    let reports = answers.into_iter().map(|(id, answer)| {
-        // A silent one could be all that knows where some log has got to.
-        let answer = answer
-            .with_context(|| format!("server {id} must answer: start it, or name it as stolen"))?;
-        Ok((id, answer.replicas))
-    });
-    reports.collect()
-}
-
-/// The founding layout, with the servers on record here, and any other that can prove that it is one: a
-/// provisioner may have added it.
-fn list_servers(
-    authority: &Authority,
-    group: &Group,
-    seen: &[PublicDirectory],
-) -> anyhow::Result<Layout> {
-    let plan = authority.plan();
-    let mut layout = Layout {
-        sites: plan
-            .numbered_sites()
-            .map(|(id, site)| (id, site.clone()))
-            .collect(),
-        members: plan.members()?,
-        removed: plan.retired().collect(),
-        ..authority.directory().layout.clone()
+/// The children that have been closed to, and whose logs are on too few servers to open.
+fn waiting_children(layout: &Layout, replicas: &ReplicaReports) -> Vec<ShardId> {
+    let is_waiting = |id: &ShardId| {
+        let log_number = Some(layout.shards[id].log_number);
+        let states = || {
+            replicas
+                .values()
+                .flatten()
+                .filter(|it| it.log == LogId::Shard(*id))
+        };
+        let waiting = states().filter(|it| it.stage == ReplicaStage::Unopened { log_number });
+        (1..=directory::SPARE_REPLICAS).contains(&waiting.count())
+            && !states().any(|it| it.has_opened())
     };
-    let mut others = BTreeMap::<ServerId, Member>::new();
-    for theirs in seen.iter().map(|it| &it.layout) {
-        let unknown = theirs
-            .members
-            .iter()
-            .filter(|(id, _)| !layout.members.contains_key(id));
-        others.extend(unknown.map(|(&id, member)| {
-            (
-                id,
-                Member {
-                    draining: false,
-                    ..member.clone()
-                },
-            )
-        }));
-    }
-    // A thief may have listed thousands.
-    for some in Vec::from_iter(others)
-        .chunks(256)
-        .map(|some| BTreeMap::from_iter(some.iter().cloned()))
-    {
-        for (id, answer) in group.at_each(&some, |server| {
-            server.with_timeout(PROBE_TIMEOUT).replicas()
-        }) {
-            let site = seen
-                .iter()
-                .find_map(|it| it.layout.sites.get(&some[&id].site));
-            match answer {
-                Ok(answer) if answer.server == id => {
-                    layout.add(id, some[&id].clone(), site.cloned())?
-                }
-                _ => println!(
-                    "leaving out server {id}, which is not on record here and does not answer"
-                ),
-            }
-        }
-    }
-    Ok(layout)
-}
-
-/// A root's claim names its site and its first voters. If the records here are old, those may have come and gone
-/// without them, so they are taken from the group, but only as removed.
-fn list_added_roots(
-    layout: &mut Layout,
-    claims: &PrefixClaims,
-    seen: &[PublicDirectory],
-) -> anyhow::Result<()> {
-    for claim in claims.iter().filter(|it| it.is_confirmed) {
-        for theirs in seen.iter().map(|it| &it.layout) {
-            for id in claim
-                .initial_voters
-                .iter()
-                .filter(|id| theirs.removed.contains(id))
-            {
-                if let Some(member) = theirs.members.get(id)
-                    && !layout.members.contains_key(id)
-                {
-                    layout.add(*id, member.clone(), theirs.sites.get(&member.site).cloned())?;
-                    layout.removed.insert(*id);
-                }
-            }
-            if let Some(home) = theirs.sites.get(&claim.home) {
-                layout.sites.entry(claim.home).or_insert(home.clone());
-            }
-        }
-        layout.follow_claims(claims);
-        ensure!(
-            layout.shards.contains_key(&claim.prefix.root()),
-            "shard {} began on {}, and some of those are not on record here and do not answer. Start them or remove \
-             them, or use a later copy of the authority's folder",
-            claim.prefix.root(),
-            text::servers(&claim.initial_voters)
-        );
-    }
-    Ok(())
+    layout.open_shards().filter(is_waiting).collect()
 }

@@ -6,10 +6,15 @@ use anyhow::{Context, ensure};
 use api::{Client, Credentials, Identity, Refusal, Registration};
 use authority::{Authority, Paths};
 
-use super::{keys::rekey_fresh, register::register_all_that_may_be};
+use super::{
+    keys::{rekey_fresh, rekey_fresh_at},
+    register::register_all_that_may_be,
+};
 use crate::{
     consent::Consent,
     group::{Group, PROBE_TIMEOUT, Target},
+    harm,
+    survey::{self, Survey},
     text,
 };
 
@@ -31,7 +36,8 @@ enum Action {
 
 /// Make the successor the root, and name its own successor. It is also a `rekey --fresh`, and is safe to repeat
 ///
-/// It needs the authority's folder, but not the old root's key.
+/// It needs the authority's folder or a backup of it, but not the old root's key. The group keeps whatever was
+/// issued, replaced or revoked after that backup was made.
 #[derive(clap::Args)]
 struct Roll {
     /// The successor's key, which `init` or the last roll wrote
@@ -39,6 +45,11 @@ struct Roll {
     /// The key to name as the next successor. It is made if it is missing [default: a new one, in successor/]
     #[arg(long, value_name = "FILE")]
     next: Option<PathBuf>,
+    /// The folder is up to date, so a key that only the group has a record of is a thief's: put back those on record here
+    #[arg(long)]
+    stolen: bool,
+    #[command(flatten)]
+    consent: Consent,
     #[command(flatten)]
     target: Target,
 }
@@ -91,6 +102,7 @@ impl Roll {
         }
         let series = self
             .tell_group(&mut authority, paths)
+            .map_err(survey::or_a_new_admin)
             .context("the group has yet to follow; run this again")?;
         println!(
             "the group is under root {number} (series {series}), and vehicles are handshaking again"
@@ -114,25 +126,46 @@ impl Roll {
     fn tell_group(&self, authority: &mut Authority, paths: &Paths) -> anyhow::Result<u16> {
         let mut group = self.target.connect(paths)?;
         // Every server is asked, since a revocation may not have reached them all.
-        let first = group.ask(Client::directory)?;
-        let members = authority.plan().members_in_service()?;
-        let rest = group.at_each(&members, |server| {
-            server.with_timeout(PROBE_TIMEOUT).directory()
-        });
-        let seen = Vec::from_iter(
-            rest.into_values()
-                .flatten()
-                .chain([first])
-                .map(|it| it.signed),
-        );
-        let (signed, left_out) = authority.sign_again(&seen)?;
-        for record in left_out {
+        let survey = Survey::take(authority, &mut group)?;
+        let (signed, foreign) = authority.sign_again(&survey.statements(), self.stolen)?;
+        let holders = text::list(foreign.iter().map(|it| &it.holder));
+        let mut cut_off = Default::default();
+        if self.stolen && !foreign.is_empty() {
+            self.consent.ask(&format!(
+                "The group has records of {holders} that were not made here, and this takes them for a thief's. If one is \
+                 yours, the key that it replaced works again, and the vehicles of an enroller that is not revoked are \
+                 refused for good."
+            ))?;
+            cut_off = authority.plan().members_in_service()?;
+            cut_off.retain(|id, _| !survey.most_say(|it| it.removed.contains(id)));
+        } else if !foreign.is_empty() {
+            // Once this root has signed such a record, it cannot be left out.
+            let kept = foreign.iter().map(|it| authority.sign(it.clone()));
+            let kept = Vec::from_iter(kept).into();
+            let mut servers = authority.plan().members_in_service()?;
+            servers.extend(
+                survey
+                    .latest()
+                    .layout
+                    .servers()
+                    .map(|(id, it)| (id, it.clone())),
+            );
+            servers.retain(|id, _| !survey.most_say(|it| it.removed.contains(id)));
+            let refused = harm::refused_by(&kept, &group, &servers);
+            ensure!(
+                refused.is_empty(),
+                "the group has records of {holders} that were not made here, and they end the keys that {} run with. If \
+                 they are yours, restart those with their new keys. If a thief has had the root key, give --stolen",
+                text::servers(&refused)
+            );
             println!(
-                "leaving out the group's record of {}, which was not made here",
-                record.holder
+                "keeping the group's records of {holders}, which were not made here; `wrenfield credential list` shows \
+                 them, so revoke any that are not yours"
             );
         }
-        rekey_fresh(authority, &mut group, signed)
+        authority.note_credentials(&signed.credentials)?;
+        authority.note_prefixes(&signed.prefixes)?;
+        rekey_fresh_at(authority, &mut group, signed, &cut_off)
     }
 }
 

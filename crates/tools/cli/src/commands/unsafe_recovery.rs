@@ -5,7 +5,8 @@ use std::collections::BTreeSet;
 use anyhow::{Context, ensure};
 use api::{Gap, HistoryStatus, Progress, PublicDirectory};
 use authority::{Authority, Paths};
-use directory::{Layout, LogId, ServerId};
+use directory::{Layout, LogId, REPLICAS, ServerId};
+use wire::ShardId;
 
 use super::membership::note_removal;
 use crate::{
@@ -19,7 +20,7 @@ use crate::{
 ///
 /// It is for servers whose disks are gone for good, when `remove` refuses or `status` asks for it. Each
 /// such shard goes on from the best replica that is left, and has lost whatever that one had not been
-/// sent. The lost servers must have stopped, and every other one must answer.
+/// sent. One with no replica left is given up. The lost servers must have stopped, and every other one must answer.
 ///
 /// It is also a `rekey --fresh`, so it needs the root key, and makes every vehicle handshake again.
 #[derive(clap::Args)]
@@ -62,7 +63,17 @@ impl UnsafeRecovery {
             !at_stake.is_empty(),
             "that loses no more than two of any five replicas; use `wrenfield remove`"
         );
+        let emptied = with_no_replica_left(&group, &layout, &at_stake)?;
+        layout.give_up(&emptied)?;
         layout.unsafe_recovery(&lost)?;
+        let given_up = match Vec::from_iter(emptied.into_iter().map(LogId::Shard)) {
+            logs if logs.is_empty() => String::new(),
+            logs => format!(
+                "\nNo other server has a replica of {}. Those are given up: none of their reports can be queried again, and \
+                 their vehicles must be enrolled again under new names.",
+                text::logs(&logs)
+            ),
+        };
         let check = || {
             check_who_answers(&group, &directory, &layout)
                 .and_then(|()| check_for_fetches(&group, &layout, &at_stake))
@@ -70,7 +81,7 @@ impl UnsafeRecovery {
         check()?;
         self.consent.ask(&format!(
             "Servers {} may have the only copies of some of {}. Abandoning them loses those reports for good, so \
-             go on only if they cannot be brought back with their disks.",
+             go on only if they cannot be brought back with their disks.{given_up}",
             text::list(&lost),
             text::logs(&at_stake)
         ))?;
@@ -154,7 +165,9 @@ fn history_where(
 ) -> anyhow::Result<Vec<String>> {
     let mut lines = Vec::new();
     group.finish(|server| {
-        let (logs, mut waiting_for) = (server.status()?.logs, Vec::new());
+        let (status, mut waiting_for) = (server.status()?, Vec::new());
+        let mut logs = Vec::from_iter(status.logs);
+        logs.retain(|(log, _)| !status.layout.has_given_up(*log));
         lines.clear();
         for (log, seen) in logs.into_iter().filter(|(log, _)| *log != LogId::Control) {
             match seen.filter(|seen| seen.replica.leader == Some(seen.seen_by)) {
@@ -169,6 +182,37 @@ fn history_where(
         Ok(Progress { waiting_for })
     })?;
     Ok(lines)
+}
+
+/// The shards that have lost five holders, and of which no other has anything. The planner may have named stand-ins.
+fn with_no_replica_left(
+    group: &Group,
+    layout: &Layout,
+    at_stake: &[LogId],
+) -> anyhow::Result<BTreeSet<ShardId>> {
+    let mut emptied = BTreeSet::new();
+    for &log in at_stake {
+        let lost = layout.lost_holders(log).unwrap_or_default();
+        let (LogId::Shard(shard), REPLICAS..) = (log, lost.len()) else {
+            continue;
+        };
+        let mut is_held = false;
+        for id in layout.shards[&shard].placement.holders.difference(&lost) {
+            let answer = group
+                .at(&layout.members[id])
+                .with_timeout(PROBE_TIMEOUT)
+                .replicas();
+            let answer = answer.with_context(|| {
+                format!("server {id} must answer: start it, or name it as lost too")
+            })?;
+            is_held |= answer
+                .replicas
+                .iter()
+                .any(|it| it.log == log && it.applied.index > 0);
+        }
+        emptied.extend((!is_held).then_some(shard));
+    }
+    Ok(emptied)
 }
 
 /// A lost server that still ran could go on as a second copy of its shards. One that is kept but silent

@@ -304,6 +304,11 @@ impl Overview {
                 REMOVED,
                 "They are abandoned, and acks resume once others replace them.",
             ),
+            (
+                Loss::GivenUp,
+                "Given up, with all five replicas lost",
+                "Enrol the vehicles again under new names, with another site as --home. What was archived is still in the store.",
+            ),
         ];
         losses.into_iter().filter_map(about).collect()
     }

@@ -139,6 +139,8 @@ enum Loss {
     Unaccepted,
     /// It is being rebuilt, and acknowledges nothing until three servers have it.
     Abandoned,
+    /// It had no replica left, and never serves again.
+    GivenUp,
 }
 
 #[derive(Serialize)]
@@ -362,13 +364,17 @@ impl Log {
                 LogId::Shard(shard) => status.layout.ancestry(shard).nth(1),
                 LogId::Control => None,
             },
-            loss: status.layout.lost_holders(id).map(|lost| {
-                if is_abandoned(lost) {
-                    Loss::Abandoned
-                } else {
-                    Loss::Unaccepted
-                }
-            }),
+            loss: status
+                .layout
+                .lost_holders(id)
+                .map(|lost| {
+                    if is_abandoned(lost) {
+                        Loss::Abandoned
+                    } else {
+                        Loss::Unaccepted
+                    }
+                })
+                .or(status.layout.has_given_up(id).then_some(Loss::GivenUp)),
             home: placement
                 .map(|placement| site_name(status, placement.home))
                 .unwrap_or_default(),

@@ -39,6 +39,7 @@ mod rig;
 mod roots;
 mod separate_machines;
 mod splits;
+mod stale_folders;
 mod theft;
 mod unsafe_recovery;
 mod vehicles;

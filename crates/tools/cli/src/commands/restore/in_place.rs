@@ -15,7 +15,7 @@ use directory::{Archive, Restoration, Statements};
 use server::Backup;
 use wire::{KeyId, ShardId};
 
-use super::{Restore, advise_readers, date, now, read_backups};
+use super::{Restore, advise_readers, date, lost_sites::LostSites, now, read_backups};
 use crate::{
     archiving::{self, Claim},
     commands::keys,
@@ -24,7 +24,8 @@ use crate::{
 };
 
 pub(super) fn run(args: &Restore, paths: &Paths) -> anyhow::Result<()> {
-    let (mut authority, mut group) = (Authority::open(paths.dir())?, args.target.connect(paths)?);
+    let mut authority = Authority::open(paths.dir())?;
+    let mut group = super::copies::reach(args, &mut authority, paths)?;
     let directory = group.latest_directory()?;
     let urls = directory.archive.iter().flat_map(Archive::stores);
     let sources = args.sources(urls.map(|(_, url)| url.clone()));
@@ -50,7 +51,8 @@ pub(super) fn run(args: &Restore, paths: &Paths) -> anyhow::Result<()> {
     let copied_in = authority.verified(&directory.signed).history_rank();
     let mut backups = backups;
     backups.retain(|_, it| it.group.signed.history_rank() >= copied_in);
-    let open_shards = || directory.layout.open_shards();
+    let mut lost_sites = LostSites::find(&authority, &directory.layout, &backups)?;
+    let open_shards = || directory.layout.open_shards().chain(lost_sites.roots());
     let unknown = Vec::from_iter(open_shards().filter(|it| !backups.contains_key(it)));
     ensure!(
         unknown.is_empty() || args.revoked.is_some(),
@@ -58,7 +60,8 @@ pub(super) fn run(args: &Restore, paths: &Paths) -> anyhow::Result<()> {
          group would accept those again; list them in a file and give it as --revoked, or give /dev/null if there are none",
         text::list(&unknown)
     );
-    let revoked = args.revoked.as_deref().map(read_names).transpose()?;
+    let mut revoked = args.revoked.as_deref().map_or(Ok(vec![]), read_names)?;
+    lost_sites.revoke(&mut revoked, &directory.layout, paths)?;
     args.consent.ask(&describe_loss(&backups, &unknown))?;
 
     // A command that was interrupted has chosen it already.
@@ -77,9 +80,10 @@ pub(super) fn run(args: &Restore, paths: &Paths) -> anyhow::Result<()> {
     if directory.root != authority.roots().current() {
         // The copies are from before a rollover.
         lost = authority
-            .sign_again(std::slice::from_ref(&directory.signed))?
+            .sign_again(std::slice::from_ref(&directory.signed), false)?
             .0;
     }
+    lost_sites.reserve(&mut authority, &mut lost.prefixes)?;
     // Vehicles take a key only if it is dated after the last that they saw.
     let mut last_key = KeyId::default();
     for backup in backups.values() {
@@ -146,7 +150,7 @@ pub(super) fn run(args: &Restore, paths: &Paths) -> anyhow::Result<()> {
     for records in records.chunks(KeyRecord::MAX_IN_A_CALL) {
         group.finish(|server| server.reinstate(records))?;
     }
-    for name in revoked.iter().flatten() {
+    for name in &revoked {
         keys::revoke(&mut group, paths, name, true)?;
     }
     for (session, below) in server::restore::erased_in(backups.values()) {

@@ -1,7 +1,9 @@
 //! `restore`: going on after every disk has been lost, from the archive or from copies of the disks.
 
+mod copies;
 mod from_archive;
 mod in_place;
+mod lost_sites;
 
 use std::{
     collections::BTreeMap,
@@ -61,6 +63,9 @@ pub struct Restore {
     /// and change nothing there
     #[arg(long, requires = "in_place")]
     rehearse: bool,
+    /// With --in-place: take back these servers, which were removed after the copies were taken
+    #[arg(long, value_name = "ID,...", value_parser = crate::survey::server_ids, requires = "in_place")]
+    reinstate: Option<std::collections::BTreeSet<directory::ServerId>>,
     #[command(flatten)]
     consent: Consent,
     #[command(flatten)]

@@ -1,0 +1,62 @@
+//! Holds the copies of the disks against the authority's folder, which has gone on changing since they were taken.
+
+use anyhow::ensure;
+use api::{Client, Credentials};
+use authority::{Authority, Paths};
+use directory::CredentialList;
+
+use super::Restore;
+use crate::{
+    group::Group,
+    harm,
+    survey::{self, Survey},
+    text,
+};
+
+/// Reaches the group, unless telling it what the folder has ended would leave it shut for good.
+pub(super) fn reach(
+    args: &Restore,
+    authority: &mut Authority,
+    paths: &Paths,
+) -> anyhow::Result<Group> {
+    if let Some(ids) = &args.reinstate {
+        survey::reinstate(authority, ids, &args.consent)?;
+    }
+    let (mut group, records) = (args.target.connect(paths)?, authority.credentials()?);
+    if group.ask(Client::directory).is_err() {
+        // Our own key may be later than the copies.
+        let ours = Credentials::load(&args.target.credentials(paths))?;
+        let record = records
+            .get(ours.identity())
+            .map(|it| authority.sign(it.clone()));
+        let record = CredentialList::from(Vec::from_iter(record));
+        let servers = authority.plan().members_in_service()?;
+        survey::ask_each(&group, &servers, |server| server.publish(&record));
+    }
+    let survey = Survey::take(authority, &mut group).map_err(|error| {
+        let retired = Vec::from_iter(authority.plan().retired());
+        match survey::or_a_new_admin(error) {
+            error if retired.is_empty() => error,
+            error => error.context(format!(
+                "cannot reach the copies; if they are of {}, which the records here have as removed, give those as --reinstate",
+                text::servers(&retired)
+            )),
+        }
+    })?;
+    let removed = survey.removals(authority, "restore --in-place")?;
+    let servers = survey
+        .latest()
+        .layout
+        .servers()
+        .filter(|(id, _)| !removed.contains(id));
+    let servers = servers.map(|(id, it)| (id, it.clone())).collect();
+    let trusting = group.refusing_only(Default::default());
+    let refused = harm::refused_by(&records, &trusting, &servers);
+    ensure!(
+        refused.is_empty(),
+        "the keys that {} run with have been ended since the copies were taken. Nothing was changed. Restart each with \
+         its latest key.pem and cert.pem, or with new ones from `wrenfield credential issue server ID`, and run this again",
+        text::servers(&refused)
+    );
+    Ok(group)
+}

@@ -1,0 +1,286 @@
+//! Which servers the group has, for `recover`. The records beside the root key lack whatever a provisioner has added,
+//! and any directory may be a thief's. So a server that only a directory lists counts once it answers with its own key.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use anyhow::{bail, ensure};
+use api::{Client, PublicDirectory};
+use authority::{Authority, Plan};
+use directory::{
+    Layout, LogId, Member, PrefixClaims, ReplicaReports, ReplicaStage, ServerId, Site,
+};
+
+use crate::{group::Group, survey::ask_each, text};
+
+pub struct RollCall {
+    /// The founding placements, with every server that has been found, and every removal.
+    pub layout: Layout,
+    /// The directory of each server that answered.
+    pub seen: Vec<PublicDirectory>,
+    /// Those that some directory has as removed, and the records here do not.
+    pub removed_elsewhere: BTreeSet<ServerId>,
+    /// Those that only a directory lists, and that do not answer.
+    pub silent: BTreeSet<ServerId>,
+    /// Those on record here whose id is another server's in some directory.
+    disputed: BTreeMap<ServerId, String>,
+}
+
+/// What somebody says of a server.
+type Description = (Member, Site);
+
+impl RollCall {
+    /// `plans` are provisioners' records, which the operator vouches for.
+    pub fn take(
+        authority: &Authority,
+        group: &mut Group,
+        plans: &[Plan],
+        ended: BTreeSet<ServerId>,
+        reinstated: &BTreeSet<ServerId>,
+    ) -> anyhow::Result<Self> {
+        let plan = authority.plan();
+        let sites = plan.known_sites().map(|(id, site)| (id, site.clone()));
+        let mut roll = Self {
+            layout: Layout {
+                sites: sites.collect(),
+                members: plan.members()?,
+                removed: ended,
+                ..authority.directory().layout.clone()
+            },
+            seen: Vec::new(),
+            removed_elsewhere: BTreeSet::new(),
+            silent: BTreeSet::new(),
+            disputed: BTreeMap::new(),
+        };
+        let recorded = plan.members_in_service()?;
+        roll.seen
+            .extend(ask_each(group, &recorded, Client::directory).into_values());
+        if roll.seen.is_empty() {
+            // All of those may have been replaced, and --api may name one of the others.
+            roll.seen.extend(group.ask(Client::directory));
+        }
+        let mut vouched = Vec::new();
+        for plan in plans {
+            for (id, member) in plan.members()? {
+                let site = plan.sites[usize::from(member.site.0) - 1].clone();
+                vouched.push((id, (member, site)));
+            }
+            let removed = plan.retired().filter(|id| !reinstated.contains(id));
+            roll.layout.removed.extend(removed);
+        }
+
+        // Each server that is found may know of more.
+        let mut tried = BTreeSet::new();
+        loop {
+            let removed = roll.seen.iter().flat_map(|it| &it.layout.removed);
+            let removed = removed.filter(|id| !roll.layout.removed.contains(id));
+            roll.removed_elsewhere
+                .extend(removed.filter(|id| !reinstated.contains(id)));
+            let mut next = BTreeMap::<ServerId, Description>::new();
+            for (id, it) in vouched.iter().cloned().chain(roll.described()) {
+                let is_settled = roll.layout.members.contains_key(&id) || roll.is_removed(id);
+                if !is_settled
+                    && !next.contains_key(&id)
+                    && tried.insert((id, it.0.addresses.api.clone()))
+                {
+                    next.insert(id, it);
+                }
+            }
+            if next.is_empty() {
+                break;
+            }
+            let members = next.iter().map(|(&id, it)| (id, it.0.clone())).collect();
+            let answers = ask_each(group, &members, |it| {
+                Ok((it.replicas()?.server, it.directory()?))
+            });
+            for (id, (server, directory)) in answers {
+                if server == id {
+                    roll.list(id, next[&id].clone(), authority)?;
+                    roll.seen.push(directory);
+                }
+            }
+        }
+        ensure!(
+            !roll.seen.is_empty(),
+            "no server answers; start them first, or name one with --api"
+        );
+        roll.seen
+            .iter()
+            .try_for_each(|it| authority.check_group(it.group))?;
+
+        roll.layout.removed.extend(&roll.removed_elsewhere);
+        for (id, (member, site)) in Vec::from_iter(vouched.into_iter().chain(roll.described())) {
+            match roll.layout.members.get(&id) {
+                Some(ours) if ours.addresses.api != member.addresses.api => {
+                    roll.disputed.insert(id, member.addresses.api);
+                }
+                Some(_) => {}
+                // A log may have begun on it, or still count it as a voter.
+                None if roll.is_removed(id) => {
+                    roll.layout.sites.entry(member.site).or_insert(site);
+                    roll.layout.members.insert(id, member);
+                }
+                None => _ = roll.silent.insert(id),
+            }
+        }
+        Ok(roll)
+    }
+
+    fn is_removed(&self, id: ServerId) -> bool {
+        self.layout.removed.contains(&id) || self.removed_elsewhere.contains(&id)
+    }
+
+    /// All that the directories say of the servers. Drains stop, since a thief may have begun them.
+    fn described(&self) -> impl Iterator<Item = (ServerId, Description)> {
+        self.seen.iter().flat_map(|PublicDirectory { layout, .. }| {
+            layout.members.iter().filter_map(|(&id, member)| {
+                let site = layout.sites.get(&member.site)?.clone();
+                Some((
+                    id,
+                    (
+                        Member {
+                            draining: false,
+                            ..member.clone()
+                        },
+                        site,
+                    ),
+                ))
+            })
+        })
+    }
+
+    /// Lists a server that has answered. Its site's number may mean another site here, if an `add` was interrupted.
+    fn list(
+        &mut self,
+        id: ServerId,
+        (member, site): Description,
+        authority: &Authority,
+    ) -> anyhow::Result<()> {
+        let ours = || {
+            self.layout
+                .members
+                .iter()
+                .filter(|(_, it)| it.site == member.site)
+        };
+        let is_admitted = |(id, ours): (&ServerId, &Member)| {
+            let mut layouts = self.seen.iter().map(|it| &it.layout);
+            authority.directory().layout.members.contains_key(id)
+                || layouts.any(|it| {
+                    it.members
+                        .get(id)
+                        .is_some_and(|it| it.addresses.api == ours.addresses.api)
+                })
+        };
+        if !ours().any(is_admitted) {
+            if let Some(known) = self
+                .layout
+                .sites
+                .get(&member.site)
+                .filter(|it| **it != site)
+                && ours().any(|(id, _)| !self.is_removed(*id))
+            {
+                bail!(
+                    "site {} is {} here, but server {id} is said to be in it as {}. If an `add` from here was interrupted, \
+                     run `wrenfield add --reconcile`. Otherwise give its provisioner's plan.toml as --plan",
+                    member.site,
+                    known.name,
+                    site.name.escape_debug()
+                );
+            }
+            self.layout.sites.insert(member.site, site);
+        }
+        self.layout.members.insert(id, member);
+        Ok(())
+    }
+
+    pub fn why_it_must_answer(&self, id: ServerId) -> String {
+        let mut why = format!("server {id} must answer: start it, or name it as stolen");
+        if let Some(address) = self.disputed.get(&id) {
+            why += &format!(
+                ". But if its `add` was interrupted, and the group's server {id} at {} is yours, do neither, and run \
+                 `wrenfield add --reconcile`",
+                address.escape_debug()
+            );
+        }
+        why
+    }
+
+    /// A root's claim names its site and its first voters, which may have come and gone without the records here.
+    pub fn list_added_roots(&mut self, claims: &PrefixClaims) -> anyhow::Result<()> {
+        let confirmed = || claims.iter().filter(|it| it.is_confirmed);
+        for claim in confirmed() {
+            if let Some(home) = self
+                .seen
+                .iter()
+                .find_map(|it| it.layout.sites.get(&claim.home))
+            {
+                self.layout.sites.entry(claim.home).or_insert(home.clone());
+            }
+        }
+        self.layout.follow_claims(claims);
+        for claim in confirmed() {
+            ensure!(
+                self.layout.shards.contains_key(&claim.prefix.root()),
+                "shard {} began on {}, and some of those are not on record here and do not answer. Start them, name them \
+                 as stolen, or give the plan.toml of the provisioner that added them as --plan",
+                claim.prefix.root(),
+                text::servers(&claim.initial_voters)
+            );
+        }
+        Ok(())
+    }
+
+    /// Those removed elsewhere that are among the `recorded` members, or that a log may count on. To keep any other
+    /// removal costs no report, even if a thief made it.
+    pub fn removals_in_doubt(
+        &self,
+        recorded: &BTreeMap<ServerId, Member>,
+        replicas: &ReplicaReports,
+    ) -> Vec<ServerId> {
+        let named = replicas
+            .values()
+            .flatten()
+            .flat_map(|it| it.voters.union(&it.others));
+        let placements = self.seen.iter().flat_map(|it| it.layout.placements());
+        let needed = BTreeSet::from_iter(
+            named
+                .chain(placements.flat_map(|(_, it)| &it.holders))
+                .chain(recorded.keys()),
+        );
+        let unexplained = self.removed_elsewhere.iter();
+        let unexplained =
+            unexplained.filter(|id| !self.layout.unsafe_recoveries.servers.contains(id));
+        unexplained
+            .filter(|id| needed.contains(id))
+            .copied()
+            .collect()
+    }
+
+    /// A server that a log counts on may be all that has its reports, whatever the records and the directories say.
+    pub fn check_nobody_is_missing(&self, replicas: &ReplicaReports) -> anyhow::Result<()> {
+        let states = || replicas.values().flatten();
+        let opened = BTreeSet::from_iter(states().filter(|it| it.has_opened()).map(|it| it.log));
+        let mut named = Vec::new();
+        for state in states() {
+            named.extend(state.voters.union(&state.others).map(|&id| (id, state.log)));
+            if let ReplicaStage::Closed(children) = state.stage {
+                for child in children
+                    .iter()
+                    .filter(|it| !opened.contains(&LogId::Shard(it.id)))
+                {
+                    named.extend(child.initial_voters.map(|id| (id, LogId::Shard(child.id))));
+                }
+            }
+        }
+        named.retain(|(id, _)| !self.layout.members.contains_key(id) && !self.is_removed(*id));
+        let (missing, logs): (BTreeSet<_>, BTreeSet<_>) = named.into_iter().unzip();
+        ensure!(
+            missing.is_empty(),
+            "{} may hold {}, but are not on record here and do not answer. The group was not changed. Start them. If they \
+             are running, give the plan.toml of the provisioner that added them as --plan. If they are gone for good, or \
+             a thief made them up, name them as stolen",
+            text::servers(&Vec::from_iter(missing)),
+            text::logs(&Vec::from_iter(logs))
+        );
+        Ok(())
+    }
+}

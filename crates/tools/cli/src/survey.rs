@@ -1,0 +1,171 @@
+//! What the group's servers say of it, for the commands that use the root key.
+//!
+//! The root key is kept offline, and the group changes without it. So its folder may be out of date, and any directory
+//! may be a thief's. A command that has both keeps to these rules:
+//!
+//! - Nothing is removed or given up because the folder lacks it, or because a server is silent.
+//! - Whatever either side has ended stays ended, unless the operator names it.
+//! - Where the two conflict, the command stops before it changes anything, and says how to go on.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use anyhow::{Context, ensure};
+use api::{Client, PublicDirectory};
+use authority::Authority;
+use directory::{Layout, LogId, Member, ServerId, Statements};
+
+use crate::{
+    consent::Consent,
+    group::{Group, PROBE_TIMEOUT},
+    text,
+};
+
+/// A thief may have listed thousands of servers.
+const CALLS_AT_ONCE: usize = 256;
+
+/// The directory of each server that answers. There is at least one.
+pub struct Survey {
+    seen: Vec<PublicDirectory>,
+    /// How many come first, and are from servers on record here. A thief could list one server many times.
+    on_record: usize,
+}
+
+impl Survey {
+    /// Asks the servers that are on record here, and those that the first to answer lists.
+    pub fn take(authority: &Authority, group: &mut Group) -> anyhow::Result<Self> {
+        let first = group.ask(Client::directory)?;
+        authority.check_group(first.group)?;
+        let listed = first.layout.servers().map(|(id, it)| (id, it.clone()));
+        let mut members = BTreeMap::from_iter(listed.take(4 * CALLS_AT_ONCE));
+        let recorded = authority.plan().members_in_service()?;
+        members.extend(recorded.clone());
+        let mut answers = ask_each(group, &members, Client::directory);
+        answers.retain(|_, it| it.group == first.group);
+        let mut seen = Vec::from_iter(recorded.keys().filter_map(|id| answers.remove(id)));
+        let on_record = seen.len();
+        seen.extend(answers.into_values().chain([first]));
+        Ok(Self { seen, on_record })
+    }
+
+    /// Any one server may be lying, or behind.
+    pub fn most_say(&self, claim: impl Fn(&Layout) -> bool) -> bool {
+        let asked = match self.on_record {
+            0 => &self.seen[..],
+            count => &self.seen[..count],
+        };
+        2 * asked.iter().filter(|it| claim(&it.layout)).count() > asked.len()
+    }
+
+    pub fn latest(&self) -> &PublicDirectory {
+        let latest = self.seen.iter().max_by_key(|it| it.version);
+        latest.expect("there is at least one")
+    }
+
+    pub fn statements(&self) -> Vec<Statements> {
+        self.seen.iter().map(|it| it.signed.clone()).collect()
+    }
+
+    /// All that the present root has signed of them.
+    pub fn signed(&self, authority: &Authority) -> Statements {
+        let mut signed = Statements::default();
+        for directory in &self.seen {
+            signed.merge(&authority.verified(&directory.signed));
+        }
+        signed
+    }
+
+    /// The servers that are on record here as removed, unless telling the group so would stop a log.
+    /// `way_on` is the command that takes them back.
+    pub fn removals(
+        &self,
+        authority: &Authority,
+        way_on: &str,
+    ) -> anyhow::Result<BTreeSet<ServerId>> {
+        let retired = BTreeSet::from_iter(authority.plan().retired());
+        let is_in_service =
+            |id: &ServerId| !self.seen.iter().any(|it| it.layout.removed.contains(id));
+        let mut layout = self.latest().layout.clone();
+        let news = BTreeSet::from_iter(retired.iter().copied().filter(is_in_service));
+        layout.removed.extend(&retired);
+        let (mut stopped, mut lost) = (Vec::<LogId>::new(), BTreeSet::new());
+        for (log, _) in layout.placements() {
+            if let Some(holders) = layout.lost_holders(log).filter(|it| !it.is_disjoint(&news)) {
+                stopped.push(log);
+                lost.extend(holders.intersection(&news).map(ServerId::to_string));
+            }
+        }
+        let ids = Vec::from_iter(lost);
+        ensure!(
+            stopped.is_empty(),
+            "the records here have servers {} as removed, but the group has them in service, and removing them would \
+             stop {}. Nothing was changed. To keep them, run `wrenfield {way_on} --reinstate {}`. If they are gone for \
+             good, run `wrenfield unsafe-recover {}`",
+            text::list(&ids),
+            text::logs(&stopped),
+            ids.join(","),
+            ids.join(" ")
+        );
+        Ok(retired)
+    }
+}
+
+/// Makes `call` at each of `members`, and returns the answers.
+pub fn ask_each<T: Send>(
+    group: &Group,
+    members: &BTreeMap<ServerId, Member>,
+    call: impl Fn(&Client) -> Result<T, api::Error> + Sync,
+) -> BTreeMap<ServerId, T> {
+    let (members, mut answers) = (Vec::from_iter(members.clone()), BTreeMap::new());
+    for some in members.chunks(CALLS_AT_ONCE) {
+        let some = group.at_each(&some.iter().cloned().collect(), |server| {
+            call(&server.with_timeout(PROBE_TIMEOUT))
+        });
+        answers.extend(some.into_iter().filter_map(|(id, it)| Some((id, it.ok()?))));
+    }
+    answers
+}
+
+/// Takes back those of `ids` that are on record here as removed.
+pub fn reinstate(
+    authority: &mut Authority,
+    ids: &BTreeSet<ServerId>,
+    consent: &Consent,
+) -> anyhow::Result<()> {
+    let retired = Vec::from_iter(authority.plan().retired().filter(|id| ids.contains(id)));
+    if retired.is_empty() {
+        return Ok(());
+    }
+    consent.ask(&format!(
+        "The records here have {} as removed. Whoever has their keys will be given the new group secret. If one may have \
+         been stolen, follow with `wrenfield credential issue server ID` and `wrenfield rekey --fresh`. Take each out of \
+         any revoked.txt that is kept elsewhere.",
+        text::servers(&retired)
+    ))?;
+    Ok(retired
+        .into_iter()
+        .try_for_each(|id| authority.servers().reinstate(id))?)
+}
+
+/// Parses `3,7-9`.
+pub fn server_ids(text: &str) -> anyhow::Result<BTreeSet<ServerId>> {
+    let mut ids = BTreeSet::new();
+    for part in text.split(',').filter(|it| !it.is_empty()) {
+        let (first, last) = part.split_once('-').unwrap_or((part, part));
+        let ends = first.parse().ok().zip(last.parse().ok());
+        let (first, last) =
+            ends.context("give ids, or ranges such as 7-9, with commas between them")?;
+        ids.extend((first..=last).map(ServerId));
+    }
+    Ok(ids)
+}
+
+/// What to do when the group refuses the credentials of a command that has the root key.
+pub fn or_a_new_admin(error: anyhow::Error) -> anyhow::Error {
+    match error.downcast_ref() {
+        Some(api::Error::Rejected { status: 403, .. }) => error.context(
+            "the group has another record of these credentials. Run `wrenfield credential issue admin NAME` with a \
+             name that has never been used, and repeat this with its folder as --credentials",
+        ),
+        _ => error,
+    }
+}

@@ -1,0 +1,423 @@
+//! The root key's folder is out of date, or the group is, and no command may harm the group for that.
+
+use std::{fs, process::Command};
+
+use api::PublicDirectory;
+use authority::{Authority, ServerPlan};
+use directory::{Region, ServerId, Site};
+use serde_json::{Value, json};
+
+use crate::rig::{INITIAL_VOTERS, ManualGroup, assert_mentions, wait_until};
+
+const PROVISIONER: &str = "wrenfield-group/credentials/ops.provisioner";
+const ROLL: &str = "root roll wrenfield-group/successor/root-1.key";
+const RESTORE: &str = "restore --in-place --revoked revoked --yes";
+
+fn running() -> ManualGroup {
+    let group = ManualGroup::init();
+    group.shell.run("bootstrap");
+    group.shell.run("credential issue provisioner ops");
+    fs::write(group.shell.path("revoked"), "").unwrap();
+    group.send("first", 5, 100).succeeds();
+    group
+}
+
+fn assert_has_lost_nothing(group: &ManualGroup) {
+    group.send("last", 5, 100).succeeds();
+    assert_eq!(group.shell.run("query van --format text"), "first\nlast\n");
+}
+
+fn directory(group: &ManualGroup) -> PublicDirectory {
+    group.api(5).directory().unwrap()
+}
+
+/// A command as it is run on a machine without the root key.
+fn away(group: &ManualGroup, line: &str) -> String {
+    let api = &group.addresses(5)[2];
+    format!("--dir ops {line} --credentials wrenfield-group/admin --api {api}")
+}
+
+fn add(group: &ManualGroup, id: u16, site: &str) -> String {
+    format!(
+        "add --site {site} --listen {}",
+        group.addresses(id).join(",")
+    )
+}
+
+fn provision(group: &mut ManualGroup, id: u16, site: &str) {
+    let line = format!("{} --provisioner {PROVISIONER}", add(group, id, site));
+    group.shell.run(&away(group, &line));
+    copy(
+        group,
+        &format!("ops/servers/{id}"),
+        &format!("wrenfield-group/servers/{id}"),
+    );
+    group.start(&[id]);
+}
+
+fn copy(group: &ManualGroup, from: &str, to: &str) {
+    let paths = [group.shell.path(from), group.shell.path(to)];
+    fs::remove_dir_all(&paths[1]).ok();
+    assert!(
+        Command::new("cp")
+            .arg("-a")
+            .args(paths)
+            .status()
+            .unwrap()
+            .success()
+    );
+}
+
+fn take_cold_copy(group: &mut ManualGroup) {
+    group.kill(&INITIAL_VOTERS);
+    copy(group, "wrenfield-group/servers", "copies");
+    group.start(&INITIAL_VOTERS);
+}
+
+/// The authority's folder and the admin's stay as they are. The servers that were `added` are left with empty disks.
+fn return_to_cold_copy(group: &mut ManualGroup, added: &[u16]) {
+    group.kill(&[&INITIAL_VOTERS, added].concat());
+    for id in INITIAL_VOTERS {
+        copy(
+            group,
+            &format!("copies/{id}"),
+            &format!("wrenfield-group/servers/{id}"),
+        );
+        fs::remove_file(group.shell.proof_file(id)).unwrap();
+    }
+    for &id in added {
+        fs::remove_dir_all(group.paths.data_dir(ServerId(id))).unwrap();
+    }
+}
+
+#[test]
+fn recover_insists_on_a_provisioners_server_though_it_is_down_or_a_thief_has_hidden_it() {
+    let mut group = running();
+    provision(&mut group, 6, "s1");
+    group.shell.run("drain 1");
+    group.kill(&[6]);
+    assert_mentions(
+        &group.shell.refuse("recover --yes"),
+        &["server 6 may hold", "Start them"],
+    );
+    assert_eq!(directory(&group).signed.series(), 0);
+
+    group.start(&[6]);
+    let file = group.paths.server_folder(ServerId(1)).join("founding.json");
+    let mut lie: Value = serde_json::from_slice(&fs::read(&file).unwrap()).unwrap();
+    lie["version"] = 1_000_000.into();
+    lie["layout"]["control"]["settled_at"] =
+        json!({ "generation": u32::MAX, "term": 1, "index": 1 });
+    fs::write(file, lie.to_string()).unwrap();
+    group.restart_empty(&[1]);
+    wait_until("the lie to spread", || {
+        (2..=5).all(|id| group.api(id).directory().unwrap().version >= 1_000_000)
+    });
+    group.kill(&[1]);
+    assert_mentions(
+        &group.shell.refuse("recover 1 --yes"),
+        &["server 6 may hold", "--plan"],
+    );
+
+    group
+        .shell
+        .run(&format!("recover --plan {PROVISIONER}/plan.toml"));
+    assert!(directory(&group).layout.servers().any(|(id, _)| id.0 == 6));
+    assert_has_lost_nothing(&group);
+}
+
+#[test]
+fn a_removal_a_blocked_name_and_a_setting_from_elsewhere_outlive_every_recover() {
+    let mut group = running();
+    copy(&group, "wrenfield-group/authority", "backup");
+    provision(&mut group, 6, "s1");
+    group.shell.run(&away(&group, "remove 6"));
+    group.kill(&[6]);
+    group.shell.run("autosplit off");
+    group.shell.run("revoke rogue --unregistered");
+
+    for line in ["recover --reinstate", "recover 6"] {
+        copy(&group, "backup", "wrenfield-group/authority");
+        group.shell.run(line);
+        let seen = directory(&group);
+        assert!(seen.layout.removed.contains(&ServerId(6)) && !seen.autosplit.enabled);
+        assert_eq!(seen.blocked_names.count(), 1);
+    }
+    group.shell.run("recover --unblock-names");
+    assert_eq!(directory(&group).blocked_names.count(), 0);
+    assert_has_lost_nothing(&group);
+}
+
+#[test]
+fn a_fresh_rekey_makes_no_third_removal_and_says_how_to_go_on() {
+    let group = running();
+    let mut authority = Authority::open(group.paths.dir()).unwrap();
+    (1..=3).for_each(|id| authority.servers().retire(ServerId(id)).unwrap());
+
+    assert_mentions(
+        &group.shell.refuse("rekey --fresh"),
+        &["recover --reinstate 1,2,3"],
+    );
+    assert!(directory(&group).layout.removed.is_empty());
+    assert_mentions(&group.shell.refuse("recover --reinstate 1-3"), &["--yes"]);
+    group.shell.run("recover --reinstate 1,2,3 --yes");
+    assert_has_lost_nothing(&group);
+}
+
+#[test]
+fn a_number_that_two_folders_have_given_out_stops_add_until_it_is_reconciled() {
+    let mut group = running();
+    // All that an `add` has done if it is interrupted while it waits for the group.
+    let [vehicles, peers, api] = group.addresses(20).map(|it| it.parse().unwrap());
+    let server = ServerPlan::new(
+        "nyc",
+        daemon::Listen {
+            vehicles,
+            peers,
+            api,
+        },
+    );
+    let nyc = Site {
+        name: "nyc".into(),
+        location: [70.0, 0.0],
+        region: Region(Some("us".into())),
+    };
+    let mut authority = Authority::open(group.paths.dir()).unwrap();
+    let (_, member) = authority
+        .servers()
+        .provision(server, Some(nyc.clone()))
+        .unwrap();
+    provision(&mut group, 6, "paris --location 2,0");
+
+    let refusal = group.api(5).add(ServerId(7), member, Some(nyc.clone()));
+    assert_mentions(&refusal.unwrap_err().to_string(), &["another site"]);
+    assert_mentions(
+        &group.shell.refuse(&add(&group, 7, "nyc")),
+        &[
+            "site 6 is nyc",
+            "site 6 is paris",
+            "server 6 is nyc.1",
+            "add --reconcile",
+        ],
+    );
+    assert_mentions(&group.shell.refuse("recover"), &["add --reconcile"]);
+    group.shell.run("add --reconcile");
+    group.shell.run(&add(&group, 7, "nyc"));
+    wait_until("server 7 to be listed", || {
+        let layout = directory(&group).layout;
+        layout
+            .members
+            .get(&ServerId(7))
+            .is_some_and(|it| layout.sites[&it.site] == nyc)
+    });
+}
+
+#[test]
+fn the_loser_of_two_adds_at_once_leaves_no_key_for_the_winners_id() {
+    let mut group = running();
+    // With no control group, both choose their id before either is admitted.
+    group.kill(&[1, 2, 3]);
+    let provisioners = format!("{} --provisioner {PROVISIONER}", add(&group, 7, "s2"));
+    let lines = [add(&group, 6, "s1"), away(&group, &provisioners)];
+    let mut adds = lines.each_ref().map(|it| group.shell.start(it, ""));
+    let keys =
+        ["wrenfield-group", "ops"].map(|it| group.shell.path(format!("{it}/servers/6/key.pem")));
+    wait_until("both to write a folder", || {
+        keys.iter().all(|it| it.exists())
+    });
+    group.start(&[1, 2, 3]);
+
+    let won = adds.each_mut().map(|it| it.wait().success());
+    assert!(won[0] != won[1]);
+    assert_eq!(keys.map(|it| it.exists()), won);
+    let loser = usize::from(won[0]);
+    assert!(!adds[loser].stdout().contains("start it"));
+    wait_until("the winner to be known", || {
+        (1..=5).all(|id| group.api(id).directory().unwrap().layout.members.len() == 6)
+    });
+    assert_mentions(&group.shell.run(&lines[loser]), &["added server 7"]);
+}
+
+#[test]
+fn a_roll_from_a_backup_keeps_what_was_issued_replaced_and_revoked_since() {
+    let group = running();
+    copy(&group, "wrenfield-group/authority", "backup");
+    for line in [
+        "credential issue enroller factory",
+        "credential issue admin leaked",
+        "credential revoke leaked",
+        "credential issue reader analyst --replace --out wrenfield-group/reader",
+    ] {
+        group.shell.run(line);
+    }
+    let records = || Vec::from_iter(directory(&group).signed.credentials.iter().cloned());
+    let before = records();
+    copy(&group, "backup", "wrenfield-group/authority");
+
+    for _once_and_again in 0..2 {
+        group.shell.run(ROLL);
+        assert_eq!(records(), before);
+    }
+    group.shell.run("credential revoke factory");
+    assert_has_lost_nothing(&group);
+}
+
+#[test]
+fn a_roll_takes_the_group_back_from_a_thief_who_has_replaced_every_key() {
+    let group = running();
+    copy(&group, "wrenfield-group", "stolen");
+    let thief = Authority::open(group.shell.path("stolen")).unwrap();
+    let servers = INITIAL_VOTERS.map(|id| api::Identity::Server(ServerId(id)));
+    for holder in servers
+        .into_iter()
+        .chain([api::Identity::Admin("operator".into())])
+    {
+        thief.issue(holder, &group.shell.path("thiefs")).unwrap();
+    }
+    for id in INITIAL_VOTERS {
+        let _progress = group
+            .api(id)
+            .publish(&thief.credentials().unwrap())
+            .unwrap();
+    }
+
+    assert_mentions(&group.shell.refuse(ROLL), &["credential issue admin"]);
+    group
+        .shell
+        .run("credential issue admin rescue --out rescue");
+    let roll = format!("{ROLL} --credentials rescue");
+    assert_mentions(
+        &group.shell.refuse(&roll),
+        &["servers 1, 2, 3, 4 and 5", "--stolen"],
+    );
+    group.shell.run(&format!("{roll} --stolen --yes"));
+    assert_has_lost_nothing(&group);
+}
+
+#[test]
+fn a_copy_is_restored_though_its_servers_and_its_admin_have_been_replaced_since() {
+    let mut group = running();
+    take_cold_copy(&mut group);
+    for id in 1..=3 {
+        group.shell.run(&add(&group, id + 5, &format!("s{id}")));
+        group.start(&[id + 5]);
+        group.shell.run(&format!("remove {id}"));
+    }
+    copy(&group, "wrenfield-group/admin", "old-admin");
+    group
+        .shell
+        .run("credential issue admin operator --replace --out new-admin");
+    return_to_cold_copy(&mut group, &[6, 7, 8]);
+    // The rig asks each server whether it has started, so it needs the admin of that time.
+    fs::remove_file(group.paths.admin().join("revoked.txt")).unwrap();
+    group.start(&INITIAL_VOTERS);
+    copy(&group, "new-admin", "wrenfield-group/admin");
+
+    assert_mentions(
+        &group.shell.refuse(RESTORE),
+        &["--in-place --reinstate 1,2,3"],
+    );
+    assert!(directory(&group).signed.restoration.is_none());
+    group.shell.run(&format!("{RESTORE} --reinstate 1,2,3"));
+    assert_has_lost_nothing(&group);
+    group.shell.refuse("query van --credentials old-admin");
+}
+
+#[test]
+fn sites_that_a_restore_has_lost_get_their_own_prefixes_back_with_their_revocations() {
+    let mut group = running();
+    take_cold_copy(&mut group);
+    let give_a_shard = |group: &mut ManualGroup, id: u16| {
+        group.start(&[id]);
+        wait_until("a shard", || {
+            group
+                .shell
+                .start(&format!("add --resume {id}"), "")
+                .wait()
+                .success()
+        });
+    };
+    let prefixes = |group: &ManualGroup| {
+        let claims = directory(group).signed.prefixes;
+        Vec::from_iter(
+            claims
+                .iter()
+                .filter(|it| it.is_confirmed)
+                .map(|it| (it.prefix, it.home)),
+        )
+    };
+    for id in [6, 7] {
+        group
+            .shell
+            .run(&add(&group, id, &format!("s{id} --location {id},0")));
+        give_a_shard(&mut group, id);
+    }
+    for name in ["cab", "stolen"] {
+        group.shell.run(&format!("enroll {name} --home s6"));
+    }
+    wait_until("both claims", || prefixes(&group).len() == 2);
+    let before = prefixes(&group);
+    copy(&group, "wrenfield-group/authority", "backup");
+    return_to_cold_copy(&mut group, &[6, 7]);
+    group.start(&INITIAL_VOTERS);
+
+    fs::write(group.shell.path("revoked"), "stolen").unwrap();
+    assert_mentions(&group.shell.run(RESTORE), &["site s6 was added after"]);
+    for id in [7, 6] {
+        give_a_shard(&mut group, id);
+    }
+    // This copy of the folder has only the lost history's claims.
+    copy(&group, "backup", "wrenfield-group/authority");
+    wait_until("a roll that is dated after the restore", || {
+        group.shell.start(ROLL, "").wait().success()
+    });
+    assert_eq!(prefixes(&group), before);
+
+    let send = |name| {
+        let line = format!("send {name} --to {} --patience 100", group.addresses(5)[0]);
+        group.shell.start(&line, "hello\n")
+    };
+    send("cab").succeeds();
+    assert_mentions(&send("stolen").fails(), &["revoked"]);
+}
+
+#[test]
+fn a_server_that_will_never_run_is_removed_before_the_bootstrap() {
+    let mut group = ManualGroup::init();
+    group.kill(&[1]);
+    assert_mentions(&group.shell.run("remove 1 --yes"), &["has not begun"]);
+    group.shell.run("bootstrap");
+    group.send("first", 5, 100).succeeds();
+}
+
+#[test]
+fn a_restored_server_that_was_started_without_its_first_checkpoints_takes_them_later() {
+    let mut group = running();
+    let lake = group.shell.path("lake");
+    fs::create_dir(&lake).unwrap();
+    group.shell.run(&format!("archive set {}", lake.display()));
+    wait_until("every shard to be backed up", || {
+        let mut shards = group.api(5).status().unwrap().logs.into_iter().skip(1);
+        shards.all(|(_, seen)| seen.is_some_and(|it| it.archive.backed_up.is_some()))
+    });
+    group.kill(&INITIAL_VOTERS);
+    let shell = &group.shell;
+    shell.run(&format!(
+        "--dir new restore --old-dir wrenfield-group --from {} --yes",
+        lake.display()
+    ));
+    let start = |id| shell.start(&format!("server --config new/servers/{id}/server.toml"), "");
+    let (there, away) = (shell.path("new/servers/6/restored"), shell.path("restored"));
+    fs::rename(&there, &away).unwrap();
+    let (lacking, _rest) = (start(6), [7, 8, 9, 10].map(start));
+    assert_mentions(
+        &shell.refuse("--dir new bootstrap"),
+        &["server 6", "restored/"],
+    );
+
+    drop(lacking);
+    fs::rename(&away, &there).unwrap();
+    let _mended = start(6);
+    shell.run("--dir new bootstrap");
+    shell.run("--dir new status --wait");
+}
