@@ -333,6 +333,85 @@ tests:
       - *quiet
       - &pending { expr: *firing, eval_time: 30m, exp_samples: [{ labels: '{alertname="WrenfieldRekeyPending"}', value: 1 }] }
 
+  - name: but not a site that was added after the last rekey
+    interval: 1m
+    input_series:
+      - *shards
+      - *acknowledging
+      - *control
+      - &applied_1 { series: 'wrenfield_log_applied{instance="a", log="1"}', values: 90x40 }
+      - &applied_2 { series: 'wrenfield_log_applied{instance="a", log="2"}', values: 90x40 }
+      - { series: 'wrenfield_shard_last_rekey{instance="a", log="1"}', values: 7x40 }
+      - { series: 'wrenfield_shard_keys_since_seconds{instance="a", log="1"}', values: 100x40 }
+      - &never_rekeyed { series: 'wrenfield_shard_last_rekey{instance="a", log="2"}', values: 0x40 }
+      - &first_report { series: 'wrenfield_shard_keys_since_seconds{instance="a", log="2"}', values: 200x40 }
+    promql_expr_test: [*quiet, { expr: *firing, eval_time: 30m, exp_samples: [] }]
+
+  - name: unless it misses the next
+    interval: 1m
+    input_series:
+      - *shards
+      - *acknowledging
+      - *control
+      - *applied_1
+      - *applied_2
+      - { series: 'wrenfield_shard_last_rekey{instance="a", log="1"}', values: 7x10 8x30 }
+      - { series: 'wrenfield_shard_keys_since_seconds{instance="a", log="1"}', values: 100x10 660x30 }
+      - *never_rekeyed
+      - *first_report
+    promql_expr_test: [*quiet, *pending]
+
+  - name: a closed shard all of whose replicas are dead, beside one that works
+    interval: 15s
+    input_series:
+      - *shards
+      - *acknowledging
+      - *control
+      - { series: 'wrenfield_shards_by_phase{instance="a", phase="closed"}', values: 2x120 }
+      - { series: 'wrenfield_log_leading{instance="a", log="0"}', values: 1x120 }
+      - { series: 'wrenfield_log_claim{instance="a", log="0", claim="reads", standing="holds"}', values: 1x120 }
+      - { series: 'wrenfield_log_leading{instance="a", log="1"}', values: 1x120 }
+      - { series: 'wrenfield_log_claim{instance="a", log="1", claim="reads", standing="holds"}', values: 1x120 }
+      - { series: 'wrenfield_log_leading{instance="b", log="2"}', values: 1x40 stale }
+      - { series: 'wrenfield_log_claim{instance="b", log="2", claim="reads", standing="holds"}', values: 1x40 stale }
+    promql_expr_test:
+      - *quiet
+      - { expr: *firing, eval_time: 20m, exp_samples: [{ labels: '{alertname="WrenfieldClosedShardDown"}', value: 1 }] }
+
+  - name: claims that stay unproven or fail, but not redundancy that a scrub proves again
+    interval: 15s
+    input_series:
+      - { series: 'wrenfield_shards{instance="a"}', values: 1x1000 }
+      - { series: 'wrenfield_log_claim{instance="a", log="0", claim="acks", standing="holds"}', values: 1x1000 }
+      - { series: 'wrenfield_log_leading{instance="a", log="control"}', values: 1x1000 }
+      - { series: 'wrenfield_log_claim{instance="a", log="0", claim="redundancy", standing="holds"}', values: 1x40 0x960 }
+      - { series: 'wrenfield_log_claim{instance="a", log="1", claim="redundancy", standing="holds"}', values: 1x40 0x500 1x460 }
+      - { series: 'wrenfield_log_claim{instance="a", log="1", claim="room", standing="holds"}', values: 1x40 0x960 }
+      - { series: 'wrenfield_server_claim{instance="a", claim="service", standing="fails"}', values: 0x40 1x960 }
+    promql_expr_test:
+      - *quiet
+      - { expr: *firing, eval_time: 2h, exp_samples: [{ labels: '{alertname="WrenfieldServerDegraded"}', value: 1 }] }
+      - expr: *firing
+        eval_time: 4h
+        exp_samples:
+          - { labels: '{alertname="WrenfieldServerDegraded"}', value: 1 }
+          - { labels: '{alertname="WrenfieldRedundancyUnproven", log="0"}', value: 1 }
+          - { labels: '{alertname="WrenfieldShardDegraded", log="1"}', value: 1 }
+
+  - name: a quiet server that packets no longer reach, but not one that has always been idle
+    interval: 15s
+    input_series:
+      - { series: 'wrenfield_shards{instance="a"}', values: 1x1000 }
+      - { series: 'wrenfield_log_claim{instance="a", log="0", claim="acks", standing="holds"}', values: 1x1000 }
+      - { series: 'wrenfield_log_leading{instance="a", log="control"}', values: 1x1000 }
+      - { series: 'wrenfield_acks_total{instance="quiet"}', values: 0+1x600 600x400 }
+      - { series: 'wrenfield_acks_total{instance="idle"}', values: 0x1000 }
+      - { series: 'wrenfield_healthy{instance="quiet", health="healthy"}', values: 1x1000 }
+      - { series: 'wrenfield_healthy{instance="idle", health="healthy"}', values: 1x1000 }
+    promql_expr_test:
+      - *quiet
+      - { expr: *firing, eval_time: 4h, exp_samples: [{ labels: '{alertname="WrenfieldQuietServerSilent"}', value: 1 }] }
+
   - name: a fresh rekey that a shard has missed
     interval: 1m
     input_series:

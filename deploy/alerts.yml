@@ -65,6 +65,19 @@ groups:
         annotations:
           summary: "{{ $value }} healthy servers have stopped acknowledging. Check their routes and firewalls, or `wrenfield drain` them."
 
+      # A server that acknowledges less than that must be silent for far longer before it means anything.
+      - record: instance:wrenfield_acks:increase1h
+        expr: increase(wrenfield_acks_total[1h])
+      - alert: WrenfieldQuietServerSilent
+        expr: |
+          instance:wrenfield_acks:increase1h == 0 and quantile_over_time(0.5, instance:wrenfield_acks:increase1h[1d]) > 10
+          and on (instance) wrenfield_healthy == 1
+          unless on () ALERTS{alertname=~"WrenfieldServerSilent|WrenfieldAcksFallen|WrenfieldNotAcknowledging"}
+        for: 5m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.instance }} is healthy, but has acknowledged nothing for an hour. Check its routes and its firewall."
+
       - alert: WrenfieldAcksSlow
         expr: 1 - sum(rate(wrenfield_ack_seconds_bucket{le="0.25"}[2m])) / sum(rate(wrenfield_ack_seconds_count[2m])) > 0.01
         for: 5m
@@ -79,6 +92,19 @@ groups:
         labels: { severity: page }
         annotations:
           summary: "Some history of shard {{ $labels.log }} cannot be read. Wipe no disk, and run `wrenfield status`."
+
+      # A shard that has split claims reads but not acks. They are counted, since one whose servers are all dead says nothing.
+      - alert: WrenfieldClosedShardDown
+        expr: |
+          max(wrenfield_shards_by_phase{phase="closed"}) - (count(
+            max by (log) (max_over_time(wrenfield_log_leading[45s])) == 1
+            and on (log) log_claim:wrenfield_proven:max45s{claim="reads"}
+            unless on (log) log_claim:wrenfield_proven:max45s{claim="acks"}
+          ) or vector(0)) > 0
+        for: 2m
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $value }} shards that have split have no leader, so their history cannot be read. `wrenfield status` says why."
 
       - alert: WrenfieldControlGroupStalled
         expr: absent(wrenfield_log_leading{log="control"} == 1) and on () count(wrenfield_shards)
@@ -104,9 +130,14 @@ groups:
           summary: "Log {{ $labels.log }} has {{ $value }} current copies of 5. See `wrenfield status`."
 
       # Each shard is judged by its most advanced replica, since one that is holding a rekey up may have no leader.
+      # One that has had no rekey has missed one only if it was taking reports by then, unlike that of a new site.
+      - record: log:wrenfield_shard_last_rekey:latest
+        expr: wrenfield_shard_last_rekey and topk by (log) (1, wrenfield_log_applied)
       - alert: WrenfieldRekeyPending
         expr: |
-          count(count_values("id", wrenfield_shard_last_rekey and topk by (log) (1, wrenfield_log_applied))) > 1
+          count(count_values("id", log:wrenfield_shard_last_rekey:latest > 0)) > 1
+          or min(wrenfield_shard_keys_since_seconds and log:wrenfield_shard_last_rekey:latest == 0)
+            < min(wrenfield_shard_keys_since_seconds and log:wrenfield_shard_last_rekey:latest > 0)
           or min(max by (log) (wrenfield_shard_key_series)) < max(wrenfield_key_series)
         for: 1m
         labels: { severity: page }
@@ -163,6 +194,32 @@ groups:
         labels: { severity: ticket }
         annotations:
           summary: "The history of shard {{ $labels.log }} has been short of copies for an hour. Run `wrenfield status`."
+
+      # After a crash, a server takes two hours to read back each terabyte. Raise this if yours hold more than that.
+      - alert: WrenfieldRedundancyUnproven
+        expr: log_claim:wrenfield_proven:max45s{claim="redundancy"} == 0 unless on (log) ALERTS{alertname="WrenfieldHistoryDamaged"}
+        for: 3h
+        labels: { severity: ticket }
+        annotations:
+          summary: "For hours, log {{ $labels.log }} has not been shown to survive two lost disks. Wipe no disk, and run `wrenfield status`."
+
+      # These two catch whatever else makes `status` say `degraded`, and has no alert of its own.
+      - alert: WrenfieldServerDegraded
+        expr: |
+          max by (instance, claim) (wrenfield_server_claim{standing="fails"}) == 1
+          unless on (instance) ALERTS{alertname=~"WrenfieldServerOut|WrenfieldServerSlow|WrenfieldClockSkew|WrenfieldDiskFillingUp"}
+        for: 15m
+        labels: { severity: ticket }
+        annotations:
+          summary: "The claim `{{ $labels.claim }}` fails at {{ $labels.instance }}. `wrenfield status` says why."
+
+      - alert: WrenfieldShardDegraded
+        expr: log_claim:wrenfield_proven:max45s{claim=~"room|service"} == 0
+        # A replica that is moving counts, and takes a while.
+        for: 3h
+        labels: { severity: ticket }
+        annotations:
+          summary: "For hours, the claim `{{ $labels.claim }}` has not held for log {{ $labels.log }}. `wrenfield status` says why."
 
       - alert: WrenfieldInvalidDirectory
         expr: increase(wrenfield_dropped_total{reason="invalid_directory"}[10m]) > 0

@@ -359,6 +359,16 @@ pub enum Refusal {
         /// For [`Request::RenewKey`].
         key_serial: u8,
     },
+    /// The shard's clocks have stepped so often that it cannot turn such an old date into a sequence number.
+    #[error(
+        "this shard can no longer find a date before {} ms since 1970 among one vehicle's reports; \
+         query by sequence number, or use `wrenfield export` with the same span",
+        before.0
+    )]
+    DatesForgotten {
+        /// The earliest date that it can find.
+        before: WallTime,
+    },
     /// Retention has deleted reports that the cursor had yet to read.
     #[error(
         "reports after this cursor have expired unread: the history of shard {shard} now starts at {} ms since 1970; \

@@ -142,6 +142,8 @@ pub struct LogStatus {
     pub reports: u64,
     /// The id of the last forced rekey that it has applied.
     pub last_rekey: Option<u64>,
+    /// When it committed that or, if it has had none, its first report.
+    pub keys_since: Option<GroupTime>,
     /// It refuses new reports, because fewer than three of its live voters have room for them.
     pub out_of_space: bool,
     /// How much of its history is in the archive, and what holds up the rest.

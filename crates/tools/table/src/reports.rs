@@ -10,7 +10,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
 use archive::Store;
 use bytes::Bytes;
 use directory::{Object, PieceId};
@@ -36,6 +36,7 @@ const COLUMNS: &[Column] = &[
 const COLUMNS_TO_SKIP_BY: [&str; 2] = ["session", "received_ms"];
 /// Far sooner than a hold [lapses](backups::HOLD_LASTS).
 const RENEW_HOLD_AFTER: Duration = Duration::from_secs(3600);
+const MAX_HOLD_TRIES: usize = 5;
 
 pub struct Reports<'a> {
     store: &'a Store,
@@ -140,11 +141,20 @@ impl<'a> Reports<'a> {
 
     /// Holds all of the shard's objects that any version has, and `more`.
     fn hold(&self, shard: ShardId, more: impl IntoIterator<Item = Object>) -> Result<()> {
-        let folder = folder(shard);
-        let paths = self.log.paths(&folder);
-        let named = objects(paths.chain(self.log.earlier_paths(&folder)));
-        let all = named.chain(more).collect();
-        Ok(backups::hold(self.store, self.group, shard, &all)?)
+        let (folder, more) = (folder(shard), Vec::from_iter(more));
+        let mut newer = None;
+        for _ in 0..MAX_HOLD_TRIES {
+            let log = newer.as_ref().unwrap_or(&self.log);
+            let named = objects(log.paths(&folder).chain(log.earlier_paths(&folder)));
+            let all = named.chain(more.iter().copied()).collect();
+            backups::hold(self.store, self.group, shard, &all)?;
+            // After a pause, that may have replaced the hold of a keeper that has since made other versions.
+            match log.newer()? {
+                Some(log) => newer = Some(log),
+                None => return Ok(()),
+            }
+        }
+        bail!("the log changes faster than its objects can be held; is another keeper running?")
     }
 
     /// Reads the object's header and footer.
@@ -197,5 +207,31 @@ impl ReadAt for InStore<'_> {
             id: self.id,
             source,
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::{sync::Arc, time::SystemTime};
+
+    use object_store::memory::InMemory;
+
+    use super::*;
+
+    #[test]
+    fn a_keeper_that_was_paused_lets_go_of_no_object_that_another_has_committed_meanwhile() {
+        let memory = Arc::new(InMemory::new());
+        let store = Store::in_memory(move || Ok(memory.clone()), |_| SystemTime::now());
+        let (paused, mut other) = (Reports::new(&store, 1), Reports::new(&store, 1));
+        let (shard, object) = (
+            ShardId(0),
+            Object::from_name("0000000000-0000000000-1-0-00000000000000ab.parquet").unwrap(),
+        );
+        let file = File::new(path(shard, object), 1, 1, &[]);
+        other.log.commit(vec![file], Vec::new()).unwrap();
+
+        paused.hold(shard, []).unwrap();
+
+        assert_eq!(backups::held(&store, 1, shard).unwrap(), [object].into());
     }
 }

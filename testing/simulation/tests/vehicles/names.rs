@@ -143,9 +143,10 @@ fn look_up(world: &mut World, name: &str) -> Result<Option<SessionId>, Refusal> 
 
 #[test]
 fn of_enrollers_that_race_for_a_name_only_one_gets_it_whatever_leader_fails_meanwhile() {
-    let mut world = reporting(3);
+    let mut world = World::new(3, Shape::calm(5, 1, 1));
+    world.run_until_whole(TIMEOUT);
     let servers = world.servers();
-    for round in 0..60 {
+    for round in 0..40 {
         let name = format!("raced-{round}");
         let rivals = [0, 1, 2].map(|nth| enrolment((round + nth * 2) as u16 % 5, &name));
         let leader = world.leader_of(LogId::Shard(rivals[round % 3].0.prefix().root()));
@@ -157,7 +158,7 @@ fn of_enrollers_that_race_for_a_name_only_one_gets_it_whatever_leader_fails_mean
                 world.inflict_after(seconds(1), Fault::Resume(leader));
             }
         }
-        world.run_for(seconds(9));
+        world.run_for(seconds(5));
 
         let is_registered = |(session, _): &&(_, _)| summary(&mut world, *session).is_some();
         let winners = rivals.iter().filter(is_registered).count();

@@ -90,6 +90,7 @@ impl RaftGroup {
             sessions: 0,
             reports: 0,
             last_rekey: None,
+            keys_since: None,
             out_of_space: false,
             archive: Default::default(),
             history: Default::default(),

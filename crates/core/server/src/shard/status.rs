@@ -34,6 +34,7 @@ impl Shard {
         status.out_of_space = self.low_disk.refuses_reports;
         status.reports = self.state.reports;
         status.last_rekey = ledger.rekeys.back().copied();
+        status.keys_since = ledger.keys_since;
         let view = history_view(&self.state, &self.memtable, replica, cx);
         let archive = self.history.archive_progress(&view);
         status.archive = ArchiveProgress {

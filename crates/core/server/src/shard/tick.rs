@@ -52,7 +52,7 @@ impl Shard {
             Some(_) => cx.disk_levels.policy(|| replica.status(cx.now)),
             None => LowDiskPolicy::default(),
         };
-        self.reads.drop_the_late(cx.now);
+        self.reads.drop_the_late(cx.now, &self.state);
         // Making room in the log and expiring both force a flush, and can wait for those of reports.
         let may_force_a_flush = !self.history.are_flushes_queued();
         if may_force_a_flush

@@ -450,6 +450,11 @@ impl Page {
             Some(it.epoch?.period.into())
         });
         of_each(
+            "shard_keys_since_seconds",
+            "The group time of its last forced rekey or, if it has had none, of its first report.",
+            |it| Some(it.epoch.and(it.keys_since)?.0 / 1000),
+        );
+        of_each(
             "shard_last_rekey",
             "32 bits of the id of the last forced rekey that it committed, or 0.",
             |it| it.epoch.map(|_| (it.last_rekey.unwrap_or(0) as u32).into()),

@@ -245,6 +245,14 @@ pub fn keep_checking(shared: &Shared) {
     let mut lookout = owner::Lookout::default();
     while shared.rest(None, CHECK_INTERVAL_WHILE_FAILING) {
         let Ok(connection) = connect(shared, None) else {
+            // Or the failure of a store that has been given up would be reported for good.
+            let me = shared.data_dir.server();
+            let is_off = shared
+                .directory()
+                .is_some_and(|it| it.store_of(me).is_none());
+            if let Some(former) = lock(&shared.archive.connection).take_if(|_| is_off) {
+                former.store.close();
+            }
             continue;
         };
         if shared.data_dir.tuning().answers_roll_calls {

@@ -120,6 +120,15 @@ fn a_segment_that_every_holder_has_lost_stops_no_follower_and_can_be_abandoned()
     assert_eq!(group.query("lorry --from 3"), ["later"]);
     assert_mentions(&group.refuse("feed"), &["abandoned", "--skip-lost"]);
     assert_eq!(group.run("feed --skip-lost").lines().count(), 1);
+
+    // A reader tries this server first, and must still skip when another answers.
+    let layout = group.api(1).directory().unwrap().layout;
+    group.kill(layout.shards[&shard].placement.target[0].0);
+    let mut feed = group.start("feed --follow --skip-lost", "");
+    wait_until("the later report", || {
+        assert!(!feed.has_ended(), "{}", feed.stderr());
+        feed.stdout().lines().count() == 1
+    });
 }
 
 #[test]

@@ -56,21 +56,30 @@ impl<'a> Log<'a> {
         &self.definition.root
     }
 
-    /// Reads the log again if the store has other versions than this knows of, and says whether it did.
-    /// That follows a start, a commit whose answer was lost, or another keeper's commit.
-    pub fn refresh(&mut self) -> Result<bool> {
+    /// The one that a commit would make.
+    pub fn next_version(&self) -> u64 {
+        self.next_version
+    }
+
+    /// The log as the store now has it, if that is not as this knows it.
+    pub fn newer(&self) -> Result<Option<Self>> {
         let listing = self.list()?;
         if listing.next_version() == self.next_version {
-            return Ok(false);
+            return Ok(None);
         }
         let read = Self::new(self.store, self.definition.clone()).read(&listing);
-        *self = read.with_context(|| {
+        read.map(Some).with_context(|| {
             format!(
                 "cannot read {}; if it is damaged, delete that folder, and the table is made again",
                 self.folder()
             )
-        })?;
-        Ok(true)
+        })
+    }
+
+    /// Reads the log again if the store has other versions than this knows of, and says whether it did.
+    /// That follows a start, a commit whose answer was lost, or another keeper's commit.
+    pub fn refresh(&mut self) -> Result<bool> {
+        Ok(self.newer()?.map(|newer| *self = newer).is_some())
     }
 
     /// Begins at the oldest version that can be opened, so as to learn of every file that a reader may want.

@@ -90,7 +90,8 @@ enum OnDisk {
     Feed(Window),
     /// With the first report in memory, which is the answer unless the disk has an earlier one.
     Seek(Seek, u64),
-    Search(Search, Scan),
+    /// With the time at which the scan is given up, so that the rest of the page can still be answered.
+    Search(Search, Scan, Duration),
 }
 
 pub(crate) struct Reads {
@@ -191,7 +192,19 @@ impl Reads {
     }
 
     /// Forgets the reads that nobody awaits, so that a disk or a quorum that never answers cannot fill the queues.
-    pub fn drop_the_late(&mut self, now: Duration) {
+    pub fn drop_the_late(&mut self, now: Duration, state: &State) {
+        // A store that hangs keeps a scan for its own timeout, whatever time the scan was given.
+        let is_overdue =
+            |_: &_, (_, it): &mut (_, _)| matches!(it, OnDisk::Search(.., due) if now >= *due);
+        for (_, (read, on_disk)) in self.on_disk.extract_if(.., is_overdue) {
+            self.calls_on_disk
+                .remove(&(read.requester.origin, read.call));
+            if let OnDisk::Search(mut search, scan, _) = on_disk
+                && search.on_scanned(&scan, None, state)
+            {
+                self.searches.push_back((read, search));
+            }
+        }
         self.waiting.retain(|(_, read)| now < read.deadline);
         self.catching_up.retain(|read| now < read.deadline);
         for (_, (read, _)) in self
@@ -326,6 +339,14 @@ impl Reads {
             return;
         }
         match query {
+            Query::Between { since, until, .. }
+                if let before = feed.state.calendar.exact_from()
+                    && [since, until]
+                        .iter()
+                        .any(|it| (1..before.0).contains(&it.0)) =>
+            {
+                self.answer(read, Err(Refusal::DatesForgotten { before }), rpc)
+            }
             Query::Between {
                 session,
                 since,
@@ -464,7 +485,7 @@ impl Reads {
             Step::Scan(search, scan) => self.look_up(
                 Lookup::Scan(scan.clone()),
                 read,
-                OnDisk::Search(search, scan),
+                OnDisk::Search(search, scan, cx.now + (read.deadline - cx.now) / 2),
                 cx,
                 out,
             ),
@@ -574,14 +595,11 @@ impl Reads {
             .calls_on_disk
             .insert((read.requester.origin, read.call))
         {
-            let (id, time_left) = (rand::Rng::random(&mut self.rng), read.deadline - cx.now);
-            // A scan that fails leaves the rest of its page still to be answered.
-            let time_left = time_left
-                / if matches!(on_disk, OnDisk::Search(..)) {
-                    2
-                } else {
-                    1
-                };
+            let due = match on_disk {
+                OnDisk::Search(.., due) => due,
+                _ => read.deadline,
+            };
+            let (id, time_left) = (rand::Rng::random(&mut self.rng), due - cx.now);
             self.on_disk.insert(id, (read, on_disk));
             let read = HistoryRead {
                 shard: self.shard,
@@ -609,7 +627,7 @@ impl Reads {
         };
         self.calls_on_disk
             .remove(&(read.requester.origin, read.call));
-        if let OnDisk::Search(mut search, scan) = on_disk {
+        if let OnDisk::Search(mut search, scan, _) = on_disk {
             let is_overloaded = matches!(found, Some(Found::Overloaded));
             return match search.on_scanned(&scan, found, state) {
                 true => self.searches.push_back((read, search)),

@@ -9,9 +9,11 @@ use directory::Retention;
 use keys::{ClockOffset, GroupTime, WallTime};
 use serde::{Deserialize, Serialize};
 
-/// A healthy group has none of either kind of record. Past this the oldest two become one, in the way
-/// that makes a reader start earlier and a report expire later.
-const MAX_RECORDS: usize = 256;
+/// Clocks that drift by 50 parts in a million take a step every 80 minutes, so this is ten years of them, in 1 MiB.
+/// Past it the oldest two become one, in the way that makes a reader start earlier and a report expire later.
+const MAX_STEPS: usize = 1 << 16;
+/// Likewise. A healthy group has none.
+const MAX_BLACKOUTS: usize = 256;
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Calendar {
@@ -34,7 +36,7 @@ impl Calendar {
         if offset != self.offset() {
             self.steps.push((position, offset));
         }
-        if self.steps.len() > MAX_RECORDS {
+        if self.steps.len() > MAX_STEPS {
             let (_, second) = self.steps.remove(1);
             self.steps[0].1 = self.steps[0].1.max(second);
         }
@@ -48,7 +50,7 @@ impl Calendar {
         if !span.is_empty() {
             self.blackouts.push(span);
         }
-        if self.blackouts.len() > MAX_RECORDS {
+        if self.blackouts.len() > MAX_BLACKOUTS {
             self.blackouts[0].end = self.blackouts.remove(1).end;
         }
     }
@@ -58,7 +60,8 @@ impl Calendar {
     }
 
     pub fn offset_at(&self, position: GroupTime) -> ClockOffset {
-        let step = self.steps.iter().rfind(|(from, _)| *from <= position);
+        let taken = self.steps.partition_point(|(from, _)| *from <= position);
+        let step = self.steps[..taken].last();
         step.map(|&(_, offset)| offset).unwrap_or_default()
     }
 
@@ -82,7 +85,7 @@ impl Calendar {
             let span_end = GroupTime(span.end.0.saturating_add(1));
             let start = offset.time_at(dates.start).max(span.start);
             // The first step stands for all that were forgotten, and has the greatest of their offsets.
-            match nth == 1 && self.steps.len() == MAX_RECORDS {
+            match nth == 1 && self.steps.len() == MAX_STEPS {
                 true => start..span_end,
                 false => start..offset.time_at(dates.end).min(span_end),
             }
@@ -90,6 +93,14 @@ impl Calendar {
         runs.filter(|run| !run.is_empty())
             .reduce(|first, last| first.start..last.end)
             .unwrap_or_default()
+    }
+
+    /// If steps have been forgotten, the date before which [`Self::dated_within`] may give far too long a run.
+    pub fn exact_from(&self) -> WallTime {
+        match self.steps[..] {
+            [(_, greatest), (end, _), ..] if self.steps.len() == MAX_STEPS => greatest.date_at(end),
+            _ => WallTime(0),
+        }
     }
 
     /// The position before which reports are old by both measures, so that no one kind of wrong clock
@@ -219,16 +230,30 @@ mod tests {
     }
 
     #[test]
+    fn a_span_of_dates_is_still_exact_after_five_years_of_drifting_clocks() {
+        let mut calendar = Calendar::default();
+        for nth in 1..32_000 {
+            calendar.add_entry(GroupTime(nth * 5_000_000), ClockOffset(nth as i64 * 250));
+        }
+        let date = calendar.date_of(GroupTime(7_000_000));
+
+        assert_eq!((date.0, calendar.exact_from().0), (7_000_250, 0));
+        let run = calendar.dated_within(date..WallTime(date.0 + 1));
+        assert_eq!(run.start.0..run.end.0, 7_000_000..7_000_001);
+    }
+
+    #[test]
     fn a_calendar_that_has_overflowed_errs_towards_starting_early() {
         let mut calendar = Calendar::default();
-        let steps = (1..=2 * MAX_RECORDS as u64)
+        let steps = (1..=MAX_STEPS as u64 + 256)
             .map(|nth| (GroupTime(nth * 1000), ClockOffset(nth as i64 % 7 * 300)));
         steps
             .clone()
             .for_each(|(position, offset)| calendar.add_entry(position, offset));
 
-        assert_eq!(calendar.steps.len(), MAX_RECORDS);
-        for (position, offset) in steps {
+        assert_eq!(calendar.steps.len(), MAX_STEPS);
+        assert!((257_000..260_000).contains(&calendar.exact_from().0));
+        for (position, offset) in steps.take(512) {
             assert!(calendar.first_dated(offset.date_at(position), GroupTime(0)) <= position);
             let date = offset.date_at(position);
             assert!(

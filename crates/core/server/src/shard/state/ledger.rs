@@ -37,6 +37,9 @@ pub(crate) struct Ledger {
     /// The last period to have a forced rekey, and how many it had.
     forced: (u32, u8),
     pub rekeys: VecDeque<u64>,
+    /// The time of the last of those or, if there is none, of the first report. So a shard that has had no rekey can
+    /// be told from one that has missed it.
+    pub keys_since: Option<GroupTime>,
     /// How many eighths larger than usual its flushes are.
     pub flush_extra_eighths: u8,
     pub compactions: VecDeque<u64>,
@@ -184,6 +187,7 @@ impl Ledger {
             retirement: parent.retirement,
             forced: parent.forced,
             rekeys: parent.rekeys.clone(),
+            keys_since: parent.keys_since,
             expire_before: parent.expire_before,
             ..std::mem::take(self)
         };

@@ -109,6 +109,7 @@ impl State {
         if header.reports > 0 {
             self.reports += u64::from(header.reports);
             self.timeline.add_reports(self.time);
+            self.ledger.keys_since.get_or_insert(self.time);
         }
         let mut effects = Effects::default();
         for command in header.commands() {
@@ -134,6 +135,7 @@ impl State {
                 }
                 Command::Restored { history } => self.cut(history, 0),
                 Command::UnsafeRecovery { count } => self.cut(self.ledger.history, count),
+                Command::Rekey { .. } => self.ledger.keys_since = Some(self.time),
                 Command::Probe => effects.probe = true,
                 Command::BackUp => effects.back_up = true,
                 Command::Manifest(change) => {
