@@ -76,7 +76,9 @@ fn plan_as_listed(
             Query::Find { within_shard, .. } => {
                 let session_in = |root: ShardId| SessionId::new(root.prefix(), within_shard);
                 let logs = layout.roots().map(|root| log_of(session_in(root)));
-                Ok((Call::Query(query), logs.collect::<Result<_, _>>()?))
+                let mut logs = logs.collect::<Result<BTreeSet<_>, _>>()?;
+                logs.retain(|log| !layout.has_given_up(*log));
+                Ok((Call::Query(query), logs))
             }
             // The control group's word is enough. While it is down, that of all the roots together will do.
             Query::Roots => {
@@ -263,7 +265,7 @@ fn plan_as_listed(
 }
 
 /// Leaves out those that have been given up.
-fn serving(layout: &Layout, shards: impl Iterator<Item = ShardId>) -> BTreeSet<LogId> {
+pub(super) fn serving(layout: &Layout, shards: impl Iterator<Item = ShardId>) -> BTreeSet<LogId> {
     let logs = shards.map(LogId::Shard);
     logs.filter(|log| !layout.has_given_up(*log)).collect()
 }

@@ -17,7 +17,7 @@ use std::{
 use directory::{Layout, LogId};
 use wire::{SessionId, ShardId};
 
-use super::trail::Step;
+use super::{plan::serving, trail::Step};
 use crate::{
     Answer, Request,
     messages::{Call, Enrolment, RegistrationStep, Reservation},
@@ -99,10 +99,14 @@ impl Registration {
                     .iter()
                     .filter_map(|&it| layout.ancestry(it).nth(1));
                 let closed = parents.chain(self.closed.iter().filter(is_near).copied());
-                let logs = closed.flat_map(|it| layout.ancestry(it)).map(LogId::Shard);
+                let logs = serving(layout, closed.flat_map(|it| layout.ancestry(it)));
+                let is_listed = |it| layout.shards.contains_key(it);
+                if logs.is_empty() && self.heirs.iter().all(is_listed) {
+                    return Step::Finish(Ok(Answer::WaitingFor(Vec::new())));
+                }
                 let named = self.vehicles.iter().filter(|it| sessions.contains(&it.0));
                 let names = named.map(|(id, _, name)| (*id, name.clone())).collect();
-                (RegistrationStep::Name(names), logs.collect())
+                (RegistrationStep::Name(names), logs)
             }
             _ => return Step::Finish(Ok(Answer::WaitingFor(Vec::new()))),
         };
@@ -116,6 +120,5 @@ pub(super) fn shards_of_namesakes(sessions: &[SessionId], layout: &Layout) -> BT
         let bucket = layout.shards[shard].bucket;
         (sessions.iter()).any(|it| bucket.contains(SessionId::new(shard.prefix(), it.0)))
     };
-    let concerned = layout.open_shards().filter(is_concerned);
-    concerned.map(LogId::Shard).collect()
+    serving(layout, layout.open_shards().filter(is_concerned))
 }
