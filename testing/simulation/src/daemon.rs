@@ -57,6 +57,8 @@ pub(crate) enum Ended {
 pub(crate) enum Notice {
     Opened(Opened, Box<Saved>),
     NotOpened(OpenError),
+    /// Storage is about to take files that it cannot read for damaged.
+    GivesUp,
     Storage(storage::Event),
     /// These entries are on the disk.
     Durable(Vec<Bytes>),
@@ -83,7 +85,7 @@ impl Notices {
 /// What the daemon's own thread needs.
 struct Setup {
     me: ServerId,
-    group: u64,
+    founding: Directory,
     tuning: Tuning,
     first_checkpoints: Vec<(wire::ShardId, server::Checkpoint)>,
     mounted: Mounted,
@@ -140,7 +142,7 @@ impl Setup {
 
     fn sit_out(&self, storage: Option<Storage>, data_dir: &DataDir, mount: Arc<fs::Mount>) {
         let sockets = Sockets::new(self.me, self.notices.clone());
-        let outage = Outage::begin(storage, data_dir, move |_| {
+        let outage = Outage::begin(storage, data_dir, self.founding.clone(), move |_| {
             // Nobody joins the outage's thread, which must not find the real file system in this one's place.
             let _mounted = &mount;
             sockets.dialler()
@@ -158,11 +160,14 @@ impl Setup {
         let data_dir = match data_dir {
             Some(data_dir) => data_dir,
             none => {
-                let locked = DataDir::lock(self.mounted.root(), self.group, self.me)?;
+                let locked = DataDir::lock(self.mounted.root(), self.founding.group, self.me)?;
                 locked.begin_from(&self.first_checkpoints)?;
                 none.insert(locked.with_tuning(self.tuning))
             }
         };
+        if data_dir.may_give_up_files() {
+            self.notices.post(Notice::GivesUp);
+        }
         let (notices, stores, me) = (self.notices.clone(), self.stores.clone(), self.me);
         let notify = move |event| notices.post(Notice::Storage(event));
         let (storage, saved) =
@@ -185,9 +190,11 @@ impl World {
         let tuning = Tuning {
             answers_roll_calls: false,
             log_file_bytes: self.shape.log_file_bytes,
-            recovery_threads: 1,
+            give_up_after: Duration::from_secs(5),
             log_scrub_interval: REST_BETWEEN_SCRUBS,
             row_group_rows: [segments::ROW_GROUP_ROWS, 7][usize::from(machine.build > 0)],
+            // None, a few small parts, or all.
+            decoded_bytes: [0, 16 << 10, 64 << 20][pid as usize % 3],
             // So that the feed's readers meet pages that stop short.
             reports_a_scan: self.rng.random_range(30..=300),
             // Safety must not depend on one.
@@ -205,7 +212,7 @@ impl World {
         );
         let setup = Setup {
             me,
-            group: self.founding.group,
+            founding: founding.clone(),
             tuning,
             first_checkpoints: machine.first_checkpoints.clone(),
             mounted: mounted.clone(),
@@ -285,6 +292,11 @@ impl World {
                 self.check_recovered(id, &saved);
                 self.start_server(id, pid, founding, opened, *saved);
             }
+            Notice::GivesUp => {
+                self.trace(format_args!("server {id} gives up what it cannot read"));
+                self.machines[&id].disk.state().image.is_suspect = true;
+                self.count_as_damaged(id);
+            }
             Notice::NotOpened(OpenError::Failed(failure)) => self.on_failure(id, &failure),
             Notice::NotOpened(error) => {
                 assert!(
@@ -295,7 +307,11 @@ impl World {
                 self.replace_disk(id, Default::default());
                 self.start(id);
             }
-            Notice::Storage(storage::Event::Failed(failure)) => self.on_failure(id, &failure),
+            Notice::Storage(storage::Event::Failed(failure)) => {
+                // A start that fails is no news, since the server was out already.
+                self.verdicts.excuse_until(self.event_queue.now);
+                self.on_failure(id, &failure);
+            }
             Notice::Storage(storage::Event::Done(done)) => {
                 self.check_done(id, &done);
                 self.feed(id, Input::Done(done));
@@ -316,7 +332,6 @@ impl World {
     fn on_failure(&mut self, id: ServerId, failure: &storage::Failure) {
         self.trace(format_args!("server {id} is out of service: {failure}"));
         self.machine(id).disk_failures += 1;
-        self.verdicts.excuse_until(self.event_queue.now);
         let pipes = self.end_service(id, Ended::DiskFailed);
         self.close_connections(id, pipes);
     }

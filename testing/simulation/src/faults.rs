@@ -10,7 +10,7 @@ use vehicle::Vehicle;
 use wire::ShardId;
 
 use crate::{
-    Capacity, Damage, DiskFault, SlowNet, StoreFault, World,
+    Calls, Capacity, Damage, DiskFault, Effect, SlowNet, StoreFault, World,
     disk::Disk,
     event_queue::Event,
     holdings::path_of,
@@ -44,6 +44,8 @@ pub enum Fault {
     DamageFile(ServerId, String, Damage),
     /// Lasts until the disk is mended, and comes on top of any others.
     FailDisk(ServerId, DiskFault),
+    /// Likewise, with `EIO` for reads of paths that contain this. It counts as a lost disk only if a file is given up.
+    FailReads(ServerId, &'static str),
     MendDisk(ServerId),
     /// Restarts the server, if it has a process, even a paused one, as a build that encodes history in this way.
     Upgrade(ServerId, u64),
@@ -197,6 +199,10 @@ impl World {
                 if fault.fails_reads() {
                     self.count_as_damaged(id);
                 }
+                self.machine(id).disk.state().faults.push(fault);
+            }
+            Fault::FailReads(id, paths) => {
+                let fault = DiskFault::of(Calls::Reads, paths, Effect::Fail(libc::EIO));
                 self.machine(id).disk.state().faults.push(fault);
             }
             Fault::MendDisk(id) => {
@@ -368,7 +374,7 @@ impl World {
     }
 
     /// Any number of servers that have left the group may be damaged.
-    fn count_as_damaged(&mut self, id: ServerId) {
+    pub(crate) fn count_as_damaged(&mut self, id: ServerId) {
         let has_left = !self.servers().contains(&id) && !self.holds_any_log(id);
         if !has_left && !std::mem::replace(&mut self.machine(id).is_damaged, true) {
             self.disks_lost += 1;

@@ -147,6 +147,23 @@ impl Image {
         decode(present).filter(|_| durable == present || decode(durable).is_some())
     }
 
+    /// A server puts one of these back by itself, if it is the file that is marked durable.
+    fn spares(
+        &self,
+        decoder: &Decoder,
+        shard: ShardId,
+    ) -> impl Iterator<Item = (PieceId, Rc<Decoded>)> {
+        let folder = folder_of(LogId::Shard(shard));
+        let names = self.tree.list(&folder).into_iter().flatten();
+        names.filter_map(move |(name, _)| {
+            let id = segments::id_of(name.strip_suffix(".spare")?.split_once('-')?.1)?;
+            let file = self
+                .tree
+                .file(self.tree.find_durable(&format!("{folder}/{name}"))?)?;
+            Some((id, decoder.decode(shard, id, file.readable()?)?))
+        })
+    }
+
     fn piece_ids(&self, shard: ShardId) -> impl Iterator<Item = PieceId> {
         let names = self
             .tree
@@ -196,7 +213,7 @@ impl Holdings {
         let pieces = image
             .piece_ids(shard)
             .filter_map(|id| Some((id, image.piece(decoder, shard, id)?)));
-        let pieces = Vec::from_iter(pieces);
+        let pieces = Vec::from_iter(pieces.chain(image.spares(decoder, shard)));
         let base = image
             .checkpoint(LogId::Shard(shard))
             .map_or(0, |checkpoint| checkpoint.at.index);

@@ -294,6 +294,7 @@ const KINDS: &[Kind] = &[
     |spell| spell.damage_in_a_blackout(),
     |spell| spell.hang_disks(),
     |spell| spell.fail_disks(),
+    |spell| spell.fail_reads_anywhere(),
     |spell| spell.cut_power_between_calls(),
     |spell| spell.upgrade(),
     |spell| spell.compact(),

@@ -358,7 +358,8 @@ fn a_bad_sector_in_a_log_file_is_noticed_even_if_nothing_in_it_was_synced() {
     ));
     world.run_for(MINUTE);
 
-    assert_eq!(world.disk_failures(victim), 1);
+    // The scrub's, and two starts that find the sector still bad before it is given up.
+    assert_eq!(world.disk_failures(victim), 3);
     assert_heals(&mut world);
 }
 
@@ -460,4 +461,109 @@ fn a_server_whose_disk_is_mended_does_not_first_wait_for_a_dead_peer_in_every_sh
             .is_none()
             .then(|| "it is still out".into())
     });
+}
+
+fn set_aside_on(world: &World, server: ServerId) -> Vec<String> {
+    let names = world.files_on(server).into_iter().map(|(path, _)| path);
+    names
+        .filter(|path| path.ends_with(".damaged") && !path.ends_with("tail.damaged"))
+        .collect()
+}
+
+/// Each start checks that an undamaged disk gives back all that it was told to keep.
+#[test]
+fn read_errors_that_pass_cost_nothing_on_three_servers_or_five_however_long_they_last() {
+    for paths in [
+        "",
+        "log/",
+        ".raftlog",
+        ".rewrite",
+        "synced",
+        "checkpoint",
+        "shards/",
+    ] {
+        for count in [3, 5] {
+            let (mut world, _) = with_history(10);
+            let struck = &world.initial_voters_of(0)[..count];
+            for &id in struck {
+                world.inflict(Fault::Terminate(id));
+            }
+            world.run_for(5 * SECOND);
+            for &id in struck {
+                world.inflict(Fault::FailReads(id, paths));
+                world.inflict(Fault::Restart(id, OnDisk::Kept));
+            }
+
+            world.run_for(MINUTE);
+            struck
+                .iter()
+                .for_each(|&id| world.inflict(Fault::MendDisk(id)));
+
+            assert_heals(&mut world);
+            for &id in struck {
+                assert_eq!(set_aside_on(&world, id), [""; 0], "{paths} on {count}");
+            }
+        }
+    }
+}
+
+#[test]
+fn a_file_that_stays_unreadable_is_kept_for_as_long_as_its_logs_lack_three_other_voters() {
+    let (mut world, _) = with_history(11);
+    let [_, victim, emptied, away, _] = world.initial_voters_of(0);
+    world
+        .servers()
+        .into_iter()
+        .for_each(|id| world.inflict(Fault::CutPower(id)));
+    let damage = Damage::BadSector {
+        offset: 0,
+        errno: libc::EIO,
+    };
+    world.inflict(Fault::DamageFile(
+        victim,
+        "control/checkpoint".into(),
+        damage,
+    ));
+    for id in world.servers().into_iter().filter(|id| *id != away) {
+        let on = if id == emptied {
+            OnDisk::Empty
+        } else {
+            OnDisk::Kept
+        };
+        world.inflict(Fault::Restart(id, on));
+    }
+    world.run_for(MINUTE);
+    assert!(world.health_of(victim).is_none() && set_aside_on(&world, victim).is_empty());
+
+    world.inflict(Fault::Restart(away, OnDisk::Kept));
+
+    assert_heals(&mut world);
+    assert_eq!(set_aside_on(&world, victim), ["control/checkpoint.damaged"]);
+}
+
+#[test]
+fn a_scrub_finds_decay_that_the_page_cache_hides() {
+    let (mut world, victim) = with_history(12);
+    world.run_until_whole(MINUTE);
+    let mut files = world.files_on(victim);
+    files.retain(|(path, _)| path.contains(".par") || path.ends_with("checkpoint"));
+    for (path, bytes) in files {
+        world.inflict(Fault::DamageFile(
+            victim,
+            path,
+            Damage::Decay { offset: bytes / 2 },
+        ));
+    }
+    // This waits until the server has noticed every damaged piece.
+    world.run_until_whole(MINUTE);
+
+    world.inflict(Fault::CutPower(victim));
+    world.inflict(Fault::Restart(victim, OnDisk::Kept));
+
+    assert!(
+        !set_aside_on(&world, victim)
+            .iter()
+            .any(|it| it.contains("checkpoint"))
+    );
+    assert_heals(&mut world);
 }

@@ -46,7 +46,7 @@ pub use commit_queue::{CommitQueue, Committed};
 pub use disk::{Discard, Entry, HardState, LogWrite, SavedLog};
 pub use message::{Malformed, Message};
 pub use quorum::Roster;
-pub use replica::{Event, Output, Proof, Replica, Setup};
+pub use replica::{DiskState, Event, Output, Proof, Replica, Setup};
 pub use types::{FollowerStatus, Incarnation, RaftStatus};
 
 /// How often [`Replica::tick`] must be called. A leader sends a heartbeat on each.

@@ -29,6 +29,7 @@ pub use config::FIRST_CHECKPOINTS_FOLDER;
 pub use config::server::{Config, ConfigError, Listen, Routers, Tuning};
 pub use config::{FoundingError, read_founding_file};
 pub use error::Error;
+pub use host::thread::abort_on_panic;
 pub use process::allow_many_files;
 
 /// Finds the mistakes that [`run`] would find in the files that `config` names. It touches no port and

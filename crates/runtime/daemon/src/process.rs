@@ -173,7 +173,8 @@ impl Process {
     /// Tells routers and callers that this server is out, until its disk is worth another try.
     fn sit_out(&mut self, failure: &str, storage: Option<Storage>) -> io::Result<AfterOutage> {
         let endpoint = self.endpoint.clone();
-        let outage = Outage::begin(storage, &self.data_dir, move |saved| {
+        let founding = self.founding.clone();
+        let outage = Outage::begin(storage, &self.data_dir, founding, move |saved| {
             endpoint.set_members_unless_known(saved);
             Dialler::new(endpoint.clone()).for_storage()
         });
@@ -228,7 +229,12 @@ fn log_data_dir(data_dir: &DataDir) {
 fn may_pass(error: &OpenError) -> bool {
     matches!(
         error,
-        OpenError::Failed(Failure::Full { .. } | Failure::Write { .. } | Failure::Log(_))
+        OpenError::Failed(
+            Failure::Full { .. }
+                | Failure::Write { .. }
+                | Failure::Unreadable { .. }
+                | Failure::Log(_)
+        )
     )
 }
 

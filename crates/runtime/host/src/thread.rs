@@ -1,6 +1,8 @@
 //! Threads.
 
 use std::{
+    cell::Cell,
+    panic::{self, AssertUnwindSafe},
     rc::Rc,
     sync::{
         Arc,
@@ -52,7 +54,7 @@ impl JoinHandle {
 
     pub fn join(self) {
         match self.0 {
-            // A panic has already been printed, and in a release build has ended the process.
+            // A panic has already been printed, and in a server has ended the process.
             Thread::Real(thread) => drop(thread.join()),
             Thread::Simulated { is_finished } => {
                 let scheduler = simulated().expect("a simulated thread is joined by another");
@@ -62,6 +64,29 @@ impl JoinHandle {
             }
         }
     }
+}
+
+thread_local! {
+    static IS_CATCHING: Cell<bool> = const { Cell::new(false) };
+}
+
+/// From now on a panic on any thread ends the process, unless it is within [`catch_panic`].
+pub fn abort_on_panic() {
+    let print = panic::take_hook();
+    panic::set_hook(Box::new(move |panic| {
+        print(panic);
+        if !IS_CATCHING.get() {
+            std::process::abort();
+        }
+    }));
+}
+
+/// For a library that panics when the disk fails beneath it. `None` if it did.
+pub fn catch_panic<T>(work: impl FnOnce() -> T) -> Option<T> {
+    IS_CATCHING.set(true);
+    let outcome = panic::catch_unwind(AssertUnwindSafe(work));
+    IS_CATCHING.set(false);
+    outcome.ok()
 }
 
 /// Gives the calling thread a third of an ordinary thread's share of a busy processor. With much less, it could
@@ -108,7 +133,7 @@ pub fn with_fresh_locals<T: Send>(work: impl FnOnce() -> T + Send) -> T {
         None => work(),
     };
     thread::scope(|scope| scope.spawn(work).join())
-        .unwrap_or_else(|panic| std::panic::resume_unwind(panic))
+        .unwrap_or_else(|panic| panic::resume_unwind(panic))
 }
 
 /// Keeps the real clock out of a simulation, and turns what would be a deadlock into a panic.

@@ -9,6 +9,7 @@ use std::{
     time::Duration,
 };
 
+use bytes::Bytes;
 use directory::{Description, Piece, PieceId, SegmentId};
 use host::{
     fs,
@@ -17,10 +18,13 @@ use host::{
 use wire::ShardId;
 
 use crate::{
-    CheckedPiece, Error, NewFile, Pace, Source, WriteError, create_folder, source::LocalFile,
-    sync_folder,
+    CheckedPiece, Error, NewFile, Pace, ReadAt, Source, WriteError, create_folder,
+    source::LocalFile, sync_folder,
 };
 
+const DAMAGED: &str = "damaged";
+const SPARE: &str = "spare";
+const SPARE_STEP_BYTES: usize = 1 << 20;
 const PARTIAL: &str = "partial";
 const PARTIAL_TIMEOUT: Duration = Duration::from_secs(3600);
 
@@ -33,6 +37,12 @@ pub struct Folder {
     /// Those whose reads have failed. They are not listed, but are left in place: one mistake in permissions,
     /// or one outage of a storage network, can make every copy unreadable for a while.
     unreadable: Mutex<BTreeSet<PieceId>>,
+    /// Those that have been set aside, and not yet replaced. Most of their bytes are usually sound.
+    damaged: Mutex<BTreeSet<PieceId>>,
+    /// Those that have taken another file's place, so that a reader's error may be of that one.
+    replacements: Mutex<BTreeSet<PieceId>>,
+    /// Other files of listed pieces, which [may yet be wanted](Self::keep_spare).
+    spares: Mutex<BTreeSet<(PieceId, PathBuf)>>,
     /// Held while files are renamed or deleted, which is too slow to do under `pieces`.
     changing: Mutex<OnChange>,
 }
@@ -76,12 +86,23 @@ impl Folder {
                 Err(other) => return Err(other),
             }
         }
+        let of_kind = |kind| {
+            named_in(path, |name| {
+                let id = piece_named_in(name).filter(|_| name.ends_with(kind))?;
+                Some((id, path.join(name)))
+            })
+        };
+        let mut damaged = BTreeSet::from_iter(of_kind(DAMAGED)?.into_iter().map(|(id, _)| id));
+        damaged.retain(|id| !pieces.pieces.contains_key(id));
         let (pieces, unreadable) = (Mutex::new(pieces), Mutex::new(unreadable));
         Ok(Self {
             path: path.to_owned(),
             shard,
             pieces,
             unreadable,
+            damaged: Mutex::new(damaged),
+            replacements: Mutex::default(),
+            spares: Mutex::new(of_kind(SPARE)?.into_iter().collect()),
             changing: Mutex::new(on_change),
         })
     }
@@ -125,6 +146,48 @@ impl Folder {
         CheckedPiece::open(self.source(id)?, self.shard, id)
     }
 
+    /// Checks every byte that the device holds of a piece.
+    pub fn verify(&self, id: PieceId, pace: Pace<'_>) -> Result<(), Error> {
+        self.description(id).ok_or(Error::Unavailable(id))?;
+        self.verify_file(id, pace).map(drop)
+    }
+
+    fn verify_file(&self, id: PieceId, pace: Pace<'_>) -> Result<Description, Error> {
+        let file = LocalFile::open_uncached(&self.path.join(file_name(id)), id)?;
+        let piece = CheckedPiece::open(file, self.shard, id)?;
+        piece.verify(pace).map(|()| piece.description())
+    }
+
+    /// A range of a piece that is damaged or unreadable, if that much of it passes its checksums.
+    pub fn salvage(&self, id: PieceId, offset: u64, len: usize) -> Option<(Description, Bytes)> {
+        let mut path = self.path.join(file_name(id));
+        if !locked(&self.unreadable).contains(&id) {
+            locked(&self.damaged).get(&id)?;
+            path.set_extension(DAMAGED);
+        }
+        let piece = CheckedPiece::open(LocalFile::open(&path, id).ok()?, self.shard, id).ok()?;
+        let len = len.min(piece.bytes().checked_sub(offset)? as usize);
+        Some((piece.description(), piece.read_at(offset, len).ok()?))
+    }
+
+    /// The pieces that [`Self::salvage`] may have some of.
+    pub fn salvageable(&self) -> BTreeSet<PieceId> {
+        let damaged = locked(&self.damaged).clone();
+        damaged.into_iter().chain(self.unreadable()).collect()
+    }
+
+    /// Returns whether it was [salvageable](Self::salvageable).
+    fn forget_trouble(&self, id: PieceId) -> bool {
+        let was_damaged = locked(&self.damaged).remove(&id);
+        locked(&self.unreadable).remove(&id) || was_damaged
+    }
+
+    fn set_aside(&self, id: PieceId, why: &str) -> Result<(), WriteError> {
+        move_aside(&self.path.join(file_name(id)), why)?;
+        locked(&self.damaged).insert(id);
+        Ok(())
+    }
+
     /// Once this returns, the piece can be read and will survive a power cut. It replaces any of that id.
     pub fn add(
         &self,
@@ -148,7 +211,9 @@ impl Folder {
         }
         sync_folder(&self.path)?;
         for &(id, description) in &added {
-            locked(&self.unreadable).remove(&id);
+            if self.forget_trouble(id) || self.description(id).is_some() {
+                locked(&self.replacements).insert(id);
+            }
             locked(&self.pieces).insert(id, description);
         }
         on_change(
@@ -198,6 +263,56 @@ impl Folder {
         }
     }
 
+    /// Copies a piece that another build's file is about to replace. A durable mark that names this one may be on its way.
+    pub fn keep_spare(&self, id: PieceId, pace: Pace<'_>) -> Result<(), Error> {
+        let (piece, mut file) = (self.checked(id)?, NewFile::create(&self.path)?);
+        let Description { bytes, fingerprint } = piece.description();
+        for offset in (0..bytes).step_by(SPARE_STEP_BYTES) {
+            let len = SPARE_STEP_BYTES.min((bytes - offset) as usize);
+            file.append(&piece.read_at(offset, len)?)?;
+            pace(len as u64)?;
+        }
+        let path = self
+            .path
+            .join(format!("{fingerprint:016x}-{}.{SPARE}", file_name(id)));
+        let _changing = locked(&self.changing);
+        file.commit(&path)?;
+        locked(&self.spares).insert((id, path));
+        Ok(())
+    }
+
+    pub fn spares(&self) -> Vec<(PieceId, PathBuf)> {
+        locked(&self.spares).iter().cloned().collect()
+    }
+
+    /// Puts a spare back if it is the file that has turned out to be `wanted`, and otherwise deletes it.
+    pub fn settle_spare(
+        &self,
+        spare: &(PieceId, PathBuf),
+        wanted: Option<Description>,
+    ) -> Result<(), Error> {
+        let (id, path) = (spare.0, &spare.1);
+        let read = || {
+            let piece = CheckedPiece::open(LocalFile::open(path, id)?, self.shard, id)?;
+            piece.verify(&mut |_| Ok(())).map(|()| piece.description())
+        };
+        match wanted
+            .filter(|it| Some(*it) != self.description(id))
+            .map(|_| read())
+        {
+            Some(Ok(found)) if Some(found) == wanted => {
+                self.add(id, found, NewFile::resume(path.clone())?.0)?
+            }
+            None | Some(Ok(_) | Err(Error::Damaged { .. })) => {
+                unless_gone(fs::remove_file(path)).map_err(WriteError::at(path))?
+            }
+            // It is tried again. The error must not be taken for the listed file's.
+            Some(Err(_)) => return Err(Error::Unavailable(id)),
+        }
+        locked(&self.spares).remove(spare);
+        Ok(())
+    }
+
     /// Deletes the unfinished copies that nobody has come back to.
     pub fn sweep_copies(&self) -> Result<(), WriteError> {
         for path in fs::read_dir(&self.path).map_err(WriteError::at(&self.path))? {
@@ -213,7 +328,7 @@ impl Folder {
         Ok(())
     }
 
-    /// Deletes, for good, the unlisted files of some segments: unfinished copies, and what is unreadable or set aside.
+    /// Deletes, for good, the unlisted files of some segments: unfinished copies, spares, and what is unreadable or set aside.
     pub fn delete_strays(&self, is_doomed: impl Fn(SegmentId) -> bool) -> Result<(), WriteError> {
         let _changing = locked(&self.changing);
         for path in fs::read_dir(&self.path).map_err(WriteError::at(&self.path))? {
@@ -222,7 +337,7 @@ impl Folder {
                 && is_doomed(id.segment)
                 && self.description(id).is_none()
             {
-                locked(&self.unreadable).remove(&id);
+                self.forget_trouble(id);
                 unless_gone(fs::remove_file(&path)).map_err(WriteError::at(&path))?;
             }
         }
@@ -236,7 +351,8 @@ impl Folder {
             self.path.join(file_name(id)),
             locked(&self.pieces).remove(&id),
         );
-        locked(&self.unreadable).remove(&id);
+        self.forget_trouble(id);
+        locked(&self.replacements).remove(&id);
         unless_gone(fs::remove_file(&path)).map_err(WriteError::at(&path))?;
         on_change(vec![(id, None)]);
         Ok(description.map_or(0, |it| it.bytes))
@@ -247,13 +363,17 @@ impl Folder {
         let (Error::Damaged { id, .. } | Error::Unreadable { id, .. }) = error else {
             return Ok(false);
         };
+        let is_replacement = locked(&self.replacements).contains(id);
+        if is_replacement && self.verify(*id, &mut |_| Ok(())).is_ok() {
+            return Ok(false);
+        }
         let mut on_change = locked(&self.changing);
         if locked(&self.pieces).remove(id).is_none() {
             return Ok(false);
         }
         let path = self.path.join(file_name(*id));
         match error {
-            Error::Damaged { why, .. } => move_aside(&path, why)?,
+            Error::Damaged { why, .. } => self.set_aside(*id, why)?,
             _ => {
                 log_unreadable(&path, error);
                 locked(&self.unreadable).insert(*id);
@@ -269,14 +389,13 @@ impl Folder {
 
     /// Lists an unreadable piece again if all of it now reads. If not, and it is no longer needed, it is set aside.
     pub fn recheck(&self, id: PieceId, is_needed: bool, pace: Pace<'_>) -> Result<(), Error> {
-        let piece = open_piece(&self.path, self.shard, id);
-        let checked = piece.and_then(|piece| piece.verify(pace).map(|()| piece.description()));
+        let checked = self.verify_file(id, pace);
         let (path, mut on_change) = (self.path.join(file_name(id)), locked(&self.changing));
         match checked {
             Err(Error::Unreadable { .. }) if is_needed => {}
             Err(error @ (Error::Damaged { .. } | Error::Unreadable { .. })) => {
                 if locked(&self.unreadable).remove(&id) {
-                    move_aside(&path, &error.to_string())?;
+                    self.set_aside(id, &error.to_string())?;
                 }
             }
             Err(other) => return Err(other),
@@ -294,6 +413,10 @@ impl Folder {
 
 /// The pieces named in a folder, in order.
 pub fn pieces_in(folder: &Path) -> Result<Vec<PieceId>, Error> {
+    named_in(folder, id_of)
+}
+
+fn named_in<T: Ord>(folder: &Path, id_of: impl Fn(&str) -> Option<T>) -> Result<Vec<T>, Error> {
     let failed = |source| Error::Read {
         path: folder.to_owned(),
         source,
@@ -343,7 +466,7 @@ fn piece_named_in(name: &str) -> Option<PieceId> {
 }
 
 fn move_aside(path: &Path, why: &str) -> Result<(), WriteError> {
-    let aside = path.with_extension("damaged");
+    let aside = path.with_extension(DAMAGED);
     tracing::error!(file = %aside.display(), "a piece of history is damaged ({why}); it is set aside, to be rebuilt");
     unless_gone(fs::rename(path, &aside)).map_err(WriteError::at(&aside))
 }

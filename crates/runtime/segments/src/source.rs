@@ -107,6 +107,15 @@ pub(crate) struct LocalFile {
 
 impl LocalFile {
     pub fn open(path: &Path, id: PieceId) -> Result<Source<'static>, Error> {
+        Ok(Self::new(path, id)?)
+    }
+
+    /// Its reads say what the device holds, where the page cache would say what was written.
+    pub fn open_uncached(path: &Path, id: PieceId) -> Result<Source<'static>, Error> {
+        Ok(Self::new(path, id).inspect(|it| it.file.forget_cached())?)
+    }
+
+    fn new(path: &Path, id: PieceId) -> Result<Box<Self>, Error> {
         let failed = |source| read_failed(path, id, source);
         let file = File::open(path).map_err(failed)?;
         let bytes = file.metadata().map_err(failed)?.len;

@@ -296,6 +296,28 @@ fn a_flipped_bit_in_any_byte_is_found_and_never_served() {
     }
 }
 
+#[test]
+fn a_late_error_from_a_damaged_file_does_not_cost_its_replacement() {
+    let mut shard = Shard::new(2);
+    shard.flush(4);
+    let (path, folder) = (shard.file(0), &shard.folder);
+    let (intact, description) = (fs::read(&path).unwrap(), folder.description(id(0)).unwrap());
+    let replace = || {
+        let (mut file, _) = folder.begin_copy(id(0), description).unwrap();
+        file.append(&intact).unwrap();
+        folder.add(id(0), description, file).unwrap();
+    };
+    flip(&path, intact.len() as u64 * 4);
+    let error = folder.verify(id(0), &mut |_| Ok(())).unwrap_err();
+    assert!(folder.note(&error).unwrap());
+    replace();
+
+    assert!(!folder.note(&error).unwrap() && path.exists());
+
+    flip(&path, intact.len() as u64 * 4);
+    assert!(folder.note(&error).unwrap() && !path.exists());
+}
+
 /// An archived part is read that way, so damage to its own indexes or footer does not stop a query.
 #[test]
 fn a_part_that_is_read_through_a_copy_of_its_indexes_never_serves_a_flipped_bit_either() {

@@ -12,7 +12,7 @@ use segments::WriteError;
 #[derive(Debug, thiserror::Error)]
 pub enum Failure {
     #[error(
-        "the disk of {path} is full or nearly so; free some space, and this server will rejoin by itself"
+        "the disk of {path} is full or nearly so; free some space (or inodes), and this server will rejoin by itself"
     )]
     Full { path: PathBuf },
     #[error(
@@ -23,6 +23,12 @@ pub enum Failure {
         "cannot read {path}: {source}; check the disk, the file's owner and the limit on open files"
     )]
     Read { path: PathBuf, source: io::Error },
+    #[error(
+        "cannot read {path}: {source}; check the disk, and this server will rejoin once it works. A file that stays \
+         unreadable is given up when the other servers can do without it. If they cannot, and that file is lost for \
+         good, move it out of the data directory"
+    )]
+    Unreadable { path: PathBuf, source: io::Error },
     #[error(
         "{path} is in format {version}, which this wrenfield does not know; run the one that wrote it"
     )]
@@ -58,7 +64,7 @@ pub enum OpenError {
     Failed(#[from] Failure),
 }
 
-/// Whether the disk has lost the bytes, as opposed to trouble that would pass.
+/// Whether the disk may have lost the bytes. No other error is ever taken for that, however long it lasts.
 pub(crate) fn is_unreadable(error: &io::Error) -> bool {
     matches!(
         Errno::from_io_error(error),
@@ -69,9 +75,12 @@ pub(crate) fn is_unreadable(error: &io::Error) -> bool {
 impl Failure {
     /// For `map_err`.
     pub(crate) fn reading(path: &Path) -> impl FnOnce(io::Error) -> Self + '_ {
-        |source| Self::Read {
-            path: path.to_owned(),
-            source,
+        |source| {
+            let path = path.to_owned();
+            match is_unreadable(&source) {
+                true => Self::Unreadable { path, source },
+                false => Self::Read { path, source },
+            }
         }
     }
 

@@ -72,12 +72,16 @@ impl Jobs {
             Job::Discard { log } => {
                 // A fetch or a task might otherwise run on for a long time, to no purpose.
                 shared.replica(log).inspect(|replica| replica.retire());
+                lock(&shared.disk_states).remove(&log);
                 if let LogId::Shard(shard) = log {
                     shared.set_manifest(shard, None);
                 }
                 self.queue(Lane::Log(log), job);
             }
             Job::Manifest { shard, manifest } => shared.set_manifest(shard, Some(manifest)),
+            Job::DiskState { log, disk_state } => {
+                drop(lock(&shared.disk_states).insert(log, disk_state))
+            }
             Job::Make {
                 shard,
                 tasks,
@@ -241,6 +245,7 @@ fn carry_out(
         Job::Read { .. }
         | Job::Receive { .. }
         | Job::Manifest { .. }
+        | Job::DiskState { .. }
         | Job::Make { .. }
         | Job::Wipe { .. }
         | Job::Transfer(_)

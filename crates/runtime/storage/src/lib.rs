@@ -44,7 +44,7 @@
 //!
 //! [`Storage`] takes the server's log batches and jobs and answers with [`Event`]s. It deals with
 //! damage itself: a bad file is set aside as `*.damaged`, and what it held comes back from peers, as
-//! it would after a restart on an old disk. A disk that will not write is a [`Failure`].
+//! it would after a restart on an old disk. A disk that will not write or read is a [`Failure`].
 
 mod archive;
 pub mod backups;
@@ -97,11 +97,11 @@ pub use types::{
 };
 
 use crate::{
-    disk::{checksummed, data_dir, space},
+    disk::{checksummed, data_dir, space, unreadable::GiveUp},
     jobs::Jobs,
     log::{Log, LogWriter},
     pieces::tasks::{self, WorkerPool},
-    shared::Shared,
+    shared::{Notify, Shared},
 };
 
 pub enum Event {
@@ -128,6 +128,22 @@ impl Storage {
         dial: Dial,
         notify: impl Fn(Event) + Send + Sync + 'static,
     ) -> Result<(Self, Saved), OpenError> {
+        let give_up = data_dir.failed_reads().take_leave();
+        let opened = Self::recover(data_dir, give_up, copy_bytes_per_s, dial, Box::new(notify));
+        match opened {
+            Err(OpenError::Failed(Failure::Unreadable { .. })) => data_dir.failed_reads().note(),
+            _ => data_dir.failed_reads().forget(),
+        }
+        opened
+    }
+
+    fn recover(
+        data_dir: &DataDir,
+        give_up: GiveUp,
+        copy_bytes_per_s: u64,
+        dial: Dial,
+        notify: Notify,
+    ) -> Result<(Self, Saved), OpenError> {
         NewFile::sweep(data_dir.path())?;
         data_dir.count_used_bytes();
         let space = data_dir.check_room()?;
@@ -135,7 +151,7 @@ impl Storage {
             data_dir.clone(),
             copy::Limits::new(copy_bytes_per_s),
             dial,
-            Box::new(notify),
+            notify,
         );
         // The first turn may begin a flush, and must know whether that fits.
         lock(&shared.measured).usage = Some(DiskUsage {
@@ -143,7 +159,10 @@ impl Storage {
             ..DiskUsage::default()
         });
         let mut saved = Saved {
-            directory: checksummed::load(&data_dir.directory_file())?,
+            directory: checksummed::load_or_give_up(
+                &data_dir.directory_file(),
+                give_up >= GiveUp::TheDirectory,
+            )?,
             is_a_copy: disk::origin::is_a_copy(data_dir.path()),
             ..Saved::default()
         };
@@ -154,7 +173,7 @@ impl Storage {
         }
         data_dir.sync_replica_folders()?;
         for id in data_dir::replica_folders(data_dir.path())? {
-            let replica = shared.open_replica(id)?;
+            let replica = shared.open_replica_with(id, give_up)?;
             let (checkpoint, pieces) = (
                 replica.checkpoint(),
                 replica.folder.iter().flat_map(|it| it.list()).collect(),
@@ -172,6 +191,7 @@ impl Storage {
             &data_dir::log_folder(data_dir.path()),
             data_dir.tuning(),
             space.total_bytes,
+            give_up,
             &mut saved.replicas,
         )?;
         let storage = Self {
@@ -241,6 +261,7 @@ fn start_upkeep(shared: &Arc<Shared>) -> Threads {
         ("scrub", scrub::keep_scrubbing),
         ("list", scrub::keep_listing),
         ("recheck", scrub::keep_rechecking),
+        ("mend", scrub::keep_mending),
         ("archive", archive::keep_checking),
         ("indexes", archive::indexes::keep_fetching),
         ("space", space::keep_measuring),

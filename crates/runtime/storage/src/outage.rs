@@ -1,5 +1,6 @@
 //! What happens to a disk while its server is out of service: it is closed, cleared of what has expired,
-//! and tried again. All of that has a thread of its own, since any of it may hang.
+//! and tried again, perhaps [without a file](crate::disk::unreadable) that stays unreadable.
+//! All of that has a thread of its own, since any of it may hang.
 //!
 //! Restart proofs are left alone. They record only syncs that succeeded, so no later failure makes one
 //! false, and if that failure has destroyed something, the proof is how the next start finds out.
@@ -22,8 +23,8 @@ use server::{SavedDirectory, manifest_at};
 
 use crate::{
     DataDir, Dial, Failure, Storage,
-    copy::{Limits, fetch::fetch},
-    disk::{checksummed, data_dir::replica_folders},
+    copy::{Limits, disk_states::log_that_needs, fetch::fetch},
+    disk::{checksummed, data_dir::replica_folders, unreadable::GiveUp},
     shared::Shared,
 };
 
@@ -36,10 +37,12 @@ pub struct Outage {
 }
 
 impl Outage {
-    /// `failed` is the storage that was open, if any was. `dial_in` gives the way to a directory's servers.
+    /// `failed` is the storage that was open, if any was. `dial_in` gives the way to a directory's servers, which
+    /// are those of `founding` if the disk has no other.
     pub fn begin(
         failed: Option<Storage>,
         data_dir: &DataDir,
+        founding: Directory,
         dial_in: impl Fn(&Directory) -> Dial + Send + 'static,
     ) -> Self {
         let is_abandoned = Arc::new(AtomicBool::new(false));
@@ -48,7 +51,11 @@ impl Outage {
             drop(failed);
             loop {
                 thread::sleep(RETRY_INTERVAL);
-                if gives_up.load(Ordering::Relaxed) || data_dir.has_room() {
+                if gives_up.load(Ordering::Relaxed) {
+                    return;
+                } else if data_dir.has_room() {
+                    let leave = what_to_give_up(&data_dir, founding, &dial_in);
+                    data_dir.failed_reads().leave = leave;
                     return;
                 }
                 match delete_expired(&data_dir, &dial_in) {
@@ -73,6 +80,34 @@ impl Outage {
 impl Drop for Outage {
     fn drop(&mut self) {
         self.is_abandoned.store(true, Ordering::Relaxed);
+    }
+}
+
+fn what_to_give_up(
+    data_dir: &DataDir,
+    founding: Directory,
+    dial_in: impl Fn(&Directory) -> Dial,
+) -> GiveUp {
+    if !data_dir
+        .failed_reads()
+        .have_lasted(data_dir.tuning().give_up_after)
+    {
+        return GiveUp::Nothing;
+    }
+    let directory = match checksummed::load(&data_dir.directory_file()) {
+        Ok(Some(SavedDirectory { directory, .. })) => directory,
+        Ok(None) => Arc::new(founding),
+        Err(_) => return GiveUp::TheDirectory,
+    };
+    let dial = dial_in(&directory);
+    match log_that_needs(data_dir.server(), directory, &dial) {
+        None => GiveUp::Anything,
+        Some(log) => {
+            tracing::warn!(
+                "no file is given up, since too few other servers show that they still hold {log}"
+            );
+            GiveUp::Nothing
+        }
     }
 }
 

@@ -11,6 +11,7 @@ use std::{
 
 use directory::{Description, Directory, LogId, Manifest, PieceId, ServerId};
 use host::sync::{Condvar, Mutex};
+use replication::DiskState;
 use segments::Folder;
 use server::Done;
 use wire::ShardId;
@@ -19,15 +20,14 @@ use crate::{
     DataDir, Dial, Event, Failure,
     archive::ArchiveClient,
     copy::{Limits, Peers},
-    disk::{replica::Replica, space::Measured},
+    disk::{replica::Replica, space::Measured, unreadable::GiveUp},
     lock,
     pacing::IoPacer,
     pieces::{cache::Cache, flush::Buffers, tasks::Tasks},
+    reads::Searches,
     scrub,
     wipe::Wipes,
 };
-
-const DECODED_BYTES: usize = 64 << 20;
 
 pub struct Shared {
     pub data_dir: DataDir,
@@ -37,8 +37,10 @@ pub struct Shared {
     pub archive: ArchiveClient,
     /// Of parts that queries have read from peers.
     pub decoded: Mutex<Cache>,
+    pub searches: Mutex<Searches>,
     pub tasks: Mutex<Tasks>,
     pub wipes: Mutex<Wipes>,
+    pub disk_states: Mutex<BTreeMap<LogId, DiskState>>,
     pub copy_limits: Limits,
     pub measured: Mutex<Measured>,
     pub scrub: Mutex<scrub::Progress>,
@@ -55,19 +57,21 @@ pub struct Shared {
     changed: Condvar,
 }
 
-type Notify = Box<dyn Fn(Event) + Send + Sync>;
+pub type Notify = Box<dyn Fn(Event) + Send + Sync>;
 
 impl Shared {
     pub fn new(data_dir: DataDir, copy_limits: Limits, dial: Dial, notify: Notify) -> Arc<Self> {
         Arc::new(Self {
+            decoded: Mutex::new(Cache::new(data_dir.tuning().decoded_bytes)),
+            searches: Mutex::default(),
             data_dir,
             io_pacer: IoPacer::default(),
             peers: Peers::new(dial),
             archive: ArchiveClient::default(),
             buffers: Buffers::default(),
-            decoded: Mutex::new(Cache::new(DECODED_BYTES)),
             tasks: Mutex::default(),
             wipes: Mutex::default(),
+            disk_states: Mutex::default(),
             copy_limits,
             measured: Mutex::default(),
             scrub: Mutex::default(),
@@ -151,6 +155,14 @@ impl Shared {
 
     /// Creates its folder if there is none.
     pub fn open_replica(self: &Arc<Self>, log: LogId) -> Result<Arc<Replica>, Failure> {
+        self.open_replica_with(log, GiveUp::Nothing)
+    }
+
+    pub fn open_replica_with(
+        self: &Arc<Self>,
+        log: LogId,
+        give_up: GiveUp,
+    ) -> Result<Arc<Replica>, Failure> {
         if let Some(replica) = self.replica(log) {
             return Ok(replica);
         }
@@ -160,7 +172,8 @@ impl Shared {
                 shared.done(Done::Pieces { shard, changes });
             }
         };
-        let opened = || Replica::open(self.data_dir.path(), log, Box::new(on_change)).map(Arc::new);
+        let opened =
+            || Replica::open(self.data_dir.path(), log, give_up, Box::new(on_change)).map(Arc::new);
         let replica = self.replica(log).map_or_else(opened, Ok)?;
         lock(&self.replicas).insert(log, replica.clone());
         Ok(replica)
@@ -209,6 +222,15 @@ impl Shared {
 
     pub fn set_directory(&self, directory: Arc<Directory>) {
         *lock(&self.directory) = Some(directory);
+    }
+
+    /// Whether every replica that belongs here has what its log has committed, or had before a restart.
+    pub fn is_every_replica_intact(&self) -> bool {
+        self.directory().is_some_and(|directory| {
+            let disk_states = lock(&self.disk_states);
+            let mut logs = directory.layout.logs_held_by(self.data_dir.server());
+            logs.all(|log| disk_states.get(&log).is_some_and(DiskState::is_intact))
+        })
     }
 
     /// The other servers that may hold `log`.

@@ -7,12 +7,15 @@ use std::time::Duration;
 pub struct Tuning {
     /// Part of the disk format: recovery takes an older file of the log that is shorter than this to be damaged.
     pub log_file_bytes: u64,
-    /// With more than one, the order in which the log's files are read is left to chance.
-    pub recovery_threads: usize,
+    /// How long every start must fail to read a file before that may be given up. After a blackout, the shards of
+    /// a server with a bad sector wait this long for it.
+    pub give_up_after: Duration,
     /// The rest between two readings of the whole log.
     pub log_scrub_interval: Duration,
     /// Changing this changes the bytes of history's files, as another build might.
     pub row_group_rows: usize,
+    /// Of the cache of parts that queries have read from peers. Every read ends, however small it is.
+    pub decoded_bytes: usize,
     /// A scan may want few of a segment's reports, so it stops once it has passed over this many.
     pub reports_a_scan: usize,
     /// The manifest alone makes deleting an orphan from the archive safe. This is slack for an outside reader
@@ -34,9 +37,10 @@ impl Default for Tuning {
     fn default() -> Self {
         Self {
             log_file_bytes: 16 << 20,
-            recovery_threads: 4,
+            give_up_after: Duration::from_secs(30),
             log_scrub_interval: Duration::from_secs(600),
             row_group_rows: segments::ROW_GROUP_ROWS,
+            decoded_bytes: 64 << 20,
             // About 10 ms of work.
             reports_a_scan: 100_000,
             orphan_grace: Duration::from_secs(3600),

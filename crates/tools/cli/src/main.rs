@@ -28,6 +28,11 @@ use std::{io, path::PathBuf, process::ExitCode};
 use authority::Paths;
 use clap::Parser;
 
+#[cfg(panic = "abort")]
+compile_error!(
+    "the log's engine panics on a failing disk, which a server can outlive only if panics unwind"
+);
+
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
@@ -54,6 +59,8 @@ struct Arguments {
 }
 
 fn main() -> ExitCode {
+    // A broken invariant on any thread stops the server.
+    daemon::abort_on_panic();
     let Arguments { dir, command } = Arguments::parse();
     match command.run(&Paths::new(dir)) {
         Ok(code) => code,

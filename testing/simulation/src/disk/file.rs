@@ -131,7 +131,14 @@ impl File {
 
     pub fn damage(&mut self, damage: Damage) {
         self.undamaged.get_or_insert_with(|| self.cached.clone());
-        for bytes in [&mut self.cached, &mut self.durable] {
+        let (damage, unharmed) = match damage {
+            Damage::Decay { offset } => (Damage::Flip { offset, bit: 0 }, 1),
+            damage => (damage, 0),
+        };
+        for bytes in [&mut self.cached, &mut self.durable]
+            .into_iter()
+            .skip(unharmed)
+        {
             match damage {
                 Damage::Flip { offset, bit } => bytes
                     .get_mut(offset)
@@ -146,7 +153,7 @@ impl File {
                 Damage::BadSector { offset, errno } => {
                     _ = self.bad_pages.insert(offset / PAGE_BYTES, errno)
                 }
-                Damage::Delete => unreachable!("that is done to a folder"),
+                Damage::Delete | Damage::Decay { .. } => unreachable!("that is done elsewhere"),
             }
         }
     }

@@ -31,6 +31,10 @@ pub enum Damage {
         offset: usize,
         bit: u8,
     },
+    /// Likewise, but beneath the page cache, which goes on giving what was written.
+    Decay {
+        offset: usize,
+    },
     /// As a write that the disk lost leaves it.
     ZeroSector {
         offset: usize,
@@ -87,7 +91,7 @@ impl DiskFault {
         }
     }
 
-    /// Storage cannot tell that from damage, and may give up what it could not read.
+    /// If that lasts, storage may give up what it cannot read.
     pub(crate) fn fails_reads(self) -> bool {
         matches!(
             (self.calls, self.effect),
@@ -101,7 +105,7 @@ impl DiskFault {
 pub(crate) struct Image {
     pub tree: Tree,
     pub written: Written,
-    /// It has had damage, or a failed read, so nothing says any longer what recovery must find.
+    /// It has had damage, or has given up a file, so nothing says any longer what recovery must find.
     pub is_suspect: bool,
     /// And no process has recovered the log since.
     pub is_log_damaged: bool,

@@ -127,7 +127,6 @@ impl Mounted {
                     }
                 }
                 Effect::Fail(errno) => {
-                    state.image.is_suspect |= call == Calls::Reads;
                     on_failure(&mut state);
                     return Err(io::Error::from_raw_os_error(errno));
                 }

@@ -5,7 +5,7 @@ use std::ops::Range;
 use directory::ServerId;
 use rand::{Rng, seq::IndexedRandom};
 
-use super::Spell;
+use super::{LOST_DISKS_A_SPELL, Spell};
 use crate::{Calls, Damage, DiskFault, Effect, Fault, OnDisk};
 
 /// The log, the record of its synced lengths, history, checkpoints, the directory, new files, and everything.
@@ -71,6 +71,9 @@ impl Spell<'_> {
                 bytes.saturating_sub(back)
             };
             let damage = match self.rng.random_range(0..8) {
+                0 if path.contains(".par") || path.ends_with("checkpoint") => {
+                    Damage::Decay { offset }
+                }
                 0..4 => Damage::Flip {
                     offset,
                     bit: self.rng.random_range(0..8),
@@ -103,6 +106,24 @@ impl Spell<'_> {
         ];
         let errno = *errors.choose(self.rng).expect("some");
         self.trouble_calls(1..4, Effect::Fail(errno));
+    }
+
+    /// However many servers it strikes, at most two of a log's may give up a file, so it takes two disks' worth.
+    pub(super) fn fail_reads_anywhere(&mut self) {
+        if self.disks_to_lose < LOST_DISKS_A_SPELL {
+            return;
+        }
+        self.disks_to_lose = 0;
+        let paths = *PLACES.choose(self.rng).expect("some");
+        let (lasts, restarts) = (self.up_to(25_000), self.rng.random());
+        for id in self.some_up(3..12) {
+            self.world.inflict(Fault::FailReads(id, paths));
+            let (lasts, down) = (lasts + self.up_to(2000), self.up_to(1000));
+            self.later(lasts, Fault::MendDisk(id));
+            if restarts {
+                self.stop(id, down, OnDisk::Kept);
+            }
+        }
     }
 
     /// Unlike a cut at a random time, this can fall between two calls that take none.

@@ -2,6 +2,7 @@
 
 mod applying;
 mod compaction;
+mod disk_state;
 mod durability;
 mod election;
 mod failure_detector;
@@ -16,6 +17,7 @@ mod status;
 mod superseded;
 mod unsafe_recovery;
 
+pub use self::disk_state::DiskState;
 use std::collections::BTreeMap;
 use std::time::Duration;
 

@@ -91,6 +91,11 @@ pub enum Job {
     Discard {
         log: LogId,
     },
+    /// Says what the replica's disk is now worth to its log. Peers ask that before they give up an unreadable file.
+    DiskState {
+        log: LogId,
+        disk_state: replication::DiskState,
+    },
     /// Says what a shard's history now consists of. It holds for every later job.
     Manifest {
         shard: ShardId,

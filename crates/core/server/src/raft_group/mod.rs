@@ -13,12 +13,12 @@ use std::{collections::VecDeque, time::Duration};
 use directory::{Layout, LogId, Placement, ServerId};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha12Rng;
-use replication::{Event, Incarnation, Output, Replica, Roster, Setup};
+use replication::{DiskState, Event, Incarnation, Output, Replica, Roster, Setup};
 
 use self::{checkpoints::Fetch, leadership::Leadership};
 use crate::{
-    Checkpoint, LogChange, Outbox, SavedReplica, context::Context, control::Control, load::Load,
-    messages::InventoryReply, rpc::Rpc, shard::Shard, slow::SlowServers,
+    Checkpoint, Job, LogChange, Outbox, SavedReplica, context::Context, control::Control,
+    load::Load, messages::InventoryReply, rpc::Rpc, shard::Shard, slow::SlowServers,
 };
 
 pub(crate) struct RaftGroup {
@@ -34,6 +34,8 @@ pub(crate) struct RaftGroup {
     next_offer: Duration,
     /// Its disk had pieces of history at the start, whatever its log says.
     had_history: bool,
+    /// As the disk was last told.
+    disk_state: Option<DiskState>,
     leadership: Leadership,
     next_expiry_poll: Duration,
     rng: ChaCha12Rng,
@@ -97,6 +99,7 @@ impl RaftGroup {
             next_discard_ask: cx.now,
             next_offer: cx.now,
             had_history: !saved.pieces.is_empty(),
+            disk_state: None,
             leadership: Leadership::new(cx.now),
             next_expiry_poll: cx.now,
             rng: ChaCha12Rng::from_rng(rng),
@@ -199,6 +202,11 @@ impl RaftGroup {
         }
         self.transfer_leadership_if_due(stopping, slow, cx);
         self.poll_for_expiry(cx, out);
+        let (log, disk_state) = (self.log, self.replica.disk_state());
+        if self.disk_state.as_ref() != Some(&disk_state) {
+            self.disk_state = Some(disk_state.clone());
+            out.jobs.push(Job::DiskState { log, disk_state });
+        }
     }
 
     fn is_left_behind(&self, server: ServerId) -> bool {

@@ -143,7 +143,17 @@ pub fn show_names_to_std(folder: impl AsRef<Path>) -> io::Result<()> {
 }
 
 pub fn read(path: impl AsRef<Path>) -> io::Result<Vec<u8>> {
+    read_all(&File::open(path)?)
+}
+
+/// What the device holds. The page cache would say what was written.
+pub fn read_uncached(path: impl AsRef<Path>) -> io::Result<Vec<u8>> {
     let file = File::open(path)?;
+    file.forget_cached();
+    read_all(&file)
+}
+
+fn read_all(file: &File) -> io::Result<Vec<u8>> {
     let mut bytes = Vec::new();
     let len = usize::try_from(file.metadata()?.len).map_err(|_| ErrorKind::OutOfMemory)?;
     bytes.try_reserve_exact(len)?;

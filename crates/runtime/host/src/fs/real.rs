@@ -7,6 +7,8 @@ use std::{
     path::{Path, PathBuf},
 };
 
+use rustix::fs::StatVfs;
+
 use super::{FileSystem, Metadata, OpenFile, OpenOptions, Space};
 
 pub struct Real;
@@ -62,15 +64,25 @@ impl FileSystem for Real {
     }
 
     fn space(&self, path: &Path) -> io::Result<Space> {
-        let disk = rustix::fs::statvfs(path)?;
-        Ok(Space {
-            total_bytes: disk.f_blocks * disk.f_frsize,
-            free_bytes: disk.f_bavail * disk.f_frsize,
-        })
+        rustix::fs::statvfs(path)
+            .map(|disk| space_of(&disk))
+            .map_err(Into::into)
     }
 
     fn show_names_to_std(&self, _: &Path) -> io::Result<()> {
         Ok(())
+    }
+}
+
+/// A disk is as full as its blocks or its inodes are, whichever is worse. Some file systems have no count of inodes.
+fn space_of(disk: &StatVfs) -> Space {
+    let total_bytes = disk.f_blocks * disk.f_frsize;
+    let by_inodes = (u128::from(total_bytes) * u128::from(disk.f_favail))
+        .checked_div(disk.f_files.into())
+        .and_then(|bytes| bytes.try_into().ok());
+    Space {
+        total_bytes,
+        free_bytes: (disk.f_bavail * disk.f_frsize).min(by_inodes.unwrap_or(u64::MAX)),
     }
 }
 
@@ -147,5 +159,27 @@ impl OpenFile for RealFile {
 
     fn try_lock_shared(&self) -> Result<(), TryLockError> {
         self.0.try_lock_shared()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_disk_that_is_short_of_inodes_is_short_of_room() {
+        let free_bytes = |f_files, f_favail| {
+            let disk = StatVfs {
+                f_frsize: 1000,
+                f_blocks: 100,
+                f_bavail: 60,
+                f_files,
+                f_favail,
+                ..rustix::fs::statvfs("/").unwrap()
+            };
+            space_of(&disk).free_bytes
+        };
+        let found = [(50, 49), (50, 5), (50, 0), (0, 0)].map(|(all, free)| free_bytes(all, free));
+        assert_eq!(found, [60_000, 10_000, 0, 60_000]);
     }
 }

@@ -4,10 +4,12 @@
 //! A connection carries one request after another, and the answering end keeps nothing between them.
 
 mod client;
+pub mod disk_states;
 pub mod fetch;
 mod source;
 
 use std::{
+    collections::BTreeMap,
     io::{self, Read, Write},
     sync::Arc,
     time::Duration,
@@ -15,8 +17,8 @@ use std::{
 
 use bytes::Bytes;
 pub use client::Peers;
-use directory::{Description, LogId, Object, PieceId, ServerId};
-use replication::Index;
+use directory::{Description, Directory, LogId, Object, PieceId, ServerId};
+use replication::{DiskState, Index};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use server::Checkpoint;
 pub use source::{CopySource, read_range};
@@ -76,6 +78,8 @@ pub enum Request {
     },
     /// The peer's copy of the indexes of an archived part.
     Indexes { shard: ShardId, object: Object },
+    /// What the peer's replicas are worth, and its directory if that has a version above `after`.
+    DiskStates { after: u64 },
 }
 
 #[derive(Serialize, Deserialize)]
@@ -84,6 +88,7 @@ pub enum Reply {
     Range(Description, Bytes),
     Nothing,
     Indexes(Bytes),
+    DiskStates(BTreeMap<LogId, DiskState>, Option<Arc<Directory>>),
 }
 
 #[derive(Debug, thiserror::Error)]

@@ -8,7 +8,7 @@ use segments::ReadAt;
 use wire::ShardId;
 
 use super::{CopyError, MAX_RANGE_BYTES, Reply, Request, Stream, receive, send};
-use crate::{archive::indexes, shared::Shared};
+use crate::{archive::indexes, lock, shared::Shared};
 
 /// Serves peers for as long as the [`Storage`](crate::Storage) that made it is open.
 #[derive(Clone)]
@@ -57,10 +57,18 @@ fn answer(shared: &Shared, request: Request) -> Option<Reply> {
             len,
         } => {
             let len = MAX_RANGE_BYTES.min(len as usize);
-            let left = shared.description(shard, id)?.bytes.saturating_sub(offset);
+            let listed = shared.description(shard, id);
+            let left = listed.map_or(u64::MAX, |it| it.bytes.saturating_sub(offset));
             shared.copy_limits.outgoing.spend(left.min(len as u64));
             read_range(shared, shard, id, offset, len)
                 .map(|(file, bytes)| Reply::Range(file, bytes))
+        }
+        Request::DiskStates { after } => {
+            let directory = shared.directory().filter(|it| it.version > after);
+            Some(Reply::DiskStates(
+                lock(&shared.disk_states).clone(),
+                directory,
+            ))
         }
         Request::Indexes { shard, object } => {
             let replica = shared.replica(LogId::Shard(shard))?;
@@ -72,7 +80,8 @@ fn answer(shared: &Shared, request: Request) -> Option<Reply> {
     }
 }
 
-/// As much of a range of a piece as there is, checked.
+/// As much of a range of a piece as there is, checked. An empty range asks whether the whole piece is here. Any
+/// other may come from one that is damaged elsewhere.
 pub fn read_range(
     shared: &Shared,
     shard: ShardId,
@@ -82,6 +91,9 @@ pub fn read_range(
 ) -> Option<(Description, Bytes)> {
     let replica = shared.replica(LogId::Shard(shard))?;
     let (_held, folder) = (replica.hold()?, replica.folder.as_ref()?);
+    if len > 0 && folder.description(id).is_none() {
+        return folder.salvage(id, offset, len.min(MAX_RANGE_BYTES));
+    }
     let read = folder.checked(id).and_then(|piece| {
         let offset = offset.min(piece.bytes());
         let bytes = piece.read_at(

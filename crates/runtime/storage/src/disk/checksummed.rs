@@ -7,7 +7,7 @@
 
 use std::{
     io::{self, BufWriter, ErrorKind, Write},
-    path::Path,
+    path::{Path, PathBuf},
 };
 
 use host::fs;
@@ -116,6 +116,14 @@ pub fn save(path: &Path, value: &impl Serialize, mut pace: impl FnMut(u64)) -> R
 
 /// `None` if there is no such file, or if it was damaged and has now been set aside.
 pub fn load<T: DeserializeOwned>(path: &Path) -> Result<Option<T>, Failure> {
+    load_or_give_up(path, false)
+}
+
+/// Like [`load`], but if it `may_give_up`, a file that the disk [cannot read](super::unreadable) counts as damaged.
+pub fn load_or_give_up<T: DeserializeOwned>(
+    path: &Path,
+    may_give_up: bool,
+) -> Result<Option<T>, Failure> {
     let why = match fs::read(path).map(|bytes| decode(&bytes)) {
         Ok(Ok(value)) => return Ok(Some(value)),
         Ok(Err(Unreadable::Version(version))) => {
@@ -126,7 +134,7 @@ pub fn load<T: DeserializeOwned>(path: &Path) -> Result<Option<T>, Failure> {
         }
         Ok(Err(damaged)) => damaged.to_string(),
         Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
-        Err(error) if is_unreadable(&error) => error.to_string(),
+        Err(error) if may_give_up && is_unreadable(&error) => error.to_string(),
         Err(error) => return Err(Failure::reading(path)(error)),
     };
     set_aside(path, &why)?;
@@ -140,13 +148,23 @@ pub fn peek<T: DeserializeOwned>(path: &Path) -> Option<T> {
 
 /// Keeps a damaged file for whoever investigates, under a name that nothing here reads.
 pub fn set_aside(path: &Path, why: &str) -> Result<(), Failure> {
-    let aside = path.with_added_extension("damaged");
+    let aside = unused_name_for(path).map_err(Failure::reading(path))?;
     tracing::error!(file = %aside.display(), "a damaged file is set aside ({why}); what it held will be replaced");
     fs::rename(path, &aside).map_err(Failure::writing(path))?;
     // A file of the log that a power cut brought back would follow entries that have since been written anew.
     Ok(sync_folder(
         path.parent().expect("every file is in the data directory"),
     )?)
+}
+
+/// A log uses its files' names again after damage, and what was set aside before may be a last copy.
+pub fn unused_name_for(damaged: &Path) -> io::Result<PathBuf> {
+    let (mut aside, mut number) = (damaged.with_added_extension("damaged"), 1);
+    while damaged.extension().is_some() && fs::exists(&aside)? {
+        number += 1;
+        aside = damaged.with_added_extension(format!("{number}.damaged"));
+    }
+    Ok(aside)
 }
 
 #[cfg(test)]

@@ -11,10 +11,14 @@ use std::{
 };
 
 use directory::{DiskSpace, LogId, ServerId};
-use host::fs::{self, File};
+use host::{
+    fs::{self, File},
+    sync::{Mutex, MutexGuard},
+};
 use segments::{NewFile, create_folder, sync_folder};
 use wire::ShardId;
 
+use super::unreadable::{FailedReads, GiveUp};
 use crate::{Failure, OpenError, Tuning, list};
 
 const FORMAT: u32 = 2;
@@ -33,6 +37,7 @@ pub struct DataDir {
     tuning: Tuning,
     /// As last counted.
     used_bytes: Arc<AtomicU64>,
+    failed_reads: Arc<Mutex<FailedReads>>,
     _lock: Arc<File>,
 }
 
@@ -65,6 +70,7 @@ impl DataDir {
             capacity_bytes: None,
             tuning: Tuning::default(),
             used_bytes: Arc::default(),
+            failed_reads: Arc::default(),
             _lock: Arc::new(lock),
         })
     }
@@ -87,8 +93,8 @@ impl DataDir {
         self.tuning
     }
 
-    /// Whether a server that left on a [`Failure`] may come back: the disk takes a synced write, and
-    /// has enough space that the server will not leave again at once.
+    /// Whether a server that left on a [`Failure`] may come back: the disk takes a synced write and gives it
+    /// back, and has enough space that the server will not leave again at once.
     pub fn has_room(&self) -> bool {
         let probe = self.path.join("probe");
         let write = || -> Result<(), Failure> {
@@ -96,10 +102,26 @@ impl DataDir {
             file.write_all(&[0; 4096])
                 .map_err(Failure::writing(&probe))?;
             file.commit(&probe)?;
-            fs::remove_file(&probe).map_err(Failure::writing(&probe))
+            let read = fs::read_uncached(&probe).map_err(Failure::reading(&probe));
+            fs::remove_file(&probe).map_err(Failure::writing(&probe))?;
+            read.map(drop)
         };
         self.count_used_bytes();
-        self.space().is_ok_and(DiskSpace::allows_restart) && write().is_ok()
+        let works = self.space().is_ok_and(DiskSpace::allows_restart) && write().is_ok();
+        if !works {
+            // The trouble is then the whole disk's, and says nothing of any one file.
+            self.failed_reads().forget();
+        }
+        works
+    }
+
+    pub(crate) fn failed_reads(&self) -> MutexGuard<'_, FailedReads> {
+        self.failed_reads.lock()
+    }
+
+    /// Whether the next start will take a file that it cannot read for damaged.
+    pub fn may_give_up_files(&self) -> bool {
+        self.failed_reads().leave != GiveUp::Nothing
     }
 
     /// Whether work that can wait, such as a compaction or a copy, may write `bytes`.

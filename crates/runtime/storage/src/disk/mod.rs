@@ -7,3 +7,4 @@ pub mod origin;
 pub mod proof_file;
 pub mod replica;
 pub mod space;
+pub mod unreadable;

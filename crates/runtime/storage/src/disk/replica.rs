@@ -1,6 +1,7 @@
 //! One replica's folder: its checkpoint and, if it is a shard's, its history.
 
 use std::{
+    io::ErrorKind,
     path::{Path, PathBuf},
     sync::atomic::{AtomicBool, AtomicUsize, Ordering},
 };
@@ -13,8 +14,8 @@ use host::{
 use segments::{Folder, NewFile, OnChange, create_folder, sync_folder};
 use server::Checkpoint;
 
-use super::{checksummed, data_dir::replica_folder};
-use crate::{Failure, lock};
+use super::{checksummed, data_dir::replica_folder, unreadable::GiveUp};
+use crate::{Failure, error::is_unreadable, lock};
 
 pub const CHECKPOINT: &str = "checkpoint";
 
@@ -34,7 +35,12 @@ pub struct Replica {
 
 impl Replica {
     /// Opens or creates the folder.
-    pub fn open(data_dir: &Path, log: LogId, on_change: OnChange) -> Result<Self, Failure> {
+    pub fn open(
+        data_dir: &Path,
+        log: LogId,
+        give_up: GiveUp,
+        on_change: OnChange,
+    ) -> Result<Self, Failure> {
         let path = replica_folder(data_dir, log);
         let folder = match log {
             LogId::Shard(shard) => Some(Folder::open(&path, shard, on_change)?),
@@ -48,7 +54,10 @@ impl Replica {
             log,
             folder,
             fetches: AtomicUsize::new(0),
-            checkpoint: Mutex::new(checksummed::load(&path.join(CHECKPOINT))?),
+            checkpoint: Mutex::new(checksummed::load_or_give_up(
+                &path.join(CHECKPOINT),
+                give_up == GiveUp::Anything,
+            )?),
             saving: Mutex::default(),
             path,
             retired: AtomicBool::new(false),
@@ -81,16 +90,22 @@ impl Replica {
         Ok(())
     }
 
-    /// Rewrites the checkpoint's file if it is damaged or gone.
+    /// Rewrites the checkpoint's file unless the device gives it back whole. The old one stays until it is replaced.
     pub fn scrub_checkpoint(&self) -> Result<(), Failure> {
         let _saving = lock(&self.saving);
-        let path = self.path.join(CHECKPOINT);
-        match self.checkpoint() {
-            Some(checkpoint) if checksummed::load::<Checkpoint>(&path)?.is_none() => {
-                checksummed::save(&path, &checkpoint, drop)
+        let (path, Some(checkpoint)) = (self.path.join(CHECKPOINT), self.checkpoint()) else {
+            return Ok(());
+        };
+        let why = match fs::read_uncached(&path).map(|it| checksummed::decode::<Checkpoint>(&it)) {
+            Ok(Ok(_)) => return Ok(()),
+            Ok(Err(damaged)) => damaged.to_string(),
+            Err(error) if error.kind() == ErrorKind::NotFound || is_unreadable(&error) => {
+                error.to_string()
             }
-            _ => Ok(()),
-        }
+            Err(error) => return Err(Failure::reading(&path)(error)),
+        };
+        tracing::error!(file = %path.display(), "a checkpoint is written again ({why})");
+        checksummed::save(&path, &checkpoint, drop)
     }
 
     /// Keeps the folder from being deleted, unless it is about to be. Flushes and checkpoints need not

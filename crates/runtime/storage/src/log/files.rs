@@ -19,11 +19,16 @@ use std::{
 use host::{
     fs::{self, File},
     sync::Mutex,
+    thread,
 };
 use raft_engine::env::{FileSystem, Handle, Permission, WriteExt};
 
-use super::{direct::DirectFile, is_unreadable, prefix::Prefix, synced::SyncedLengths};
-use crate::{Failure, lock};
+use super::{direct::DirectFile, prefix::Prefix, synced::SyncedLengths};
+use crate::{
+    Failure,
+    disk::{checksummed, unreadable::GiveUp},
+    lock,
+};
 
 #[derive(Default)]
 pub struct Fuse {
@@ -48,6 +53,15 @@ impl Fuse {
                 .unwrap_or_else(|| Failure::Log("a write has failed".into())));
         }
         said.map_err(|error| Failure::Log(error.to_string()))
+    }
+
+    /// Calls the engine, which panics if it cannot sync its folder, and at any error while it rewrites for a wipe.
+    pub fn shield<T>(&self, call: impl FnOnce() -> raft_engine::Result<T>) -> Result<T, Failure> {
+        let said = thread::catch_panic(call).unwrap_or_else(|| {
+            self.blow(Failure::Log("its engine has panicked".into()));
+            Err(io::Error::from(ErrorKind::Other).into())
+        });
+        self.check(said)
     }
 
     pub fn is_blown(&self) -> bool {
@@ -76,6 +90,9 @@ pub struct Files {
     pub synced: Option<Arc<Mutex<SyncedLengths>>>,
     /// As the log is opened. No other file may lose synced bytes, since later ones would then follow a hole.
     pub newest: Option<PathBuf>,
+    /// Likewise, the files that the engine has yet to open.
+    pub unopened: Arc<Mutex<BTreeSet<PathBuf>>>,
+    pub give_up: GiveUp,
     pub spares: Arc<Mutex<Spares>>,
 }
 
@@ -119,6 +136,36 @@ impl Files {
         }
     }
 
+    fn is_recovered(&self) -> bool {
+        self.synced
+            .as_ref()
+            .is_some_and(|synced| lock(synced).is_recovered())
+    }
+
+    /// The engine takes a failed read for the end of the log, and would cut off what a later read could get. So
+    /// unless recovery may give the file up, this blows the fuse, and gives an error that nothing takes for damage.
+    fn on_failed_read(&self, path: &Path, error: io::Error) -> io::Error {
+        if error.kind() == ErrorKind::Interrupted
+            || self.give_up.covers(&error) && !self.is_recovered()
+        {
+            return error;
+        }
+        let told = io::Error::other(error.to_string());
+        self.fuse.blow(Failure::reading(path)(error));
+        told
+    }
+
+    /// The engine lists its folder for itself, and takes a file that it cannot `stat` for absent. It opens all the
+    /// others before it reads or creates any, so that is when to call this.
+    fn check_all_opened(&self) -> io::Result<()> {
+        let missed = lock(&self.unopened).first().cloned();
+        missed.map_or(Ok(()), |path| {
+            let why = format!("{} could not be looked at", path.display());
+            self.fuse.blow(Failure::Log(why.clone()));
+            Err(io::Error::other(why))
+        })
+    }
+
     /// Syncs the folder after a change of names. The engine does so next, but panics if that fails.
     fn change_names<T>(
         &self,
@@ -149,6 +196,7 @@ impl FileSystem for Files {
     type Writer = Cursor;
 
     fn create<P: AsRef<Path>>(&self, path: P) -> io::Result<LogFile> {
+        self.check_all_opened()?;
         let path = path.as_ref();
         let create = || {
             File::options()
@@ -166,8 +214,10 @@ impl FileSystem for Files {
     }
 
     fn open<P: AsRef<Path>>(&self, path: P, permission: Permission) -> io::Result<LogFile> {
-        // Recovery takes an error from here for damage, so a disk that only refuses writes must blow the fuse.
-        let (path, readable) = (path.as_ref(), File::open(&path)?);
+        let path = path.as_ref();
+        lock(&self.unopened).remove(path);
+        let readable = File::open(path).map_err(|error| self.on_failed_read(path, error))?;
+        // Recovery may take an error from here for damage, so a disk that only refuses writes must blow the fuse.
         let open = || File::options().read(true).write(true).open(path);
         let writable = (permission == Permission::ReadWrite)
             .then(|| self.fuse.guard(path, open))
@@ -204,6 +254,7 @@ impl FileSystem for Files {
     }
 
     fn new_reader(&self, file: Arc<LogFile>) -> io::Result<Cursor> {
+        self.check_all_opened()?;
         Ok(Cursor {
             file,
             direct: None,
@@ -239,11 +290,14 @@ impl LogFile {
             .guard(&self.path, || self.file.set_len(bytes as u64));
     }
 
-    /// The file is kept in case someone needs to know what was in it.
-    fn keep_dropped_tail(&self, offset: usize) {
+    /// The file is kept in case someone needs to know what was in it. A torn one takes the place of the last.
+    fn keep_dropped_tail(&self, offset: usize, is_damage: bool) {
         let mut next = [0; 64];
-        if self.file.read_at(&mut next, offset as u64).is_err() || next != [0; 64] {
-            let aside = self.path.with_file_name("tail.damaged");
+        if self.file.read_at(&mut next, offset as u64).is_err() || next != [0; 64] || is_damage {
+            let aside = is_damage
+                .then(|| checksummed::unused_name_for(&self.path).ok())
+                .flatten();
+            let aside = aside.unwrap_or_else(|| self.path.with_file_name("tail.damaged"));
             tracing::warn!(
                 file = %self.path.display(), kept_as = %aside.display(),
                 "the log is unreadable from byte {offset}, which is usual after a crash and is otherwise \
@@ -267,6 +321,9 @@ impl Handle for LogFile {
                 Ok(())
             }
         });
+        if self.files.synced.is_some() && self.files.fuse.is_blown() {
+            return Err(io::Error::other("the log takes no more changes"));
+        }
         if self.permission == Permission::ReadOnly
             || is_damage && self.files.newest.as_ref() != Some(&self.path)
         {
@@ -277,14 +334,15 @@ impl Handle for LogFile {
             ));
         }
         if !self.files.fuse.is_blown() {
-            self.keep_dropped_tail(offset);
+            self.keep_dropped_tail(offset, is_damage);
         }
         self.set_len(offset);
         Ok(())
     }
 
     fn file_size(&self) -> io::Result<usize> {
-        Ok(self.file.metadata()?.len as usize)
+        let failed = |error| self.files.on_failed_read(&self.path, error);
+        Ok(self.file.metadata().map_err(failed)?.len as usize)
     }
 
     fn sync(&self) -> io::Result<()> {
@@ -315,23 +373,10 @@ impl Read for Cursor {
         let LogFile {
             file, path, files, ..
         } = &*self.file;
-        let read = file.read_at(buffer, self.offset).inspect_err(|error| {
-            // The engine takes any error for the end of the log, and would cut off what a later read could get.
-            if !is_unreadable(error) && error.kind() != ErrorKind::Interrupted {
-                files.fuse.blow(Failure::reading(path)(io::Error::new(
-                    error.kind(),
-                    error.to_string(),
-                )));
-            }
-        })?;
+        let read = file.read_at(buffer, self.offset);
+        let read = read.map_err(|error| files.on_failed_read(path, error))?;
         // Only recovery reads on to a file's end. Later, the engine would panic at entries that are not all there.
-        let is_recovered = || {
-            files
-                .synced
-                .as_ref()
-                .is_some_and(|synced| lock(synced).is_recovered())
-        };
-        if read == 0 && !buffer.is_empty() && is_recovered() {
+        if read == 0 && !buffer.is_empty() && files.is_recovered() {
             return Err(io::Error::new(
                 ErrorKind::InvalidData,
                 format!("{} has been cut short", path.display()),

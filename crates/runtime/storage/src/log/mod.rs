@@ -70,7 +70,8 @@ impl Log {
                 (disk_bytes / 16).clamp(tuning.log_file_bytes, purge_above_bytes),
             ),
             enable_log_recycle: disk_bytes / 16 >= purge_above_bytes,
-            recovery_threads: tuning.recovery_threads,
+            // Several would each replay some files, and their merge brings back entries that a later file overruled.
+            recovery_threads: 1,
             ..Config::default()
         };
         // The engine lists and locks its folder for itself.
@@ -87,7 +88,7 @@ impl Log {
     /// Writes and syncs `batch`, leaving it empty for reuse. Returns its length in bytes.
     fn write(&self, batch: &mut raft_engine::LogBatch) -> Result<usize, Failure> {
         let _writing = lock(&self.writing);
-        self.files.fuse.check(self.engine.write(batch, true))
+        self.files.fuse.shield(|| self.engine.write(batch, true))
     }
 
     fn record(
@@ -103,12 +104,8 @@ impl Log {
         // The engine caches the last block that each thread read by its place alone, and simulated servers
         // share a thread. A simulation stands still during the purge, so the record must be free before it.
         self.record(|_| Ok(()))?;
-        self.files
-            .fuse
-            .check(thread::with_fresh_locals(|| {
-                self.engine.purge_expired_files()
-            }))
-            .map(drop)
+        let purge = || self.engine.purge_expired_files();
+        thread::with_fresh_locals(|| self.files.fuse.shield(purge)).map(drop)
     }
 }
 

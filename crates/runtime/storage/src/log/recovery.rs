@@ -23,7 +23,11 @@ use super::{
     group_of, is_unreadable, log_of,
     synced::SyncedLengths,
 };
-use crate::{Failure, Tuning, disk::checksummed, list, lock};
+use crate::{
+    Failure, Tuning,
+    disk::{checksummed, unreadable::GiveUp},
+    list, lock,
+};
 
 impl Log {
     /// Opens the log, and adds what it holds to `replicas`, whose checkpoints are already there.
@@ -31,12 +35,17 @@ impl Log {
         folder: &Path,
         tuning: Tuning,
         disk_bytes: u64,
+        give_up: GiveUp,
         replicas: &mut BTreeMap<LogId, SavedReplica>,
     ) -> Result<Self, Failure> {
         create_folder(folder)?;
         let files = files_oldest_first(folder)?;
-        let synced = Arc::new(Mutex::new(SyncedLengths::open(folder, !files.is_empty())?));
-        let log = Self::open_past_damage(folder, tuning, disk_bytes, files, &synced)?;
+        let synced = Arc::new(Mutex::new(SyncedLengths::open(
+            folder,
+            !files.is_empty(),
+            give_up,
+        )?));
+        let log = Self::open_past_damage(folder, tuning, disk_bytes, give_up, files, &synced)?;
         let has_lost_writes = lock(&synced).is_damaged();
         let mut mends = raft_engine::LogBatch::default();
         for id in log.logs() {
@@ -114,6 +123,7 @@ impl Log {
         folder: &Path,
         tuning: Tuning,
         disk_bytes: u64,
+        give_up: GiveUp,
         mut paths: Vec<PathBuf>,
         synced: &Arc<Mutex<SyncedLengths>>,
     ) -> Result<Self, Failure> {
@@ -132,11 +142,14 @@ impl Log {
         }
         let fuse = Arc::new(Fuse::default());
         loop {
+            let unopened = Arc::new(Mutex::new(paths.iter().cloned().collect()));
             let newest = paths.pop();
             let files = Files {
                 fuse: fuse.clone(),
                 synced: Some(synced.clone()),
                 newest: newest.clone(),
+                unopened,
+                give_up,
                 ..Files::default()
             };
             match (Self::open(folder, tuning, disk_bytes, files), newest) {
@@ -189,7 +202,7 @@ impl Log {
             Err(error) if is_damage(&error) || matches!(error, Error::Other(_)) => {
                 Ok((saved, Some(error.to_string())))
             }
-            Err(error) => Err(Failure::Log(error.to_string())),
+            Err(error) => self.files.fuse.check(Err(error)),
         }
     }
 }
@@ -246,7 +259,8 @@ fn length_of(file: &Path) -> Result<u64, Failure> {
     Ok(fs::metadata(file).map_err(Failure::reading(file))?.len)
 }
 
-/// As opposed to trouble that would pass, or that setting files aside would not cure.
+/// As opposed to trouble that would pass, or that setting files aside would not cure. [`Files`] lets the engine see
+/// that a file is unreadable only if it may be given up.
 fn is_damage(error: &Error) -> bool {
     match error {
         Error::Corruption(_) | Error::Codec(_) | Error::Protobuf(_) => true,

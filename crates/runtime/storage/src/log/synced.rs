@@ -9,22 +9,41 @@
 //!
 //! There are two copies, written in turn, so a power cut always leaves one. A
 //! [critical](replication::LogWrite::is_critical) write goes in both.
+//!
+//! If the newer copy is torn or damaged, the older is a write behind. So each begins with a [`Stamp`], in a sector
+//! of its own, which a power cut cannot tear. If that is lost too, the log may have lost anything.
+//!
+//! ```text
+//! length 4 | stamp | zeros to byte 512 | length 4 | record | zeros to a multiple of 4 KiB
+//! ```
 
 use std::{
     collections::BTreeMap,
-    io::{self, ErrorKind},
+    io,
     path::{Path, PathBuf},
 };
 
 use host::fs::File;
 use segments::sync_folder;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use super::prefix::Prefix;
-use crate::{Failure, disk::checksummed};
+use crate::{
+    Failure,
+    disk::{checksummed, unreadable::GiveUp},
+};
 
 /// A copy is written in whole blocks, so that it seldom grows, and a full disk seldom refuses it.
 const BLOCK_BYTES: usize = 4096;
+
+const SECTOR_BYTES: usize = 512;
+
+/// Where the log ended when a record was written.
+#[derive(Serialize, Deserialize)]
+struct Stamp {
+    serial: u64,
+    newest: Option<(String, Prefix)>,
+}
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 struct Record {
@@ -46,8 +65,8 @@ pub struct SyncedLengths {
 }
 
 impl SyncedLengths {
-    /// A log that `has_files` but no readable record may have lost anything, so it counts as damaged.
-    pub fn open(folder: &Path, has_files: bool) -> Result<Self, Failure> {
+    /// A log that `has_files` but has lost a whole copy of its record may have lost anything, so it counts as damaged.
+    pub fn open(folder: &Path, has_files: bool, give_up: GiveUp) -> Result<Self, Failure> {
         let open = |name| {
             let path = folder.join(name);
             let file = File::options()
@@ -60,18 +79,24 @@ impl SyncedLengths {
             let file = file
                 .and_then(|file| file.sync_data().map(|()| file))
                 .map_err(Failure::writing(&path))?;
-            Ok::<_, Failure>((read(&file).map_err(Failure::reading(&path))?, (path, file)))
+            Ok::<_, Failure>((
+                read(&file, give_up).map_err(Failure::reading(&path))?,
+                (path, file),
+            ))
         };
         let mut found = [open("synced.0")?, open("synced.1")?];
         sync_folder(folder)?;
-        found.sort_by_key(|(record, _)| record.as_ref().map(|record| record.serial));
-        let [(_, older), (record, newer)] = found;
+        found.sort_by_key(|((_, record), _)| record.as_ref().map(|record| record.serial));
+        let [((stamp, spare), older), ((_, record), newer)] = found;
+        let is_any_lost = record.is_none() || spare.is_none() && stamp.is_none();
+        let mut record = record.unwrap_or_default();
+        record.is_damaged |= has_files && is_any_lost;
+        if let Some(stamp) = stamp.filter(|stamp| stamp.serial > record.serial) {
+            record.files.extend(stamp.newest);
+        }
         Ok(Self {
             folder: folder.to_owned(),
-            record: record.unwrap_or(Record {
-                is_damaged: has_files,
-                ..Record::default()
-            }),
+            record,
             copies: [older, newer],
             recovering: Some(BTreeMap::new()),
         })
@@ -196,9 +221,14 @@ impl SyncedLengths {
 
     fn save(&mut self) -> Result<(), Failure> {
         self.record.serial += 1;
-        let mut bytes = checksummed::encode_after(vec![0; 4], &self.record);
-        let length = bytes.len() as u32 - 4;
-        bytes[..4].copy_from_slice(&length.to_le_bytes());
+        let mut files = self.record.files.iter();
+        let newest = files.rfind(|(name, _)| name.ends_with(".raftlog"));
+        let mut bytes = frame(&Stamp {
+            serial: self.record.serial,
+            newest: newest.map(|(name, prefix)| (name.clone(), *prefix)),
+        });
+        bytes.resize(SECTOR_BYTES, 0);
+        bytes.extend(frame(&self.record));
         bytes.resize(bytes.len().next_multiple_of(BLOCK_BYTES), 0);
         let (path, file) = &self.copies[0];
         file.write_all_at(&bytes, 0)
@@ -209,19 +239,25 @@ impl SyncedLengths {
     }
 }
 
-/// `None` if the copy is new, torn or damaged.
-fn read(file: &File) -> io::Result<Option<Record>> {
+fn frame(value: &impl Serialize) -> Vec<u8> {
+    let mut bytes = checksummed::encode_after(vec![0; 4], value);
+    let length = bytes.len() as u32 - 4;
+    bytes[..4].copy_from_slice(&length.to_le_bytes());
+    bytes
+}
+
+fn unframe<T: DeserializeOwned>(bytes: &[u8], offset: usize) -> Option<T> {
+    let (length, rest) = bytes.get(offset..)?.split_first_chunk()?;
+    checksummed::decode(rest.get(..u32::from_le_bytes(*length) as usize)?).ok()
+}
+
+/// Each is `None` if it is new, torn or damaged.
+fn read(file: &File, give_up: GiveUp) -> io::Result<(Option<Stamp>, Option<Record>)> {
     let mut bytes = vec![0; file.metadata()?.len as usize];
     match file.read_exact_at(&mut bytes, 0) {
-        Err(error) if super::is_unreadable(&error) || error.kind() == ErrorKind::UnexpectedEof => {
-            return Ok(None);
-        }
-        outcome => outcome?,
+        Err(error) if give_up.covers(&error) => Ok((None, None)),
+        read => read.map(|()| (unframe(&bytes, 0), unframe(&bytes, SECTOR_BYTES))),
     }
-    let checksummed = bytes
-        .split_first_chunk()
-        .and_then(|(len, rest)| rest.get(..u32::from_le_bytes(*len) as usize));
-    Ok(checksummed.and_then(|checksummed| checksummed::decode(checksummed).ok()))
 }
 
 fn name_of(file: &Path) -> &str {

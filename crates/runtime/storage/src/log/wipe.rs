@@ -4,8 +4,7 @@
 //! its `rewrite` files, and the spare files that it will reuse. A quiet server could have them for years.
 
 use std::{
-    panic::{AssertUnwindSafe, catch_unwind},
-    path::Path,
+    path::{Path, PathBuf},
     time::Duration,
 };
 
@@ -28,10 +27,19 @@ impl Log {
         first.is_some_and(|first| first <= index)
     }
 
-    /// Copies the live entries to new files, and deletes all the others. Returns whether there was room and time to.
+    /// Copies the live entries to new files, and deletes all the others. Returns whether it could.
     pub fn wipe(&self, shared: &Shared) -> Result<bool, Failure> {
         let file_bytes = shared.data_dir.tuning().log_file_bytes;
         if !shared.data_dir.has_room_for(file_bytes) {
+            return Ok(false);
+        }
+        // What was set aside may be the last copy of entries, until the replicas here have had them back.
+        let is_set_aside = |path: &PathBuf| path.extension().is_some_and(|it| it == "damaged");
+        if !shared.is_every_replica_intact()
+            && list(Path::new(self.engine.path()))?
+                .iter()
+                .any(is_set_aside)
+        {
             return Ok(false);
         }
         let _purging = lock(&self.purging);
@@ -64,13 +72,11 @@ impl Log {
             // In this order, each live entry is copied once.
             purges.must_rewrite_rewrite_queue();
             purges.must_rewrite_append_queue(Some(file), None);
+            Ok(())
         };
         // As for a purge.
         self.record(|_| Ok(()))?;
-        // These two panic if the disk fails beneath them. A release build then stops, and recovers as from a crash.
-        let outcome = thread::with_fresh_locals(|| catch_unwind(AssertUnwindSafe(rewrite)));
-        let failed = |_| raft_engine::Error::Corruption("it cannot be rewritten".into());
-        self.files.fuse.check(outcome.map_err(failed))
+        thread::with_fresh_locals(|| self.files.fuse.shield(rewrite))
     }
 
     fn delete_the_unused(&self) -> Result<(), Failure> {

@@ -6,5 +6,6 @@
 
 pub mod cache;
 pub mod flush;
+mod patchwork;
 pub mod sources;
 pub mod tasks;

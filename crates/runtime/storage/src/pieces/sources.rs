@@ -8,6 +8,7 @@ use host::sync::Mutex;
 use segments::{Error, Folder, Part, ReadAhead, ReadAt, Source};
 use wire::ShardId;
 
+use super::patchwork::{Patchwork, Salvaged};
 use crate::{
     copy::{MAX_RANGE_BYTES, Reply, Request},
     lock,
@@ -90,8 +91,66 @@ impl<'a> Sources<'a> {
             self.copy_of(segment, id, parts.map(|parts| id.piece.description(&parts))),
             parts,
         ) {
-            (Err(Error::Unavailable(_)), Some(parts)) => self.derive(segment, id, &parts),
+            (Err(Error::Unavailable(_)), Some(parts)) => match self.derive(segment, id, &parts) {
+                Err(Error::Unavailable(_)) => self.patch_together(segment, id, parts),
+                derived => derived,
+            },
             (copy, _) => copy,
+        }
+    }
+
+    /// Uses what is sound of the holders' damaged pieces too.
+    fn patch_together(
+        &self,
+        segment: &Segment,
+        id: PieceId,
+        parts: [Description; PARTS],
+    ) -> Result<Source<'_>, Error> {
+        let (folder, mut found) = (self.folder, Vec::new());
+        for piece in Pieces::ALL.iter() {
+            let (id, description) = (PieceId { piece, ..id }, piece.description(&parts));
+            let whole = match segment.lost.contains(piece) {
+                true => Ok(Box::new(Bytes::new()) as Source),
+                false => self.copy_of(segment, id, Some(description)),
+            };
+            if !matches!(whole, Err(Error::Unavailable(_))) {
+                found.push(whole.map(|file| (piece, file)));
+                continue;
+            }
+            let holds = |peer: &&ServerId| {
+                segment
+                    .durable
+                    .is_some_and(|it| it.holders.of(**peer).contains(piece))
+            };
+            let at_peers = self.peers.iter().filter(holds).map(|&peer| {
+                let files = &*self.files;
+                Box::new(AtPeer {
+                    files,
+                    peer,
+                    id,
+                    description,
+                }) as Source
+            });
+            let here = Box::new(Salvaged {
+                folder,
+                id,
+                description,
+            }) as Source;
+            // All are tried before any error is returned, so that the peers are asked together.
+            let tried = [here].into_iter().chain(at_peers);
+            found.extend(tried.map(|file| file.read_at(0, 1).map(|_| (piece, file))));
+        }
+        found.retain(|file| !matches!(file, Err(Error::Unavailable(_))));
+        let files = found.into_iter().collect::<Result<_, _>>()?;
+        let patchwork = Patchwork {
+            folder,
+            id,
+            parts,
+            files,
+        };
+        match patchwork.is_possible() {
+            true => Ok(Box::new(patchwork)),
+            false => Err(Error::Unavailable(id)),
         }
     }
 

@@ -96,6 +96,53 @@ pub fn keep_working(shared: &Shared, pool: WorkerPool) {
     }
 }
 
+/// Deals with each spare whose segment has been marked durable, or is gone.
+pub fn settle_spares(shared: &Shared, folder: &Folder) -> Option<()> {
+    for spare @ (id, _) in &folder.spares() {
+        let manifest = shared.manifest(folder.shard())?;
+        let wanted = match manifest.segment_of(id.segment.last) {
+            Some(segment) if segment.id == id.segment && segment.archived.is_none() => {
+                match segment.durable {
+                    Some(durable) => Some(id.piece.description(&durable.parts)),
+                    None => continue,
+                }
+            }
+            // A replica that is replaying its log has yet to hear of some segments. No listed piece goes too soon.
+            _ if folder.description(*id).is_some() => continue,
+            _ => None,
+        };
+        let settled = folder.settle_spare(spare, wanted);
+        settled.unwrap_or_else(|error| shared.put_up_with(folder, error));
+    }
+    Some(())
+}
+
+/// Rebuilds a damaged piece unasked. Its leader asks only while three pieces are whole, and cannot know how much of
+/// the others is sound.
+pub fn mend(shared: &Shared, shard: ShardId, piece: PieceId) -> Option<()> {
+    let manifest = shared.manifest(shard)?;
+    let task = Task {
+        piece,
+        kind: TaskKind::Rebuild(manifest.segment_of(piece.segment.last)?.durable?.parts),
+        spare_disks: 0,
+    };
+    {
+        let mut tasks = lock(&shared.tasks);
+        let is_assigned = tasks.running.contains_key(&(shard, piece))
+            || tasks
+                .waiting
+                .get(&shard)
+                .is_some_and(|(all, _)| all.iter().any(|it| it.piece == piece));
+        if is_assigned || !task.is_wanted(&manifest, shared.data_dir.server()) {
+            return None;
+        }
+        tasks.running.insert((shard, piece), None);
+    }
+    let mended = carry_out(shared, shard, task, &[]);
+    lock(&shared.tasks).running.remove(&(shard, piece));
+    mended
+}
+
 fn carry_out(shared: &Shared, shard: ShardId, task: Task, silent: &[ServerId]) -> Option<()> {
     let (replica, manifest) = (
         shared.replica(LogId::Shard(shard))?,
@@ -220,6 +267,11 @@ impl Work<'_> {
                 .running
                 .insert((self.folder.shard(), id), Some(progress));
             pace(bytes.len() as u64)?;
+        }
+        let is_marked = listed.is_some_and(|segment| segment.durable.is_some());
+        if let Some(displaced) = self.folder.description(id).filter(|_| !is_marked) {
+            self.check_room(displaced.bytes)?;
+            self.folder.keep_spare(id, pace)?;
         }
         // Checking is not throttled, since it reads what has just been written.
         self.folder

@@ -3,11 +3,14 @@
 //! While a holder is away, most lookups want the same few recent parts. Each would otherwise take some twenty
 //! round trips, and fetch three bytes for every one that it reads.
 
+use std::ops::Range;
+
 use bytes::Bytes;
 use directory::{Description, Object, PARTS, PieceId, Segment};
 use host::sync::Mutex;
 use segments::{Error, ReadAt};
 
+use super::remote::Remote;
 use crate::{
     lock,
     pieces::{
@@ -22,6 +25,7 @@ const BLOCK_BYTES: u64 = 128 << 10;
 pub struct Decoded<'a> {
     pub sources: &'a Sources<'a>,
     pub cache: &'a Mutex<Cache>,
+    pub remote: &'a Remote,
     pub segment: &'a Segment,
     pub id: PieceId,
     pub parts: [Description; PARTS],
@@ -39,6 +43,15 @@ impl Decoded<'_> {
             number * BLOCK_BYTES,
             self.bytes().min((number + 1) * BLOCK_BYTES),
         );
+        self.remote
+            .pin(file, offset..end, || self.decode(file, offset..end))
+    }
+
+    fn decode(
+        &self,
+        file: Object,
+        Range { start: offset, end }: Range<u64>,
+    ) -> Result<Bytes, Error> {
         if let Some(cached) = lock(self.cache).get(file, &(offset..end)) {
             return Ok(cached.bytes);
         }

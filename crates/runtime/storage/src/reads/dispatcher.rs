@@ -23,7 +23,7 @@ use super::{
     remote::{File, Want},
     workers::{RangeForPeer, Work, Workers},
 };
-use crate::{pieces::cache::Fetched, shared::Shared};
+use crate::{lock, pieces::cache::Fetched, shared::Shared};
 
 /// How long new work may wait during an overload, and during a burst.
 const TARGET_DELAY: Duration = Duration::from_millis(50);
@@ -347,7 +347,12 @@ impl Dispatcher {
                     }
                     _ => Err(Error::Unavailable(id)),
                 };
-                self.on_fetched(key, |pending| pending.remote.on_fetched(file, fetched));
+                self.on_fetched(key, |pending| {
+                    if fetched.is_err() {
+                        pending.remote.on_refused(file, range);
+                    }
+                    pending.remote.on_fetched(file, fetched)
+                });
             }
         }
     }
@@ -383,6 +388,9 @@ impl Dispatcher {
             Outcome::LacksCopy => self.route_to_copies(pending),
             Outcome::Lacks(wants) if pending.has_slot => self.fetch(pending, wants),
             Outcome::Lacks(wants) => {
+                if let Some(holder) = pending.holder_of_wanted(&wants, &self.shared) {
+                    return self.pass_on(pending, holder);
+                }
                 let slots = &mut self.slots[usize::from(pending.is_in_archive)];
                 slots.waiting.push((pending, wants), self.started.elapsed());
             }
@@ -450,6 +458,7 @@ impl Dispatcher {
                 self.calls
                     .make(peer, pending.id, request, Purpose::Fetch { key, want });
             }
+            Want::Range(File::Decoded(_), _) => unreachable!("it is never fetched"),
             Want::Range(file @ File::Archived(object), range) => {
                 let (connection, inputs) = (pending.connection.clone(), self.inputs.clone());
                 let then =
@@ -477,6 +486,9 @@ impl Dispatcher {
     fn finish(&mut self, mut pending: Box<PendingLookup>, found: Option<Found>) {
         self.slots[usize::from(pending.is_in_archive)].free +=
             usize::from(std::mem::take(&mut pending.has_slot));
+        if let Some(search) = pending.search().filter(|_| found.is_some()) {
+            lock(&self.shared.searches).note_answered(search);
+        }
         match (pending.asker, found) {
             (None, Some(Found::ArchiveUnavailable)) if !pending.is_in_archive => {
                 pending.turn_to_archive();

@@ -8,10 +8,11 @@
 //!   Should that fail or be slow, it is tried here, or at any peer with the copies of indexes that this disk lacks.
 //! - If no holder answers, or all of it is archived, it is done here. A worker goes as far as it can with the
 //!   [bytes to hand](remote), and names those that it lacks. The dispatcher asks for them, and has the
-//!   [lookup](pending) run again when they have come.
+//!   [lookup](pending) run again when they have come. It keeps its [findings], and the blocks that its last run used.
 
 mod decoded;
 mod dispatcher;
+mod findings;
 mod peers;
 mod pending;
 mod reader;
@@ -25,6 +26,7 @@ use host::{sync::mpsc, time::Instant};
 use server::{HistoryRead, ReadMessage};
 
 use self::dispatcher::{Dispatcher, Input};
+pub use self::findings::Searches;
 use crate::{Threads, shared::Shared};
 
 pub struct Reads {

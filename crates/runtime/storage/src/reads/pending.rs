@@ -6,9 +6,10 @@ use directory::{LogId, Object, PieceId, ServerId};
 use host::time::Instant;
 use segments::Error;
 use server::{CallId, Found, HistoryRead, Lookup};
-use wire::ShardId;
+use wire::{SessionId, ShardId};
 
 use super::{
+    findings::Findings,
     reader::{Gathered, Reader, scope},
     remote::{Remote, Want},
 };
@@ -48,6 +49,8 @@ pub struct PendingLookup {
     pub has_slot: bool,
     pub remote: Remote,
     pub gathered: Gathered,
+    /// `None` until its first run.
+    findings: Option<Arc<Findings>>,
     pub page_due: Instant,
     failed_tries: usize,
     /// The objects that an earlier try found damaged.
@@ -94,6 +97,7 @@ impl PendingLookup {
             has_slot: false,
             remote: Remote::default(),
             gathered: Gathered::default(),
+            findings: None,
             page_due: came + PAGE_TIMEOUT.min(time_left / 2),
             failed_tries: 0,
             damaged: Vec::new(),
@@ -126,6 +130,31 @@ impl PendingLookup {
             .or(manifest.target)?;
         self.untried_peers(shared)
             .find(|peer| holders.of(*peer).contains(piece))
+    }
+
+    /// A peer that has the older part which this disk has turned out to lack. It probably has the rest too, and can
+    /// search them all in the time that one takes to fetch.
+    pub fn holder_of_wanted(&self, wants: &[Want], shared: &Shared) -> Option<ServerId> {
+        let is_ours_to_route = self.asker.is_none() && !self.is_in_archive && self.tried.is_empty();
+        let Some(Want::Descriptions(id)) = wants.first().filter(|_| is_ours_to_route) else {
+            return None;
+        };
+        let manifest = shared.manifest(self.shard)?;
+        let holders = manifest.segment_of(id.last)?.durable?.holders;
+        let (piece, _) = scope(&self.lookup, self.shard);
+        let holds = |server: &ServerId| holders.of(*server).contains(piece);
+        // If it should be here, it is only one that is damaged or has yet to be rebuilt.
+        self.untried_peers(shared)
+            .find(holds)
+            .filter(|_| !holds(&shared.data_dir.server()))
+    }
+
+    /// What its findings are kept under.
+    pub fn search(&self) -> Option<(ShardId, SessionId)> {
+        match self.lookup {
+            Lookup::Session { session, .. } => Some((self.shard, session)),
+            Lookup::Scan(_) => None,
+        }
     }
 
     pub fn untried_peers(&self, shared: &Shared) -> impl Iterator<Item = ServerId> {
@@ -192,13 +221,19 @@ impl PendingLookup {
         );
         let (_held, folder) = (replica.hold()?, replica.folder.as_ref()?);
         let (piece, flushes) = scope(&self.lookup, shard);
+        let search = self.search();
+        let findings = self.findings.get_or_insert_with(|| {
+            search.map_or_else(Arc::default, |it| lock(&shared.searches).resume(it))
+        });
         let reader = Reader {
+            findings,
+            remote: &self.remote,
             sources: &Sources::through(shared, folder, &self.silent, &self.remote),
             decoded: &shared.decoded,
             shard,
             segments: manifest.covering(flushes)?,
             piece,
-            archive: archive.map(|connection| (connection, &self.remote)),
+            archive,
             damaged: &self.damaged,
             bad_copies: &self.bad_copies,
             needs_copies: self.needs_copies,
@@ -226,6 +261,9 @@ impl PendingLookup {
                 )
                 .map(Some),
         };
+        if let (Err(Error::WouldBlock), Some(search)) = (&found, search) {
+            lock(&shared.searches).keep(search, findings);
+        }
         let object_of =
             |id: PieceId| Some(manifest.segment_of(id.segment.last)?.object(id.piece)?.0);
         match found {

@@ -8,6 +8,7 @@ use std::{
     collections::BTreeMap,
     mem,
     ops::{ControlFlow, Range},
+    slice,
 };
 
 use bytes::Bytes;
@@ -20,6 +21,7 @@ use wire::{SessionId, ShardId};
 
 use super::{
     decoded::Decoded,
+    findings::Findings,
     remote::{ObjectReader, Remote},
 };
 use crate::{
@@ -30,6 +32,9 @@ use crate::{
 /// A scan that has passed over this many unwanted reports seeks the next that it wants. A seek decodes one page
 /// again, and this is half a page.
 const SEEK_AFTER_PASSING: usize = 256;
+
+/// A search that has passed over this many segments, and must wait for the next, asks for as many more with it.
+const LOOK_AHEAD: usize = 8;
 
 /// The part that a lookup reads, and the flushes that it may need that part of.
 pub fn scope(lookup: &Lookup, shard: ShardId) -> (Piece, Range<u64>) {
@@ -45,7 +50,9 @@ pub struct Reader<'a> {
     pub shard: ShardId,
     pub segments: Segments<'a>,
     pub piece: Piece,
-    pub archive: Option<(&'a Connection, &'a Remote)>,
+    pub remote: &'a Remote,
+    pub findings: &'a Findings,
+    pub archive: Option<&'a Connection>,
     /// The objects that an earlier try found damaged.
     pub damaged: &'a [Object],
     /// Those whose indexes on this disk it found damaged.
@@ -86,9 +93,9 @@ impl Gathered {
     }
 }
 
-/// The parts in which a search has come upon a session, by their places, each with the numbers that it holds.
+/// The parts in which a search has come upon a session, by their places.
 /// They are few, and most are about to be read.
-type Opened<'a> = BTreeMap<usize, (Part<'a>, Range<u64>)>;
+type Opened<'a> = BTreeMap<usize, Part<'a>>;
 
 /// Why a segment that might have mattered was passed over.
 enum Obstacle {
@@ -116,10 +123,10 @@ impl<'a> Reader<'a> {
             return match self.archive {
                 None => Ok(Err(Obstacle::Archived)),
                 Some(_) if self.damaged.contains(&object) => Ok(Err(Obstacle::Damaged(object))),
-                Some((connection, remote)) => {
+                Some(connection) => {
                     let source = || {
                         Box::new(ObjectReader {
-                            remote,
+                            remote: self.remote,
                             connection,
                             object,
                             bytes,
@@ -147,6 +154,7 @@ impl<'a> Reader<'a> {
                 let source = Decoded {
                     sources: self.sources,
                     cache: self.decoded,
+                    remote: self.remote,
                     segment,
                     id,
                     parts,
@@ -159,6 +167,84 @@ impl<'a> Reader<'a> {
             Err(Error::Unavailable(id)) => Ok(Err(Obstacle::Unavailable(id))),
             opened => opened.map(Ok),
         }
+    }
+
+    /// The numbers of the session's reports in a segment. No search opens a segment twice for that.
+    fn held(
+        &self,
+        place: usize,
+        session: SessionId,
+        opened: &mut Opened<'a>,
+    ) -> Result<Result<Option<Range<u64>>, Obstacle>, Error> {
+        let segment = &self.segments[place];
+        let is_in_reach = !segment.lost.contains(self.piece)
+            && (segment.archived.is_none() || self.archive.is_some());
+        if let Some(held) = self.findings.held_in(segment.id).filter(|_| is_in_reach) {
+            return Ok(Ok(held));
+        }
+        let part = match self.open(place)? {
+            Ok(part) => part,
+            Err(obstacle) => return Ok(Err(obstacle)),
+        };
+        let held = part.seqs_of(session)?;
+        self.findings.note_held(segment.id, held.clone());
+        opened.extend(held.is_some().then_some((place, part)));
+        Ok(Ok(held))
+    }
+
+    /// Likewise for the first of `places`, in a walk that has already `passed` some.
+    fn held_in_next(
+        &self,
+        mut places: impl Iterator<Item = usize>,
+        passed: usize,
+        session: SessionId,
+        opened: &mut Opened<'a>,
+    ) -> Result<Result<Option<Range<u64>>, Obstacle>, Error> {
+        let held = self.held(places.next().expect("there is one"), session, opened);
+        if passed >= LOOK_AHEAD && matches!(held, Err(Error::WouldBlock)) {
+            for place in places
+                .take(LOOK_AHEAD)
+                .filter(|it| self.is_on_other_disks(*it))
+            {
+                // This notes what it lacks. Any other trouble is met again in its turn.
+                let _ = self.held(place, session, opened);
+            }
+        }
+        held
+    }
+
+    /// The first of `seqs` whose position is at least `since`, or their end. Positions never fall, so it bisects.
+    fn first_since(
+        &self,
+        part: &Part<'_>,
+        session: SessionId,
+        mut seqs: Range<u64>,
+        since: GroupTime,
+    ) -> Result<u64, Error> {
+        let is_before = |seq| {
+            let read = || {
+                let parts = slice::from_ref(part);
+                let first = interleave(parts, (session, seq), |it| {
+                    Ok(ControlFlow::Break(it.position_ms))
+                })?;
+                Ok(first.break_value().unwrap_or(u64::MAX))
+            };
+            Ok::<_, Error>(self.findings.position_of((part.id().segment, seq), read)? < since.0)
+        };
+        // Most parts are all on one side.
+        if since.0 == 0 || !is_before(seqs.start)? {
+            return Ok(seqs.start);
+        } else if is_before(seqs.end - 1)? {
+            return Ok(seqs.end);
+        }
+        while !seqs.is_empty() {
+            let middle = seqs.start.midpoint(seqs.end);
+            seqs = match is_before(middle)? {
+                true => middle + 1..seqs.end,
+                false => seqs.start..middle,
+            };
+        }
+        Ok(seqs.start)
     }
 
     fn is_on_other_disks(&self, place: usize) -> bool {
@@ -182,13 +268,11 @@ impl<'a> Reader<'a> {
             stride = next_stride;
             next_stride = next_stride.saturating_mul(2);
             for place in (start..=probe).rev() {
-                let Ok(part) = self.open(place)? else {
+                let rest = (start..=place).rev();
+                let Ok(held) = self.held_in_next(rest, probe - place, session, opened)? else {
                     continue;
                 };
-                let held = part.seqs_of(session)?;
-                let whereabouts = Whereabouts::of(seq, held.as_ref());
-                opened.extend(held.map(|held| (place, (part, held))));
-                match whereabouts {
+                match Whereabouts::of(seq, held.as_ref()) {
                     Whereabouts::Here => return Ok(place),
                     Whereabouts::Earlier => {
                         end = place;
@@ -238,12 +322,17 @@ impl<'a> Reader<'a> {
             if self.archive.is_some() && !reports.is_empty() && self.is_on_other_disks(place) {
                 break;
             }
-            let part = match opened.remove(&place) {
-                Some((part, held)) => Ok((Some(held), part)),
-                None => match self.open(place)? {
-                    Ok(part) => Ok((part.seqs_of(session)?, part)),
-                    Err(why) => Err(why),
-                },
+            let next = seqs.start + reports.len() as u64;
+            let rest = place..self.segments.len();
+            let part = match self.held_in_next(rest, place - first, session, &mut opened)? {
+                Ok(Some(held)) if held.end > next => {
+                    let part = opened
+                        .remove(&place)
+                        .map_or_else(|| self.open(place), |it| Ok(Ok(it)));
+                    part?.map(|part| (held, part))
+                }
+                Ok(_) => continue,
+                Err(why) => Err(why),
             };
             let (held, part) = match part {
                 Ok(part) => part,
@@ -266,10 +355,14 @@ impl<'a> Reader<'a> {
                     continue;
                 }
             };
-            let from = (session, seqs.start + reports.len() as u64);
-            let Some(held) = held.filter(|held| held.end > from.1) else {
-                continue;
+            let unread = next.max(held.start)..held.end;
+            let from = match reports.is_empty() {
+                true => (session, self.first_since(&part, session, unread, since)?),
+                false => (session, unread.start),
             };
+            if from.1 == held.end {
+                continue;
+            }
             let visited = interleave(&[part], from, |report| {
                 let next = seqs.start + reports.len() as u64;
                 // To look past the session's last report here could cost a request for the next row group.
@@ -279,8 +372,6 @@ impl<'a> Reader<'a> {
                 };
                 if report.session != session {
                     return Ok(ControlFlow::Break(None));
-                } else if report.position_ms < since.0 {
-                    return Ok(go_on);
                 } else if report.seq == next {
                     *bytes += report.payload.len();
                     let LoggedReport {

@@ -23,6 +23,8 @@ const SMALL_OBJECT_BYTES: u64 = 512 << 10;
 pub enum File {
     AtPeer(ServerId, PieceId, Description),
     Archived(Object),
+    /// A part that this lookup has had from other pieces, or from the cache of those. It is never fetched.
+    Decoded(Object),
 }
 
 #[derive(Clone, PartialEq)]
@@ -44,6 +46,8 @@ struct State {
     ranges: Vec<(File, Fetched, bool)>,
     /// Of requests to the store. The next run is told.
     failures: Vec<(Object, Error)>,
+    /// The ranges that peers could not give. Other ranges of the same files may be sound.
+    refused: Vec<(File, Range<u64>)>,
     wants: Vec<Want>,
 }
 
@@ -70,11 +74,36 @@ impl Remote {
         lock(&self.state).described.insert((segment, peer), pieces);
     }
 
+    pub fn on_refused(&self, file: File, range: Range<u64>) {
+        lock(&self.state).refused.push((file, range));
+    }
+
+    /// What `read` gives, which is kept for as long as each run uses it. A cache might let go of it sooner.
+    pub fn pin(
+        &self,
+        object: Object,
+        range: Range<u64>,
+        read: impl FnOnce() -> Result<Bytes, Error>,
+    ) -> Result<Bytes, Error> {
+        let file = File::Decoded(object);
+        if let Some(bytes) = lock(&self.state).held(file, &range) {
+            return Ok(bytes);
+        }
+        let (offset, bytes) = (range.start, read()?);
+        let fetched = Fetched {
+            offset,
+            bytes: bytes.clone(),
+        };
+        lock(&self.state).ranges.push((file, fetched, true));
+        Ok(bytes)
+    }
+
     pub fn on_fetched(&self, file: File, fetched: Result<Fetched, Error>) {
         let mut state = lock(&self.state);
         match (fetched, file) {
             (Ok(fetched), _) => state.ranges.push((file, fetched, false)),
             (Err(error), File::Archived(object)) => state.failures.push((object, error)),
+            (Err(_), File::Decoded(_)) => unreachable!("it is never fetched"),
             (Err(_), File::AtPeer(peer, id, _)) => state
                 .described
                 .entry((id.segment, peer))
@@ -120,6 +149,9 @@ impl PeerFiles for &Remote {
         range: Range<u64>,
     ) -> Result<Bytes, Error> {
         let (mut state, at_peer) = (lock(&self.state), File::AtPeer(peer, id, file));
+        if state.refused.contains(&(at_peer, range.clone())) {
+            return Err(Error::Unavailable(id));
+        }
         state
             .held(at_peer, &range)
             .map_or_else(|| state.lack(Want::Range(at_peer, range)), Ok)

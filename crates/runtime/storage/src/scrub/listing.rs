@@ -37,7 +37,9 @@ pub(super) fn list(shared: &Shared) -> u32 {
             return pieces;
         }
         // The server is told nothing, and so stops counting on this disk if it lasts.
-        Err(failure @ (Failure::Read { .. } | Failure::History(_))) => tracing::warn!("{failure}"),
+        Err(
+            failure @ (Failure::Read { .. } | Failure::Unreadable { .. } | Failure::History(_)),
+        ) => tracing::warn!("{failure}"),
         Err(failure) => shared.fail(failure),
     }
     0

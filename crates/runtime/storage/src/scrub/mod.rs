@@ -19,7 +19,7 @@ use segments::Error;
 use serde::{Deserialize, Serialize};
 
 pub use self::listing::keep_listing;
-pub use self::recheck::keep_rechecking;
+pub use self::recheck::{keep_mending, keep_rechecking};
 use crate::{Failure, Tuning, disk::checksummed, lock, pacing::Throttle, shared::Shared};
 
 const DAY_S: u64 = 24 * 3600;
@@ -125,7 +125,7 @@ fn wall_s() -> u64 {
 impl<'a> Scrubber<'a> {
     fn start(shared: &'a Shared, wall_s: u64, pace: Pace<'_>) -> Result<Self, Failure> {
         let file = shared.data_dir.path().join("scrubbed");
-        let mut record: Record = checksummed::load(&file)?.unwrap_or_default();
+        let mut record: Record = checksummed::peek(&file).unwrap_or_default();
         let stopped_at_s = record.stopped_at_s.take();
         record.saved_s += stopped_at_s.map_or(0, |at_s| wall_s.saturating_sub(at_s));
         let mut scrubber = Self {
@@ -252,7 +252,7 @@ impl<'a> Scrubber<'a> {
                 pace(bytes)
             }
         };
-        let Err(error) = folder.checked(id).and_then(|piece| piece.verify(&mut pace)) else {
+        let Err(error) = folder.verify(id, &mut pace) else {
             return Outcome::Intact;
         };
         let outcome = match error {

@@ -1,17 +1,26 @@
 //! Erasure-coded history on five real disks, each with one piece of every segment.
 
-use std::{fs, os::unix::fs::symlink, path::Path, sync::mpsc};
+use std::{
+    fs,
+    os::unix::fs::symlink,
+    path::Path,
+    sync::{atomic::Ordering, mpsc},
+};
 
 use directory::{
     Durable, Manifest, ManifestChange, PARITY_FILE, Piece, PieceId, Pieces, Redundancy, SegmentId,
 };
-use server::{Done, Job, TaskKind, Transfer, TransferStep, Transferred};
+use keys::GroupTime;
+use server::{Done, Found, Job, Kept, Lookup, TaskKind, Transfer, TransferStep, Transferred};
 use tempfile::TempDir;
-use wire::ShardId;
+use wire::{SessionId, ShardId};
 use wrenfield_storage::{Event, Failure};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::group::{Disk, eventually, flip, flush_job, group, manifest_with, part};
+use crate::group::{
+    Disk, REPORTS_IN_A_FLUSH, SESSION, eventually, flip, flush_job, group, manifest_with, part,
+    read_job, time_of,
+};
 
 const FLUSHES: u64 = 6;
 
@@ -43,8 +52,12 @@ fn mark_durable(disks: &[Disk; 5], manifest: &mut Manifest, segment: SegmentId) 
 
 /// Each disk flushes its own piece, with no word to the others.
 fn coded() -> ([Disk; 5], Manifest) {
-    let ((_, disks), mut manifest) = (group(), manifest_with(Redundancy::Coded, FLUSHES));
-    for flush in 0..FLUSHES {
+    coded_with(FLUSHES)
+}
+
+fn coded_with(flushes: u64) -> ([Disk; 5], Manifest) {
+    let ((_, disks), mut manifest) = (group(), manifest_with(Redundancy::Coded, flushes));
+    for flush in 0..flushes {
         for (number, disk) in disks.iter().enumerate() {
             disk.storage()
                 .submit(flush_job(flush, piece(number).into()));
@@ -360,4 +373,179 @@ fn what_is_left_after_an_unsafe_recovery_is_protected_again() {
 
     assert!(disks[0].make(&manifest, part(2, 2), left));
     assert!(fs::read(disks[0].segment(2, 2)).unwrap() == before);
+}
+
+/// Looks through every flush for a vehicle that is in none, and returns how many bytes the servers exchanged.
+fn bytes_to_search(disk: &Disk, flushes: u64) -> u64 {
+    let before = disk.network.bytes_delivered.load(Ordering::SeqCst);
+    // A try may run out of time on a busy machine. The next goes on from there.
+    eventually(|| {
+        disk.storage().submit(read_job(Lookup::Session {
+            session: SessionId(SESSION.0 + 1),
+            seqs: 0..1,
+            kept: Kept {
+                flushes: 0..flushes,
+                since: GroupTime(1),
+            },
+            max_bytes: 1,
+        }));
+        matches!(
+            disk.done(),
+            Done::Read {
+                found: Some(Found::Expired { first_kept: None }),
+                ..
+            }
+        )
+        .then_some(())
+    });
+    disk.network.bytes_delivered.load(Ordering::SeqCst) - before
+}
+
+#[test]
+fn with_two_disks_gone_and_no_cache_a_search_reads_each_segment_once_however_often_it_is_tried() {
+    const MANY: u64 = 40;
+    let (mut disks, manifest) = coded_with(MANY);
+    let part_bytes = disks[0].description(part(0, 0)).unwrap().bytes;
+    disks[0].stop();
+    disks[3].stop();
+    disks[1].tuning.decoded_bytes = 0;
+    disks[1].restart();
+    disks[1].show(&manifest);
+
+    let [first, again] = [(); 2].map(|()| bytes_to_search(&disks[1], MANY));
+
+    assert!(
+        first < 2 * MANY * part_bytes && again < part_bytes,
+        "{first}, then {again}"
+    );
+    assert!(disks[1].can_read(MANY));
+    let end = MANY * REPORTS_IN_A_FLUSH;
+    let found = eventually(|| disks[1].look_up(0..end, 0..MANY, time_of(MANY - 1), 1));
+    assert!(
+        matches!(found, Found::Expired { first_kept } if first_kept == Some(end - REPORTS_IN_A_FLUSH))
+    );
+}
+
+/// So it is while a holder is away, since the others then write each flush whole.
+#[test]
+fn a_server_that_has_only_the_newest_part_passes_a_search_to_the_holder_of_the_rest() {
+    let (disks, mut manifest) = coded();
+    manifest.flush(directory::Milestone {
+        term: 1,
+        index: FLUSHES + 1,
+    });
+    for disk in &disks {
+        disk.storage().submit(flush_job(FLUSHES, Pieces::PARTS));
+        assert!(matches!(disk.done(), Done::Flushed { .. }));
+        disk.show(&manifest);
+    }
+
+    let bytes = bytes_to_search(&disks[1], FLUSHES + 1);
+
+    // A holder that is slow to answer is done without.
+    assert!(
+        bytes < 1000 || bytes_to_search(&disks[2], FLUSHES + 1) < 1000,
+        "{bytes}"
+    );
+}
+
+#[test]
+fn three_damaged_pieces_give_every_report_and_are_mended_unasked() {
+    let (mut disks, manifest) = coded();
+    let damaged = [(0, 5_000), (3, 25_000), (4, 45_000)].map(|(number, offset)| {
+        let id = PieceId {
+            piece: piece(number),
+            ..part(2, 2)
+        };
+        (
+            number,
+            id,
+            offset,
+            fs::read(disks[number].file(id)).unwrap(),
+        )
+    });
+    // A page of a part is most of so small a file, so the parity is what must be read in pieces.
+    for (number, id, offset, _) in &damaged {
+        disks[*number].stop();
+        flip(&disks[*number].file(*id), *offset);
+        disks[*number].restart();
+        disks[*number].show(&manifest);
+    }
+
+    eventually(|| disks[1].can_read(FLUSHES).then_some(()));
+
+    for (number, id, _, before) in &damaged {
+        let is_mended = || fs::read(disks[*number].file(*id)).is_ok_and(|it| it == *before);
+        eventually(|| is_mended().then_some(()));
+    }
+}
+
+#[test]
+fn a_piece_that_was_replaced_just_before_a_durable_mark_named_it_comes_back_with_no_peers_help() {
+    let (mut disks, durable) = coded();
+    let id = PieceId {
+        piece: piece(3),
+        ..part(2, 2)
+    };
+    let (before, parts) = (
+        disks[3].description(id),
+        durable.segment_of(2).unwrap().durable.unwrap().parts,
+    );
+    // Parity over other parts, as if another build had written two of them.
+    let mut not_yet_durable = manifest_with(Redundancy::Coded, FLUSHES);
+    not_yet_durable.apply(ManifestChange::Lose(
+        id.segment,
+        Pieces::PARTS - piece(0).into(),
+    ));
+    let other_parts = [parts[0], Default::default(), Default::default()];
+    assert!(disks[3].make(&not_yet_durable, id, TaskKind::Rebuild(other_parts)));
+    assert_ne!(disks[3].description(id), before);
+    disks[0].stop();
+    disks[1].stop();
+    disks[3].restart();
+
+    disks[3].show(&durable);
+
+    eventually(|| (disks[3].description(id) == before).then_some(()));
+    assert!(disks[3].can_read(FLUSHES));
+    let files = fs::read_dir(disks[3].path("shards/0")).unwrap();
+    assert_eq!(files.count() as u64, FLUSHES);
+}
+
+#[test]
+fn a_time_is_found_in_a_large_part_whose_holder_is_gone_without_reading_all_of_it() {
+    const MANY: u64 = 128;
+    let (mut disks, mut manifest) = coded_with(MANY);
+    let segment = part(0, MANY - 1).segment;
+    manifest.apply(ManifestChange::Compact(segment));
+    let id = |number| PieceId {
+        segment,
+        piece: piece(number),
+    };
+    let parts = [0, 1, 2].map(|number| {
+        assert!(disks[number].make(&manifest, id(number), TaskKind::Compact));
+        disks[number].description(id(number)).unwrap()
+    });
+    for number in [3, 4] {
+        assert!(disks[number].make(&manifest, id(number), TaskKind::Rebuild(parts)));
+    }
+    mark_durable(&disks, &mut manifest, segment);
+    disks[0].stop();
+    let delivered = || disks[1].network.bytes_delivered.load(Ordering::SeqCst);
+    let before = delivered();
+
+    for flush in [MANY - 1, MANY - 2] {
+        let seqs = 0..MANY * REPORTS_IN_A_FLUSH;
+        let found = eventually(|| disks[1].look_up(seqs.clone(), 0..MANY, time_of(flush), 1));
+        assert!(
+            matches!(found, Found::Expired { first_kept } if first_kept == Some(flush * REPORTS_IN_A_FLUSH))
+        );
+    }
+
+    assert!(
+        delivered() - before < parts[0].bytes * 3 / 4,
+        "{} of {}",
+        delivered() - before,
+        parts[0].bytes
+    );
 }

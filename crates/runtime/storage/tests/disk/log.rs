@@ -3,12 +3,12 @@ use std::{collections::BTreeMap, fs, path::Path, time::Duration};
 use bytes::Bytes;
 use directory::LogId;
 use rand::{Rng, SeedableRng, rngs::StdRng};
-use replication::{Discard, SavedLog};
-use server::LogChange;
+use replication::{Discard, DiskState, SavedLog};
+use server::{Job, LogChange};
 use wire::ShardId;
 use wrenfield_storage::{Event, Failure};
 
-use crate::group::{Disk, SHARD, append, checkpoint_job, flip};
+use crate::group::{Disk, SHARD, append, checkpoint_job, eventually, flip};
 
 const MIB: usize = 1 << 20;
 
@@ -445,4 +445,91 @@ fn damage_to_entries_that_are_no_longer_needed_is_found_once_and_costs_nothing()
         disk.write(SHARD, append(1, index..index + 1, filled(MIB)));
         std::thread::sleep(Duration::from_millis(200));
     }
+}
+
+#[test]
+fn entries_that_were_overruled_in_a_later_file_stay_gone() {
+    let mut disk = Disk::alone();
+    // A deposed leader's entries, of which none is committed.
+    let mut deposed = append(1, 1..10, filled(10));
+    deposed.hard_state.as_mut().unwrap().commit = 0;
+    disk.write(LogId::Control, deposed);
+    // A shard fills two files.
+    (1..40).for_each(|index| disk.write(SHARD, append(1, index..index + 1, filled(MIB))));
+    // The next leader replaces them with fewer, and the control group checkpoints each entry at once.
+    disk.write(LogId::Control, append(2, 1..4, filled(10)));
+    save_checkpoint(&disk, LogId::Control, 3);
+    let mut discard = append(2, 4..4, filled(10));
+    discard.discard = Some(Discard::Through(3));
+    disk.write(LogId::Control, discard);
+
+    let saved = disk.restart().replicas.remove(&LogId::Control).unwrap().log;
+    assert_eq!(saved.entries, []);
+}
+
+#[test]
+fn the_loss_of_the_last_write_is_noticed_whatever_befalls_either_copy_of_its_record() {
+    let mut disk = Disk::alone();
+    let path = disk.path("log/0000000000000001.raftlog");
+    disk.write(SHARD, append(1, 1..2, filled(8)));
+    disk.stop();
+    let before = length(&path);
+    disk.restart();
+    disk.write(SHARD, append(1, 2..3, filled(8)));
+    let restore = backup(&mut disk);
+    let cut = |path: &Path, bytes| {
+        fs::File::options()
+            .write(true)
+            .open(path)
+            .unwrap()
+            .set_len(bytes)
+            .unwrap()
+    };
+    for record in RECORDS.map(|name| disk.path(name)) {
+        for offset in [0, 20, 512, 530] {
+            restore(&mut disk);
+            flip(&record, offset);
+            assert!(counts(&mut disk), "a flip at {offset} alone costs nothing");
+            restore(&mut disk);
+            flip(&record, offset);
+            cut(&path, before);
+            assert!(!counts(&mut disk), "flipped at {offset}");
+        }
+        restore(&mut disk);
+        cut(&record, 0);
+        cut(&path, before);
+        assert!(!counts(&mut disk));
+    }
+}
+
+#[test]
+fn a_wipe_leaves_what_was_set_aside_until_every_replica_has_had_its_entries_back() {
+    let mut disk = Disk::alone();
+    disk.write(SHARD, append(1, 1..2, filled(5000)));
+    let kept = [1, 2].map(|time| {
+        disk.write(SHARD, append(1, 2..3, filled(5000)));
+        disk.stop();
+        let path = disk.path("log/0000000000000001.raftlog");
+        flip(&path, length(&path) - 1);
+        assert!(!counts(&mut disk));
+        path.with_added_extension(if time == 1 { "damaged" } else { "2.damaged" })
+    });
+    disk.stop();
+    fs::write(disk.path("wipe-due"), "").unwrap();
+    (disk.tuning.wipe_after_move, disk.tuning.log_file_bytes) = (Duration::ZERO, 32 << 10);
+    disk.restart();
+    let intact = DiskState::Intact {
+        generation: 0,
+        voters: Vec::new(),
+    };
+    let say = |log, disk_state| disk.storage().submit(Job::DiskState { log, disk_state });
+    say(LogId::Control, intact.clone());
+    say(SHARD, DiskState::Blank);
+
+    // A wipe would take about a second.
+    std::thread::sleep(Duration::from_secs(4));
+    assert!(kept.iter().all(|it| it.exists()) && disk.path("wipe-due").exists());
+
+    say(SHARD, intact);
+    eventually(|| kept.iter().all(|it| !it.exists()).then_some(()));
 }

@@ -1,0 +1,57 @@
+//! Asks, for a server that is out of service, whether its peers could do without its disk.
+//!
+//! Only a server in service answers, and one that asks stays out until its replicas are whole or blank. So of any
+//! number that ask at once, the last to have gone out counts none of the others, and three voters always remain.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
+
+use directory::{Directory, LogId, Phase, ServerId};
+use replication::DiskState;
+
+use super::{Dial, Reply, Request, receive, send};
+
+/// Meanwhile the disk is not being tried again.
+const TIMEOUT: Duration = Duration::from_secs(1);
+
+/// A log of `me` that the others cannot be shown to hold safely, if there is any.
+pub fn log_that_needs(me: ServerId, mut directory: Arc<Directory>, dial: &Dial) -> Option<LogId> {
+    let mut asked = BTreeSet::from([me]);
+    let mut answers = BTreeMap::<ServerId, BTreeMap<LogId, DiskState>>::new();
+    loop {
+        let known = directory.clone();
+        let layout = &known.layout;
+        let is_safe = |log: &LogId| {
+            let disk_states = answers.iter();
+            let disk_states = disk_states.filter_map(|(peer, all)| Some((*peer, all.get(log)?)));
+            DiskState::suffice(&disk_states.collect())
+        };
+        // It has acknowledged nothing, and may be unable to begin without us.
+        let is_pending = |log: &LogId| matches!(log, LogId::Shard(it) if layout.shards[it].phase == Phase::Pending);
+        // Our directory may be old, so someone must have had the chance to say what we hold.
+        let log = layout
+            .logs_held_by(me)
+            .find(|log| !is_pending(log) && !is_safe(log));
+        let log = log.or(answers.is_empty().then_some(LogId::Control))?;
+        let holders = [log, LogId::Control].map(|log| layout.placement(log));
+        let mut peers = holders.into_iter().flatten().flat_map(|it| &it.holders);
+        let Some(&peer) = peers.find(|it| !asked.contains(it) && !layout.removed.contains(it))
+        else {
+            return Some(log);
+        };
+        asked.insert(peer);
+        if let Some(Reply::DiskStates(disk_states, later)) = ask(peer, directory.version, dial) {
+            answers.insert(peer, disk_states);
+            directory = later.unwrap_or(directory);
+        }
+    }
+}
+
+fn ask(peer: ServerId, after: u64, dial: &Dial) -> Option<Reply> {
+    let mut stream = dial(peer, TIMEOUT).ok()?;
+    send(&mut *stream, &Request::DiskStates { after }).ok()?;
+    receive(&mut *stream).ok()
+}
