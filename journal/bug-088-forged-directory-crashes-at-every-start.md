@@ -8,4 +8,5 @@ The check of a directory compared the first voters of the founding shards, and n
 
 Every placement's first voters and target must now be five different ids above 0, and so must those of a child that a parent names. No member may have the id 0, and `PUT /v1/servers/0` is refused.
 
-`a_forged_directory_is_refused_and_a_fresh_rekey_is_all_that_is_needed` has three more forgeries.
+`a_forged_directory_is_refused_and_a_fresh_rekey_is_all_that_is_needed` has three more forgeries. `no_directory_that_a_server_takes_crashes_it_and_recovery_undoes_each` changes
+directories at random, and follows each one that passes the check through a restart and a recovery. Other frames from a stolen server are still fuzzed only as far as their parser.

@@ -136,7 +136,8 @@ impl Seeds {
 
     /// After this, a server that has heard of no more seeds can issue no tickets.
     pub fn last_until(&self, schedule: &Schedule) -> Option<GroupTime> {
-        self.last().map(|last| schedule.seed_starts(last + 1))
+        self.last()
+            .map(|last| schedule.seed_starts(last.saturating_add(1)))
     }
 
     /// Whether a ticket could be issued at `now`.

@@ -25,8 +25,8 @@ mod signals;
 mod test_group;
 mod vehicles;
 
-pub use config::FIRST_CHECKPOINTS_FOLDER;
 pub use config::server::{Config, ConfigError, Listen, Routers, Tuning};
+pub use config::{ARCHIVE_CREDENTIALS_FILE, FIRST_CHECKPOINTS_FOLDER};
 pub use config::{FoundingError, read_founding_file};
 pub use error::Error;
 pub use host::thread::abort_on_panic;

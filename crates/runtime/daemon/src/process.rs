@@ -53,7 +53,7 @@ pub struct Process {
     pub inbox: Inbox,
     started_wall: Duration,
     holder: Holder,
-    _api: http::Api,
+    api: http::Api,
 }
 
 impl Process {
@@ -105,7 +105,7 @@ impl Process {
         let api_listener = bind(listen.api).map_err(failed("api", listen.api))?;
 
         vehicles.register(pacer.registry(), VEHICLES)?;
-        let _api = http::Api::start(api_listener, &credentials, inbox.sender())?;
+        let api = http::Api::start(api_listener, &credentials, inbox.sender())?;
         let endpoint = Arc::new(Endpoint::new(id, &credentials, config.dial_from));
         info!(server = %id, vehicles = %listen.vehicles, peers = %listen.peers, api = %listen.api, "listening");
         let unusable = |why: &io::Error| {
@@ -126,7 +126,7 @@ impl Process {
             inbox,
             started_wall: clock::wall(),
             holder: credentials.holder().clone(),
-            _api,
+            api,
         })
     }
 
@@ -159,7 +159,9 @@ impl Process {
 
     /// Whose keys open the API from now on.
     pub fn follow_access(&self, directory: &Arc<Directory>) -> Arc<http::Access> {
-        Arc::new(http::Access::new(self.holder.clone(), directory.clone()))
+        let access = Arc::new(http::Access::new(self.holder.clone(), directory.clone()));
+        self.api.follow(access.clone());
+        access
     }
 
     pub fn counters(&self) -> ProcessCounters {

@@ -147,6 +147,15 @@ fn check_region(
     }
 }
 
+/// The group can neither see nor end a key to the store, so only its operator can take that from a thief.
+pub fn advise_new_credentials() {
+    println!(
+        "if a server's files were stolen, so was its way into any archive: give every other server a new key in {}, \
+         end the old one at the store, and check with `wrenfield archive set`",
+        daemon::ARCHIVE_CREDENTIALS_FILE
+    );
+}
+
 /// The store, or each region's.
 pub fn describe(archive: &Archive, layout: &Layout) -> String {
     if let Some(url) = archive.url.as_ref().filter(|_| !layout.has_regions()) {

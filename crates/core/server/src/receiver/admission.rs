@@ -3,13 +3,16 @@
 //! Under load a hello must first prove its address and port with a cookie, which stops forged sources. That
 //! leaves senders who really are where they say, so each network gets only a small share. A whole fleet may be
 //! behind one carrier's address, though, with an attacker among it. So beyond that share there are places for
-//! the network's senders that have asked for little lately, which a flood soon stops being.
+//! the network's senders that have asked for little lately, which a flood soon stops being. Copies of one hello get
+//! few of those places, however many ports they come from.
 
 use std::{
     collections::{BTreeMap, btree_map::Entry},
     net::{IpAddr, Ipv6Addr, SocketAddr},
     time::Duration,
 };
+
+use wire::Tag;
 
 use crate::Dropped;
 
@@ -25,7 +28,9 @@ const FREE_PLACES_OVER: usize = 16;
 /// some thousands of ports at most (RFC 6888), so a flood through all of them costs under a second a minute.
 const ALLOWANCE: u8 = 3;
 const ALLOWANCE_EVERY: Duration = Duration::from_secs(60);
-/// At 64 KiB each. If more than this are beyond their shares, there are no free places to give.
+/// In each crowded network. One that is forgotten costs only one more try.
+const HELLOS_REMEMBERED: usize = 4096;
+/// At 96 KiB each. If more than this are beyond their shares, there are no free places to give.
 const MAX_CROWDED_NETWORKS: usize = 256;
 /// Anyone can have a /48, so the addresses within one count as one network.
 const IPV6_NETWORK_MASK: u128 = !0 << 80;
@@ -35,9 +40,25 @@ pub(super) struct Admission {
     out: usize,
     /// Only proven senders, or a forger could use up its victim's share.
     by_network: BTreeMap<IpAddr, usize>,
-    /// How much of its allowance each sender has used, in the networks that have gone beyond their share.
-    used: BTreeMap<IpAddr, Box<[u8]>>,
+    /// The networks that have gone beyond their share.
+    crowds: BTreeMap<IpAddr, Crowd>,
     renews_at: Duration,
+}
+
+struct Crowd {
+    /// How much of its allowance each sender has used.
+    used: Box<[u8]>,
+    /// By some bits of their tags.
+    hellos: Box<[Seen]>,
+}
+
+/// A hello's first sender is held only to its own allowance, so that copies cannot keep it out. All the others have
+/// one between them, which is enough for a vehicle that its NAT has given another port.
+#[derive(Clone, Copy, Default)]
+struct Seen {
+    tag_bits: u32,
+    first_sender: u16,
+    copies: u8,
 }
 
 /// A place among the hellos being worked on, and the sender whose network's share it counts against.
@@ -55,11 +76,12 @@ impl Admission {
     pub fn admit(
         &mut self,
         from: SocketAddr,
+        tag: Tag,
         now: Duration,
         has_cookie: impl FnOnce() -> bool,
     ) -> Result<Place, Dropped> {
         if now >= self.renews_at {
-            (self.used, self.renews_at) = (BTreeMap::new(), now + ALLOWANCE_EVERY);
+            (self.crowds, self.renews_at) = (BTreeMap::new(), now + ALLOWANCE_EVERY);
         }
         let place = if self.out < COOKIES_ABOVE {
             Place(None)
@@ -69,7 +91,7 @@ impl Admission {
             let (sender, free) = (Sender::at(from), MAX_OUT.saturating_sub(self.out));
             let held = self.by_network.get(&sender.network).copied().unwrap_or(0);
             if !(held < MAX_PER_NETWORK && free > 0
-                || held < free / FREE_PLACES_OVER && self.use_allowance(sender))
+                || held < free / FREE_PLACES_OVER && self.use_allowance(sender, tag))
             {
                 return Err(Dropped::Busy);
             }
@@ -80,15 +102,37 @@ impl Admission {
         Ok(place)
     }
 
-    fn use_allowance(&mut self, Sender { network, within }: Sender) -> bool {
-        if self.used.len() == MAX_CROWDED_NETWORKS && !self.used.contains_key(&network) {
+    fn use_allowance(&mut self, Sender { network, within }: Sender, tag: Tag) -> bool {
+        if self.crowds.len() == MAX_CROWDED_NETWORKS && !self.crowds.contains_key(&network) {
             return false;
         }
-        let used = &mut self
-            .used
-            .entry(network)
-            .or_insert_with(|| vec![0; 1 << 16].into())[usize::from(within)];
-        (*used < ALLOWANCE).then(|| *used += 1).is_some()
+        let Crowd { used, hellos } = self.crowds.entry(network).or_insert_with(|| Crowd {
+            used: vec![0; 1 << 16].into(),
+            hellos: vec![Seen::default(); HELLOS_REMEMBERED].into(),
+        });
+        let used = &mut used[usize::from(within)];
+        if *used >= ALLOWANCE {
+            return false;
+        }
+        let bits = u128::from_le_bytes(tag.0);
+        let (seen, tag_bits) = (
+            &mut hellos[bits as usize % HELLOS_REMEMBERED],
+            (bits >> 96) as u32,
+        );
+        if seen.tag_bits != tag_bits {
+            *seen = Seen {
+                tag_bits,
+                first_sender: within,
+                copies: 0,
+            };
+        } else if seen.first_sender != within {
+            if seen.copies == ALLOWANCE {
+                return false;
+            }
+            seen.copies += 1;
+        }
+        *used += 1;
+        true
     }
 
     /// A place may outlive the server that gave it out, if that was started afresh meanwhile.
@@ -103,8 +147,8 @@ impl Admission {
                 held.remove();
             }
         }
-        if let Some(used) = self.used.get_mut(&network).filter(|_| was_junk) {
-            used[usize::from(within)] = ALLOWANCE;
+        if let Some(crowd) = self.crowds.get_mut(&network).filter(|_| was_junk) {
+            crowd.used[usize::from(within)] = ALLOWANCE;
         }
     }
 }
@@ -131,19 +175,29 @@ mod tests {
     const CARRIER: [u8; 4] = [192, 0, 2, 1];
     const NOW: Duration = Duration::ZERO;
 
+    fn fresh_tag() -> Tag {
+        thread_local!(static MADE: std::cell::Cell<u128> = const { std::cell::Cell::new(0) });
+        MADE.set(MADE.get() + (1 << 96 | 1));
+        Tag(MADE.get().to_le_bytes())
+    }
+
     fn flood(
         admission: &mut Admission,
         source: impl Fn(u16) -> SocketAddr,
         has_cookie: bool,
     ) -> Vec<Place> {
         (0..10_000)
-            .filter_map(|nth| admission.admit(source(nth), NOW, || has_cookie).ok())
+            .filter_map(|nth| {
+                admission
+                    .admit(source(nth), fresh_tag(), NOW, || has_cookie)
+                    .ok()
+            })
             .collect()
     }
 
     fn lets_in(admission: &mut Admission, port: u16) -> bool {
         admission
-            .admit((CARRIER, port).into(), NOW, || true)
+            .admit((CARRIER, port).into(), fresh_tag(), NOW, || true)
             .is_ok()
     }
 
@@ -181,10 +235,33 @@ mod tests {
         assert!(!lets_in(&mut admission, 2048));
         assert!(
             admission
-                .admit((CARRIER, 2048).into(), ALLOWANCE_EVERY, || true)
+                .admit((CARRIER, 2048).into(), fresh_tag(), ALLOWANCE_EVERY, || {
+                    true
+                })
                 .is_ok(),
             "the port's next user"
         );
+    }
+
+    #[test]
+    fn one_hello_replayed_from_most_of_an_addresss_ports_leaves_room_for_the_rest_and_for_its_sender()
+     {
+        let mut admission = Admission::default();
+        let _others = flood(&mut admission, |_| ([198, 51, 100, 1], 1).into(), false);
+        let captured = fresh_tag();
+        let mut replay = |port| {
+            admission
+                .admit((CARRIER, port).into(), captured, NOW, || true)
+                .is_ok()
+        };
+        let _shared = [(); MAX_PER_NETWORK].map(|()| replay(1000));
+        assert!(replay(1000));
+
+        let worked_on = (2048..26_048).filter(|&port| replay(port)).count();
+
+        assert_eq!(worked_on, usize::from(ALLOWANCE));
+        assert!(replay(1000), "the vehicle's own retry");
+        assert!((0..63).all(|port| lets_in(&mut admission, port)));
     }
 
     #[test]

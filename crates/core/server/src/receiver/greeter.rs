@@ -71,9 +71,11 @@ impl Greeter {
         if self.working_on.contains(&name) {
             return Err(Dropped::Replayed);
         }
-        let admitted = self.admission.admit(path.vehicle, now.monotonic, || {
-            responder.has_cookie(&hello, path.vehicle, time)
-        });
+        let admitted = self
+            .admission
+            .admit(path.vehicle, hello.tag(), now.monotonic, || {
+                responder.has_cookie(&hello, path.vehicle, time)
+            });
         if admitted == Err(Dropped::NeedsCookie) {
             replies.push(path, &responder.demand_cookie(&hello, path.vehicle, time));
         }

@@ -2,22 +2,35 @@
 
 use std::sync::Arc;
 
-use api::{Holder, Identity, Revoked};
+use api::{Ended, Holder, Identity, Revoked};
 use directory::Directory;
 
 use super::Unavailable;
+
+/// `None` until the disk has been read.
+pub type LatestAccess = tokio::sync::watch::Receiver<Option<Arc<Access>>>;
 
 pub struct Access {
     /// This process's own certificate.
     me: Holder,
     pub revoked: Revoked,
+    /// Leaves out the keys that are later than the list's.
+    ended: Revoked,
     pub directory: Arc<Directory>,
 }
 
 impl Access {
     pub fn new(me: Holder, directory: Arc<Directory>) -> Self {
+        let ended = directory.signed.credentials.iter().map(|it| {
+            let ended = match it.holder {
+                Identity::Provisioner(_) | Identity::Root(_) if it.revoked => Ended::All,
+                _ => Ended::Before(it.serial.saturating_add(it.revoked.into())),
+            };
+            (it.holder.clone(), ended)
+        });
         Self {
             me,
+            ended: Revoked(ended.collect()),
             revoked: Revoked::from(&directory.signed.credentials),
             directory,
         }
@@ -33,6 +46,14 @@ impl Access {
             Identity::Server(id) if !layout.has_server(id) => Err(Unavailable::NotAMember),
             _ => Ok(()),
         }
+    }
+
+    /// Whether the key is refused, and is not a later one whose record has yet to be published.
+    pub fn has_ended(&self, holder: &Holder) -> bool {
+        let is_later = self.revoked.refuses(holder) && !self.ended.refuses(holder);
+        self.check(holder).is_err()
+            && !self.is_own(holder)
+            && (self.is_foreign(holder) || !is_later)
     }
 
     /// Whatever the group thinks of this server, its own machine may ask how it is.

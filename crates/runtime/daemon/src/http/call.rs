@@ -7,11 +7,11 @@ use directory::{Directory, LogId};
 use keys::{GroupTime, WallTime};
 use server::{Answer, LogStatus, Refusal, Request, ServerStatus};
 use tokio::{
-    sync::{OwnedSemaphorePermit, Semaphore, oneshot},
+    sync::{OwnedSemaphorePermit, oneshot},
     time,
 };
 
-use super::Access;
+use super::{Access, shares::Share};
 use crate::{
     clock,
     inbox::{self, Input},
@@ -51,6 +51,10 @@ pub struct Responder<T> {
 pub enum Unavailable {
     #[error("these credentials have too many calls in progress here; try again, or ask another")]
     Busy,
+    #[error(
+        "too many answers here are waiting to be read; read or close yours and try again, or ask another server"
+    )]
+    NoRoom,
     #[error("this server is starting or stopping; try again, or ask another")]
     NotRunning,
     #[error("this server is out of service: {0}")]
@@ -127,18 +131,18 @@ impl<T> Responder<T> {
 pub struct Caller {
     inbox: inbox::Sender,
     pub holder: Arc<Holder>,
-    permits: Arc<Semaphore>,
+    pub share: Share,
     /// How long it will wait for each call.
     pub timeout: Duration,
 }
 
 impl Caller {
-    /// Each call that the loop has yet to answer holds one of `permits`. With none left, it is told to try again.
-    pub fn new(inbox: inbox::Sender, holder: Holder, permits: Arc<Semaphore>) -> Self {
+    /// Each call that the loop has yet to answer counts against `share`. With none left, it is told to try again.
+    pub fn new(inbox: inbox::Sender, holder: Holder, share: Share) -> Self {
         Self {
             inbox,
             holder: Arc::new(holder),
-            permits,
+            share,
             timeout: TIMEOUT,
         }
     }
@@ -149,7 +153,8 @@ impl Caller {
 
     pub async fn call<T>(&self, make: impl FnOnce(Responder<T>) -> Call) -> Result<T, Unavailable> {
         let _permit = self
-            .permits
+            .share
+            .calls
             .clone()
             .try_acquire_owned()
             .map_err(|_| Unavailable::Busy)?;

@@ -1,14 +1,16 @@
 //! Who gets a connection to the API, for how long, and on which thread.
 
-use std::{collections::VecDeque, io, os::fd::AsFd, sync::Arc, time::Duration};
+use std::{collections::VecDeque, io, os::fd::AsFd, pin::pin, sync::Arc, time::Duration};
 
 use api::{Credentials, Holder, Identity, Revoked};
 use axum::{Extension, Router, http::StatusCode};
+use futures_util::future;
 use hyper::server::conn::http1;
 use hyper_util::{
     rt::{TokioIo, TokioTimer},
     service::TowerToHyperService,
 };
+use socket2::SockRef;
 use tokio::{
     net::{TcpListener, TcpStream},
     runtime,
@@ -20,6 +22,7 @@ use tokio_rustls::{TlsAcceptor, server::TlsStream};
 use tracing::debug;
 
 use super::{
+    access::{Access, LatestAccess},
     call::Caller,
     routes::{self, Failure},
     shares::Shares,
@@ -36,13 +39,19 @@ const UNPROVEN_FOR: Duration = Duration::from_secs(10);
 /// Connections that are over their share wait this long for a call, to be told so. Any more are just closed.
 const MAX_TURNED_AWAY: usize = 256;
 const TURN_AWAY_TIMEOUT: Duration = Duration::from_secs(1);
+/// A key that has ended may still publish the root's records, and is told why it can do nothing else.
+const ENDED_KEY_TIMEOUT: Duration = Duration::from_secs(10);
+/// With no call, or with nothing read of an answer.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
 /// Bounds a request's head.
 const BUFFER_BYTES: usize = 64 << 10;
+/// The kernel would otherwise keep megabytes for each caller that has stopped reading.
+const UNSENT_BYTES: u32 = 64 << 10;
 
 pub struct Gate {
     tls: TlsAcceptor,
     revoked: Revoked,
+    access: LatestAccess,
     shares: Shares,
     turned_away: Arc<Semaphore>,
     router: Router,
@@ -55,6 +64,7 @@ pub struct Gate {
 impl Gate {
     pub fn new(
         credentials: &Credentials,
+        access: LatestAccess,
         inbox: inbox::Sender,
         threads: [runtime::Handle; 2],
     ) -> Arc<Self> {
@@ -62,7 +72,8 @@ impl Gate {
         Arc::new(Self {
             tls: Arc::new(credentials.accepting()).into(),
             revoked: credentials.revoked().clone(),
-            shares: Shares::new(credentials.identity().clone()),
+            access,
+            shares: Shares::new(credentials.holder().clone()),
             turned_away: Arc::new(Semaphore::new(MAX_TURNED_AWAY)),
             router: routes::router(),
             inbox,
@@ -100,6 +111,9 @@ pub async fn accept(listener: TcpListener, gate: Arc<Gate>) {
 
 async fn admit(socket: TcpStream, gate: Arc<Gate>) -> Option<()> {
     socket.set_nodelay(true).ok()?;
+    let options = SockRef::from(&socket);
+    options.set_tcp_user_timeout(Some(IDLE_TIMEOUT)).ok();
+    options.set_tcp_notsent_lowat(UNSENT_BYTES).ok();
     let stream = gate
         .tls
         .accept(socket)
@@ -108,19 +122,38 @@ async fn admit(socket: TcpStream, gate: Arc<Gate>) -> Option<()> {
         .ok()?;
     let holder = Holder::of(stream.get_ref().1.peer_certificates()?)
         .filter(|who| !gate.revoked.refuses(who))?;
-    let thread = match holder.identity {
-        Identity::Server(_) | Identity::Scraper(_) => runtime::Handle::current(),
-        Identity::Admin(_) => gate.for_admins.clone(),
-        _ => gate.for_data.clone(),
+    let mut access = gate.access.clone();
+    let judged = holder.clone();
+    let has_ended =
+        move |access: &Option<Arc<Access>>| access.as_ref().is_some_and(|it| it.has_ended(&judged));
+    let is_current = !has_ended(&access.borrow());
+    let (thread, share) = match holder.identity {
+        _ if !is_current => (gate.for_data.clone(), gate.shares.ended.clone()),
+        Identity::Server(_) | Identity::Scraper(_) => {
+            (runtime::Handle::current(), gate.shares.of(&holder))
+        }
+        Identity::Admin(_) => (gate.for_admins.clone(), gate.shares.of(&holder)),
+        _ => (gate.for_data.clone(), gate.shares.of(&holder)),
     };
-    match gate.shares.take(&holder.identity) {
+    match share.take_connection() {
         Some(place) => thread.spawn(async move {
-            let caller = Caller::new(gate.inbox.clone(), holder, place.calls.clone());
+            let caller = Caller::new(gate.inbox.clone(), holder, share);
+            let router = gate
+                .router
+                .clone()
+                .layer(Extension(caller))
+                .layer(Extension(access.clone()));
+            let ending = async {
+                access.wait_for(has_ended).await.ok();
+                // A key that ends gives its place back at once.
+                let _place = (!is_current).then_some(place);
+                time::sleep(ENDED_KEY_TIMEOUT).await;
+            };
             if let Ok(stream) = move_here(stream) {
-                serve(stream, gate.router.clone().layer(Extension(caller)), true).await;
+                future::select(pin!(serve(stream, router, is_current)), pin!(ending)).await;
             }
-            drop(place);
         }),
+        None if !is_current => return None,
         None => {
             let permit = gate.turned_away.clone().try_acquire_owned().ok()?;
             let why = format!(
@@ -152,6 +185,8 @@ async fn serve(stream: TlsStream<TcpStream>, router: Router, keep_alive: bool) {
         .timer(TokioTimer::new())
         .header_read_timeout(IDLE_TIMEOUT)
         .max_buf_size(BUFFER_BYTES)
+        // Or it would copy each answer, and the copy would count against nobody's share.
+        .writev(true)
         .keep_alive(keep_alive)
         .serve_connection(TokioIo::new(stream), TowerToHyperService::new(router));
     connection.await.ok();

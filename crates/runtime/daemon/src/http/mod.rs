@@ -2,6 +2,7 @@
 //! signals. Readers have a second and admins a third, and both give way to the loop.
 
 mod access;
+mod bodies;
 mod call;
 mod connections;
 mod metrics;
@@ -16,11 +17,15 @@ mod vehicles;
 use std::{
     io,
     net::TcpListener,
+    sync::Arc,
     thread::{self, JoinHandle},
 };
 
 use api::Credentials;
-use tokio::{runtime, sync::oneshot};
+use tokio::{
+    runtime,
+    sync::{oneshot, watch},
+};
 
 pub use self::{
     access::Access,
@@ -30,6 +35,7 @@ use crate::{inbox, signals};
 
 /// Stops serving when dropped.
 pub struct Api {
+    access: watch::Sender<Option<Arc<Access>>>,
     _threads: [Thread; 3],
 }
 
@@ -59,8 +65,10 @@ impl Api {
         let entered = main.runtime.enter();
         signals::forward(&inbox)?;
         listener.set_nonblocking(true)?;
+        let (access, latest) = watch::channel(None);
         let gate = connections::Gate::new(
             credentials,
+            latest,
             inbox,
             [data.runtime.clone(), admins.runtime.clone()],
         );
@@ -70,8 +78,14 @@ impl Api {
         ));
         drop(entered);
         Ok(Self {
+            access,
             _threads: [data, admins, main],
         })
+    }
+
+    /// Judges every connection and call by this from now on. The loop still has the last word on each call.
+    pub fn follow(&self, access: Arc<Access>) {
+        self.access.send_replace(Some(access));
     }
 }
 

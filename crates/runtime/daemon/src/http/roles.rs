@@ -10,20 +10,29 @@ use axum::{
 use tracing::info;
 
 use super::{
+    access::LatestAccess,
     call::Caller,
     routes::{Failure, Reply},
 };
 
-fn may_call(who: &Identity, reads: bool, route: &str) -> bool {
-    match (who, reads, route) {
-        // What it carries is signed by the root.
-        (_, false, "/v1/credentials") => true,
+/// What it carries is signed by the root, and may be what lets the only admin back in.
+fn is_open_to_any_key(method: &Method, route: &str) -> bool {
+    method == Method::POST && route == "/v1/credentials"
+}
+
+fn reads(method: &Method) -> bool {
+    matches!(*method, Method::GET | Method::HEAD)
+}
+
+fn may_call(who: &Identity, method: &Method, route: &str) -> bool {
+    match (who, reads(method), route) {
+        _ if is_open_to_any_key(method, route) => true,
         (Identity::Admin(_), ..) | (Identity::Reader(_), true, _) => true,
         // So that its machine needs no other credentials to see how it is doing, or whether it may be taken away,
         // even while it is down. Any server can learn as much from its peers.
         (Identity::Server(_), true, "/v1/health" | "/v1/status") => true,
         (Identity::Scraper(_), true, "/metrics" | "/v1/health") => true,
-        (Identity::Enroller(_), false, "/v1/vehicles") => true,
+        (Identity::Enroller(_), false, "/v1/vehicles") => method == Method::POST,
         (
             Identity::Enroller(_),
             true,
@@ -33,15 +42,22 @@ fn may_call(who: &Identity, reads: bool, route: &str) -> bool {
     }
 }
 
-/// Whether the caller has been revoked is for the loop to say, since it has the list.
+/// It comes before any handler, and before the body is read. The loop checks the key again, for each page of a stream.
 pub async fn authorise(
     Extension(caller): Extension<Caller>,
+    Extension(access): Extension<LatestAccess>,
     request: Request,
     next: Next,
 ) -> Reply {
-    let (who, reads) = (&caller.holder.identity, request.method() == Method::GET);
+    let (who, reads) = (&caller.holder.identity, reads(request.method()));
     let route = request.extensions().get().map_or("", MatchedPath::as_str);
-    if !may_call(who, reads, route) {
+    if let Some(access) = &*access.borrow()
+        && !is_open_to_any_key(request.method(), route)
+        && !access.is_own(&caller.holder)
+    {
+        access.check(&caller.holder)?;
+    }
+    if !may_call(who, request.method(), route) {
         let needed = if reads {
             "a reader's or an admin's"
         } else {

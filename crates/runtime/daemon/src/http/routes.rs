@@ -23,6 +23,7 @@ use tracing::info;
 use wire::{Fingerprint, SessionId};
 
 use super::{
+    bodies,
     call::{Call, Caller, Snapshot, Unavailable},
     metrics, reports, roles, vehicles,
 };
@@ -48,6 +49,7 @@ pub fn router() -> Router {
             )
         })
         .layer(DefaultBodyLimit::max(MAX_BODY_BYTES))
+        .layer(middleware::from_fn(bodies::bound))
         .layer(middleware::from_fn(roles::authorise))
         .layer(middleware::map_request(note_timeout))
         .layer(middleware::map_response(as_problem))
@@ -79,6 +81,8 @@ async fn as_problem(response: Response) -> Response {
         .await
         .unwrap_or_default();
     match String::from_utf8_lossy(&text) {
+        // `axum` takes any failure to read a body for the caller's mistake.
+        text if text.ends_with(&Unavailable::NoRoom.to_string()) => Unavailable::NoRoom.into(),
         text if text.is_empty() => Failure::new(
             status,
             format!("{status}; /v1/openapi.yaml lists the calls"),

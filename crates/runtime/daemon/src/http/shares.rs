@@ -1,14 +1,14 @@
 //! How the API's room is divided among callers, so that none can take what another needs.
 //!
-//! Every identity has a few connections that nobody else can use. Readers draw more from one pool and admins
-//! from another, each up to a share of it.
+//! Every key has a few connections, and a little memory, that nobody else can use. Readers draw more from one pool and
+//! admins from another, each up to a share of it.
 
 use std::{
     collections::BTreeMap,
     sync::{Arc, Mutex},
 };
 
-use api::Identity;
+use api::{Holder, Identity};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 const RESERVED_CONNECTIONS: usize = 16;
@@ -16,26 +16,46 @@ const RESERVED_CONNECTIONS: usize = 16;
 /// takes about 100 ms, so this allows one caller 5,000 a second.
 pub const MAX_FOR_ONE_IDENTITY: usize = 512;
 const POOL_CONNECTIONS: usize = 2048;
+/// Memory is for bodies that are on their way in or out. This much holds any page in binary.
+const RESERVED_KIB: usize = 2 << 10;
+/// A full page of the feed is some 4 MiB in JSON.
+const MAX_KIB_FOR_ONE_IDENTITY: usize = 64 << 10;
+const POOL_KIB: usize = 128 << 10;
 
 pub struct Shares {
-    me: Identity,
-    readers: Arc<Semaphore>,
-    admins: Arc<Semaphore>,
-    /// Only the root makes names, so they are few. A provisioner can make servers, which is why all other
-    /// servers count as one, under `None`.
-    by_identity: Mutex<BTreeMap<Option<Identity>, Share>>,
+    me: Holder,
+    readers: Pool,
+    admins: Pool,
+    /// By key, since a name's earlier key may be a thief's. Only the root makes these, so they are few. A provisioner
+    /// can make servers, which is why all other servers count as one, under `None`.
+    by_key: Mutex<BTreeMap<Option<[u8; 32]>, Share>>,
+    /// All the keys that have ended have one between them.
+    pub ended: Share,
 }
 
-struct Share {
-    reserved: Arc<Semaphore>,
-    from_pool: Arc<Semaphore>,
-    calls: Arc<Semaphore>,
+struct Pool {
+    connections: Arc<Semaphore>,
+    kib: Arc<Semaphore>,
 }
 
-/// Room for one connection, which is given back when this is dropped.
-pub struct Place {
+#[derive(Clone)]
+pub struct Share {
+    connections: Room,
+    kib: Room,
     pub calls: Arc<Semaphore>,
-    _permits: Vec<OwnedSemaphorePermit>,
+}
+
+/// Some that is reserved, and some more for as long as the pool has it.
+#[derive(Clone)]
+struct Room {
+    reserved: Arc<Semaphore>,
+    more: Arc<Semaphore>,
+    pool: Arc<Semaphore>,
+}
+
+/// Room that is given back when this is dropped.
+pub struct Taken {
+    _permits: (OwnedSemaphorePermit, Option<OwnedSemaphorePermit>),
 }
 
 fn permits(count: usize) -> Arc<Semaphore> {
@@ -43,42 +63,68 @@ fn permits(count: usize) -> Arc<Semaphore> {
 }
 
 impl Shares {
-    pub fn new(me: Identity) -> Self {
-        let (readers, admins) = (permits(POOL_CONNECTIONS), permits(POOL_CONNECTIONS));
+    pub fn new(me: Holder) -> Self {
+        let pool = |connections, kib| Pool {
+            connections: permits(connections),
+            kib: permits(kib),
+        };
+        let for_ended = pool(MAX_FOR_ONE_IDENTITY / 2, 0);
         Self {
             me,
-            readers,
-            admins,
-            by_identity: Mutex::default(),
+            readers: pool(POOL_CONNECTIONS, POOL_KIB),
+            admins: pool(POOL_CONNECTIONS, POOL_KIB),
+            by_key: Mutex::default(),
+            ended: Share::new(for_ended.connections, for_ended.kib),
         }
     }
 
-    pub fn take(&self, who: &Identity) -> Option<Place> {
-        let pool = match who {
-            Identity::Reader(_) => Some(&self.readers),
-            Identity::Admin(_) => Some(&self.admins),
-            _ => None,
+    pub fn of(&self, who: &Holder) -> Share {
+        let (connections, pool) = match who.identity {
+            Identity::Reader(_) => (self.readers.connections.clone(), &self.readers),
+            Identity::Admin(_) => (self.admins.connections.clone(), &self.admins),
+            Identity::Server(_) | Identity::Scraper(_) => (permits(0), &self.admins),
+            _ => (permits(0), &self.readers),
         };
-        let name =
-            Some(who.clone()).filter(|who| *who == self.me || !matches!(who, Identity::Server(_)));
-        let mut by_identity = self
-            .by_identity
-            .lock()
-            .expect("no holder of the lock panics");
-        let share = by_identity.entry(name).or_insert_with(|| Share {
-            reserved: permits(RESERVED_CONNECTIONS),
-            from_pool: permits(MAX_FOR_ONE_IDENTITY - RESERVED_CONNECTIONS),
+        let is_other_server = matches!(who.identity, Identity::Server(_)) && who.key != self.me.key;
+        let mut by_key = self.by_key.lock().expect("no holder of the lock panics");
+        by_key
+            .entry((!is_other_server).then_some(who.key.0))
+            .or_insert_with(|| Share::new(connections, pool.kib.clone()))
+            .clone()
+    }
+}
+
+impl Share {
+    fn new(connections: Arc<Semaphore>, kib: Arc<Semaphore>) -> Self {
+        let room = |reserved, max: usize, pool| Room {
+            reserved: permits(reserved),
+            more: permits(max - reserved),
+            pool,
+        };
+        Self {
+            connections: room(RESERVED_CONNECTIONS, MAX_FOR_ONE_IDENTITY, connections),
+            kib: room(RESERVED_KIB, MAX_KIB_FOR_ONE_IDENTITY, kib),
             calls: permits(MAX_FOR_ONE_IDENTITY),
-        });
-        let take = |from: &Arc<Semaphore>| from.clone().try_acquire_owned().ok();
-        let _permits = match take(&share.reserved) {
-            Some(reserved) => vec![reserved],
-            None => vec![take(&share.from_pool)?, take(pool?)?],
+        }
+    }
+
+    pub fn take_connection(&self) -> Option<Taken> {
+        self.connections.take(1)
+    }
+
+    pub fn take_memory(&self, bytes: usize) -> Option<Taken> {
+        self.kib.take(bytes.div_ceil(1 << 10).try_into().ok()?)
+    }
+}
+
+impl Room {
+    fn take(&self, count: u32) -> Option<Taken> {
+        let take = |from: &Arc<Semaphore>| from.clone().try_acquire_many_owned(count).ok();
+        let _permits = match take(&self.reserved) {
+            Some(reserved) => (reserved, None),
+            None => (take(&self.more)?, Some(take(&self.pool)?)),
         };
-        Some(Place {
-            calls: share.calls.clone(),
-            _permits,
-        })
+        Some(Taken { _permits })
     }
 }
 
@@ -87,27 +133,54 @@ mod tests {
     use directory::ServerId;
 
     use super::*;
+    use crate::test_group::TestGroup;
+
+    /// Each has a key of its own.
+    fn holders() -> impl FnMut(Identity) -> Holder {
+        let mut holder = TestGroup::found().server(1).holder().clone();
+        move |identity| {
+            holder.identity = identity;
+            holder.key.0[0] = holder.key.0[0].wrapping_add(1);
+            holder.clone()
+        }
+    }
 
     #[test]
     fn readers_that_take_all_they_can_leave_room_for_each_other_and_for_everyone_else() {
-        let me = Identity::Server(ServerId(1));
+        let mut holder = holders();
+        let me = holder(Identity::Server(ServerId(1)));
         let shares = Shares::new(me.clone());
-        let take_all = |who: Identity| Vec::from_iter(std::iter::from_fn(|| shares.take(&who)));
+        let take_all =
+            |who: Holder| Vec::from_iter(std::iter::from_fn(|| shares.of(&who).take_connection()));
 
         let held: Vec<_> = (0..8)
-            .map(|nth| take_all(Identity::Reader(nth.to_string())))
+            .map(|nth| take_all(holder(Identity::Reader(nth.to_string()))))
             .collect();
 
         assert_eq!(
             [held[0].len(), held[7].len()],
             [MAX_FOR_ONE_IDENTITY, RESERVED_CONNECTIONS]
         );
-        let _strangers = take_all(Identity::Server(ServerId(2)));
-        assert_eq!(take_all(Identity::Server(ServerId(3))).len(), 0);
+        let _strangers = take_all(holder(Identity::Server(ServerId(2))));
+        assert_eq!(take_all(holder(Identity::Server(ServerId(3)))).len(), 0);
         assert_eq!(take_all(me).len(), RESERVED_CONNECTIONS);
         assert_eq!(
-            take_all(Identity::Admin("ada".into())).len(),
+            take_all(holder(Identity::Admin("ada".into()))).len(),
             MAX_FOR_ONE_IDENTITY
         );
+    }
+
+    #[test]
+    fn readers_together_hold_bounded_memory_and_none_of_an_admins() {
+        let mut holder = holders();
+        let shares = Shares::new(holder(Identity::Server(ServerId(1))));
+        let take_all = |who: Holder| {
+            Vec::from_iter(std::iter::from_fn(|| shares.of(&who).take_memory(1 << 20)))
+        };
+
+        let held = [(); 4].map(|()| take_all(holder(Identity::Reader("r".into()))));
+
+        assert_eq!(held.each_ref().map(Vec::len), [64, 64, 6, 2]);
+        assert_eq!(take_all(holder(Identity::Admin("ada".into()))).len(), 64);
     }
 }

@@ -33,7 +33,7 @@ struct Served {
     address: SocketAddr,
     inbox: Inbox,
     _poll: Poll,
-    _api: Api,
+    api: Api,
 }
 
 impl Served {
@@ -48,7 +48,7 @@ impl Served {
         );
         Self {
             address,
-            _api: Api::start(listener, credentials, inbox.sender()).unwrap(),
+            api: Api::start(listener, credentials, inbox.sender()).unwrap(),
             inbox,
             _poll: poll,
         }
@@ -600,6 +600,203 @@ fn every_mistake_in_a_call_is_answered_in_json() {
                 .error
                 .is_empty(),
             "{line}"
+        );
+    }
+}
+
+fn issue(group: &TestGroup, role: &str, name: &str) -> Credentials {
+    let identity = api::Identity::new(role, name).unwrap();
+    let folder = group.paths.credential_folder(&identity);
+    let authority = authority::Authority::open(group.paths.dir()).unwrap();
+    authority.issue(identity, &folder).unwrap();
+    Credentials::load(&folder).unwrap()
+}
+
+impl Served {
+    /// Gives the API the authority's present list, and removes server 3.
+    fn follow(&self, group: &TestGroup, me: &Credentials) {
+        let authority = authority::Authority::open(group.paths.dir()).unwrap();
+        let mut directory = authority.directory().clone();
+        directory.signed.credentials = authority.credentials().unwrap();
+        directory.layout.removed.insert(ServerId(3));
+        self.api
+            .follow(Access::new(me.holder().clone(), directory.into()).into());
+    }
+}
+
+fn connect(
+    address: SocketAddr,
+    credentials: &Credentials,
+) -> StreamOwned<ClientConnection, TcpStream> {
+    let name = "1.server.wrenfield".try_into().unwrap();
+    let tls = ClientConnection::new(credentials.dialling().into(), name).unwrap();
+    let socket = TcpStream::connect(address).unwrap();
+    socket.set_nodelay(true).unwrap();
+    StreamOwned::new(tls, socket)
+}
+
+/// Sends a call, and reads no more of the answer than its status.
+fn status_of(stream: &mut (impl Read + Write), line: &str) -> Option<u16> {
+    let mut head = [0; 12];
+    stream
+        .write_all(format!("{line} HTTP/1.1\r\nHost: a\r\n\r\n").as_bytes())
+        .ok()?;
+    stream.read_exact(&mut head).ok()?;
+    str::from_utf8(&head[9..]).ok()?.parse().ok()
+}
+
+#[test]
+fn every_route_is_closed_to_ended_keys_and_to_every_role_that_is_not_listed_for_it() {
+    let group = TestGroup::found();
+    let (me, replaced) = (group.server(1), group.admin());
+    issue(&group, "admin", "operator");
+    let foreign = issue(&group.restored(), "admin", "tester");
+    let (enroller, scraper) = (
+        issue(&group, "enroller", "factory"),
+        issue(&group, "scraper", "s"),
+    );
+    let served = Served::by(&me);
+    served.follow(&group, &me);
+    let address = served.address;
+
+    // HEAD is given as GET, and the one call that any key may make is left out.
+    let open_to = |credentials: &Credentials| {
+        let methods = ["GET", "HEAD", "POST", "PUT", "DELETE", "PATCH"];
+        let calls = routes::routes()
+            .into_iter()
+            .flat_map(|(path, _)| methods.map(|it| format!("{it} {path}")));
+        let is_open = |call: &String| {
+            let line = call.replace(['{', '}'], "");
+            status_of(&mut connect(address, credentials), &line).unwrap() != 403
+        };
+        let calls = Vec::from_iter(calls);
+        let open = served.during(
+            || Vec::from_iter(calls.into_iter().filter(is_open)),
+            |call| call.turn_away("this is a test"),
+        );
+        let mut open = BTreeSet::from_iter(open.iter().map(|it| it.replace("HEAD", "GET")));
+        assert!(open.remove("POST /v1/credentials"));
+        Vec::from_iter(open)
+    };
+
+    for ended in [replaced, foreign, group.server(3)] {
+        assert_eq!(open_to(&ended), [""; 0], "{}", ended.identity());
+    }
+    assert!(
+        open_to(&group.reader())
+            .iter()
+            .all(|it| it.starts_with("GET"))
+    );
+    assert_eq!(open_to(&scraper), ["GET /metrics", "GET /v1/health"]);
+    assert_eq!(
+        open_to(&group.server(2)),
+        ["GET /v1/health", "GET /v1/status"]
+    );
+    assert_eq!(
+        open_to(&enroller),
+        [
+            "GET /v1/directory",
+            "GET /v1/health",
+            "GET /v1/sessions/{session}",
+            "GET /v1/vehicles/{name}",
+            "POST /v1/vehicles"
+        ]
+    );
+}
+
+#[test]
+fn keys_that_end_lose_their_connections_and_keep_out_no_later_key() {
+    let group = TestGroup::found();
+    let (me, stolen) = (group.server(1), group.server(2));
+    let served = Served::by(&me);
+    served.follow(&group, &me);
+    let address = served.address;
+    let ask = |credentials: &Credentials| {
+        let mut stream = connect(address, credentials);
+        (status_of(&mut stream, "GET /v1/health"), stream)
+    };
+    let is_let_in = |credentials: &Credentials| {
+        let mut reached = false;
+        let asked = served.during(
+            || ask(credentials),
+            |call| {
+                reached = true;
+                call.turn_away("this is a test");
+            },
+        );
+        reached.then_some(asked.1)
+    };
+    let held = Vec::from_iter(std::iter::from_fn(|| is_let_in(&stolen)));
+    assert!(!held.is_empty() && is_let_in(&group.server(4)).is_none());
+
+    let renewed = issue(&group, "server", "2");
+    served.follow(&group, &me);
+
+    // The thief never says a word on these, and there are more than the servers' share.
+    let _more = [(); 20].map(|()| {
+        let mut stream = connect(address, &stolen);
+        stream.conn.complete_io(&mut stream.sock).unwrap();
+        stream
+    });
+    let began = std::time::Instant::now();
+    while is_let_in(&renewed).is_none() {
+        assert!(began.elapsed() < Duration::from_secs(50), "it is kept out");
+    }
+    for mut stream in held {
+        // Sooner than it would be for being idle.
+        stream
+            .sock
+            .set_read_timeout(Some(Duration::from_secs(45)))
+            .unwrap();
+        let ended = stream.read_to_end(&mut Vec::new());
+        assert!(
+            ended.is_ok() || ended.is_err_and(|it| it.kind() != std::io::ErrorKind::WouldBlock)
+        );
+    }
+}
+
+#[test]
+fn a_reader_that_stops_reading_is_refused_more_pages_until_it_lets_go() {
+    let group = TestGroup::found();
+    let (served, reader) = (Served::by(&group.server(1)), group.reader());
+    let page_of_16_mib = |call| {
+        let Call::Ask(_, responder) = call else {
+            panic!()
+        };
+        let report = Report {
+            seq: 0,
+            position: GroupTime(0),
+            received: WallTime(0),
+            payload: vec![0; 12 << 20].into(),
+        };
+        responder.answer(Ok(Answer::Reports(Page {
+            reports: vec![report],
+            end: 1,
+            kept_from: None,
+            erased: false,
+        })));
+    };
+    let ask = |credentials: &Credentials| {
+        let mut stream = connect(served.address, credentials);
+        let line = format!("GET /v1/sessions/{SESSION}/reports");
+        (
+            served
+                .during(|| status_of(&mut stream, &line), page_of_16_mib)
+                .unwrap(),
+            stream,
+        )
+    };
+
+    let stalled = [(); 5].map(|()| ask(&reader));
+
+    assert_eq!(stalled.each_ref().map(|it| it.0), [200, 200, 200, 503, 503]);
+    assert_eq!(ask(&issue(&group, "reader", "other")).0, 200);
+    drop(stalled);
+    let began = std::time::Instant::now();
+    while ask(&reader).0 != 200 {
+        assert!(
+            began.elapsed() < Duration::from_secs(60),
+            "its room was not given back"
         );
     }
 }

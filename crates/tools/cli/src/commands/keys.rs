@@ -46,6 +46,7 @@ impl Rekey {
         println!(
             "rekeyed: the group secret and every seed are new (series {series}), and vehicles are handshaking again"
         );
+        crate::archiving::advise_new_credentials();
         Ok(())
     }
 }

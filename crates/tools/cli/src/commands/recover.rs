@@ -187,6 +187,7 @@ impl Recover {
         println!(
             "repeat any `quota` or unfinished `drain`, and watch `wrenfield status` for repair"
         );
+        crate::archiving::advise_new_credentials();
         Ok(())
     }
 

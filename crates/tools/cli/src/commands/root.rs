@@ -1,10 +1,14 @@
 //! `root`: replacing the root key with the successor that was named in advance.
 
-use std::path::PathBuf;
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    path::PathBuf,
+};
 
 use anyhow::{Context, ensure};
-use api::{Client, Credentials, Identity, Refusal, Registration};
+use api::{Client, Credentials, Identity, Refusal, Registration, vehicles::VehiclesQuery};
 use authority::{Authority, Paths};
+use wire::SessionId;
 
 use super::{
     keys::{rekey_fresh, rekey_fresh_at},
@@ -57,9 +61,15 @@ struct Roll {
 /// End the old root's certificates, once all have been replaced. It is also a `rekey --fresh`
 ///
 /// Vehicles keep theirs, which from then on count only for the keys that are registered with the group. So it first
-/// registers every vehicle in the authority's list.
+/// registers every vehicle in the authority's list, and afterwards names each that is in no list or has another key.
 #[derive(clap::Args)]
 struct Retire {
+    /// An enroller's vehicles.csv. Give one for each enroller that there has been
+    #[arg(long = "vehicles", value_name = "FILE")]
+    lists: Vec<PathBuf>,
+    /// The old root was stolen, so revoke the vehicles that are in no list or have another key. It names them, and asks first
+    #[arg(long)]
+    stolen: bool,
     #[command(flatten)]
     consent: Consent,
     #[command(flatten)]
@@ -115,7 +125,9 @@ impl Roll {
             "  wrenfield credential issue ROLE NAME --replace, for each admin, reader and scraper"
         );
         println!("  issue enrollers and provisioners under new names, and revoke the old ones");
-        println!("  wrenfield root retire");
+        println!(
+            "  wrenfield root retire, with --stolen if it was, and --vehicles for each enroller's list"
+        );
         println!(
             "Any copy of {} must be made again.",
             paths.revocations().display()
@@ -219,37 +231,102 @@ impl Retire {
             ))?;
         }
 
-        if paths.ledger().exists() {
-            pin_keys(&mut group, authority::read_ledger(&paths.ledger())?)?;
+        // The authority's comes last, since only it has the keys that have been replaced.
+        let own_list = Some(paths.ledger()).filter(|it| it.exists());
+        let mut ours = BTreeMap::new();
+        for list in self.lists.iter().chain(&own_list) {
+            ours.extend(
+                authority::read_ledger(list)?
+                    .into_iter()
+                    .map(|it| (it.session, it)),
+            );
         }
+        let pinned = ours.len() - pin_keys(&mut group, &ours)?.len();
+        println!("registered the keys of {}", text::count(pinned, "vehicle"));
         let series = rekey_fresh(&mut authority, &mut group, retirement.clone())?;
         authority.note_retirement(&retirement)?;
         println!(
             "retired {old}: its servers and operators are refused, and the group secret is new (series {series})"
         );
-        println!(
-            "vehicles that it certified and that are registered still work; after a theft, revoke any that are not yours"
-        );
+        println!("vehicles that it certified and that are registered still work");
         println!(
             "copy root.pem and revoked.txt from any folder here to those that are kept elsewhere"
+        );
+        // Only now has a thief lost the means to add more.
+        self.end_strangers(&mut group, &ours)
+            .context("the root is retired, but the vehicles that are not on record may still report; run this again")
+    }
+
+    fn end_strangers(
+        &self,
+        group: &mut Group,
+        ours: &BTreeMap<SessionId, Registration>,
+    ) -> anyhow::Result<()> {
+        let taken = pin_keys(group, ours)?;
+        let mut strangers = BTreeMap::new();
+        let mut cursors = vec![None];
+        while let Some(cursor) = cursors.pop() {
+            let page = group.ask(|server| {
+                server.vehicles(VehiclesQuery {
+                    cursor,
+                    latest: false,
+                })
+            })?;
+            cursors.extend(page.next.into_iter().map(Some));
+            for vehicle in page.vehicles.into_iter().filter(|it| !it.revoked) {
+                let (session, name) = (
+                    vehicle.session,
+                    vehicle.name.as_ref().map_or("-", |it| it.as_str()),
+                );
+                if taken.contains(&session) {
+                    strangers.insert(
+                        session,
+                        format!(
+                            "{} (session {session}) has a key that is not on record",
+                            ours[&session].name
+                        ),
+                    );
+                } else if !ours.contains_key(&session) {
+                    strangers.insert(session, format!("{name} (session {session}) is in no list"));
+                }
+            }
+        }
+        if strangers.is_empty() {
+            println!("every vehicle in service has the key that is on record");
+            return Ok(());
+        }
+        strangers.values().for_each(|line| println!("{line}"));
+        let those = text::count(strangers.len(), "vehicle");
+        if !self.stolen {
+            println!(
+                "No record covers {those}. If the old root was stolen, repeat this with --stolen, and with --vehicles for each enroller's list"
+            );
+            return Ok(());
+        }
+        self.consent.ask(&format!(
+            "That would revoke {those}, named above. If an enroller enrolled any of them, give its vehicles.csv as --vehicles."
+        ))?;
+        for &session in strangers.keys() {
+            group.finish(|server| server.revoke_unregistered(session))?;
+        }
+        println!(
+            "revoked {those}; `wrenfield enroll NAME --replace` brings back any that is yours"
         );
         Ok(())
     }
 }
 
-/// A session that has another key is passed over, or whoever took it could keep the old root in service.
-fn pin_keys(group: &mut Group, vehicles: Vec<Registration>) -> anyhow::Result<()> {
-    let count = vehicles.len();
-    for (Registration { name, .. }, why) in
-        register_all_that_may_be(group, vehicles, Default::default())?
-    {
+/// Returns the sessions that have another key. They are passed over, or whoever took one could keep the old root in service.
+fn pin_keys(
+    group: &mut Group,
+    vehicles: &BTreeMap<SessionId, Registration>,
+) -> anyhow::Result<BTreeSet<SessionId>> {
+    let (vehicles, mut taken) = (vehicles.values().cloned().collect(), BTreeSet::new());
+    for (vehicle, why) in register_all_that_may_be(group, vehicles, Default::default())? {
         match why {
-            Refusal::SessionTaken(_) => println!(
-                "{name} is registered with a key that is not on record here; `wrenfield enroll --replace` ends that"
-            ),
-            why => println!("{name} cannot be registered: {why}"),
+            Refusal::SessionTaken(_) => drop(taken.insert(vehicle.session)),
+            why => println!("{} cannot be registered: {why}", vehicle.name),
         }
     }
-    println!("registered the keys of {}", text::count(count, "vehicle"));
-    Ok(())
+    Ok(taken)
 }

@@ -225,3 +225,44 @@ fn a_series_that_two_copies_of_the_authority_both_sign_ends_up_with_one_key() {
     group.run("rekey --fresh");
     van.report(group.server(6));
 }
+
+#[test]
+fn retiring_a_stolen_root_ends_the_vehicles_that_its_thief_made_or_took_over_and_no_others() {
+    let group = Group::new();
+    group.run("credential issue enroller factory");
+    let factory = "wrenfield-group/credentials/factory.enroller";
+    let mut ours = group.enroll("ours");
+    for name in ["taken", "spared"] {
+        group.run(&format!("enroll {name} --credentials {factory}"));
+    }
+    let mut spared = group.van("spared");
+    group.copy("wrenfield-group", "stolen");
+    group.run("--dir stolen enroll ghost");
+    group.run("--dir stolen enroll taken --replace");
+    group.run("root roll wrenfield-group/successor/root-1.key");
+    group.run("credential revoke factory");
+    let _servers = replace_certificates(&group);
+
+    let retire = format!("root retire --vehicles {factory}/vehicles.csv");
+    let said = group.run(&retire);
+    assert_mentions(&said, &["ghost (session", "taken (session", "--stolen"]);
+    assert!(
+        !said.contains("spared") && !said.contains("ours (session"),
+        "{said}"
+    );
+    assert_mentions(
+        &group.refuse(&format!("{retire} --stolen")),
+        &["revoke 2 vehicles"],
+    );
+    group.run(&format!("{retire} --stolen --yes"));
+
+    let vehicles = group.run("vehicles");
+    let revoked = vehicles.lines().filter(|it| it.contains("revoked"));
+    let mut revoked = Vec::from_iter(revoked.filter_map(|it| it.split(' ').next()));
+    revoked.sort();
+    assert_eq!(revoked, ["ghost", "taken"]);
+    ours.report(group.router());
+    spared.report(group.router());
+    group.run("enroll taken --replace");
+    group.van("taken").report(group.router());
+}
