@@ -517,7 +517,9 @@ paths:
       operationId: blockName
       summary: Have the shard of every site that is added from now on revoke this name
       description: "`wrenfield revoke --unregistered` calls this, and revokes the name's session under each present prefix."
-      parameters: [{ name: name, in: path, required: true, schema: { type: string } }]
+      parameters:
+        - { name: name, in: path, required: true, schema: { type: string } }
+        - { name: session, in: query, description: The name is given as its session's id., schema: { type: boolean } }
       responses: *command
 
   /v1/sessions/{session}/erase:

@@ -20,6 +20,14 @@ for named in (lost, [3, 4, 5]):
         break
 works = group.report("van", ["c"], patience=15) and group.query("van")[0] == ["a", "b", "c"]
 rekey = group.run("rekey", timeout=15).returncode
+if works and "--four" not in sys.argv:
+    # Nothing else waits for the shards that were given up, and a read of them is refused for good.
+    for line in "enroll cab --home s9", "register", "revoke rogue --unregistered", "rekey --fresh", "compact":
+        group.must(*line.split())
+    assert group.report("cab", ["a"])
+    assert "given up" in group.run("export", f"{group.root}/all.parquet").stderr
+    assert "Given up" in group.run("status").stdout
+    group.must("export", "--skip-lost", f"{group.root}/rest.parquet")
 verdict(
     not works or rekey != 0,
     f"the shard with two sound replicas {'works' if works else 'cannot be brought back'}; `rekey` ended with {rekey} (124: never)",

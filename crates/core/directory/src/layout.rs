@@ -72,6 +72,11 @@ pub enum LayoutError {
         "{0} would have no replica left to go on from; bring one of its servers back, or see `wrenfield restore --help`"
     )]
     NothingLeft(LogId),
+    #[error(
+        "{0} lost all five replicas, and has been given up; enrol its vehicles again under new names, and read the \
+         other shards with --skip-lost"
+    )]
+    GivenUp(LogId),
     #[error("this group has had the most unsafe recoveries that it can count; found a new one")]
     TooManyUnsafeRecoveries,
     #[error(

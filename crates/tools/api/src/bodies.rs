@@ -158,6 +158,14 @@ pub struct RevokeQuery {
     pub unregistered: bool,
 }
 
+/// The query of a call to block a name.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields, default)]
+pub struct BlockQuery {
+    /// The name is given as its session's id, under any prefix. A backup has only that.
+    pub session: bool,
+}
+
 /// The query of a call to give a site a shard.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields, default)]

@@ -19,9 +19,9 @@ mod trust;
 pub mod vehicles;
 
 pub use bodies::{
-    Compact, Erase, FreshRekey, NewRoot, NewServer, Page, Problem, Progress, PublicDirectory,
-    Recover, RegisterQuery, Registration, Rekey, ReplaceKeyQuery, Replicas, Report, ReportsQuery,
-    Retain, RevokeQuery, UnsafeRecovery, Vehicle,
+    BlockQuery, Compact, Erase, FreshRekey, NewRoot, NewServer, Page, Problem, Progress,
+    PublicDirectory, Recover, RegisterQuery, Registration, Rekey, ReplaceKeyQuery, Replicas,
+    Report, ReportsQuery, Retain, RevokeQuery, UnsafeRecovery, Vehicle,
 };
 pub use client::{Client, Error, TIMEOUT_HEADER};
 pub use counters::{Counters, PeerCounters, ProcessCounters, SocketCounters};

@@ -84,7 +84,7 @@ fn file(paths: &Paths) -> PathBuf {
     paths.authority().join("prefixes.json")
 }
 
-fn lost_file(paths: &Paths) -> PathBuf {
+pub(crate) fn lost_file(paths: &Paths) -> PathBuf {
     paths.authority().join("lost-prefixes.json")
 }
 

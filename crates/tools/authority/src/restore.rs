@@ -14,7 +14,7 @@ use crate::{
     authority::{first_directory, today},
     files,
     lineage::Lineage,
-    read_credential_list,
+    prefixes, read_credential_list,
     root::Root,
 };
 
@@ -127,11 +127,18 @@ impl OldAuthority {
                 }
             }
         }
+        let claims = &old.signed.prefixes;
         Ok(Draft {
             founding,
             plan,
             series,
             credentials,
+            reserved: Vec::from_iter(
+                claims
+                    .iter()
+                    .map(|it| it.prefix)
+                    .filter(|it| claims.is_reserved(*it)),
+            ),
         })
     }
 
@@ -142,6 +149,7 @@ impl OldAuthority {
             plan,
             series,
             credentials,
+            reserved,
         } = draft;
         Authority::create_folder(paths)?;
         for file in [
@@ -151,6 +159,7 @@ impl OldAuthority {
             Paths::lineage,
             Paths::simulation_secret,
             Paths::ledger,
+            prefixes::lost_file,
         ] {
             let (from, to) = (file(&self.paths), file(paths));
             if from.exists() {
@@ -159,7 +168,12 @@ impl OldAuthority {
                     .map_err(Error::io("copy", &from))?;
             }
         }
-        let authority = Authority::new(paths.clone(), founding, plan, *series.handshake_key())?;
+        let mut authority = Authority::new(paths.clone(), founding, plan, *series.handshake_key())?;
+        // Their sites have yet to be added again, since an earlier restore in place.
+        let layout = &authority.directory().layout;
+        let reserved = reserved.into_iter().filter(|it| layout.may_yet_add(*it));
+        let reserved = reserved.map(|it| authority.sign(directory::PrefixClaim::reservation(it)));
+        authority.servers.founding.signed.prefixes = reserved.collect();
         // Enrollers' vehicles go on connecting, and whoever was revoked stays so.
         let kept = credentials
             .iter()
@@ -176,4 +190,5 @@ pub struct Draft {
     pub plan: Plan,
     series: keys::SeriesSecret,
     credentials: CredentialList,
+    reserved: Vec<wire::Prefix>,
 }

@@ -353,3 +353,35 @@ fn an_id_that_the_group_has_yet_to_list_is_neither_removed_nor_given_again() {
         layout.members
     );
 }
+
+#[test]
+fn a_prefix_that_awaits_its_site_stays_reserved_in_a_group_that_is_restored_from_the_archive() {
+    let (dir, first) = found();
+    let (founding, prefix) = (first.directory(), wire::Prefix(6));
+    let mut signed = founding.signed.clone();
+    signed
+        .prefixes
+        .insert(first.sign(directory::PrefixClaim::reservation(prefix)));
+    first
+        .save_lost_prefixes(&[(prefix, Default::default())].into())
+        .unwrap();
+
+    let (old, new) = (
+        OldAuthority::open(dir.path()).unwrap(),
+        tempfile::tempdir().unwrap(),
+    );
+    let backup = OldGroup {
+        id: founding.group,
+        roots: (founding.root, founding.successor),
+        signed: &signed,
+    };
+    let draft = old.draft(&backup, old.plan_after(ServerId(6), None).unwrap());
+    let restored = old.found(&Paths::new(new.path()), draft.unwrap()).unwrap();
+    assert!(
+        restored
+            .verified(&restored.directory().signed)
+            .prefixes
+            .awaits_its_site(prefix)
+    );
+    assert!(restored.lost_prefixes().unwrap().contains_key(&prefix));
+}

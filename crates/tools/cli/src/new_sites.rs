@@ -148,12 +148,15 @@ fn publish(
                 .flat_map(Layout::servers)
                 .map(|(id, it)| (id, it.clone()));
             servers = BTreeMap::from_iter(named.chain(servers.clone()));
-            // It may have been removed from another machine.
+            // It may have been removed from another machine. Or a restore has undone its `add`, and it hears nothing.
             let is_removed = |id| {
                 let saying_so = answers.iter().filter(|it| it.layout.removed.contains(&id));
                 2 * saying_so.count() > answers.len()
             };
-            servers.retain(|id, _| !is_removed(*id));
+            let is_listed = |id| answers.iter().any(|it| it.layout.members.contains_key(&id));
+            if !answers.is_empty() {
+                servers.retain(|id, _| is_listed(*id) && !is_removed(*id));
+            }
             // Only servers that the root key has certified can answer, and a lie of theirs is no worse unsigned.
             let seen = answers.into_iter().map(|it| it.signed.prefixes);
             let seen = Vec::from_iter(seen.filter(|it| !claim.is_confirmed || it.contains(&claim)));

@@ -189,8 +189,18 @@ impl Reader {
         let mut reader = self.clone();
         reader.group = self.group.near(LogId::Shard(cursor.shard), layout);
         thread::spawn(move || {
-            if let Err(error) = reader.read(cursor) {
-                reader.pages.send(Err(error)).ok();
+            let Err(error) = reader.read(cursor) else {
+                return;
+            };
+            match error.downcast_ref() {
+                Some(api::Error::Refused(Refusal::Layout(directory::LayoutError::GivenUp(
+                    log,
+                )))) if reader.skip_lost => {
+                    eprintln!(
+                        "skipping {log}, which was given up; if it had split, name its children with --shards"
+                    );
+                }
+                _ => drop(reader.pages.send(Err(error))),
             }
         });
     }

@@ -23,7 +23,26 @@ pub(super) fn plan(
         Request::Query(query) => query.shard().map(ShardId::prefix),
         _ => None,
     };
-    plan_as_listed(request, gossip, redirects).or_else(|refusal| {
+    let planned = plan_as_listed(request, gossip, redirects);
+    let planned = planned.and_then(|(call, mut logs)| {
+        let layout = &gossip.directory().layout;
+        match &call {
+            Call::Status => {}
+            // A shard that has been given up has no vehicle to find, and lets none in.
+            Call::Query(Query::Find { .. } | Query::Roots)
+            | Call::Revoke { .. }
+            | Call::Reinstate(_) => {
+                logs.retain(|log| !layout.has_given_up(*log));
+            }
+            _ => {
+                if let Some(&log) = logs.iter().find(|log| layout.has_given_up(**log)) {
+                    return Err(directory::LayoutError::GivenUp(log).into());
+                }
+            }
+        }
+        Ok((call, logs))
+    });
+    planned.or_else(|refusal| {
         let prefix = match refusal {
             Refusal::NoSuchShard(session) => Some(session.prefix()),
             Refusal::ForeignCursor => of_cursor,

@@ -234,13 +234,7 @@ pub fn routes() -> Vec<(&'static str, MethodRouter)> {
             post(async |api, Path(id)| ask(api, Request::Drain { id }).await)
                 .delete(async |api, Path(id)| ask(api, Request::CancelDrain { id }).await),
         ),
-        (
-            "/v1/blocked-names/{name}",
-            put(async |api, Path::<String>(name)| {
-                let within_prefix = wire::SessionId::of_name(wire::Prefix(0), &name).0;
-                ask(api, Request::BlockName { within_prefix }).await
-            }),
-        ),
+        ("/v1/blocked-names/{name}", put(block_name)),
         ("/v1/sites/{site}/shard", put(add_root)),
         (
             "/v1/prefixes",
@@ -303,6 +297,21 @@ async fn add(
     Json(NewServer { member, site }): Json<NewServer>,
 ) -> Reply {
     ask(api, Request::Add { id, member, site }).await
+}
+
+async fn block_name(
+    api: Api,
+    Path(name): Path<String>,
+    Parameters(query): Parameters<api::BlockQuery>,
+) -> Reply {
+    let session = match query.session {
+        false => SessionId::of_name(wire::Prefix(0), &name),
+        true => name
+            .parse()
+            .map_err(|_| Failure::new(StatusCode::BAD_REQUEST, "that is not a session id"))?,
+    };
+    let within_prefix = SessionId::new(wire::Prefix(0), session.0).0;
+    ask(api, Request::BlockName { within_prefix }).await
 }
 
 async fn add_root(

@@ -421,3 +421,34 @@ fn a_restored_server_that_was_started_without_its_first_checkpoints_takes_them_l
     shell.run("--dir new bootstrap");
     shell.run("--dir new status --wait");
 }
+
+#[test]
+fn a_removal_and_a_blocked_name_that_only_the_archive_knows_of_outlive_a_restore_in_place() {
+    let mut group = running();
+    let lake = group.shell.path("lake");
+    fs::create_dir(&lake).unwrap();
+    group.shell.run(&format!("archive set {}", lake.display()));
+    take_cold_copy(&mut group);
+    provision(&mut group, 6, "s1");
+    group.shell.run(&away(&group, "remove 1"));
+    group.shell.run("revoke rogue --unregistered");
+    let store = archive::Store::new(&format!("file://{}", lake.display()), "".as_ref()).unwrap();
+    let id = directory(&group).group;
+    wait_until("every backup to have both", || {
+        (0..5).all(|shard| {
+            let backup = storage::backups::read(&store, id, wire::ShardId(shard));
+            backup
+                .ok()
+                .flatten()
+                .is_some_and(|it| it.group.blocked_names.count() == 1)
+        })
+    });
+    return_to_cold_copy(&mut group, &[6]);
+    group.start(&INITIAL_VOTERS);
+
+    group.shell.run("restore --in-place --yes");
+    let seen = directory(&group);
+    assert!(seen.layout.removed.contains(&ServerId(1)));
+    assert_eq!(seen.blocked_names.count(), 1);
+    assert_mentions(&group.shell.run(&add(&group, 7, "s1")), &["added server 7"]);
+}

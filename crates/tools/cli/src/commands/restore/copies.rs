@@ -1,9 +1,12 @@
 //! Holds the copies of the disks against the authority's folder, which has gone on changing since they were taken.
 
+use std::collections::BTreeSet;
+
 use anyhow::ensure;
 use api::{Client, Credentials};
 use authority::{Authority, Paths};
 use directory::CredentialList;
+use server::Backup;
 
 use super::Restore;
 use crate::{
@@ -59,4 +62,21 @@ pub(super) fn reach(
         text::servers(&refused)
     );
     Ok(group)
+}
+
+/// Servers may have been added and removed away from the root key, and only the `latest` backup then knows of that.
+/// Returns whether there was a removal among them, after which the group must be [reached](reach) again.
+pub(super) fn note_servers(
+    args: &Restore,
+    authority: &mut Authority,
+    latest: &Backup,
+) -> anyhow::Result<bool> {
+    let layout = &latest.group.layout;
+    authority.servers().spend(layout.members.keys().copied())?;
+    let known = BTreeSet::from_iter(authority.plan().retired());
+    let news = &(&layout.removed - &known) - &args.reinstate.clone().unwrap_or_default();
+    for &id in &news {
+        authority.servers().retire(id)?;
+    }
+    Ok(!news.is_empty())
 }

@@ -51,6 +51,12 @@ pub(super) fn run(args: &Restore, paths: &Paths) -> anyhow::Result<()> {
     let copied_in = authority.verified(&directory.signed).history_rank();
     let mut backups = backups;
     backups.retain(|_, it| it.group.signed.history_rank() >= copied_in);
+    let latest = server::restore::latest(backups.values());
+    if let Some(latest) = latest
+        && super::copies::note_servers(args, &mut authority, latest)?
+    {
+        group = super::copies::reach(args, &mut authority, paths)?;
+    }
     let mut lost_sites = LostSites::find(&authority, &directory.layout, &backups)?;
     let open_shards = || directory.layout.open_shards().chain(lost_sites.roots());
     let unknown = Vec::from_iter(open_shards().filter(|it| !backups.contains_key(it)));
@@ -150,12 +156,21 @@ pub(super) fn run(args: &Restore, paths: &Paths) -> anyhow::Result<()> {
     for records in records.chunks(KeyRecord::MAX_IN_A_CALL) {
         group.finish(|server| server.reinstate(records))?;
     }
+    let mut blocked = directory.blocked_names.clone();
+    latest.inspect(|it| blocked.merge(&it.group.blocked_names));
+    for session in blocked.sessions_under(wire::Prefix(0)) {
+        if !directory.blocked_names.contains(session.0) {
+            group.finish(|server| server.block_name_of(session))?;
+        }
+    }
     for name in &revoked {
         keys::revoke(&mut group, paths, name, true)?;
     }
     for (session, below) in server::restore::erased_in(backups.values()) {
         // A shard erases no more than it has, since later numbers will be given to other reports. It purges them at once.
-        if directory.layout.shard_of(session).is_some()
+        if let Some(shard) = directory.layout.shard_of(session)
+            && !(directory.layout.ancestry(shard))
+                .any(|it| directory.layout.has_given_up(directory::LogId::Shard(it)))
             && let Some(summary) = group.ask(|server| server.summary(session))?
             && below > summary.erased
         {

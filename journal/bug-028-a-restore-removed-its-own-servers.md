@@ -1,0 +1,12 @@
+# Bug 28: `restore --in-place` removed the servers that it was restoring
+
+Status: fixed.
+
+Three of the copy's servers had been replaced since. The restore removed them again, and hung with the group shut.
+
+Its fresh rekeys repeated every removal in the folder.
+
+It now refuses before it changes the group, and `--reinstate` takes them back after a question, since one may have been removed for a theft. It also refuses while a server runs with a key that has been replaced since.
+Removals and blocked names that only the latest backup has are now repeated too.
+
+`a_copy_is_restored_though_its_servers_and_its_admin_have_been_replaced_since` and `a_removal_and_a_blocked_name_that_only_the_archive_knows_of_outlive_a_restore_in_place` show it. No test covers the refusal for a replaced key.
