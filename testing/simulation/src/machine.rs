@@ -83,6 +83,8 @@ pub(crate) struct Process {
     /// Input waits until then.
     stalled_until: Duration,
     cpu_used: Duration,
+    cpu_awaited: Duration,
+    pub turns: u64,
 }
 
 impl Machine {
@@ -160,6 +162,8 @@ impl World {
             last_turn: now,
             stalled_until: now,
             cpu_used: Duration::ZERO,
+            cpu_awaited: Duration::ZERO,
+            turns: 0,
         });
         self.event_queue.at(now, Event::Turn(me));
     }
@@ -273,7 +277,7 @@ impl World {
         process.server.on_cpu_time(
             now + process.uptime_offset,
             now * u32::from(machine.is_busy) + process.cpu_used,
-            Duration::ZERO,
+            process.cpu_awaited,
         );
         process.server.on_input_delay(
             now + process.uptime_offset,
@@ -300,6 +304,8 @@ impl World {
             .socket
             .pay(process.server.counters(), machine.capacity);
         process.cpu_used += work;
+        process.cpu_awaited += machine.cpu_stall;
+        process.turns += 1;
         process.stalled_until = now + work + machine.cpu_stall;
         process.last_turn = process.stalled_until;
         let due = if process.socket.is_empty() { due } else { now };

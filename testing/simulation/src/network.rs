@@ -40,6 +40,7 @@ pub(crate) struct Network {
 pub struct Traffic {
     pub frames_sent: u64,
     pub bytes_sent: u64,
+    pub largest_frame_bytes: usize,
     pub frames_received: u64,
     pub bytes_received: u64,
     /// Of every frame that it sent, and when.
@@ -56,6 +57,7 @@ impl Network {
             xxhash_rust::xxh3::xxh3_64_with_seed(frame, sender.hash ^ now.as_nanos() as u64);
         sender.frames_sent += 1;
         sender.bytes_sent += bytes as u64;
+        sender.largest_frame_bytes = sender.largest_frame_bytes.max(bytes);
         sender.peers.insert(to);
         let receiver = self.traffic.entry(to).or_default();
         receiver.frames_received += 1;

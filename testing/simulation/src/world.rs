@@ -543,6 +543,11 @@ impl World {
         !self.machines[&server].disk.state().faults.is_empty()
     }
 
+    /// How many turns the server's present process has taken.
+    pub fn turns_of(&self, server: ServerId) -> u64 {
+        self.machines[&server].running().map_or(0, |it| it.turns)
+    }
+
     pub fn hellos_sent(&self) -> u64 {
         self.promises.hellos
     }

@@ -306,3 +306,66 @@ fn a_repair_waits_for_a_server_with_room_instead_of_filling_one() {
     world.inflict(Fault::Add(SiteId(3)));
     finish(world);
 }
+
+fn level_of(world: &World, id: ServerId) -> DiskLevel {
+    world.disk_usage(id).space.level()
+}
+
+/// Something else takes the last of its room, so that its shards go on without it.
+fn make_full(world: &mut World, id: ServerId) {
+    leave_free(world, id, 19 * RESERVE_BYTES / 10);
+    run_for(world, seconds(5));
+    assert_eq!(level_of(world, id), DiskLevel::Full);
+}
+
+fn run_until_ample(world: &mut World, servers: &[ServerId]) {
+    let until = world.now() + seconds(180);
+    run_until(world, |world| {
+        let is_short = |&id: &ServerId| level_of(world, id) > DiskLevel::Ample;
+        assert!(world.now() < until, "a disk is still short of room");
+        servers.iter().any(is_short).then_some("a disk is short")
+    });
+}
+
+/// Nothing expires or is archived. Without reports, nothing is flushed by itself either.
+#[test]
+fn a_server_that_whole_copies_have_filled_deletes_them_once_the_absent_holder_is_back() {
+    for (seed, is_reporting) in [(1, true), (2, false), (3, false)] {
+        let (full, away) = (ServerId(5), ServerId(4));
+        let mut world = with_small_disks(seed, 5, []);
+        world.inflict(Fault::Kill(away));
+        run_until(&mut world, |world| {
+            (world.used_bytes(full) < 12 * RESERVE_BYTES).then_some("it has few copies")
+        });
+        world.is_reporting = is_reporting;
+        run_for(&mut world, seconds(15));
+        make_full(&mut world, full);
+
+        world.inflict(Fault::Restart(away, OnDisk::Kept));
+        run_until_ample(&mut world, &[full]);
+        world.inflict(Fault::ResizeDisk(full, None));
+        finish(world);
+    }
+}
+
+#[test]
+fn disks_that_five_copies_have_filled_go_back_to_coded() {
+    for (seed, full) in [(1, None), (2, Some(ServerId(4)))] {
+        let mut world = with_small_disks(seed, 5, []);
+        world.command(Request::SetRedundancy(Redundancy::FiveCopies));
+        run_until(&mut world, |world| {
+            (world.used_bytes(ServerId(1)) < 12 * RESERVE_BYTES).then_some("it has few copies")
+        });
+        world.is_reporting = false;
+        run_for(&mut world, seconds(15));
+        let servers = world.servers();
+        for &id in &servers {
+            leave_free(&mut world, id, 35 * RESERVE_BYTES / 10);
+        }
+        full.into_iter().for_each(|id| make_full(&mut world, id));
+
+        world.command(Request::SetRedundancy(Redundancy::Coded));
+        run_until_ample(&mut world, &servers);
+        finish(world);
+    }
+}

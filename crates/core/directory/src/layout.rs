@@ -109,6 +109,11 @@ pub enum LayoutError {
     TooManyShards,
     #[error("servers are numbered from 1; choose another id")]
     IdZero,
+    #[error(
+        "shard {0} cannot split now: new shards need five servers, at most two in a site, and server {1} is down, draining or removed; \
+         bring it back or `wrenfield add` another, and run this again"
+    )]
+    NoPlaceToSplit(ShardId, ServerId),
 }
 
 impl Layout {

@@ -45,7 +45,7 @@ pub use identity::Identity;
 pub use layout::{Layout, LayoutError, SPARE_REPLICAS, UnsafeRecoveries};
 pub use member::{Addresses, Member, ServerId, Site, SiteId};
 pub use placement::{LogId, LogPosition, MAX_PER_SITE, Milestone, Placement, REPLICAS};
-pub use planner::{LEADER_WEIGHT, LoadHistory, LoadSample, Observed, Rate, ShardLoad};
+pub use planner::{LEADER_WEIGHT, LoadHistory, LoadSample, Observed, Rate, RecentRates, ShardLoad};
 pub use prefixes::{PrefixClaim, PrefixClaims};
 pub use quota::Quota;
 pub use recovery::{ReplicaReports, ReplicaStage, ReplicaState};

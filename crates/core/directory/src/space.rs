@@ -64,9 +64,9 @@ impl DiskSpace {
         self.free_bytes >= bytes.saturating_add(6 * self.reserve_bytes())
     }
 
-    /// Whether work that will free more than it takes may write `bytes` first.
+    /// Whether work that will free more than it takes may write `bytes` first. Even a full disk lends a little.
     pub fn can_lend(self, bytes: u64) -> bool {
-        self.after(bytes).level() < DiskLevel::Full
+        self.after(bytes).free_bytes >= 3 * self.reserve_bytes() / 2
     }
 
     /// How much more can be written before the disk is [`DiskLevel::Low`].

@@ -7,8 +7,9 @@ use std::{
     sync::{
         Arc, Mutex,
         atomic::{AtomicU64, Ordering::Relaxed},
+        mpsc,
     },
-    time::{Duration, SystemTime},
+    time::{Duration, Instant, SystemTime},
 };
 
 use bytes::Bytes;
@@ -39,6 +40,7 @@ pub const TRANSFER_TIMEOUT: Duration = Duration::from_secs(30);
 const CREDENTIALS_TIMEOUT: Duration = Duration::from_millis(500);
 /// The largest object is under a gibibyte.
 const COPY_TIMEOUT: Duration = Duration::from_secs(600);
+const CLOSED_POLL_INTERVAL: Duration = Duration::from_millis(50);
 const LIST_PAGE_OBJECTS: u64 = 1000;
 
 pub struct Store {
@@ -319,7 +321,11 @@ impl Store {
     }
 
     pub fn list(&self, folder: &str) -> Result<Vec<Listed>, Error> {
-        let (mut objects, mut listed) = (self.objects()?.list(Some(&folder.into())), Vec::new());
+        // Outside a runtime, the library would walk a folder on the caller's thread, where no timeout can end it.
+        let store = self.objects()?;
+        let entered = self.runtime().map(runtime::Runtime::enter);
+        let (mut objects, mut listed) = (store.list(Some(&folder.into())), Vec::new());
+        drop(entered);
         while let Some(object) = self.wait_for(TRANSFER_TIMEOUT, objects.try_next())? {
             let name = object
                 .location
@@ -392,29 +398,58 @@ impl Store {
             return Ok(());
         };
         let folder = root.join(folder);
-        let delete = |entry: io::Result<fs::DirEntry>| {
-            let entry = entry?;
-            match entry.file_name().to_string_lossy().split_once('#') {
-                Some((name, _))
-                    if name.ends_with(".parquet")
-                        && is_doomed(name, entry.metadata()?.modified()?) =>
+        let within = folder.clone();
+        let find = move || {
+            let mut found = Vec::new();
+            for entry in unless_gone(fs::read_dir(within))?.into_iter().flatten() {
+                let entry = entry?;
+                if let Some((name, _)) = entry.file_name().to_string_lossy().split_once('#')
+                    && name.ends_with(".parquet")
+                    && let Some(metadata) = unless_gone(entry.metadata())?
                 {
-                    fs::remove_file(entry.path())
+                    found.push((name.to_owned(), metadata.modified()?, entry.path()));
                 }
-                _ => Ok(()),
             }
+            Ok(found)
         };
-        let unless_gone = |outcome: io::Result<()>| match outcome {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
-            outcome => outcome,
-        };
-        let deleted = fs::read_dir(&folder)
-            .and_then(|mut all| all.try_for_each(|it| unless_gone(delete(it))));
-        unless_gone(deleted).map_err(|error| {
+        let failed = |error: io::Error| {
             Error::Unavailable(format!(
                 "unfinished uploads in {} cannot be deleted: {error}",
                 folder.display()
             ))
+        };
+        for (name, modified, path) in self
+            .in_background(TRANSFER_TIMEOUT, find)?
+            .map_err(failed)?
+        {
+            if is_doomed(&name, modified) {
+                let deleted = self.in_background(TRANSFER_TIMEOUT, || fs::remove_file(path))?;
+                unless_gone(deleted).map_err(failed)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// For calls on a folder, which block for as long as its mount hangs. A task may use this too.
+    fn in_background<T: Send + 'static>(
+        &self,
+        timeout: Duration,
+        work: impl FnOnce() -> T + Send + 'static,
+    ) -> Result<T, Error> {
+        let Some(runtime) = self.runtime() else {
+            return Ok(work());
+        };
+        let ((sender, outcome), began) = (mpsc::channel(), Instant::now());
+        let task = runtime.spawn_blocking(move || sender.send(work()).is_ok());
+        while began.elapsed() < timeout && !*self.is_closed.borrow() {
+            if let Ok(outcome) = outcome.recv_timeout(CLOSED_POLL_INTERVAL) {
+                return Ok(outcome);
+            }
+        }
+        task.abort();
+        Err(match *self.is_closed.borrow() {
+            true => stopping(),
+            false => Error::Unavailable(format!("no answer in {timeout:?}")),
         })
     }
 
@@ -539,7 +574,10 @@ impl Store {
             .filter(|client| client.credentials == credentials)
         {
             Some(client) => client.handles,
-            None => connect(location, &credentials)?,
+            None => {
+                let (location, credentials) = (location.clone(), credentials.clone());
+                self.in_background(READ_TIMEOUT, move || connect(&location, &credentials))??
+            }
         };
         *client = Some(Client {
             handles: handles.clone(),
@@ -554,6 +592,13 @@ impl Store {
 /// object tells them apart.
 fn mark_of(group: u64) -> String {
     format!("group-{group:016x}/.wrenfield-archive")
+}
+
+fn unless_gone<T>(outcome: io::Result<T>) -> io::Result<Option<T>> {
+    match outcome {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+        outcome => outcome.map(Some),
+    }
 }
 
 fn stopping() -> Error {

@@ -268,3 +268,36 @@ fn the_list_gives_way_to_reports_on_servers_with_no_time_to_spare() {
         "{given:?}"
     );
 }
+
+/// Only a leader goes on with a search, so one that was left in its queue would have the loop turn for ever.
+#[test]
+fn a_scan_that_ends_after_its_leader_is_deposed_leaves_the_loop_at_rest() {
+    let mut world = World::new(1, Shape::calm(5, 1, VEHICLES));
+    world.is_reading = false;
+    world.run_until_whole(TIMEOUT);
+    drive(&mut world, 0, 2);
+    carry_out(&mut world, Request::Flush);
+    world.run_for(seconds(5));
+    let shard = world.shard_of(0);
+    let leader = world.leader_of(LogId::Shard(shard)).unwrap();
+    let turns_in_a_second = |world: &mut World| {
+        let before = world.turns_of(leader);
+        world.run_for(seconds(1));
+        world.turns_of(leader) - before
+    };
+    let at_rest = turns_in_a_second(&mut world);
+
+    for id in world.servers() {
+        world.inflict(Fault::SlowReads(id, Duration::from_millis(100)));
+    }
+    let (cursor, latest) = (shard.into(), true);
+    world.command_once_at(leader, Request::Query(Query::Vehicles { cursor, latest }));
+    world.run_for(Duration::from_millis(50));
+    world.inflict(Fault::Pause(leader));
+    world.inflict_after(seconds(1), Fault::Resume(leader));
+    world.run_for(seconds(3));
+    assert_ne!(world.leader_of(LogId::Shard(shard)), Some(leader));
+
+    let turns = turns_in_a_second(&mut world);
+    assert!(turns <= 2 * at_rest, "{turns} turns, against {at_rest}");
+}

@@ -4,7 +4,8 @@
 //! as the least and the most that it has been in the last window. The planner acts only if the busy side at its
 //! least is clearly above the other at its most. That also makes it harmless that leaders measure at different times.
 //!
-//! All of this is in the control leader's memory. The next leader waits for a window of its own.
+//! All of this is in the control leader's memory. An overload brings elections, which must not put off the split that
+//! would cure it, so the other voters are sent its [`RecentRates`]. The next leader learns the rest for itself.
 
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -66,11 +67,22 @@ pub struct LoadHistory {
     next_sample: Duration,
 }
 
+/// Each shard's samples in the last window, and how many it has had of its own.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct RecentRates(Vec<(ShardId, VecDeque<Sampled>, u32)>);
+
+/// In reports a minute.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+struct Sampled {
+    whole: u32,
+    lesser_half: u32,
+}
+
 #[derive(Clone, Default)]
 struct Watched {
     latest: LoadSample,
     heard_at: Option<Duration>,
-    rates: VecDeque<u64>,
+    rates: VecDeque<Sampled>,
     own_samples: u32,
     revision: u32,
     rests_from: Duration,
@@ -82,6 +94,29 @@ struct Watched {
 }
 
 impl LoadHistory {
+    /// Goes on from another leader's samples. Nothing is at rest until this one has watched it too.
+    pub fn from_rates(rates: RecentRates, settings: Autosplit, now: Duration) -> Self {
+        let watched = |(id, mut rates, own_samples): (_, VecDeque<_>, _)| {
+            rates.truncate(Autosplit::SAMPLES_IN_A_WINDOW as usize + 1);
+            let watched = Watched {
+                rates,
+                own_samples,
+                rests_from: now + settings.window(),
+                ..Watched::default()
+            };
+            (id, watched)
+        };
+        Self {
+            shards: rates.0.into_iter().map(watched).collect(),
+            next_sample: now,
+        }
+    }
+
+    pub fn recent_rates(&self) -> RecentRates {
+        let of = |(&id, it): (_, &Watched)| (id, it.rates.clone(), it.own_samples);
+        RecentRates(self.shards.iter().map(of).collect())
+    }
+
     pub fn hear(&mut self, shard: ShardId, sample: &LoadSample, now: Duration) {
         let watched = self.shards.entry(shard).or_default();
         (watched.latest, watched.heard_at) = (sample.clone(), Some(now));
@@ -153,7 +188,11 @@ impl Watched {
         if self.has_a_whole_window() {
             self.rates.pop_front();
         }
-        self.rates.push_back(self.latest_rate());
+        let [first, second] = self.latest.reports_per_min;
+        self.rates.push_back(Sampled {
+            whole: first.saturating_add(second),
+            lesser_half: first.min(second),
+        });
         self.own_samples = self.own_samples.saturating_add(1);
         let since = |&site| (site, self.sites_since.get(&site).copied().unwrap_or(now));
         self.sites_since = self.latest.sites.iter().map(since).collect();
@@ -166,7 +205,11 @@ impl Watched {
         let whole = self.latest_rate() as f64;
         self.latest.reports_per_min.map(|half| {
             let share = (f64::from(half) + 1.0) / (whole + 2.0);
-            let rates = self.rates.iter().map(|&it| (it as f64 * share) as u64);
+            let rates = self.rates.iter().map(|it| {
+                let whole = (f64::from(it.whole) * share) as u32;
+                let lesser_half = whole / 2;
+                Sampled { whole, lesser_half }
+            });
             Self {
                 latest: LoadSample {
                     reports_per_min: [half / 2; 2],
@@ -180,11 +223,19 @@ impl Watched {
     }
 
     fn load(&self, settings: Autosplit, now: Duration) -> ShardLoad {
-        let rates = || self.rates.iter().copied().chain([self.latest_rate()]);
+        let rates = || {
+            self.rates
+                .iter()
+                .map(|it| it.whole.into())
+                .chain([self.latest_rate()])
+        };
         let least = rates().min().filter(|_| self.has_a_whole_window());
         let has_lasted = |since| now >= since + settings.window() * WINDOWS_TO_CHANGE_HOME;
         let sites = self.sites_since.iter().filter(|(_, it)| has_lasted(**it));
         let halves = self.latest.reports_per_min.map(u64::from);
+        let lesser_half = least.unwrap_or(0) * halves[0].min(halves[1]) / self.latest_rate().max(1);
+        // A window of one hot vehicle and a moment of many do not add up to a load that can be divided.
+        let lesser_halves = self.rates.iter().map(|it| it.lesser_half.into());
         ShardLoad {
             rate: Rate {
                 least: least.unwrap_or(0),
@@ -195,7 +246,7 @@ impl Watched {
                 && self.is_current(now)
                 && now >= self.split_again_at,
             is_at_rest: self.has_a_whole_window() && now >= self.rests_from,
-            lesser_half: least.unwrap_or(0) * halves[0].min(halves[1]) / self.latest_rate().max(1),
+            lesser_half: lesser_halves.fold(lesser_half, u64::min),
             sites: sites.map(|(&site, _)| site).collect(),
             has_left_home: self.left_home_since.is_some_and(has_lasted),
         }

@@ -17,7 +17,7 @@ use std::{
 
 use wire::ShardId;
 
-pub use self::loads::{LoadHistory, LoadSample, Rate, ShardLoad};
+pub use self::loads::{LoadHistory, LoadSample, Rate, RecentRates, ShardLoad};
 use crate::{
     Autosplit, DiskSpace, DiskUsage, Layout, LogId, MAX_PER_SITE, Phase, Placement, REPLICAS,
     ServerId, SiteId,
@@ -33,6 +33,8 @@ type Target = [ServerId; REPLICAS];
 pub struct Observed {
     /// These servers can take replicas now.
     pub present: BTreeSet<ServerId>,
+    /// These have had time to check in, and have not. A new leader of the control group knows of none yet.
+    pub silent: BTreeSet<ServerId>,
     /// These have been silent for long enough to be replaced. Those in neither set are left as they are.
     pub away: BTreeSet<ServerId>,
     /// A server that is not here is taken to have room.

@@ -22,11 +22,20 @@ const SERVERS_A_SPLIT: usize = 8;
 
 impl Layout {
     /// Lists two children of `parent` on the best servers for them, whatever its load, unless it has children already.
-    /// If too few servers are fit, they are listed on its own.
+    /// If too few servers are fit, they are listed on its own, all of which a new log needs.
     pub fn split(&mut self, parent: ShardId, observed: &Observed) -> Result<(), LayoutError> {
         let placement = self.placement(LogId::Shard(parent));
         let place = Place::from(placement.ok_or(LayoutError::UnknownShard(parent))?);
         let children = Planner::new(self, observed).place_children(parent);
+        let is_missing = |id: &ServerId| {
+            self.removed.contains(id) || self.members[id].draining || observed.silent.contains(id)
+        };
+        if children.is_none()
+            && self.shards[&parent].children.is_none()
+            && let Some(server) = place.target.into_iter().find(is_missing)
+        {
+            return Err(LayoutError::NoPlaceToSplit(parent, server));
+        }
         self.begin_planned_split(parent, children.unwrap_or([place; 2]), observed.series)
     }
 
@@ -137,7 +146,17 @@ impl Planner<'_> {
                 servers + self.takers_in(site),
             )
         });
-        let share = self.fair_share.max(led / servers.max(1));
+        // An overload makes its rate swing widely, and its own peak would then raise the bar out of its reach. A steady
+        // shard's peak is left in, as a margin against noise.
+        let swing = load.rate.most.saturating_sub(load.rate.least);
+        let swing = if 2 * swing < load.rate.least {
+            0
+        } else {
+            swing
+        };
+        let takers = self.takers.values().flatten().count().max(1) as u64;
+        let share = (self.fair_share.saturating_sub(swing / takers))
+            .max(led.saturating_sub(swing) / servers.max(1));
         load.rate.least >= self.observed.autosplit.min_reports_per_min()
             && 4 * load.rate.least > HOT_QUARTERS * share
             // One hot vehicle cannot be divided. But a lopsided split will do, if it sheds a third of a server's share.

@@ -84,6 +84,11 @@ impl Election {
         is_new
     }
 
+    /// A leader takes no ticks here, so its term would count as one that had elected nobody.
+    pub fn on_won(&mut self) {
+        (self.terms_without_leader, self.heard) = (0, None);
+    }
+
     pub fn hear(&mut self, server: ServerId) {
         if let Some(heard) = &mut self.heard {
             heard.insert(server);
@@ -170,6 +175,10 @@ impl Replica {
         self.election.backing = Some((self.standing(), BACKING_TICKS));
         let heard = self.election.heard.replace(BTreeSet::new());
         self.election.was_unanswered = heard.is_some_and(|others| others.len() + 1 < MAJORITY);
+        // A claim that too few can hear must not keep us from backing a weaker one that can win.
+        if self.election.was_unanswered {
+            self.election.backing = None;
+        }
         self.election.start_over();
         self.election.campaigns += 1;
         self.election.starting_ticks = None;

@@ -225,7 +225,10 @@ impl Replica {
             self.durability.drop_held_replies();
         }
         match (self.raft.role() == Role::Leader, self.leadership.is_some()) {
-            (true, false) => self.leadership = Some(Leadership::new(self.log().last())),
+            (true, false) => {
+                self.election.on_won();
+                self.leadership = Some(Leadership::new(self.log().last()));
+            }
             (false, true) => self.leadership = None,
             _ => {}
         }

@@ -6,7 +6,7 @@ use super::Replica;
 use super::leadership::Leadership;
 use crate::command::Command;
 use crate::membership::Membership;
-use crate::quorum::RecoveryState;
+use crate::quorum::{MAJORITY, RecoveryState};
 
 /// Proposals stop during a transfer. It takes two round trips and a sync, or is called off.
 const TRANSFER_TICKS: u32 = 5;
@@ -18,6 +18,8 @@ const SUCCESSOR_LAG_TICKS: u32 = 2;
 #[derive(Default)]
 pub(super) struct Transfer {
     rest_ticks: u32,
+    /// The voters that could not win an election.
+    cut_off: Vec<ServerId>,
 }
 
 impl Replica {
@@ -84,6 +86,21 @@ impl Replica {
         self.transfer_among(|server| to.is_none_or(|to| to == server))
     }
 
+    /// Tells a leader which servers can exchange messages, so that it hands over only to one that reaches a majority.
+    /// Call it every tick.
+    pub fn note_links(&mut self, are_linked: impl Fn(ServerId, ServerId) -> bool) {
+        let Some(leadership) = &mut self.leadership else {
+            return;
+        };
+        let voters = &self.applied.membership.voters;
+        let is_cut_off = |&candidate: &ServerId| {
+            let is_reached =
+                |&&voter: &&ServerId| voter == candidate || are_linked(candidate, voter);
+            voters.iter().filter(is_reached).count() < MAJORITY
+        };
+        leadership.transfer.cut_off = voters.iter().copied().filter(is_cut_off).collect();
+    }
+
     fn transfer_among(&mut self, is_wanted: impl Fn(ServerId) -> bool) -> bool {
         let Some(leadership) = &mut self.leadership else {
             return false;
@@ -95,6 +112,7 @@ impl Replica {
         let fit = leadership.followers.iter().filter(|&(&server, it)| {
             let is_close = it.silent_ticks <= SUCCESSOR_LAG_TICKS && it.acked >= recent_commit;
             is_close
+                && !leadership.transfer.cut_off.contains(&server)
                 && it.recovery == RecoveryState::Recovered
                 && is_wanted(server)
                 && self.applied.membership.voters.contains(&server)

@@ -5,7 +5,7 @@ use std::{
     time::Duration,
 };
 
-use directory::{Directory, DiskSpace, LoadHistory, Observed, REPLICAS, ServerId};
+use directory::{Directory, DiskSpace, LoadHistory, LogId, Observed, REPLICAS, ServerId};
 use keys::GroupTime;
 use replication::Index;
 
@@ -50,7 +50,7 @@ type PlanInputs = (
 );
 
 impl Leader {
-    pub fn new(term: u64, draft: Directory, now: Duration) -> Self {
+    pub fn new(term: u64, draft: Directory, loads: LoadHistory, now: Duration) -> Self {
         Self {
             term,
             since: now,
@@ -61,7 +61,7 @@ impl Leader {
             date: None,
             slow_cap: Cap::default(),
             splits: Splits::default(),
-            loads: LoadHistory::default(),
+            loads,
             // Time for everyone to check in, so that a replacement is chosen from all of them.
             next_plan: now + 2 * CHECK_IN_INTERVAL,
             planned_for: None,
@@ -96,7 +96,7 @@ impl Leader {
             return;
         }
         self.next_plan = cx.now + PLAN_INTERVAL;
-        self.plan(cx);
+        self.plan(cx, rpc);
         let present = self
             .check_ins
             .iter()
@@ -160,6 +160,9 @@ impl Leader {
         let disks = disks.filter_map(|(id, status)| Some((id, status.disk.clone()?)));
         Observed {
             present,
+            silent: servers()
+                .filter(|id| now >= last_heard(id) + PRESENT_WITHIN)
+                .collect(),
             away,
             disks: disks.collect(),
             loads: self.loads.loads(self.draft.autosplit, now),
@@ -169,9 +172,18 @@ impl Leader {
     }
 
     /// Planning holds up this server's reports, for 10 ms in a group of 1,000, so it waits for something to change.
-    fn plan(&mut self, cx: &Context) {
+    fn plan(&mut self, cx: &Context, rpc: &mut Rpc) {
         let draft = &self.draft;
         let has_new_loads = self.loads.tick(&draft.layout, draft.autosplit, cx.now);
+        if has_new_loads && draft.autosplit.enabled {
+            let (rates, control) = (
+                self.loads.recent_rates(),
+                draft.layout.placement(LogId::Control),
+            );
+            for &holder in control.into_iter().flat_map(|it| &it.holders) {
+                rpc.send(holder, Message::Rates(rates.clone()));
+            }
+        }
         let observed = self.observe(cx);
         let inputs = Some((
             draft.version,

@@ -11,7 +11,7 @@ mod splits;
 use std::time::Duration;
 
 use bytes::Bytes;
-use directory::{Directory, LogId, ServerId};
+use directory::{Directory, LoadHistory, LogId, RecentRates, ServerId};
 use keys::Seeds;
 use rand::SeedableRng;
 use rand_chacha::ChaCha12Rng;
@@ -40,6 +40,8 @@ pub(crate) struct Control {
     /// `None` until the log's first entry.
     committed: Option<Directory>,
     leader: Option<Leader>,
+    /// The last that a leader sent, and when they came.
+    pub rates: Option<(RecentRates, Duration)>,
     rng: ChaCha12Rng,
 }
 
@@ -53,6 +55,7 @@ impl Control {
         let mut control = Self {
             committed: None,
             leader: None,
+            rates: None,
             rng: ChaCha12Rng::from_rng(rng),
         };
         if let Some(checkpoint) = checkpoint {
@@ -105,7 +108,13 @@ impl Control {
                     Some(committed) => committed.merged(cx.directory()),
                     None => Directory::clone(cx.directory()),
                 };
-                Leader::new(term, draft, cx.now)
+                let rates = self
+                    .rates
+                    .clone()
+                    .filter(|(_, at)| cx.now < *at + draft.autosplit.window());
+                let rates = rates.map(|(rates, _)| rates).unwrap_or_default();
+                let loads = LoadHistory::from_rates(rates, draft.autosplit, cx.now);
+                Leader::new(term, draft, loads, cx.now)
             });
         }
     }

@@ -3,8 +3,8 @@
 use std::{collections::BTreeMap, ops::Range, sync::Arc};
 
 use directory::{
-    Description, Directory, DiskSpace, LogId, Manifest, Object, ObjectFault, PARTS, Piece, PieceId,
-    Pieces, SegmentId, ServerId,
+    Description, Directory, DiskLevel, DiskSpace, LogId, Manifest, Object, ObjectFault, PARTS,
+    Piece, PieceId, Pieces, Segment, SegmentId, ServerId,
 };
 use keys::{GroupTime, WrappedSecret};
 use replication::{Index, LogWrite, Proof, SavedLog};
@@ -185,17 +185,27 @@ impl Task {
         let listed = manifest
             .segment_of(self.piece.segment.last)
             .filter(|it| it.id == self.piece.segment);
-        let frees_room = listed.is_some_and(|it| it.durable.is_none())
+        let awaits_a_mark = |it: &Segment| {
+            it.durable.is_none_or(|durable| {
+                // Five copies are giving way to coded pieces.
+                Some(durable.holders) != manifest.target
+                    && !Pieces::PARTS.contains(self.piece.piece)
+            })
+        };
+        let frees_room = listed.is_some_and(awaits_a_mark)
             && Piece::PARTS.into_iter().all(|piece| {
                 has(PieceId {
                     piece,
                     ..self.piece
                 })
             });
-        if frees_room {
-            space.can_lend(bytes)
-        } else {
+        if !frees_room {
             space.can_spare(bytes)
+        } else if manifest.is_degraded && space.level() < DiskLevel::Full {
+            // No mark will come until the absent holder does, so the piece is not worth being left behind for.
+            space.after(bytes).level() < DiskLevel::Full
+        } else {
+            space.can_lend(bytes)
         }
     }
 }
@@ -410,8 +420,15 @@ mod tests {
             )
         };
         assert_eq!(
-            [(700, false), (300, false), (300, true), (200, true)].map(fits),
-            [true, false, true, false]
+            [
+                (700, false),
+                (300, false),
+                (300, true),
+                (200, true),
+                (150, true)
+            ]
+            .map(fits),
+            [true, false, true, true, false]
         );
     }
 }

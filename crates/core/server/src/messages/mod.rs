@@ -76,6 +76,10 @@ pub(crate) enum Message {
 
     LatencyProbe(LatencyProbe),
     Suspicion(Suspicion),
+    /// The neighbours that the sender does not hear. It follows each latency probe for as long as there are any.
+    Unheard(Vec<ServerId>),
+    /// From the control group's leader to its replicas, for whichever of them leads next.
+    Rates(directory::RecentRates),
     /// Loads the link of a slow server that is on trial.
     Padding(Bytes),
 

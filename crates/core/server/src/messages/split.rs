@@ -26,7 +26,9 @@ pub(crate) enum SplitProgress {
 pub(crate) struct PageRequest {
     pub child: ShardId,
     pub log_number: u64,
-    pub page: u32,
+    /// A place among the child's sessions, in order of id.
+    pub from: u32,
+    pub count: u32,
 }
 
 /// Some of a child's sessions. Any leader of the parent gives the same pages, since they never change.
@@ -35,11 +37,19 @@ pub(crate) struct SessionPage {
     pub child: ShardId,
     /// Of the parent's `Close`. An unsafe recovery can lose that, and pages of the next one must not be mixed with these.
     pub close_id: u64,
-    pub page: u32,
-    pub pages: u32,
+    pub from: u32,
+    pub count: u32,
+    /// How many sessions the child has in all.
+    pub total: u32,
     /// As in a session snapshot.
     pub rows: Bytes,
     pub names: Names,
     /// With the first page.
     pub handover: Option<Handover>,
+}
+
+impl SessionPage {
+    pub fn until(&self) -> u32 {
+        self.from.saturating_add(self.count)
+    }
 }

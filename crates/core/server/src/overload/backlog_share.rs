@@ -19,6 +19,10 @@ const RAISE_PER_S: f64 = 4.6;
 const MAX_LATENESS: f64 = 2.0;
 /// Of the loop's time, spent ready to run but without a core. Queries give way long before.
 const MAX_WAITING: f64 = 0.33;
+/// Of its time, spent running or waiting to. A loop that still rests has all the time that it needs, however long it waits.
+const MIN_BUSY: f64 = 0.9;
+/// Of its time, spent running. Backlogs give way no further than this, or a crowded host would stop them for good.
+const MIN_RUNNING: f64 = 0.25;
 /// With fewer, something else has taken the cores, and to refuse backlogs would free none.
 const MIN_REPORTS_PER_S: f64 = 20_000.0;
 
@@ -45,7 +49,11 @@ impl BacklogShare {
         let last = self.last.replace(reading).unwrap_or(reading);
         let span = reading.at.saturating_sub(last.at);
         let reports = reading.reports.saturating_sub(last.reports) as f64;
-        self.is_short_of_cores = reading.waiting > last.waiting + span.mul_f64(MAX_WAITING)
+        let running = reading.running.saturating_sub(last.running);
+        let waiting = reading.waiting.saturating_sub(last.waiting);
+        self.is_short_of_cores = waiting > span.mul_f64(MAX_WAITING)
+            && running > span.mul_f64(MIN_RUNNING)
+            && running + waiting > span.mul_f64(MIN_BUSY)
             && reports >= MIN_REPORTS_PER_S * span.as_secs_f64();
     }
 

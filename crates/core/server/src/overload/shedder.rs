@@ -212,12 +212,13 @@ mod tests {
     const TURN: Duration = Duration::from_millis(10);
 
     /// Of a hundred packets of backlog in each turn, how many are admitted. `load` gives a turn's delay in ms, and
-    /// the percentage of it that the loop waited for a core.
-    fn backlogs_admitted(reports_a_turn: u64, load: impl Fn(u32) -> (u64, u32)) -> Vec<usize> {
+    /// the percentages of it that the loop ran and waited for a core.
+    fn backlogs_admitted(reports_a_turn: u64, load: impl Fn(u32) -> (u64, u32, u32)) -> Vec<usize> {
         let (mut shedder, mut reading) = (Shedder::default(), LoopReading::default());
         let turn = |nth| {
-            let (waited_ms, waiting) = load(nth);
+            let (waited_ms, running, waiting) = load(nth);
             reading.at += TURN;
+            reading.running += TURN * running / 100;
             reading.waiting += TURN * waiting / 100;
             reading.reports += reports_a_turn;
             shedder.observe_cpu(reading);
@@ -231,15 +232,21 @@ mod tests {
 
     #[test]
     fn a_quick_turn_lets_in_no_flood_but_backlogs_are_free_soon_after_an_overload() {
-        let admitted = backlogs_admitted(0, |turn| (if turn < 100 { 50 } else { 5 }, 0));
+        let admitted = backlogs_admitted(0, |turn| (if turn < 100 { 50 } else { 5 }, 0, 0));
         assert!(admitted[100] <= 11 && admitted[210] == 100, "{admitted:?}");
     }
 
     #[test]
     fn backlogs_give_way_when_reports_have_filled_the_cores() {
-        assert_eq!(backlogs_admitted(1000, |_| (5, 50))[299], 10);
-        assert_eq!(backlogs_admitted(1000, |_| (5, 20))[299], 100);
-        assert_eq!(backlogs_admitted(100, |_| (5, 50))[299], 100);
+        assert_eq!(backlogs_admitted(1000, |_| (5, 45, 50))[299], 10);
+        assert_eq!(backlogs_admitted(1000, |_| (5, 75, 20))[299], 100);
+        assert_eq!(backlogs_admitted(100, |_| (5, 45, 50))[299], 100);
+    }
+
+    #[test]
+    fn backlogs_do_not_give_way_to_a_hosts_other_work() {
+        assert_eq!(backlogs_admitted(1000, |_| (5, 30, 50))[299], 100);
+        assert_eq!(backlogs_admitted(1000, |_| (5, 10, 90))[299], 100);
     }
 
     #[test]

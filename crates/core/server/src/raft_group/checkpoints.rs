@@ -11,8 +11,8 @@ use crate::{
     shard::History,
 };
 
-/// How often a replica that has been left behind for want of space asks what has expired or been archived.
-const EXPIRY_POLL_INTERVAL: Duration = Duration::from_secs(5);
+/// How often a replica that has been left behind for want of space asks for a checkpoint.
+const FULL_POLL_INTERVAL: Duration = Duration::from_secs(5);
 
 /// How far a replica that is behind has got with a peer's checkpoint.
 pub(super) enum Fetch {
@@ -37,14 +37,13 @@ impl RaftGroup {
     }
 
     /// A full replica is sent no entries, so only a checkpoint can tell it what it may delete.
-    pub(super) fn poll_for_expiry(&mut self, cx: &Context, out: &mut Outbox) {
+    pub(super) fn poll_while_full(&mut self, cx: &Context, out: &mut Outbox) {
         if cx.disk_levels.of(cx.me) == DiskLevel::Full
-            && (cx.directory().retention.is_some() || cx.directory().archive.is_some())
             && matches!(self.machine, StateMachine::Shard(_))
-            && cx.now >= self.next_expiry_poll
+            && cx.now >= self.next_full_poll
             && let Some(from) = self.other_leader(cx).filter(|_| !self.is_fetching())
         {
-            self.next_expiry_poll = cx.now + EXPIRY_POLL_INTERVAL;
+            self.next_full_poll = cx.now + FULL_POLL_INTERVAL;
             self.fetch_checkpoint(from, out);
         }
     }

@@ -59,9 +59,9 @@ impl RaftGroup {
         }
     }
 
-    pub fn on_page(&mut self, page: SessionPage, cx: &Context, rpc: &mut Rpc, load: &mut Load) {
+    pub fn on_page(&mut self, page: SessionPage, cx: &Context, load: &mut Load) {
         if let StateMachine::Shard(shard) = &mut self.machine {
-            shard.on_page(page, &mut self.replica, cx, rpc, &mut load.counters);
+            shard.on_page(page, &mut self.replica, cx, &mut load.counters);
         }
     }
 }

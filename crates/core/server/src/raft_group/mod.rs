@@ -10,7 +10,7 @@ mod requests;
 
 use std::{collections::VecDeque, time::Duration};
 
-use directory::{Layout, LogId, Placement, ServerId};
+use directory::{Layout, LogId, Placement, RecentRates, ServerId};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha12Rng;
 use replication::{DiskState, Event, Incarnation, Output, Replica, Roster, Setup};
@@ -37,7 +37,7 @@ pub(crate) struct RaftGroup {
     /// As the disk was last told.
     disk_state: Option<DiskState>,
     leadership: Leadership,
-    next_expiry_poll: Duration,
+    next_full_poll: Duration,
     rng: ChaCha12Rng,
 }
 
@@ -101,7 +101,7 @@ impl RaftGroup {
             had_history: !saved.pieces.is_empty(),
             disk_state: None,
             leadership: Leadership::new(cx.now),
-            next_expiry_poll: cx.now,
+            next_full_poll: cx.now,
             rng: ChaCha12Rng::from_rng(rng),
         };
         if let StateMachine::Shard(shard) = &mut raft_group.machine {
@@ -186,6 +186,7 @@ impl RaftGroup {
     ) {
         self.bootstrap_if_pending(cx, rpc);
         self.replica.tick(cx.now);
+        self.replica.note_links(|a, b| slow.are_linked(a, b, cx));
         self.apply_committed(cx, rpc, load, out);
         match &mut self.machine {
             StateMachine::Shard(shard) => {
@@ -201,7 +202,7 @@ impl RaftGroup {
             }
         }
         self.transfer_leadership_if_due(stopping, slow, cx);
-        self.poll_for_expiry(cx, out);
+        self.poll_while_full(cx, out);
         let (log, disk_state) = (self.log, self.replica.disk_state());
         if self.disk_state.as_ref() != Some(&disk_state) {
             self.disk_state = Some(disk_state.clone());
@@ -215,8 +216,12 @@ impl RaftGroup {
     }
 
     /// With fewer than three voters, a leader serves none.
-    pub fn has_reads_to_serve(&self) -> bool {
+    fn has_reads_to_serve(&self) -> bool {
         self.shard().is_some_and(|it| it.reads.has_more_to_serve()) && !self.replica.is_short()
+    }
+
+    pub fn needs_another_turn(&self) -> bool {
+        self.has_reads_to_serve() || self.shard().is_some_and(Shard::has_unsent_pages)
     }
 
     /// `None` for the control group.
@@ -271,6 +276,14 @@ impl RaftGroup {
             self.note_writes(&out.jobs[jobs..], cx.now);
         }
         output.write.take().map(LogChange::Write)
+    }
+
+    pub fn on_rates(&mut self, from: ServerId, rates: RecentRates, cx: &Context) {
+        if let StateMachine::Control(control) = &mut self.machine
+            && self.replica.leader() == Some(from)
+        {
+            control.rates = Some((rates, cx.now));
+        }
     }
 
     pub fn on_inventory_reply(

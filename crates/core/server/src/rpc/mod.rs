@@ -120,7 +120,8 @@ impl Rpc {
         may_relay: bool,
     ) {
         let placement = cx.layout().placement(log).filter(|_| may_relay);
-        let Some(through) = placement.and_then(|it| self.relays.relay_for(to, it, cx.now)) else {
+        let Some(through) = placement.and_then(|it| self.relays.relay_for(log, to, it, cx.now))
+        else {
             return self.outbox.send_raft(to, log, message);
         };
         let mut bytes = Vec::new();
@@ -181,7 +182,7 @@ impl Rpc {
             return None;
         }
         let message = replication::Message::decode(relayed.message).ok()?;
-        self.relays.on_relayed(from, cx.now);
+        self.relays.on_relayed(log, from, cx.now);
         Some((from, message))
     }
 

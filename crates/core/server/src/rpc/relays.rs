@@ -7,7 +7,7 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use directory::{Placement, ServerId};
+use directory::{LogId, Placement, ServerId};
 
 /// Even idle neighbours exchange a latency probe every second.
 const SILENCE: Duration = Duration::from_millis(1500);
@@ -18,7 +18,9 @@ const RETURN_ROUTE_LASTS: Duration = Duration::from_secs(2);
 pub(super) struct Relays {
     started: Duration,
     heard_directly: BTreeMap<ServerId, Duration>,
-    heard_by_relay: BTreeMap<ServerId, Duration>,
+    /// By log. A follower hears only its leader, so it may always relay. Two servers that each follow the other
+    /// would otherwise answer each other's detours with detours for ever.
+    heard_by_relay: BTreeMap<(LogId, ServerId), Duration>,
 }
 
 impl Relays {
@@ -34,14 +36,17 @@ impl Relays {
         self.heard_directly.insert(from, now);
     }
 
-    pub fn on_relayed(&mut self, from: ServerId, now: Duration) {
-        self.heard_by_relay.insert(from, now);
+    pub fn on_relayed(&mut self, log: LogId, from: ServerId, now: Duration) {
+        self.heard_by_relay
+            .retain(|_, at| now < *at + RETURN_ROUTE_LASTS);
+        self.heard_by_relay.insert((log, from), now);
     }
 
     /// The holder through which to reach `to`, if the direct link seems broken. They take turns by the
     /// second, since some may be unable to reach it either.
     pub fn relay_for(
         &self,
+        log: LogId,
         to: ServerId,
         placement: &Placement,
         now: Duration,
@@ -52,7 +57,7 @@ impl Relays {
                 .is_some_and(|&at| now < at + SILENCE)
                 && self
                     .heard_by_relay
-                    .get(peer)
+                    .get(&(log, *peer))
                     .is_none_or(|&at| now >= at + RETURN_ROUTE_LASTS)
         };
         if now < self.started + SILENCE || works(&to) || !placement.holders.contains(&to) {

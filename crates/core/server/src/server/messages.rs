@@ -178,6 +178,12 @@ impl Server {
             Message::Probe => self.rpc.send(from, Message::ProbeReply),
             Message::ProbeReply => self.health_monitor.isolation.on_probe_reply(),
             Message::LatencyProbe(probe) => self.slow.on_latency_probe(from, probe, self.cx.now),
+            Message::Rates(rates) => {
+                if let Some(raft_group) = self.raft_groups.get_mut(&LogId::Control) {
+                    raft_group.on_rates(from, rates, &self.cx);
+                }
+            }
+            Message::Unheard(servers) => self.slow.on_unheard(from, servers),
             Message::Suspicion(suspicion) => {
                 self.slow.on_suspicion(from, suspicion, &self.cx);
                 self.raft_groups
@@ -311,7 +317,7 @@ impl Server {
             }
             Reply::Sessions(page) => {
                 if let Some(raft_group) = self.raft_groups.get_mut(&LogId::Shard(page.child)) {
-                    raft_group.on_page(*page, &self.cx, &mut self.rpc, &mut self.load);
+                    raft_group.on_page(*page, &self.cx, &mut self.load);
                 }
             }
             reply => self

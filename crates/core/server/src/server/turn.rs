@@ -51,7 +51,7 @@ impl Server {
         }
         self.batch_timer
             .plan_proposal(self.has_proposal(), &self.cx);
-        let due = match self.raft_groups.values().any(RaftGroup::has_reads_to_serve) {
+        let due = match self.raft_groups.values().any(RaftGroup::needs_another_turn) {
             true => now,
             false => self.batch_timer.next_turn(self.ingress.waiting()),
         };

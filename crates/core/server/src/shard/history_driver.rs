@@ -44,6 +44,7 @@ impl Shard {
         let may_propose = self.may_change_manifest(replica, cx);
         let view = View {
             may_propose,
+            left_behind: &self.low_disk.left_behind,
             ..history_view(&self.state, &self.memtable, replica, cx)
         };
         let mut output = Output::default();
@@ -164,5 +165,6 @@ pub(super) fn history_view<'a>(
         disk_space: cx.disk.space,
         is_disk_verified: cx.disk.scrubbed.at(cx.now) == Scrub::Verified,
         may_propose: false,
+        left_behind: &[],
     }
 }

@@ -130,7 +130,7 @@ impl Shard {
         load.reports_applied += self.state.reports - reports_before;
 
         let expire_before = self.state.ledger.expire_before;
-        let is_flushing = effects.opened
+        let is_flushing = effects.checkpoint
             || effects.flush
                 && (self.memtable.has_reports_since_flush()
                     || self.state.timeline.would_expire(expire_before))
@@ -314,6 +314,7 @@ impl Shard {
         if !replica.is_short() {
             self.begin_export(cx, rpc);
         }
+        self.ask_for_pages(replica, cx, rpc);
         if let Some(leader) = self.leader.as_mut().filter(|_| !replica.is_short())
             && let Some(index) = &self.index
         {

@@ -73,9 +73,7 @@ impl Shard {
                 if let Some(refusals) = leader.judge(requester, &batch, &view, cx, load) {
                     rpc.respond(log, requester, refusals);
                 }
-                if leader.has_full_draft() {
-                    leader.propose(replica, cx, &mut load.counters);
-                }
+                leader.propose_if_full(replica, cx, &mut load.counters);
                 return Ok(());
             }
         };
@@ -109,9 +107,12 @@ impl Shard {
                 leader.withhold(requester, ResponseBody::Reply { id, reply: done });
                 return Ok(());
             }
+            // These bring thousands of sessions each, so they are bounded as reports are. The caller calls again.
+            Call::Register(_) | Call::Reinstate(_) if !leader.has_room(&view) => return Ok(()),
             Call::Register(step) => {
                 let reply = leader.take_registration_step(shard, step, &view);
                 leader.withhold(requester, ResponseBody::Reply { id, reply });
+                leader.propose_if_full(replica, cx, &mut load.counters);
                 return Ok(());
             }
             Call::Export(request) => {
@@ -163,6 +164,7 @@ impl Shard {
                 if let Some(reply) = leader.carry_out(&call, &view, cx) {
                     leader.withhold(requester, ResponseBody::Reply { id, reply });
                 }
+                leader.propose_if_full(replica, cx, &mut load.counters);
                 return Ok(());
             }
         };

@@ -4,7 +4,7 @@
 
 use std::time::Duration;
 
-use directory::SiteId;
+use directory::{ServerId, SiteId};
 
 use super::{peak::Peak, self_checks::SelfChecks};
 use crate::{
@@ -42,6 +42,8 @@ pub(super) struct Link {
     sent_at: Duration,
     /// The last latency probe, and when it came.
     heard: Option<(LatencyProbe, Duration)>,
+    /// Those of our neighbours that it did not hear at that time.
+    pub unheard: Vec<ServerId>,
     unechoed: Option<(u64, Duration)>,
     /// The least round trip, which is the distance. Lag is what a round trip takes beyond it.
     distance: Duration,
@@ -105,6 +107,7 @@ impl Link {
             prompt_at,
             sent_at,
             heard,
+            unheard: Vec::new(),
             unechoed,
             distance,
             timed_at,
@@ -166,6 +169,7 @@ impl Link {
             return;
         }
         self.heard = Some((probe, now));
+        self.unheard.clear();
         // The two clocks differ by a constant, which a comparison cancels.
         let transit = |&(sent_us, read_at): &(u64, Duration)| {
             read_at.as_micros() as i128 - i128::from(sent_us)
@@ -264,6 +268,11 @@ impl Link {
 
     pub fn is_heard(&self, now: Duration) -> bool {
         self.heard_at(now).is_some()
+    }
+
+    /// A new neighbour has time to speak first.
+    pub fn is_silent(&self, now: Duration) -> bool {
+        !self.is_heard(now) && now >= self.began + 2 * IDLE_PROBE_INTERVAL
     }
 
     pub fn is_lagging(&self) -> bool {

@@ -135,6 +135,25 @@ impl SlowServers {
         }
     }
 
+    pub fn on_unheard(&mut self, from: ServerId, mut servers: Vec<ServerId>) {
+        servers.retain(|id| self.links.contains_key(id));
+        if let Some(link) = self.links.get_mut(&from) {
+            link.unheard = servers;
+        }
+    }
+
+    /// False if either has been removed, or has said that it does not hear the other.
+    pub fn are_linked(&self, a: ServerId, b: ServerId, cx: &Context) -> bool {
+        let hears = |one, other| {
+            !cx.layout().removed.contains(&one)
+                && self
+                    .links
+                    .get(&one)
+                    .is_none_or(|link| !(link.is_heard(cx.now) && link.unheard.contains(&other)))
+        };
+        hears(a, b) && hears(b, a)
+    }
+
     pub fn on_suspicion(&mut self, from: ServerId, suspicion: Suspicion, cx: &Context) {
         let is_known = |id| id == cx.me || self.links.contains_key(&id);
         if is_known(from) && is_known(suspicion.server) && from != suspicion.server {
@@ -264,10 +283,15 @@ impl SlowServers {
     ) {
         let (now, is_slow) = (cx.now, self.slowness().is_some());
         let sees_only_lag = self.compared_at >= self.prompt_at + REPORT_ONLY_LAG_AFTER;
+        let unheard = self.links.iter().filter(|(_, link)| link.is_silent(now));
+        let unheard = Vec::from_iter(unheard.map(|(&id, _)| id));
         for (&to, link) in &mut self.links {
             if is_due(link, rpc.has_frame_for(to)) {
                 let probe = link.probe(&self.checks, is_slow, sees_only_lag, self.usual_lag, now);
                 rpc.send(to, Message::LatencyProbe(probe));
+                if !unheard.is_empty() {
+                    rpc.send(to, Message::Unheard(unheard.clone()));
+                }
             }
         }
     }

@@ -238,6 +238,12 @@ impl Coordinator {
         self.silent(layout).is_empty()
     }
 
+    /// `None` unless the repair plan was made from it.
+    pub fn heard_inventory(&self, server: ServerId) -> Option<&Inventory> {
+        let (_, inventory) = self.inventories.get(&server)?;
+        self.heard.contains(&server).then_some(inventory)
+    }
+
     fn inventory(&self, server: ServerId) -> &Inventory {
         &self.inventories[&server].1
     }

@@ -31,6 +31,8 @@ pub(crate) struct View<'a> {
     pub is_disk_verified: bool,
     /// Whether this replica leads, and is sure to draft the [commands](Output::commands) that it is given.
     pub may_propose: bool,
+    /// The replicas that are too full to be sent entries. Only a leader's tick is told of any.
+    pub left_behind: &'a [ServerId],
 }
 
 impl View<'_> {

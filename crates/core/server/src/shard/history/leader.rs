@@ -5,8 +5,8 @@ use rand::Rng;
 use wire::ShardId;
 
 use super::{
-    Output, View, archiver::Archiver, coordinator::Coordinator, sampler::Sampler,
-    store_checks::LossCheck,
+    Output, View, archiver::Archiver, coordinator::Coordinator, left_behind::LeftBehind,
+    sampler::Sampler, store_checks::LossCheck,
 };
 
 pub(super) struct HistoryLeader {
@@ -15,6 +15,7 @@ pub(super) struct HistoryLeader {
     pub archiver: Archiver,
     pub sampler: Sampler,
     pub loss_check: LossCheck,
+    left_behind: LeftBehind,
     /// How many erasures were due when it last asked for a purge.
     pub purge_asked_at: Option<u32>,
 }
@@ -27,6 +28,7 @@ impl HistoryLeader {
             archiver: Archiver::new(shard, view.manifest()),
             sampler: Sampler::new(shard, view.now),
             loss_check: LossCheck::default(),
+            left_behind: LeftBehind::default(),
             purge_asked_at: None,
         }
     }
@@ -57,6 +59,7 @@ impl HistoryLeader {
     ) {
         if view.may_propose {
             out.propose(self.coordinator.take_compaction(view.manifest()));
+            self.left_behind.tick(&self.coordinator, view, out);
             self.tick_purge(view, out);
             let steps = self.archiver.tick(&self.coordinator, view, rng, out);
             let bad_objects = self.archiver.bad_objects.changes_to(view.manifest());

@@ -29,6 +29,7 @@ mod coordinator;
 mod flushes;
 mod interface;
 mod leader;
+mod left_behind;
 mod local_pieces;
 mod plan;
 mod purge;

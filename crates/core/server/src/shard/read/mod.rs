@@ -248,6 +248,9 @@ impl Reads {
         self.catching_up.clear();
         self.unfinished.clear();
         self.searches.clear();
+        // Only a leader serves the queues to which their answers would add.
+        self.on_disk.clear();
+        self.calls_on_disk.clear();
     }
 
     pub fn serve(

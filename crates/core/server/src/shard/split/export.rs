@@ -20,8 +20,8 @@ use crate::{
 
 /// About 240 KiB without names, which is about what a turn reads from one peer. A small page costs a simulated group, whose
 /// flushes are small too, the same paths as a large shard takes.
-fn sessions_a_page(cx: &Context) -> usize {
-    (cx.directory().flush_bytes / 8192).clamp(1, 3584)
+pub(super) fn max_sessions_a_page(cx: &Context) -> u32 {
+    (cx.directory().flush_bytes / 8192).clamp(1, 3584) as u32
 }
 
 /// A child that has asked this lately has a leader, and will import at once.
@@ -146,7 +146,8 @@ impl Shard {
         let PageRequest {
             child,
             log_number,
-            page,
+            from,
+            count,
         } = request;
         let half = children
             .iter()
@@ -159,17 +160,18 @@ impl Shard {
             (ids, cx.now)
         });
         *used = cx.now;
-        let mut pages = ids[half].chunks(sessions_a_page(cx));
-        let count = pages.len().max(1) as u32;
-        let ids = pages.nth(page as usize).unwrap_or_default();
+        let total = ids[half].len() as u32;
+        let ids = ids[half].get(from as usize..).unwrap_or_default();
+        let ids = &ids[..ids.len().min(count.min(max_sessions_a_page(cx)) as usize)];
         Some(SessionPage {
             child,
             close_id,
-            page,
-            pages: count,
+            from,
+            count: ids.len() as u32,
+            total,
             rows: index.rows(ids),
             names: index.names(ids.iter().copied()),
-            handover: (page == 0).then(|| Handover {
+            handover: (from == 0).then(|| Handover {
                 parent: self.id,
                 bucket: halves[half],
                 ledger: state.ledger.clone(),

@@ -10,6 +10,7 @@
 
 mod export;
 mod import;
+mod window;
 
 use std::time::Duration;
 
@@ -73,9 +74,6 @@ impl Shard {
         }
         if self.is_importing() || cx.layout().is_added_root(self.id) {
             self.name_log(replica, cx);
-        }
-        if self.is_importing() {
-            self.ask_for_pages(replica, cx, rpc);
         }
         self.split.export.forget_if_idle(cx.now);
         if cx.now >= self.split.next_report

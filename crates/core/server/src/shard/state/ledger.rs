@@ -54,6 +54,8 @@ pub(crate) struct Ledger {
     pub log_number: Option<u64>,
     /// Of the last restoration that this log has been [cut](directory::Cut) for, or 0.
     pub history: u64,
+    /// The `close_id` and `sessions` of a child's last [`Command::Import`].
+    imported: Option<(u64, u32)>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -110,9 +112,12 @@ pub(crate) enum Command {
     },
     /// The first command of a child or an added root.
     NameLog(u64),
-    /// An import begins, of sessions whose reports lie before this. If it has to begin again, they stay.
+    /// With this entry, the log has the child's first `sessions` as the parent's `Close` with this id left them.
     Import {
+        /// Their reports lie before this. If the import has to begin again from another `Close`, they stay.
         reports_until: GroupTime,
+        close_id: u64,
+        sessions: u32,
     },
     /// The child has imported every session, and takes their reports from here on. It ends the present flush.
     Open(Box<Handover>),
@@ -132,6 +137,8 @@ pub(crate) enum Command {
     Purge,
     /// Changes nothing. Once it has committed, the leader knows that it still led when it drafted this.
     NoOp,
+    /// Ends the present flush even if it has no reports, for a replica that can learn only from checkpoints.
+    Checkpoint,
 }
 
 impl Ledger {
@@ -160,6 +167,12 @@ impl Ledger {
     /// Whether it is in a later series than that of `key`.
     pub fn is_past(&self, key: &SignedHandshakeKey) -> bool {
         self.key_step().series > key.series && self.has_reached(key)
+    }
+
+    /// How many sessions the log has from that `Close` of its parent's.
+    pub fn imported_from(&self, close_id: u64) -> u32 {
+        let imported = self.imported.filter(|(id, _)| *id == close_id);
+        imported.map_or(0, |(_, sessions)| sessions)
     }
 
     pub fn may_rekey_in(&self, period: u32) -> bool {
@@ -228,6 +241,9 @@ impl Ledger {
                     self.rekeys.pop_front();
                 }
             }
+            Command::Import {
+                close_id, sessions, ..
+            } => self.imported = Some((close_id, sessions)),
             Command::GrantNonces => self.grants += 1,
             Command::Restored { history } => self.history = history,
             Command::SetTarget(configuration) => self.configuration = Some(configuration),
@@ -239,7 +255,7 @@ impl Ledger {
             | Command::NoOp
             | Command::Erase { .. }
             | Command::Purge
-            | Command::Import { .. }
+            | Command::Checkpoint
             | Command::Close { .. } => {}
             Command::ResizeFlushes { extra_eighths } => {
                 self.flush_extra_eighths = extra_eighths.min(8)

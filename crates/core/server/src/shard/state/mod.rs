@@ -75,7 +75,8 @@ pub(crate) struct State {
 #[derive(Default)]
 pub(crate) struct Effects {
     pub flush: bool,
-    pub opened: bool,
+    /// Even if there are no reports to flush.
+    pub checkpoint: bool,
     pub compact: bool,
     pub probe: bool,
     pub back_up: bool,
@@ -119,8 +120,9 @@ impl State {
                     self.calendar = handover.calendar.clone();
                     let erasures = &mut Arc::make_mut(&mut self.manifest).erasures;
                     erasures.inherit(&handover.erasures);
-                    effects.opened = true;
+                    effects.checkpoint = true;
                 }
+                Command::Checkpoint => effects.checkpoint = true,
                 Command::Flush | Command::Expire { .. } | Command::Close { .. } => {
                     effects.flush = true
                 }
@@ -130,7 +132,7 @@ impl State {
                     Arc::make_mut(&mut self.manifest).begin_purge();
                     (effects.flush, effects.compact) = (true, true);
                 }
-                Command::Import { reports_until } => {
+                Command::Import { reports_until, .. } => {
                     self.inherited_until = self.inherited_until.max(reports_until)
                 }
                 Command::Restored { history } => self.cut(history, 0),

@@ -42,8 +42,16 @@ impl Leader {
         self.draft.is_empty() && !self.withheld.has_proposed()
     }
 
-    pub fn has_full_draft(&self) -> bool {
-        self.draft.bytes() >= FULL_ENTRY_BYTES
+    /// A full entry does not wait for the batch interval.
+    pub fn propose_if_full(
+        &mut self,
+        replica: &mut Replica,
+        cx: &Context,
+        counters: &mut Counters,
+    ) {
+        if self.draft.bytes() >= FULL_ENTRY_BYTES {
+            self.propose(replica, cx, counters);
+        }
     }
 
     /// Proposes the draft. If the replica cannot take it just now, it stays for the next batch interval.

@@ -174,6 +174,12 @@ impl Leader {
         }
     }
 
+    /// Whether its memory would take a fresh report.
+    pub fn has_room(&self, view: &LeaderView<'_>) -> bool {
+        self.admission
+            .fits(Class::Fresh, &view.headroom, self.draft.bytes())
+    }
+
     /// Drafts a probe if fresh reports are being accepted.
     pub fn probe(&mut self, view: &LeaderView<'_>, cx: &Context) -> Result<(), ProbeRefusal> {
         if view.out_of_space {
@@ -385,10 +391,9 @@ impl Leader {
             session.position = reports.fold(session.position, wire::Position::after);
             self.saw_stop_and_wait |= view.time <= session.heard_by();
             self.meter.charge(id, reports, view.now);
-            if let Stage::Open { bucket, .. } = self.stage
-                && class != Class::Backlog
-            {
-                self.traffic.count(bucket.half_of(id), new);
+            if let Stage::Open { bucket, .. } = self.stage {
+                self.traffic
+                    .count(id, bucket.half_of(id), new, class, view.now);
             }
             self.admission
                 .charge(view.headroom.rank(class), reports.0.len(), view.now);

@@ -5,9 +5,15 @@
 use std::{cmp::Reverse, collections::BTreeMap, mem, time::Duration};
 
 use directory::{Layout, LoadSample, ServerId, SiteId};
+use wire::SessionId;
+
+use super::slot_of;
+use crate::overload::Class;
 
 /// Keeps a check-in small, for a shard whose vehicles are everywhere.
 const MAX_SITES: usize = 8;
+const BACKLOG_SLOTS: usize = 256;
+const BACKLOG_LINGERS: Duration = Duration::from_secs(1);
 
 pub(crate) struct Traffic {
     /// A sample covers both, so it is between one interval and two long.
@@ -15,6 +21,8 @@ pub(crate) struct Traffic {
     current: Span,
     /// Saved since the last batch was credited to its receiver.
     uncredited: u64,
+    /// Sessions that have lately sent a backlog, and until when. One whose slot is taken has its short packets counted.
+    backlogs: Vec<(SessionId, Duration)>,
 }
 
 #[derive(Default)]
@@ -39,10 +47,19 @@ impl Traffic {
             previous: Span::new(now),
             current: Span::new(now),
             uncredited: 0,
+            backlogs: vec![(SessionId(0), Duration::ZERO); BACKLOG_SLOTS],
         }
     }
 
-    pub fn count(&mut self, half: usize, reports: u8) {
+    /// A backlog has some short packets, which are classed as fresh. They are known by the full ones before them.
+    pub fn count(&mut self, id: SessionId, half: usize, reports: u8, class: Class, now: Duration) {
+        let slot = &mut self.backlogs[slot_of(id) % BACKLOG_SLOTS];
+        if class == Class::Backlog {
+            *slot = (id, now + BACKLOG_LINGERS);
+        }
+        if slot.0 == id && now < slot.1 {
+            return;
+        }
         self.current.by_half[half] += u64::from(reports);
         self.uncredited += u64::from(reports);
     }
