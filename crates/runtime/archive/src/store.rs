@@ -32,7 +32,7 @@ use crate::{Error, Location, Upload, credentials};
 
 /// For a request that carries no bytes. Somebody is waiting, and will give up after 4 s. A good store takes a tenth of this.
 const READ_TIMEOUT: Duration = Duration::from_secs(2);
-/// A query's read that has taken this long goes on only while the store answers other requests.
+/// A read that has taken this long goes on only while the store answers other requests.
 const SLOW_READ: Duration = Duration::from_millis(500);
 /// For each step of work that nobody waits for. One part of an upload must go in this time: 2 Mbit/s.
 pub const TRANSFER_TIMEOUT: Duration = Duration::from_secs(30);
@@ -172,7 +172,7 @@ impl Store {
         self.block_on(self.get_range(name, range))
     }
 
-    /// [`Self::read`], for a task given to [`Self::spawn`] on a query's behalf. It fails soon if the store is silent,
+    /// [`Self::read`], for a task given to [`Self::spawn`]. It fails soon if the store is silent,
     /// and waits if the store is only slow.
     pub async fn get_range_while_up(
         &self,

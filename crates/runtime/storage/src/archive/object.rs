@@ -139,10 +139,9 @@ impl ReadAt for Remote<'_> {
     }
 
     fn read_at(&self, offset: u64, len: usize) -> Result<Bytes, Error> {
-        let read = self
-            .connection
-            .store
-            .read(&self.path, offset..offset + len as u64);
+        let (Connection { store, group, .. }, range) =
+            (self.connection, offset..offset + len as u64);
+        let read = store.block_on(store.get_range_while_up(*group, &self.path, range));
         read.ok()
             .filter(|bytes| bytes.len() == len)
             .ok_or(Error::Unavailable(self.object.id))

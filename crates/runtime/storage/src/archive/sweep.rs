@@ -15,6 +15,8 @@ use crate::{backups, shared::Shared};
 
 /// No transfer takes this long, so what it leaves behind is then of no use.
 const ABANDONED_AFTER: Duration = Duration::from_secs(3600);
+/// One object that cannot be deleted must not keep the others. After this many, the fault is the store's.
+const MAX_FAILED_DELETIONS: usize = 16;
 
 pub fn sweep(shared: &Arc<Shared>, sweep: Sweep) {
     let shard = sweep.shard;
@@ -140,9 +142,10 @@ fn carry_out(shared: &Shared, sweep: &Sweep, may_delete: bool) -> Result<Done, E
     held.sort_unstable();
     garbage
         .retain(|name| Object::from_name(name).is_none_or(|it| held.binary_search(&it).is_err()));
-    let undeleted = garbage
-        .iter()
-        .find_map(|name| delete(name))
+    let failures = garbage.iter().filter_map(|name| delete(name));
+    let undeleted = failures
+        .take(MAX_FAILED_DELETIONS)
+        .min()
         .or(unknown.map(|error| format!("nothing can be deleted: {error}")));
     let is_purged = |name: &str| Object::from_name(name).is_some_and(|it| manifest.has_purged(it));
     let unfinished = connection
