@@ -168,6 +168,22 @@ fn a_purge_is_not_done_on_the_word_of_a_leader_that_has_a_store_of_its_own() {
     finish_commands(&mut world);
 }
 
+/// Nothing says which of them has the right one.
+#[test]
+fn a_purge_is_not_done_while_any_one_holder_sees_another_store() {
+    let mut world = reporting(24, Some(3600));
+    let leader = world.leader_of(LogId::Shard(world.shard_of(VAN)));
+    let mut holders = world.shard_servers(VAN).into_iter();
+    let follower = holders.find(|it| Some(*it) != leader).unwrap();
+    world.inflict(Fault::Store(StoreFault::Unshared(follower), seconds(60)));
+
+    world.erase_now(VAN);
+    world.run_for(seconds(50));
+
+    assert!(!world.has_done_all_commands());
+    finish_commands(&mut world);
+}
+
 #[test]
 fn an_upload_that_arrives_after_a_purge_is_deleted_without_waiting_for_a_routine_sweep() {
     let mut world = reporting(21, None);

@@ -6,7 +6,7 @@
 //! | 2 | The holders | Compact each local segment into one that lacks those reports | `compaction` |
 //! | 3 | Any holder | Does the same for each archived one, from the store to the store | `archiver`, `upload` |
 //! | 4 | Every replica | Deletes the old pieces like any others, and then *wipes* its log and stray files | here |
-//! | 5 | The leader | Sweeps the old objects from the store, and has another site confirm it | `archiver`, `store_checks` |
+//! | 5 | The leader | Sweeps the old objects from the store, and has the other holders confirm it | `archiver`, `store_checks` |
 //! | 6 | The leader | Records that those erasures are finished | here |
 //!
 //! Step 4 follows from the manifest alone, so a server that returns on an old disk does it again by itself.

@@ -7,7 +7,7 @@ use std::{
 };
 
 use directory::{Manifest, ManifestChange, Object, ServerId};
-use rand::{Rng, seq::IteratorRandom};
+use rand::Rng;
 use wire::ShardId;
 
 use super::{Message, Output, View, bad_objects::BadObjects, upload::RESEND_INTERVAL};
@@ -149,7 +149,8 @@ impl LossCheck {
     }
 }
 
-/// Has a holder in another site confirm what the leader's sweep has found of a purge.
+/// Has every other holder confirm what the leader's sweep has found of a purge. One would not do, since it may have
+/// a wrong store too.
 #[derive(Default)]
 pub(super) struct PurgeCheck {
     round: Option<Round>,
@@ -187,11 +188,7 @@ impl PurgeCheck {
         }
         self.round.take_if(|it| it.check.epoch != epoch);
         let round = self.round.get_or_insert_with(|| {
-            let site = |server| view.layout().members.get(&server).map(|it| it.site);
-            let elsewhere = present
-                .iter()
-                .copied()
-                .filter(|it| site(*it) != site(view.me));
+            let others = present.iter().copied().filter(|it| *it != view.me);
             let question = Question::Purged {
                 generation: view.generation(),
             };
@@ -201,26 +198,30 @@ impl PurgeCheck {
                 epoch,
                 question,
             };
-            // Each check lists the shard's objects, so the wait doubles, up to half a minute.
-            let wait = RESEND_INTERVAL * ((1 << self.failures.min(5)) - 1);
-            Round::new(check, elsewhere.choose(rng), view.now + wait)
+            // Each check lists the shard's objects, so the wait doubles, up to 15 s.
+            let wait = RESEND_INTERVAL * ((1 << self.failures.min(4)) - 1);
+            Round::new(check, others, view.now + wait)
         });
         if !round.advance(present, view.now, out) {
             return;
         }
-        let answer = self.round.take().and_then(|mut it| it.answers.pop_first());
-        let (server, why) = match answer {
-            Some((_, Some(Transferred::CleanOf(count))))
-                if count > finished.max(self.confirmed(epoch)) =>
-            {
-                return self.confirmed = Some((epoch, count));
-            }
-            Some((server, Some(Transferred::Failed(why)))) => (server, why),
-            Some((server, _)) => (
-                server,
-                "it finds no backup that has the erasure, or a store that is not sound".into(),
-            ),
-            None => return,
+        let answers = self.round.take().map(|it| it.answers).unwrap_or_default();
+        let clean_of = |answer: &Option<Transferred>| match answer {
+            Some(Transferred::CleanOf(count)) => *count,
+            _ => 0,
+        };
+        let site = |server| view.layout().members.get(&server).map(|it| it.site);
+        let has_two_sites = answers.keys().any(|it| site(*it) != site(view.me));
+        let least = answers.into_iter().min_by_key(|(_, it)| clean_of(it));
+        let Some((server, answer)) = least.filter(|_| has_two_sites) else {
+            return self.failures += 1;
+        };
+        if clean_of(&answer) > finished.max(self.confirmed(epoch)) {
+            return self.confirmed = Some((epoch, clean_of(&answer)));
+        }
+        let why = match answer {
+            Some(Transferred::Failed(why)) => why,
+            _ => "it finds no backup that has the erasure, or a store that is not sound".into(),
         };
         self.failures += 1;
         // The first may only have been behind the log.
