@@ -251,4 +251,13 @@ fn a_shard_that_has_lost_all_five_holds_up_no_other_and_no_rekey() {
         world.inflict(rekey);
         finish_commands(&mut world);
     }
+
+    // Nor a name, though that concerns every prefix.
+    let answer = world.answer_to(Request::Query(server::Query::find("van", true)));
+    assert!(matches!(answer, Ok(server::Answer::Found(it)) if it.is_empty()));
+    let session = wire::SessionId::of_name(wire::Prefix(9), "van");
+    let key = wire::Fingerprint(std::num::NonZeroU64::MAX);
+    let (vehicles, by_admin) = (vec![(session, key, "van".parse().unwrap())], false);
+    world.command(Request::Register { vehicles, by_admin });
+    finish_commands(&mut world);
 }
