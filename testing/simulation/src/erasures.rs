@@ -35,6 +35,17 @@ impl Erased {
         earlier.map(|(_, below)| *below).max().unwrap_or(0)
     }
 
+    /// A restore has lost all but the session's first `count`. Later numbers will be given to other reports.
+    pub fn take_back(&mut self, session: SessionId, count: u64) {
+        let hidden = self.hidden.get_mut(&session).into_iter().flatten();
+        for below in hidden
+            .map(|(_, below)| below)
+            .chain(self.gone.get_mut(&session))
+        {
+            *below = count.min(*below);
+        }
+    }
+
     /// A server on another disk may bring back what it had destroyed.
     pub fn excuse(&mut self, server: ServerId) {
         for (_, holders) in self.purging.values_mut() {
@@ -204,7 +215,16 @@ impl World {
         self.archived()
             .into_iter()
             .find_map(|(shard, object, bytes)| {
-                self.decoder.decode(shard, object.id, &bytes);
+                // An object that no shard lists keeps its id when it is purged.
+                let intact = self.decoder.decode(shard, object.id, &bytes);
+                let has_any = |seqs: &BTreeMap<SessionId, std::ops::Range<u64>>| {
+                    seqs.iter().any(|(id, run)| {
+                        search.below.get(id).is_some_and(|below| run.start < *below)
+                    })
+                };
+                if intact.is_some_and(|it| !has_any(&it.seqs)) {
+                    return None;
+                }
                 let is_its_part = |(session, _): &_| Piece::of(*session) == object.id.piece;
                 let (session, seq) = self
                     .find_in_segment(shard, object.id.segment, search)

@@ -46,6 +46,6 @@ pub use operator::Queries;
 pub use restores::{ColdCopy, NewGroup};
 pub use splits::SplitStep;
 pub use stores::StoreFault;
-pub use storm::{Tally, storm, storms};
+pub use storm::{Tally, storm, storm_of_restores, storms};
 pub use uplink::SlowNet;
 pub use world::{Shape, Trace, World};

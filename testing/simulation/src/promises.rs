@@ -359,7 +359,19 @@ impl Promises {
         let session = self.sessions.entry(id).or_default();
         (session.acked, session.keys_lost) = (count, session.keys.len());
         session.saved_now.split_off(&count);
+        session.erasable = session.erasable.min(count);
         session.due.truncate(count as usize);
+    }
+
+    /// A restored group goes on from `position`. Returns whether its hash is not the one that the reports lead to.
+    pub fn go_on_from(&mut self, id: SessionId, position: Position) -> bool {
+        let session = self.sessions.entry(id).or_default();
+        let is_changed = session.position(id, position.next) != position;
+        session.positions.truncate(position.next as usize);
+        if let Some(last) = session.positions.last_mut() {
+            *last = position;
+        }
+        is_changed
     }
 
     pub fn may_have_lost(&mut self, session: SessionId, reports: u64) {

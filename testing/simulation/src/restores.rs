@@ -45,7 +45,12 @@ impl World {
         });
         let Layout { sites, members, .. } = self.founding.layout.clone();
         let mut layout = Layout::found(sites, members).expect("it was before");
-        let shards = restore::restore(&salvage.collect(), &mut layout).unwrap();
+        let shards = restore::restore(
+            &salvage.collect(),
+            keys::WallTime((FOUNDED + self.now()).as_millis() as u64),
+            &mut layout,
+        )
+        .unwrap();
         let schedule = Schedule {
             founded: GroupTime(0) + FOUNDED + self.now(),
             ..old.schedule
@@ -81,6 +86,7 @@ impl World {
         (self.founding, self.secret) = (new.founding, new.secret);
         (self.latest_directory, self.operator) = (None, self.operator.for_a_new_group());
         let mut counts = BTreeMap::new();
+        let has_lost_reports = new.shards.values().any(|it| it.lost_from.is_some());
         for (id, shard) in new.shards {
             if self.founding.layout.shards[&id].children.is_none() {
                 counts.extend(server::positions_at(&shard.checkpoint));
@@ -95,6 +101,14 @@ impl World {
             let count = counts.get(&session).map_or(0, |it| it.next);
             self.take_back(vehicle, count);
             self.promises.may_have_lost(session, count);
+            let position = counts.get(&session).copied().unwrap_or_default();
+            if self.promises.go_on_from(session, position) {
+                assert!(
+                    has_lost_reports,
+                    "{session} has lost its place for no reason"
+                );
+                self.fleet[vehicle].must_be_renumbered = true;
+            }
         }
         for id in self.servers() {
             self.machine(id).disk = Disk::new(self.founding.group, id, self.shape.longest_sync_ms);
@@ -157,9 +171,22 @@ impl World {
         }
     }
 
+    /// All of it.
+    pub fn restore_in_place(&mut self, history: u64) {
+        self.run_for(Duration::from_secs(3));
+        self.sign_restoration(history, false);
+        self.reinstate_from_backups();
+        self.sign_restoration(history, true);
+    }
+
     /// Its step 2.
     pub fn reinstate_from_backups(&mut self) {
-        let backups = self.backups();
+        let (mut backups, copied_in) = (self.backups(), self.directory().signed.history_rank());
+        backups.retain(|_, it| it.group.signed.history_rank() >= copied_in);
+        for (session, below) in restore::erased_in(backups.values()) {
+            let below = below.min(self.promises.acked(session));
+            self.command(Request::Erase { session, below });
+        }
         let records = backups
             .values()
             .flat_map(|it| server::key_records_at(&it.checkpoint));
@@ -186,7 +213,20 @@ impl World {
         van.must_be_renumbered |= van.due > count;
         van.due = count;
         self.promises.take_back(van.vehicle.session(), count);
+        self.erased.take_back(van.vehicle.session(), count);
         self.is_reading = false;
+    }
+
+    /// How many of the vehicle's sequence numbers any object in the archive has, listed or not.
+    pub fn archived_of(&self, vehicle: usize) -> u64 {
+        let seqs = self
+            .archived()
+            .into_iter()
+            .filter_map(|(shard, object, bytes)| {
+                let decoded = self.decoder.decode(shard, object.id, &bytes)?;
+                decoded.seqs.get(&self.session_of(vehicle)).cloned()
+            });
+        std::collections::BTreeSet::from_iter(seqs.flatten()).len() as u64
     }
 
     /// Whether a vehicle has yet to be told that reports which it had had acknowledged are lost.

@@ -10,6 +10,7 @@ mod ambush;
 mod damage;
 mod generations;
 mod lull;
+mod restores;
 mod sites;
 mod splits;
 
@@ -29,6 +30,7 @@ use rand_chacha::ChaCha8Rng;
 use rayon::prelude::*;
 use server::Request;
 
+pub use self::restores::storm_of_restores;
 use crate::{Capacity, Fault, OnDisk, Shape, SlowNet, StoreFault, Trace, World, event_queue::ms};
 
 const SPELLS: usize = 2;

@@ -6,7 +6,7 @@ use directory::{Archive, LogId, Region, ServerId};
 use keys::GroupTime;
 use server::{Cursor, Refusal, Rollback};
 use wire::ShardId;
-use wrenfield_simulation::{Fault, OnDisk, Shape, SplitStep, StoreFault, World};
+use wrenfield_simulation::{Fault, OnDisk, Shape, SplitStep, StoreFault, World, storm_of_restores};
 
 const VEHICLES: usize = 12;
 const REVOKED: usize = 5;
@@ -337,12 +337,6 @@ fn a_blackout_ends_by_itself_though_two_disks_are_copies_and_as_soon_as_the_stor
     world.audit();
 }
 
-fn restore_in_place(world: &mut World, history: u64) {
-    world.sign_restoration(history, false);
-    world.reinstate_from_backups();
-    world.sign_restoration(history, true);
-}
-
 #[test]
 fn snapshots_whose_store_is_down_serve_nobody_and_keep_the_later_backups() {
     let mut world = archiving(15);
@@ -356,7 +350,7 @@ fn snapshots_whose_store_is_down_serve_nobody_and_keep_the_later_backups() {
     for sign in [Rollback::Unchecked, Rollback::BehindBackup] {
         assert_eq!(assert_serves_nobody(&mut world), [Some(sign)].into());
     }
-    restore_in_place(&mut world, 77);
+    world.restore_in_place(77);
 
     assert_goes_on(&mut world, &[REVOKED]);
 }
@@ -387,7 +381,7 @@ fn a_split_that_was_undone_is_not_taken_up_by_a_later_restore_from_the_archive()
     let children = world.children_of(parent).unwrap();
     assert!(children.iter().all(|it| world.backups().contains_key(it)));
     world.return_to(&copy, true);
-    restore_in_place(&mut world, 77);
+    world.restore_in_place(77);
     report_for(&mut world, seconds(10));
     revoke(&mut world);
     world.run_for(seconds(60));
@@ -398,4 +392,37 @@ fn a_split_that_was_undone_is_not_taken_up_by_a_later_restore_from_the_archive()
 
     assert_eq!((acked(&world), world.children_of(parent)), (before, None));
     assert_eq!(assert_goes_on(&mut world, &[REVOKED]), 0);
+}
+
+#[test]
+fn every_promise_holds_in_each_history_whatever_the_lost_ones_did() {
+    assert!((3..5).map(storm_of_restores).sum::<u64>() > 0);
+}
+
+/// The lost history has split, so some of its objects are in folders that no shard has.
+#[test]
+fn a_lost_historys_reports_stay_in_the_store_until_they_are_erased_or_expire() {
+    let mut world = archiving(18);
+    report_for(&mut world, seconds(10));
+    let copy = world.take_cold_copy();
+    world.run_until_whole(TIMEOUT);
+    report_for(&mut world, seconds(10));
+    world.split(world.shard_of(0));
+    report_for(&mut world, seconds(10));
+    world.run_for(seconds(60));
+    let lost = acked(&world);
+    let in_store = |world: &World| Vec::from_iter((0..VEHICLES).map(|it| world.archived_of(it)));
+    assert_eq!(in_store(&world), lost);
+    world.return_to(&copy, true);
+    world.restore_in_place(77);
+    world.run_until_whole(TIMEOUT);
+
+    world.erase_now(0);
+    world.run_until_whole(seconds(120));
+
+    assert_eq!(in_store(&world), [&[0], &lost[1..]].concat());
+    world.retain(seconds(5));
+    world.run_until(seconds(120), |world| {
+        (!world.archived_at("lake").is_empty()).then(|| format!("{:?}", in_store(world)))
+    });
 }

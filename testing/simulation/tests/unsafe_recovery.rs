@@ -261,3 +261,28 @@ fn a_shard_that_has_lost_all_five_holds_up_no_other_and_no_rekey() {
     world.command(Request::Register { vehicles, by_admin });
     finish_commands(&mut world);
 }
+
+/// The store is down at first, and the world objects to any erased report or revoked vehicle's ack.
+#[test]
+fn a_revocation_and_an_erasure_that_only_the_backup_has_are_repeated_before_anybody_is_served() {
+    let mut world = running(8);
+    world.set_archive(directory::Archive::new("lake".into(), 3600));
+    world.run_for(Duration::from_secs(10));
+    lose_after(&mut world, |world| {
+        world.inflict(Fault::Revoke(0));
+        world.erase(1);
+        world.run_for(Duration::from_secs(40));
+    });
+    let down = wrenfield_simulation::StoreFault::Down;
+    world.inflict(Fault::Store(down, Duration::from_secs(40)));
+    world.inflict(Fault::UnsafeRecovery(LOST.into()));
+    add_three(&mut world);
+    [0, 2].into_iter().for_each(|it| world.push_reports(it, 1));
+    world.run_for(Duration::from_secs(39));
+    assert_eq!(world.acked(2), 1);
+
+    world.run_for(TIMEOUT);
+
+    assert_eq!([0, 2].map(|it| world.acked(it)), [1, 2]);
+    assert_eq!(world.readable(1), [0u64; 0]);
+}

@@ -81,6 +81,7 @@ pub use interface::*;
 pub use outbox::Outbox;
 pub use receiver::{Handshake, OpenedBatch, Opener, WorkedHandshake};
 pub use server::{Server, Setup};
+pub use shard::endings::Endings;
 pub use shard::state::{
     Checkpoint, Flush, decompress, imported_in, inherited_at, manifest_at, positions_at,
     released_by, reports_in, restore::key_records_at, sessions_at,

@@ -74,9 +74,11 @@ pub fn erased_in<'a>(backups: impl IntoIterator<Item = &'a Backup>) -> BTreeMap<
     erased
 }
 
-/// Replaces the shards of a newly founded `layout`. There must be a backup.
+/// Replaces the shards of a newly founded `layout`. There must be a backup. Reports may be lost up to `date`,
+/// and the new group takes none before it.
 pub fn restore(
     salvage: &BTreeMap<ShardId, Salvage>,
+    date: WallTime,
     layout: &mut Layout,
 ) -> Result<BTreeMap<ShardId, RestoredShard>, RestoreError> {
     let backups = || salvage.values().map(|it| &it.backup);
@@ -135,6 +137,9 @@ pub fn restore(
         let (mut placement, children) = (placements[&id].clone(), children.get(&id).copied());
         let (known_until, lost_from) = (node.known_until(), node.lost_from());
         let sessions = children.map_or(node.sessions(), |_| 0);
+        if children.is_none() {
+            node.allow_for_loss(date);
+        }
         let (checkpoint, Milestone { term, index }) = node.finish(
             placement.initial_voters,
             log_number(id),
@@ -181,11 +186,14 @@ impl Tree<'_> {
         bucket: Bucket,
         parent: Option<ShardId>,
     ) -> Result<(), RestoreError> {
-        let node = match (self.salvage.get(&id), parent) {
+        let mut node = match (self.salvage.get(&id), parent) {
             (Some(Salvage { backup, .. }), _) => read(backup),
             (None, Some(parent)) => self.nodes[&parent].0.child(parent, id, bucket),
             (None, None) => Restored::empty(id),
         };
+        if let Some(parent) = parent {
+            node.descend_from(&self.nodes[&parent].0);
+        }
         let fits = matches!(
             node.stage(),
             Stage::Open { bucket: its, parent: of } | Stage::Closed { bucket: its, parent: of, .. }

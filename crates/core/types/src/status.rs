@@ -173,7 +173,7 @@ pub struct TurnedAway {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Rollback {
-    /// It may not have, but every server has been down, and the archive cannot be asked.
+    /// After a blackout or an unsafe recovery, the archive cannot be asked what the log may have lost.
     Unchecked,
     /// The data directory is a copy, and no server that has an original has begun an era.
     CopiedDisk,

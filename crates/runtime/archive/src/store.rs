@@ -355,6 +355,17 @@ impl Store {
         Ok(found.common_prefixes.iter().map(Key::to_string).collect())
     }
 
+    /// Likewise within `folder`.
+    pub fn folders_in(&self, folder: &str) -> Result<Vec<String>, Error> {
+        let objects = self.objects()?;
+        let found = self.request(
+            TRANSFER_TIMEOUT,
+            objects.list_with_delimiter(Some(&folder.into())),
+        )?;
+        let names = found.common_prefixes.iter().filter_map(Key::filename);
+        Ok(names.map(String::from).collect())
+    }
+
     /// Has the store copy an object, so that its bytes do not pass through this machine.
     pub fn copy(&self, from: &str, to: &str) -> Result<(), Error> {
         self.request(COPY_TIMEOUT, self.objects()?.copy(&from.into(), &to.into()))

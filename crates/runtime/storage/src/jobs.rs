@@ -97,6 +97,7 @@ impl Jobs {
             Job::Sample(sample) => archive::sample(shared, sample),
             Job::BackUp { epoch, backup } => archive::back_up(shared, epoch, *backup),
             Job::FindBackup { shard } => archive::find_backup(shared, shard),
+            Job::ReadEndings { shard } => archive::read_endings(shared, shard),
             Job::ClaimDisk => self.queue(Lane::Origin, job),
             Job::SaveDirectory(_) => self.queue(Lane::Directory, job),
         }
@@ -253,6 +254,7 @@ fn carry_out(
         | Job::Sweep(_)
         | Job::BackUp { .. }
         | Job::FindBackup { .. }
+        | Job::ReadEndings { .. }
         | Job::Sample(_) => {
             unreachable!("they are begun when they are submitted")
         }

@@ -53,9 +53,32 @@ pub fn salvage(
         };
         match backups::read(store, from, shard)?.filter(explains) {
             Some(later) => backup = later,
-            None => return Ok(Salvage { backup, missing }),
+            None => {
+                let missing = copy_other_versions(store, (from, to), shard, missing)?;
+                return Ok(Salvage { backup, missing });
+            }
         }
     }
+}
+
+/// The old group may have had yet to mend objects that a lost purge had replaced. The new one then does that.
+/// Returns those of which there is no version at all.
+fn copy_other_versions(
+    store: &Store,
+    (from, to): (u64, u64),
+    shard: ShardId,
+    mut missing: Vec<Object>,
+) -> Result<Vec<Object>, Error> {
+    let listed = store.list(&Object::folder(from, shard))?;
+    let there = Vec::from_iter(listed.iter().filter_map(|it| Object::from_name(&it.name)));
+    let absent = Vec::from_iter(missing.iter().copied().filter(|it| !there.contains(it)));
+    for version in there {
+        if absent.iter().any(|it| version.is_version_of(*it)) {
+            store.copy(&version.path(from, shard), &version.path(to, shard))?;
+            missing.retain(|it| !(absent.contains(it) && version.is_version_of(*it)));
+        }
+    }
+    Ok(missing)
 }
 
 /// Writes a shard's first checkpoint into `folder`, for [`DataDir::begin_from`].

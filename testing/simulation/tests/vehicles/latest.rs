@@ -222,7 +222,9 @@ fn after_a_restore_names_remain_and_a_latest_report_that_was_not_archived_is_sai
             .iter()
             .all(|it| it.summary.name.is_some())
     );
-    let (since, until) = (parked[3].received, keys::WallTime(u64::MAX));
+    // A span that went on past the backup would be refused.
+    let last = parked.last().unwrap().received;
+    let (since, until) = (parked[3].received, keys::WallTime(last.0 + 1000));
     let expected = parked.iter().filter(|it| it.received >= since);
     assert!(between(&mut world, 0, since, until).0.iter().eq(expected));
 }

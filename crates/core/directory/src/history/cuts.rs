@@ -7,7 +7,7 @@ use keys::GroupTime;
 use serde::{Deserialize, Serialize};
 use wire::SessionId;
 
-use super::{Manifest, Object, Segment};
+use super::{Manifest, Object, PieceId, Segment};
 use crate::Milestone;
 
 /// A mark takes the bits of a segment's term from this one up.
@@ -27,6 +27,17 @@ pub struct Cut {
     pub recovery: u8,
     /// It was made in a group from whose archive this one was restored, so no cursor has to do with it.
     pub is_inherited: bool,
+}
+
+impl Object {
+    /// Whether this is another upload of the same history that has all the flushes of `other`, as when a compaction overtook that.
+    pub fn stands_in_for(self, other: Self) -> bool {
+        let (ours, theirs) = (self.id.segment, other.id.segment);
+        self != other
+            && self.id.piece == other.id.piece
+            && (ours.first <= theirs.first && theirs.last <= ours.last)
+            && (ours.term ^ theirs.term) >> MARK_SHIFT == 0
+    }
 }
 
 impl Manifest {
@@ -50,6 +61,14 @@ impl Manifest {
     pub fn is_own(&self, object: Object) -> bool {
         let id = object.id.segment;
         (id.term ^ self.mark_at(id.last)) >> MARK_SHIFT == 0
+    }
+
+    /// Whether an object is not listed, and yet may have reports that are neither expired nor in any listed segment.
+    pub fn is_stray(&self, object: Object) -> bool {
+        let PieceId { segment, piece } = object.id;
+        let has_lost_it = |it: &Segment| it.lost.contains(piece);
+        self.checksum_of(object).is_none()
+            && (!self.is_own(object) || self.overlapping(segment.flushes()).iter().any(has_lost_it))
     }
 
     /// Whether to erase these reports would add anything. The first erasure of a session after a cut always does,

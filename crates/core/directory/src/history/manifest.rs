@@ -103,7 +103,7 @@ pub enum ManifestChange {
     Lose(SegmentId, Pieces),
     ArchiveEpoch(u64),
     /// These `parts` were uploaded under the settings of `epoch`, and read back. That marks a segment durable too.
-    /// If `id` is a purge of an archived segment, it takes that one's place.
+    /// If `id` is an archived segment that has been mended, or a purge of one, it takes that one's place.
     Archived {
         id: SegmentId,
         epoch: u64,
@@ -331,7 +331,7 @@ impl Manifest {
             } if let Some(&listed) = self.segment_of(id.last)
                 && listed.archived.is_some() =>
             {
-                if epoch == self.archive_epoch && id.is_purge_of(listed.id) {
+                if epoch == self.archive_epoch && (id == listed.id || id.is_purge_of(listed.id)) {
                     self.change(listed.id, |segment| {
                         (segment.id, segment.archived) = (id, Some(checksums));
                         segment.uploads = uploads;

@@ -36,6 +36,20 @@ impl Object {
         format!("{}/{self}", Self::folder(group, shard))
     }
 
+    /// Whether `other` has this part of the same segment, less any erased reports. So either can be made from the other.
+    pub fn is_version_of(self, other: Self) -> bool {
+        let unpurged = |it: Self| {
+            (
+                SegmentId {
+                    purged: 0,
+                    ..it.id.segment
+                },
+                it.id.piece,
+            )
+        };
+        self != other && unpurged(self) == unpurged(other)
+    }
+
     /// `None` for anything that we did not put there.
     pub fn from_name(name: &str) -> Option<Self> {
         let fields = Vec::from_iter(name.strip_suffix(".parquet")?.split('-'));
@@ -143,8 +157,8 @@ impl Manifest {
     }
 
     /// Whether other objects stand in for this one, as they do when a compaction or another upload overtook it.
-    /// Only a purge changes an archived segment, so no later manifest can name it, however old this one is.
-    /// It goes by flushes' numbers, and so does not hold across an unsafe recovery.
+    /// Only a purge, or the mending of a missing object, changes an archived segment, so no later manifest can name it, however old this one is.
+    /// It goes by flushes' numbers, and so holds only for our [own](Self::is_own) objects.
     pub fn is_superseded(&self, object: Object) -> bool {
         let PieceId { segment: id, piece } = object.id;
         let stands_in = |segment: &Segment| {

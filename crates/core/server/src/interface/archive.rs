@@ -80,6 +80,8 @@ pub struct Sweep {
     pub generation: u32,
     /// These are read whole. The rest are only checked to be there, and of the right length.
     pub to_read: Vec<Object>,
+    /// Retention has let go of the reports from before this date. It is for objects that no manifest lists.
+    pub expired_until: Option<keys::WallTime>,
 }
 
 /// The archive's epoch, the first flush that had not expired, the generation, and how many erasures had been purged

@@ -143,6 +143,10 @@ pub enum Job {
     FindBackup {
         shard: ShardId,
     },
+    /// Reads the shard's latest backup. It is answered only if that succeeds.
+    ReadEndings {
+        shard: ShardId,
+    },
     /// Makes the data directory an original, whether or not it was [a copy](Saved::is_a_copy).
     ClaimDisk,
     /// Replaces the saved directory. If several wait, only the last matters.
@@ -331,6 +335,8 @@ pub enum Done {
         shard: ShardId,
         as_of: SweptAsOf,
         damaged: Vec<Object>,
+        /// Those of them that are missing, and can be made again from [another version](Object::is_version_of).
+        replaced: Vec<Object>,
         /// Those that it read whole, and found right.
         intact: Vec<Object>,
         /// Why some garbage is still there.
@@ -347,6 +353,11 @@ pub enum Done {
     FoundBackup {
         shard: ShardId,
         found: Result<Option<Rank>, String>,
+    },
+    ReadEndings {
+        shard: ShardId,
+        /// `None` if the shard has no backup.
+        endings: Option<crate::Endings>,
     },
     BackedUp {
         shard: ShardId,

@@ -41,6 +41,7 @@ impl Server {
             | Done::Swept { shard, .. }
             | Done::BackedUp { shard, .. }
             | Done::FoundBackup { shard, .. }
+            | Done::ReadEndings { shard, .. }
             | Done::Sampled { shard, .. } => LogId::Shard(shard),
             Done::Listed {
                 seconds_left,

@@ -7,12 +7,14 @@
 //! | `history` | Each flush of the memtable becomes a durable segment, which is compacted, repaired and archived |
 //! | `backups` | The leader keeps the latest checkpoint in the archive |
 //! | `rollback` | After a blackout, the leader checks its log against that |
+//! | `endings` | After an unsafe recovery, the leader repeats the revocations and erasures in it |
 //! | `read` | The leader answers queries and the feed |
 //! | `split` | A parent closes, and its two children take over its sessions |
 //!
 //! Requests from other servers come in through `requests`, and the passing of time through `tick`.
 
 mod backups;
+pub(crate) mod endings;
 mod history;
 mod history_driver;
 mod membership;
@@ -65,6 +67,7 @@ pub(crate) struct Shard {
     split: Split,
     backups: Backups,
     rollback: RollbackCheck,
+    replay: endings::Replay,
     pub history: History,
     pub reads: Reads,
     /// As of the last tick. Only a leader has any.
@@ -95,6 +98,7 @@ impl Shard {
             split: Split::default(),
             backups: Backups::new(cx.now),
             rollback: RollbackCheck::default(),
+            replay: Default::default(),
             history: History::new(id, cx.me),
             reads: Reads::new(id, rng),
             low_disk: LowDiskPolicy::default(),
@@ -209,6 +213,7 @@ impl Shard {
                     .read_from_disk(id, found, &self.state, self.index.as_ref(), cx, rpc);
             }
             Done::FoundBackup { found, .. } => self.rollback.on_found(found),
+            Done::ReadEndings { endings, .. } => self.replay.on_read(endings),
             Done::BackedUp { rank, outcome, .. } => self.backups.on_done(rank, outcome, cx.now),
             done => self.history.on_done(done, cx.now),
         }
@@ -232,7 +237,7 @@ impl Shard {
                 leader.resign(self.log(), rpc);
             }
             self.reads.abandon();
-            self.split = Split::default();
+            (self.split, self.replay) = Default::default();
             (self.backups, self.rollback) = (Backups::new(cx.now), RollbackCheck::default());
             self.leader = term.map(|term| Leader::new(term, &self.state, cx));
             let view = history_driver::history_view(&self.state, &self.memtable, replica, cx);

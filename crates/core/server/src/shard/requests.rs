@@ -37,7 +37,7 @@ impl Shard {
         if self.is_unconfirmed(cx) && !is_about_history(&body) && !reinstates
             // No rekey waits for it, so it must not serve even if a replica turns up.
             || cx.layout().has_given_up(log)
-            || cx.directory().is_shut() && is_for_vehicles_or_readers(&body)
+            || (cx.directory().is_shut() || self.state.ledger.owes_endings()) && is_for_vehicles_or_readers(&body)
         {
             return Err(body);
         }

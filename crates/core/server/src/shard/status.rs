@@ -55,7 +55,7 @@ impl Shard {
                 Rollback::BehindBackup,
             ),
             (
-                self.rollback.is_unchecked(&self.state, replica, cx),
+                self.rollback.is_unchecked(&self.state, replica, cx) || self.replay.is_late(cx.now),
                 Rollback::Unchecked,
             ),
         ];

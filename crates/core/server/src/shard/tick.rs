@@ -32,6 +32,7 @@ impl Shard {
                 .extend(self.rollback.tick(self.id, &self.state, replica, cx));
         }
         self.tick_leader(replica, cx, load);
+        self.repeat_endings(replica, cx, out);
         self.tick_split(replica, cx, rpc);
         self.tick_history(replica, cx, rpc, out);
         if !self.is_importing()

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use archive::Error;
-use server::{Backup, Done, Flush};
+use server::{Backup, Done, Endings, Flush};
 use wire::ShardId;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -41,6 +41,27 @@ pub fn find_backup(shared: &Arc<Shared>, shard: ShardId) {
                 tracing::warn!("cannot check that shard {shard} is not behind its backup: {error}");
             });
         shared.done(Done::FoundBackup { shard, found });
+    });
+}
+
+pub fn read_endings(shared: &Arc<Shared>, shard: ShardId) {
+    spawn(shared, Work::FindBackup(shard), move |shared| {
+        let read = connect(shared, None)
+            .and_then(|it| it.call(|store| backups::read(store, it.group, shard)));
+        let key = shared.directory().map(|it| it.backup_key.clone());
+        let is_forged = |it: &Backup| key.as_ref().is_none_or(|key| !it.is_tagged_under(key));
+        let read = read.and_then(|backup| match backup.as_ref().is_some_and(is_forged) {
+            true => Err(Error::Invalid(
+                "someone else has written it; put an earlier version back, or delete it".into(),
+            )),
+            false => Ok(backup),
+        });
+        match read.map(|backup| backup.as_ref().map(Endings::of)) {
+            Ok(endings) => shared.done(Done::ReadEndings { shard, endings }),
+            Err(error) => {
+                tracing::warn!("shard {shard} cannot go on until its backup has been read: {error}")
+            }
+        }
     });
 }
 

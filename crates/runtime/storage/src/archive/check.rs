@@ -7,7 +7,7 @@ use directory::Object;
 use server::{Question, StoreCheck, Sweep, Transferred};
 use wire::ShardId;
 
-use super::{Connection, Work, connect, sweep, transfer::answer_once};
+use super::{Connection, Work, connect, purge, sweep, transfer::answer_once};
 use crate::shared::Shared;
 
 pub fn check(shared: &Arc<Shared>, check: StoreCheck) {
@@ -45,6 +45,7 @@ fn carry_out(shared: &Shared, check: StoreCheck) -> Result<Transferred, Error> {
                     manifest,
                     generation,
                     to_read,
+                    expired_until: None,
                 },
             )
         }
@@ -61,7 +62,7 @@ fn is_unreadable(
     let path = object.path(connection.group, shard);
     let pace = |bytes| shared.archive.throttle.spend(bytes);
     match connection.call(|store| store.checksum(&path, pace)) {
-        Err(Error::Missing(_)) => Ok(true),
+        Err(Error::Missing(_)) => Ok(!purge::can_mend(connection, shard, object)?),
         read => Ok(read? != checksum),
     }
 }

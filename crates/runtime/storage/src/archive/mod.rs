@@ -13,6 +13,7 @@ mod owner;
 mod probe;
 mod purge;
 mod sample;
+mod strays;
 mod sweep;
 mod transfer;
 
@@ -25,7 +26,7 @@ use types::ArchiveStatus;
 use wire::ShardId;
 
 pub use self::{
-    back_up::{back_up, find_backup},
+    back_up::{back_up, find_backup, read_endings},
     check::check,
     inspect::{ArchiveInspection, ArchiveListing},
     probe::probe,

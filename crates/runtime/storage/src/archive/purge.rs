@@ -1,11 +1,14 @@
 //! Makes a copy of an archived part that lacks the erased reports.
+//!
+//! A log that has been taken back may have forgotten a purge, and so name an object that has been deleted. The copy is
+//! then made from what that purge left.
 
 use std::{convert::Infallible, ops::ControlFlow};
 
 use directory::{Description, Object, PieceId};
 use segments::{Error, FIRST_KEY, Folder, NewFile, Part, ReadAhead, Writer, interleave};
 
-use wire::ShardId;
+use wire::{SessionId, ShardId};
 
 use super::{Connection, object::Remote};
 use crate::shared::Shared;
@@ -26,10 +29,29 @@ pub(super) fn write(
     let (belongs, (_, bytes)) = belongs
         .zip(listed.filter(|(listed, _)| *listed == object))
         .ok_or_else(unavailable)?;
-    let (object, bytes) = match connection.store.size(&object.path(connection.group, shard)) {
-        Ok(None) => successor(connection, shard, object).ok_or_else(unavailable)?,
-        _ => (object, bytes),
+    let sources = match connection.store.size(&object.path(connection.group, shard)) {
+        Ok(None) => other_versions(connection, shard, object).map_err(|_| unavailable())?,
+        _ => vec![(object, bytes)],
     };
+    let mut written = Err(unavailable());
+    for source in sources {
+        written = write_from(shared, connection, folder, source, id, &belongs);
+        if !matches!(written, Err(Error::Damaged { .. })) {
+            break;
+        }
+    }
+    written
+}
+
+fn write_from(
+    shared: &Shared,
+    connection: &Connection,
+    folder: &Folder,
+    (object, bytes): (Object, u64),
+    id: PieceId,
+    belongs: impl Fn(SessionId, u64) -> bool,
+) -> Result<(NewFile, Description), Error> {
+    let (shard, unavailable) = (folder.shard(), || Error::Unavailable(object.id));
     if !shared.data_dir.has_room_for(bytes) {
         return Err(Error::NoRoom(bytes));
     }
@@ -58,14 +80,41 @@ pub(super) fn write(
     Ok(writer.finish_file(shard, id)?)
 }
 
-/// What an earlier purge made of a missing object, and its length. A group that has gone back to copies of its disks
-/// has forgotten that purge, and has been given its erasures again.
-fn successor(connection: &Connection, shard: ShardId, missing: Object) -> Option<(Object, u64)> {
+/// What purges have made of a missing object, each with its length. Those with the most reports come first.
+pub(super) fn other_versions(
+    connection: &Connection,
+    shard: ShardId,
+    missing: Object,
+) -> Result<Vec<(Object, u64)>, archive::Error> {
     let folder = Object::folder(connection.group, shard);
-    let listed = connection.store.list(&folder).ok()?.into_iter();
+    let listed = connection.call(|store| store.list(&folder))?.into_iter();
     let objects = listed.filter_map(|it| Some((Object::from_name(&it.name)?, it.bytes)));
-    let replaces = |(Object { id, .. }, _): &(Object, u64)| {
-        id.piece == missing.id.piece && id.segment.is_purge_of(missing.id.segment)
-    };
-    objects.filter(replaces).min()
+    let mut versions = Vec::from_iter(objects.filter(|(it, _)| it.is_version_of(missing)));
+    versions.sort();
+    Ok(versions)
+}
+
+/// Whether a missing object can be made again. It reads all of what it would be made from.
+pub(super) fn can_mend(
+    connection: &Connection,
+    shard: ShardId,
+    missing: Object,
+) -> Result<bool, archive::Error> {
+    for (object, bytes) in other_versions(connection, shard, missing)? {
+        let path = object.path(connection.group, shard);
+        let remote = Remote {
+            connection,
+            object,
+            path,
+            bytes,
+        };
+        let part = Part::open(ReadAhead::in_bulk(Box::new(remote)), shard, object.id);
+        let go_on = |_: segments::Report<&[u8]>| Ok(ControlFlow::<Infallible>::Continue(()));
+        match part.and_then(|part| interleave(&[part], FIRST_KEY, go_on)) {
+            Ok(_) => return Ok(true),
+            Err(Error::Damaged { .. }) => {}
+            Err(error) => return Err(archive::Error::Unavailable(error.to_string())),
+        }
+    }
+    Ok(false)
 }

@@ -1,6 +1,10 @@
 //! Compares a shard's objects with its manifest: deletes those that are not needed, and finds any that are damaged.
 
-use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
 
 use archive::{Error, Listed, Store, TRANSFER_TIMEOUT};
 use directory::{Manifest, Object};
@@ -8,7 +12,7 @@ use server::{Done, Sweep, Transferred};
 use wire::ShardId;
 
 use super::{
-    Connection, Work, connect, copies, spawn,
+    Connection, Work, connect, copies, spawn, strays,
     transfer::{PARTS_SUFFIX, RECEIPT_SUFFIX, receipted_by},
 };
 use crate::{backups, shared::Shared};
@@ -46,6 +50,7 @@ fn carry_out(shared: &Shared, sweep: &Sweep, may_delete: bool) -> Result<Done, E
         manifest,
         generation,
         to_read,
+        ..
     } = sweep;
     let connection = connect(shared, Some(*epoch))?;
     let (group, now) = (connection.group, host::time::date());
@@ -54,6 +59,7 @@ fn carry_out(shared: &Shared, sweep: &Sweep, may_delete: bool) -> Result<Done, E
     let folder = Object::folder(group, *shard);
     let listed = connection.call(|store| store.list(&folder))?;
     let mut damaged = lacking(manifest, &listed);
+    let replaced = replaced_among(&damaged, &listed);
     for &object in to_read {
         let path = object.path(group, *shard);
         let is_intact = |store: &Store| match store
@@ -76,7 +82,7 @@ fn carry_out(shared: &Shared, sweep: &Sweep, may_delete: bool) -> Result<Done, E
 
     // An orphan may be the best that is left of a damaged object's reports. Or an unsafe recovery may have taken
     // the log back, and given its flushes' numbers to other reports. So may a fork, or a restore.
-    // Erased reports must go even so, unless they are in another log's objects or beside those last copies.
+    // Erased reports must go even so, unless they are in a fork's objects or beside those last copies.
     let is_sound = is_latest(shared, &connection, *shard, *generation) && damaged.is_empty();
     let keeps_orphans = !is_sound
         || shared
@@ -95,6 +101,7 @@ fn carry_out(shared: &Shared, sweep: &Sweep, may_delete: bool) -> Result<Done, E
         expected.filter(|object| manifest.has_purged(*object))
     };
     let is_garbage = |found: &&Listed| match Object::from_name(&found.name) {
+        Some(object) if manifest.is_stray(object) => false,
         Some(object) if manifest.has_expired(object) || is_sound && manifest.has_purged(object) => {
             true
         }
@@ -157,6 +164,10 @@ fn carry_out(shared: &Shared, sweep: &Sweep, may_delete: bool) -> Result<Done, E
     // A purge waits for as long as the sender of such an upload would.
     held.extend(purged_but_expected(TRANSFER_TIMEOUT));
     let (rewritten, finished) = (manifest.erasures.rewritten(), manifest.erasures.finished());
+    let undeleted = match undeleted {
+        None if is_sound => strays::tend(shared, &connection, sweep, &listed, may_delete)?,
+        undeleted => undeleted,
+    };
     let is_clean =
         is_sound && undeleted.is_none() && !held.iter().any(|object| manifest.has_purged(*object));
     let purged = match finished < rewritten && is_clean {
@@ -174,6 +185,7 @@ fn carry_out(shared: &Shared, sweep: &Sweep, may_delete: bool) -> Result<Done, E
         shard: *shard,
         as_of: sweep.as_of(),
         damaged,
+        replaced,
         intact,
         undeleted,
         held,
@@ -258,4 +270,24 @@ pub fn lacking(manifest: &Manifest, listed: &[Listed]) -> Vec<Object> {
         .filter(|wanted| !found.contains(wanted))
         .map(|(object, _)| object)
         .collect()
+}
+
+/// Those of `lacking` that are missing, and of which the store has another version.
+fn replaced_among(lacking: &[Object], listed: &[Listed]) -> Vec<Object> {
+    let mut found = BTreeMap::<_, Vec<_>>::new();
+    for object in listed
+        .iter()
+        .filter(|_| !lacking.is_empty())
+        .filter_map(|it| Object::from_name(&it.name))
+    {
+        found
+            .entry(object.id.segment.last)
+            .or_default()
+            .push(object);
+    }
+    let is_replaced = |object: &Object| {
+        let near = found.get(&object.id.segment.last).map_or(&[][..], |it| it);
+        !near.contains(object) && near.iter().any(|it| it.is_version_of(*object))
+    };
+    lacking.iter().copied().filter(is_replaced).collect()
 }

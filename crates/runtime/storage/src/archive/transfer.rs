@@ -21,7 +21,7 @@ use crate::{lock, pieces::sources::Sources, shared::Shared};
 pub(super) const RECEIPT_SUFFIX: &str = ".receipt";
 /// Such a receipt holds the id under which S3 keeps the parts of an upload that is unfinished.
 pub(super) const PARTS_SUFFIX: &str = ".parts.receipt";
-const READ_BYTES: u64 = 1 << 20;
+pub(super) const READ_BYTES: u64 = 1 << 20;
 /// How many purges of one of a shard's parts this server may have under way.
 const PURGE_LANES: u64 = 8;
 

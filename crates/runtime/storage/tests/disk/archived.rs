@@ -371,6 +371,7 @@ fn a_log_that_lacks_a_move_does_not_take_the_rightful_logs_objects_for_orphans()
             manifest: manifest.clone(),
             generation,
             to_read: Vec::new(),
+            expired_until: None,
         };
         // An order is dropped while the thread of the last one has yet to end.
         eventually(|| {

@@ -71,6 +71,18 @@ fn a_segment_that_nobody_has_fails_only_the_queries_that_need_it_and_never_leave
     ));
 }
 
+#[test]
+fn reports_that_are_out_of_reach_are_not_called_lost_because_earlier_ones_are() {
+    let disk = Disk::alone();
+    let mut manifest = durable_manifest(&[&disk], 3);
+    let lost = ManifestChange::Lose(part(1, 1).segment, Piece::PARTS[0].into());
+    manifest.apply(lost);
+    disk.show(&manifest);
+    fs::remove_file(disk.segment(2, 2)).unwrap();
+
+    assert!(disk.look_up(100..150, 0..3, GroupTime(0), 1).is_none());
+}
+
 /// The first report that a read from `seq` gives or points to, or `None` if the read fails.
 fn first_kept(disk: &Disk, seq: u64, expired: u64) -> Option<u64> {
     disk.look_up(

@@ -105,7 +105,10 @@ impl UnsafeRecovery {
             "abandoned servers {}, and every vehicle must handshake again",
             text::list(&lost)
         );
-        println!("once repair is done, repeat any recent `revoke`");
+        println!(
+            "once repair is done, repeat any recent `revoke`, `enroll --replace` or `erase`; those that had reached an \
+             archive's backups are repeated for you"
+        );
         if at_stake.contains(&LogId::Control) {
             println!(
                 "and any recent `add`, `drain` or `remove`; retention is off until you run `retain` again"

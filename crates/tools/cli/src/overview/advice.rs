@@ -153,9 +153,9 @@ impl Overview {
         let sign = match self.logs().filter_map(|log| log.rolled_back).max() {
             Some(Rollback::Unchecked) => {
                 return format!(
-                    "Every server has been down, and the archive cannot be asked whether the disks are the latest, so \
-                     nothing is served: {logs}. They go on as soon as their leaders can reach the store. If it is gone \
-                     for good, or cannot be waited for, run `wrenfield restore --in-place --revoked FILE`."
+                    "After a blackout or an unsafe recovery, the archive cannot be asked what the logs have lost, so nothing \
+                     is served: {logs}. They go on as soon as their leaders can reach the store. If it is gone for good, \
+                     run `wrenfield restore --in-place --revoked FILE` after a blackout, and then `wrenfield archive set` with another."
                 );
             }
             Some(Rollback::Shut) => "A restore has shut the group, and has yet to open it",

@@ -94,9 +94,6 @@ impl Archiver {
         let (Some(archive), Some(time)) = (&view.directory.archive, view.time) else {
             return Vec::new();
         };
-        if view.directory.is_shut() {
-            return Vec::new();
-        }
         let manifest = view.manifest();
         // Our directory may also be older than the last leader's.
         let has_store = view.directory.store_of(view.me).is_some();
@@ -105,6 +102,10 @@ impl Archiver {
             (self.purges, self.purge_check) = Default::default();
             let change = ManifestChange::ArchiveEpoch(archive.epoch);
             return Vec::from_iter((archive.epoch > manifest.archive_epoch).then_some(change));
+        }
+        // Nothing in the store may change until the lost history's erasures have been repeated.
+        if view.directory.is_shut() || view.state.ledger.owes_endings() {
+            return Vec::new();
         }
         let is_memtable_old = view
             .memtable_opened
@@ -133,11 +134,18 @@ impl Archiver {
         out: &mut Output,
     ) -> Vec<ManifestChange> {
         let manifest = view.manifest();
+        let replaced = &mut self.bad_objects.replaced;
+        replaced.retain(|it| manifest.checksum_of(*it).is_some());
         self.purges.retain(|(purge, _)| {
             let listed = manifest.segment_of(purge.segment().last);
-            listed.is_some_and(|it| purge.is_of(it, archive.epoch))
+            // A segment is mended before it is purged, since another of its objects may be gone for good.
+            let needs_mending =
+                |it: &Segment| it.objects().any(|(object, _)| replaced.contains(&object));
+            listed.is_some_and(|it| {
+                purge.is_of(it, archive.epoch) && purge.is_mending() == needs_mending(it)
+            })
         });
-        // A damaged object is tried too, but last, since after a restore it may only have been replaced.
+        // A damaged object is tried too, but last, in case it has been put back.
         let is_damaged = |id| {
             self.bad_objects
                 .damaged(manifest)
@@ -153,6 +161,20 @@ impl Archiver {
                         .iter()
                         .all(|(begun, _)| begun.segment() != it.id)
             };
+            let replaced = &self.bad_objects.replaced;
+            let mut to_mend = replaced
+                .iter()
+                .filter_map(|it| manifest.segment_of(it.id.segment.last));
+            if let Some(&segment) = to_mend.find(|it| is_waiting(it)) {
+                let mending = Upload::of_mending(
+                    self.shard,
+                    segment,
+                    |it| replaced.contains(&it),
+                    archive.epoch,
+                );
+                self.purges.push((mending, None));
+                continue;
+            }
             let sound = manifest.next_to_purge(|it| is_waiting(it) && !is_damaged(it.id));
             let Some((segment, id)) = sound.or_else(|| manifest.next_to_purge(is_waiting)) else {
                 break;
@@ -239,11 +261,17 @@ impl Archiver {
         for (purge, obstacle) in &mut self.purges {
             if let Some(why) = purge.on_outcome(id, outcome.clone(), now) {
                 let segment = purge.segment();
-                *obstacle = Some(format!(
-                    "erased reports cannot be purged from segment {segment}: {why}"
-                ));
+                *obstacle = Some(match purge.is_mending() {
+                    true => format!(
+                        "segment {segment} cannot be made again from what a lost purge left: {why}"
+                    ),
+                    false => {
+                        format!("erased reports cannot be purged from segment {segment}: {why}")
+                    }
+                });
                 if let Transferred::Damaged(object) = outcome {
                     self.bad_objects.note(object, Some(ObjectFault::Damaged));
+                    self.bad_objects.replaced.remove(&object);
                 }
             }
         }
@@ -315,7 +343,18 @@ impl Archiver {
             .damaged(manifest)
             .chain(sample.map(|(object, _)| object))
             .collect();
+        // As for its own reports, the calendar must know of any blackout, and a thief's retention counts for nothing.
+        let (calendar, time) = (&view.state.calendar, view.state.time);
+        let retention = view
+            .directory
+            .retention
+            .filter(|it| GroupTime(0) < it.expire_before && it.expire_before <= time);
         out.jobs.push(Job::Sweep(Sweep {
+            expired_until: retention.map(|it| {
+                calendar
+                    .date_of(calendar.expire_before(&it, time))
+                    .min(it.dated_before)
+            }),
             shard: self.shard,
             epoch: archive.epoch,
             manifest: manifest.clone(),

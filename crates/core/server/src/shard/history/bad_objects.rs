@@ -3,34 +3,41 @@
 //! An object may go unread for years, so what one leader has found out must not die with it. A leader begins
 //! with the manifest's list, and has each change committed.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use directory::{Manifest, ManifestChange, Object, ObjectFault, Pieces, SegmentId};
 
 /// If there are more, most of the store has gone, and the next leader's first sweep will see that.
 const MAX_RECORDED: usize = 256;
 
-pub(super) struct BadObjects(BTreeMap<Object, ObjectFault>);
+pub(super) struct BadObjects {
+    faults: BTreeMap<Object, ObjectFault>,
+    /// Those that the last sweep found missing, but replaced by a purge that this log has forgotten.
+    pub replaced: BTreeSet<Object>,
+}
 
 impl BadObjects {
     pub fn in_manifest(manifest: &Manifest) -> Self {
-        Self(manifest.bad_objects.clone())
+        Self {
+            faults: manifest.bad_objects.clone(),
+            replaced: BTreeSet::new(),
+        }
     }
 
     /// Takes note of a read of some of an object. Only a read of all of it can clear it of damage.
     pub fn note(&mut self, object: Object, fault: Option<ObjectFault>) {
         match fault {
-            _ if self.0.get(&object) == Some(&ObjectFault::Damaged) => {}
-            Some(fault) => drop(self.0.insert(object, fault)),
-            None => drop(self.0.remove(&object)),
+            _ if self.faults.get(&object) == Some(&ObjectFault::Damaged) => {}
+            Some(fault) => drop(self.faults.insert(object, fault)),
+            None => drop(self.faults.remove(&object)),
         }
     }
 
     pub fn on_swept(&mut self, damaged: Vec<Object>, intact: &[Object]) {
         for object in intact {
-            self.0.remove(object);
+            self.faults.remove(object);
         }
-        self.0.extend(
+        self.faults.extend(
             damaged
                 .into_iter()
                 .map(|object| (object, ObjectFault::Damaged)),
@@ -42,7 +49,7 @@ impl BadObjects {
         &'a self,
         manifest: &'a Manifest,
     ) -> impl Iterator<Item = (Object, ObjectFault)> + 'a {
-        let all = self.0.iter().map(|(object, fault)| (*object, *fault));
+        let all = self.faults.iter().map(|(object, fault)| (*object, *fault));
         all.filter(|(object, _)| manifest.checksum_of(*object).is_some())
     }
 
@@ -52,9 +59,18 @@ impl BadObjects {
             .map(|(object, _)| object)
     }
 
+    /// Those that are damaged, and that the shard cannot mend by itself.
+    pub fn beyond_mending<'a>(
+        &'a self,
+        manifest: &'a Manifest,
+    ) -> impl Iterator<Item = Object> + 'a {
+        self.damaged(manifest)
+            .filter(|it| !self.replaced.contains(it))
+    }
+
     /// The parts that an operator may abandon, if their objects cannot be put back.
     pub fn damaged_parts(&self, manifest: &Manifest) -> Vec<(SegmentId, Pieces)> {
-        self.damaged(manifest)
+        self.beyond_mending(manifest)
             .map(|Object { id, .. }| (id.segment, id.piece.into()))
             .collect()
     }

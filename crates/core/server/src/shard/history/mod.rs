@@ -125,12 +125,16 @@ impl History {
                     undeleted,
                     held,
                     purged,
+                    replaced,
                     ..
                 },
                 Some(leader),
-            ) => leader
-                .archiver
-                .on_swept(as_of, damaged, &intact, undeleted, &held, purged),
+            ) => {
+                leader.archiver.bad_objects.replaced = replaced.into_iter().collect();
+                leader
+                    .archiver
+                    .on_swept(as_of, damaged, &intact, undeleted, &held, purged)
+            }
             (Done::Wiped { erasures, .. }, _) => self.wiped.erasures = erasures,
             (Done::Sampled { object, fault, .. }, Some(leader)) => {
                 leader.archiver.bad_objects.note(object, fault);

@@ -55,7 +55,7 @@ impl History {
         let archiver = self.leader.as_ref().map(|leader| &leader.archiver);
         let damaged = archiver
             .into_iter()
-            .flat_map(|it| it.bad_objects.damaged(manifest));
+            .flat_map(|it| it.bad_objects.beyond_mending(manifest));
         let refused = archiver.and_then(|it| it.bad_objects.refused(manifest));
         ArchiveProgress {
             epoch: manifest.archive_epoch,

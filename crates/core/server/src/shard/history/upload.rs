@@ -94,6 +94,28 @@ impl Upload {
         }
     }
 
+    /// Makes the `missing` objects of an archived segment again, and leaves its others as they are.
+    pub fn of_mending(
+        shard: ShardId,
+        segment: Segment,
+        missing: impl Fn(Object) -> bool,
+        epoch: u64,
+    ) -> Self {
+        let mut upload = Self::new(shard, segment, epoch);
+        for (object, _) in segment.objects().filter(|(it, _)| !missing(*it)) {
+            let part = object.id.piece.index();
+            upload.parts[part].stage = Stage::Verified {
+                upload: object.upload,
+                checksum: segment.archived.unwrap_or_default()[part],
+            };
+        }
+        upload
+    }
+
+    pub fn is_mending(&self) -> bool {
+        self.id == self.segment.id
+    }
+
     pub fn segment(&self) -> SegmentId {
         self.segment.id
     }
@@ -135,7 +157,7 @@ impl Upload {
                 continue;
             };
             let (step, object, uploader) = match upload.stage {
-                Stage::Unsent if self.id != self.segment.id => {
+                Stage::Unsent if self.segment.archived.is_some() => {
                     let erasures = self.id.purged;
                     (TransferStep::Purge { erasures }, listed, None)
                 }

@@ -234,6 +234,19 @@ impl Feed<'_> {
         (cursor.history != 0 && reached > end).then(|| self.lost(end..reached.max(cut.at), resume))
     }
 
+    /// Where a session may have had reports at these positions that a restored group never knew of.
+    pub fn unknown_within(&self, session: SessionId, positions: Range<GroupTime>) -> Option<Gap> {
+        let from = positions.start.max(self.state.ledger.expire_before);
+        let mut spans = self.state.unknown.iter();
+        let span = spans.rfind(|it| it.start.max(from) < it.end.min(positions.end))?;
+        Some(Gap {
+            first_session: session,
+            last_session: session,
+            from: self.state.calendar.date_of(span.start),
+            until: self.state.calendar.date_of(span.end),
+        })
+    }
+
     fn lost(&self, span: Range<GroupTime>, resume: Cursor) -> Refusal {
         let prefix = resume.shard.prefix();
         Refusal::Lost {

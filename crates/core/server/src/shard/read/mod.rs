@@ -359,6 +359,9 @@ impl Reads {
                     start: from,
                     end: until,
                 } = feed.state.calendar.dated_within(since..until);
+                if let Some(gap) = feed.unknown_within(session, from..until) {
+                    return self.answer(read, Err(Refusal::Lost { gap, resume: None }), rpc);
+                }
                 self.serve_seek(
                     read,
                     Seek {

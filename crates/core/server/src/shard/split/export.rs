@@ -176,6 +176,7 @@ impl Shard {
                 bucket: halves[half],
                 ledger: state.ledger.clone(),
                 calendar: state.calendar.clone(),
+                unknown: state.unknown.clone(),
                 time: state.time,
                 reports_until: state.reports_end(),
                 erasures: Vec::from_iter(

@@ -56,6 +56,8 @@ pub(crate) struct Ledger {
     pub history: u64,
     /// The `close_id` and `sessions` of a child's last [`Command::Import`].
     imported: Option<(u64, u32)>,
+    /// The last unsafe recovery after which the backup's revocations and erasures have been repeated.
+    pub endings_repeated: u8,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -97,6 +99,8 @@ pub(crate) enum Command {
     UnsafeRecovery {
         count: u8,
     },
+    /// The revocations and erasures that the last unsafe recovery may have lost are back.
+    EndingsRepeated,
     /// The log goes on from a copy, or has begun since the group did, in this [history](directory::Restoration::history).
     Restored {
         history: u64,
@@ -184,6 +188,10 @@ impl Ledger {
         (self.grants >> GRANT_BITS) as u8
     }
 
+    pub fn owes_endings(&self) -> bool {
+        self.endings_repeated < self.unsafe_recoveries()
+    }
+
     /// `None` once the next unsafe recovery's numbers would be reached. Any other shard can grant instead.
     pub fn next_grant(&self) -> Option<u32> {
         (self.grants.trailing_ones() < GRANT_BITS).then_some(self.grants)
@@ -245,6 +253,7 @@ impl Ledger {
                 close_id, sessions, ..
             } => self.imported = Some((close_id, sessions)),
             Command::GrantNonces => self.grants += 1,
+            Command::EndingsRepeated => self.endings_repeated = self.unsafe_recoveries(),
             Command::Restored { history } => self.history = history,
             Command::SetTarget(configuration) => self.configuration = Some(configuration),
             Command::UnsafeRecovery { count } => self.grants = u32::from(count) << GRANT_BITS,

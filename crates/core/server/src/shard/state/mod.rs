@@ -70,6 +70,8 @@ pub(crate) struct State {
     pub timeline: Timeline,
     pub manifest: Arc<Manifest>,
     pub calendar: Calendar,
+    /// From each backup that it was restored from until that restore. Any session may have lost reports there.
+    pub unknown: Vec<Range<GroupTime>>,
 }
 
 #[derive(Default)]
@@ -95,6 +97,7 @@ impl State {
             inherited_until: GroupTime::default(),
             manifest: Arc::default(),
             calendar: Calendar::default(),
+            unknown: Vec::new(),
         }
     }
 
@@ -118,6 +121,7 @@ impl State {
                 Command::Open(ref handover) => {
                     (previous_time, previous_era) = (handover.time, handover.ledger.era);
                     self.calendar = handover.calendar.clone();
+                    self.unknown.clone_from(&handover.unknown);
                     let erasures = &mut Arc::make_mut(&mut self.manifest).erasures;
                     erasures.inherit(&handover.erasures);
                     effects.checkpoint = true;

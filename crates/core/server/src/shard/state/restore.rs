@@ -3,7 +3,7 @@
 //! Sessions stay as they were, so counts, keys and revocations go on, and a replay is still refused. The reports that
 //! had yet to be archived are given up, just as an unsafe recovery gives up history: a read that needs them says so.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{collections::BTreeMap, ops::Range, sync::Arc};
 
 use directory::{Bucket, Child, Milestone, Object, REPLICAS, ServerId};
 use keys::{GroupTime, WallTime};
@@ -20,6 +20,8 @@ pub(crate) struct Restored {
     checkpoint: Checkpoint,
     /// The last entry of the log that it comes from. The new log goes on from there, since the manifest names entries.
     last: Milestone,
+    /// The positions of its ancestors' reports that had not been archived.
+    lost_above: Vec<Range<GroupTime>>,
 }
 
 impl Restored {
@@ -28,6 +30,7 @@ impl Restored {
         Self {
             state: State::new(root),
             checkpoint: Checkpoint::default(),
+            lost_above: Vec::new(),
             last: Milestone::default(),
         }
     }
@@ -36,6 +39,7 @@ impl Restored {
         Self {
             state: State::at(checkpoint),
             checkpoint: checkpoint.clone(),
+            lost_above: Vec::new(),
             last,
         }
     }
@@ -61,6 +65,7 @@ impl Restored {
                 time: self.state.time,
                 inherited_until: self.state.reports_end(),
                 calendar: self.state.calendar.clone(),
+                unknown: self.state.unknown.clone(),
                 ..State::new(child)
             },
             checkpoint: Checkpoint {
@@ -68,6 +73,7 @@ impl Restored {
                 names: Arc::new(names.filter(|(id, _)| bucket.contains(*id)).collect()),
                 ..self.checkpoint.clone()
             },
+            lost_above: Vec::new(),
             last: Milestone::default(),
         }
     }
@@ -84,6 +90,73 @@ impl Restored {
         }
         if self.state.manifest.erasures.count() > known {
             Arc::make_mut(&mut self.state.manifest).begin_purge();
+        }
+    }
+
+    pub fn descend_from(&mut self, parent: &Self) {
+        self.lost_above = parent.lost().collect();
+    }
+
+    /// The positions of the reports that it counts, and that had not been archived.
+    fn lost(&self) -> impl Iterator<Item = Range<GroupTime>> {
+        let State {
+            timeline,
+            manifest,
+            inherited_until,
+            ..
+        } = &self.state;
+        let own = timeline
+            .start_of(manifest.first_local())
+            .max(*inherited_until)..timeline.end;
+        self.lost_above
+            .iter()
+            .cloned()
+            .chain([own])
+            .filter(|it| !it.is_empty())
+    }
+
+    /// For a shard that goes on taking reports, in a group that is restored at `date`.
+    ///
+    /// A vehicle that never had the ack of a lost report has the only copy, and would erase it on being shown the
+    /// running hash. So that is changed, and the vehicle sends what it holds under new numbers, as after any loss.
+    pub fn allow_for_loss(&mut self, date: WallTime) {
+        let lost = Vec::from_iter(self.lost());
+        let rows = session_snapshot::rows(&self.checkpoint.session_snapshot).iter();
+        let rows = rows.map(|&(mut row)| {
+            let (id, mut session) = (
+                session_snapshot::id_in(&row),
+                session_snapshot::decode(&row),
+            );
+            let heard = GroupTime(u64::from(session.heard_s) * 1000)..=session.heard_by();
+            if session.position.next > 0
+                && lost
+                    .iter()
+                    .any(|it| it.start <= *heard.end() && *heard.start() < it.end)
+            {
+                session.position.hash = { session.position }.after(b"lost in a restore").hash;
+                session_snapshot::encode(
+                    id,
+                    &session,
+                    session_snapshot::inherited_in(&row),
+                    &mut row,
+                );
+            }
+            row
+        });
+        self.checkpoint.session_snapshot = Vec::from_iter(rows).into_flattened().into();
+
+        // It may have acknowledged more after its backup. A last flush, which is lost, stands for those.
+        let state = &mut self.state;
+        if state.time > GroupTime(0) {
+            let from = state.time;
+            let until = state
+                .calendar
+                .offset()
+                .time_at(date)
+                .max(GroupTime(from.0 + 1));
+            state.timeline.add_reports(GroupTime(until.0 - 1));
+            state.time = until;
+            state.unknown.push(from..until);
         }
     }
 
@@ -128,6 +201,7 @@ impl Restored {
             mut state,
             checkpoint,
             last,
+            ..
         } = self;
         let at = Milestone {
             term: last.term + 1,

@@ -45,6 +45,8 @@ pub(crate) struct Handover {
     pub reports_until: GroupTime,
     /// Of the sessions in `bucket`.
     pub erasures: Vec<Erasure>,
+    /// See [`State::unknown`](super::State::unknown).
+    pub unknown: Vec<std::ops::Range<GroupTime>>,
 }
 
 impl Stage {

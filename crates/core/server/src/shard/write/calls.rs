@@ -50,7 +50,7 @@ impl Leader {
     }
 
     /// The record may be older than what we have, since a copy of the disks may be later than the backup.
-    fn reinstate(&mut self, record: &KeyRecord, view: &LeaderView<'_>) {
+    pub fn reinstate(&mut self, record: &KeyRecord, view: &LeaderView<'_>) {
         let id = record.session;
         if !self.stage.accepts(id) {
             return;
@@ -147,6 +147,15 @@ impl Leader {
             Some(children) => Reply::Closed { children },
             None => Reply::Done,
         })
+    }
+
+    /// The lost entries may have said that the bytes were gone, so it is purged at once.
+    pub fn repeat_erasure(&mut self, session: SessionId, below: u64, view: &LeaderView<'_>) {
+        if below > view.state.manifest.erasures.below(session) {
+            let below = below.min(self.session(session, view).position.next);
+            self.command(Command::Erase { session, below }, view);
+            self.command(Command::Purge, view);
+        }
     }
 
     fn revoke(&mut self, id: SessionId, view: &LeaderView<'_>) {

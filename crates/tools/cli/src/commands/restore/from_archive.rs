@@ -3,6 +3,7 @@
 use std::{collections::BTreeMap, fs, path::Path};
 
 use anyhow::{Context, anyhow, bail, ensure};
+use api::WallTime;
 use authority::{Draft, OldAuthority, OldGroup, Paths, Plan};
 use directory::{Archive, Directory, Layout, Region, Retention, ServerId};
 use indicatif::{ProgressBar, ProgressStyle};
@@ -28,7 +29,6 @@ pub(super) fn run(args: &Restore, old_dir: &Path, paths: &Paths) -> anyhow::Resu
     let (old, sources) = (OldAuthority::open(old_dir)?, args.sources([].into_iter())?);
     let old_id = args.group.map_or_else(|| find_group(&old, &sources), Ok)?;
     let mut found = read_backups(&sources, old_id)?;
-    server::pedigree::retain_present(&mut found, |(backup, _)| backup);
     let backups = || found.values().map(|(backup, _)| backup);
     let record = restore::latest(backups())
         .with_context(|| format!("there is no backup of group {old_id:016x} there"))?
@@ -41,6 +41,8 @@ pub(super) fn run(args: &Restore, old_dir: &Path, paths: &Paths) -> anyhow::Resu
     );
 
     super::check_backups(backups(), &old.backup_key(old_id))?;
+    server::pedigree::retain_present(&mut found, |(backup, _)| backup);
+    let backups = || found.values().map(|(backup, _)| backup);
 
     let last_server = record.layout.members.keys().chain(&record.layout.removed);
     let plan = args.plan.as_deref().map(Plan::load).transpose()?;
@@ -55,7 +57,11 @@ pub(super) fn run(args: &Restore, old_dir: &Path, paths: &Paths) -> anyhow::Resu
         missing: Vec::new(),
     };
     let foreseen = found.iter().map(|(&shard, it)| (shard, whole(it)));
-    let foreseen = restore_shards(&foreseen.collect(), &mut draft.founding.layout.clone())?;
+    let foreseen = restore_shards(
+        &foreseen.collect(),
+        now(),
+        &mut draft.founding.layout.clone(),
+    )?;
     let unknown = restore::roots_without_backup(backups());
     args.consent
         .ask(&describe_loss(&foreseen, &unknown, &record))?;
@@ -74,7 +80,9 @@ pub(super) fn run(args: &Restore, old_dir: &Path, paths: &Paths) -> anyhow::Resu
             text::count(missing, "object")
         ))?;
     }
-    let shards = restore_shards(&salvage, &mut draft.founding.layout)?;
+    // Readers are given it in whole seconds.
+    let restored_at = WallTime(now().0 / 1000 * 1000);
+    let shards = restore_shards(&salvage, restored_at, &mut draft.founding.layout)?;
     let new_id = draft.founding.group;
     for source in stores.values() {
         source.store.mark(new_id)?;
@@ -97,7 +105,7 @@ pub(super) fn run(args: &Restore, old_dir: &Path, paths: &Paths) -> anyhow::Resu
         "If this is a rehearsal, delete group-{new_id:016x}/ instead when it is over. Until then the running group \
          cannot finish an erasure."
     );
-    advise_readers(now());
+    advise_readers(restored_at);
     Ok(())
 }
 
@@ -182,9 +190,10 @@ fn take_settings(new: &mut Directory, old: &GroupRecord, stores: &BTreeMap<Regio
 
 fn restore_shards(
     salvage: &BTreeMap<ShardId, Salvage>,
+    date: WallTime,
     layout: &mut Layout,
 ) -> anyhow::Result<BTreeMap<ShardId, RestoredShard>> {
-    restore::restore(salvage, layout).map_err(|error| match error {
+    restore::restore(salvage, date, layout).map_err(|error| match error {
         RestoreError::Layout(error) => error.into(),
         RestoreError::Misfit(shard) => misfit(shard),
     })

@@ -1,0 +1,114 @@
+//! After an unsafe recovery, repeats the revocations, replaced keys and erasures that the shard's backup has.
+//!
+//! The entries that were lost may have had some. Until they are back the shard serves no vehicle and no reader, so no
+//! sequence number that an erasure covers is given out again. It also makes no backup, which would replace that one.
+
+use std::time::Duration;
+
+use replication::Replica;
+use types::KeyRecord;
+use wire::SessionId;
+
+use super::{
+    Shard,
+    state::{Command, State, restore::key_records_at},
+};
+use crate::{Backup, Job, Outbox, context::Context};
+
+const RETRY_AFTER: Duration = Duration::from_secs(2);
+/// `status` says so once the store has kept a shard waiting for this long.
+const USUAL_ANSWER_TIME: Duration = Duration::from_secs(5);
+
+/// What a backup has that must outlast the log that it was made from.
+pub struct Endings {
+    history: directory::HistoryRank,
+    /// The last unsafe recovery that its log had been through.
+    recovery: u8,
+    keys: Vec<KeyRecord>,
+    erasures: Vec<(SessionId, u64)>,
+}
+
+impl Endings {
+    /// It is a pass over the sessions, and not for the loop.
+    pub fn of(backup: &Backup) -> Self {
+        let state = State::at(&backup.checkpoint);
+        let erasures = state.manifest.erasures.all().iter();
+        Self {
+            history: backup.group.signed.history_rank(),
+            recovery: state.ledger.unsafe_recoveries(),
+            keys: key_records_at(&backup.checkpoint).collect(),
+            erasures: erasures.map(|it| (it.session, it.below)).collect(),
+        }
+    }
+}
+
+/// Of one leader's term.
+#[derive(Default)]
+pub(super) struct Replay {
+    first_asked_at: Option<Duration>,
+    ask_at: Duration,
+    /// What is left to repeat, once the store has answered.
+    found: Option<Option<Endings>>,
+}
+
+impl Replay {
+    pub fn on_read(&mut self, endings: Option<Endings>) {
+        self.found.get_or_insert(endings);
+    }
+
+    /// Whether the shard is held up by a store that does not answer.
+    pub fn is_late(&self, now: Duration) -> bool {
+        let is_late = |at| now >= at + USUAL_ANSWER_TIME;
+        self.found.is_none() && self.first_asked_at.is_some_and(is_late)
+    }
+}
+
+impl Shard {
+    pub(super) fn repeat_endings(&mut self, replica: &Replica, cx: &Context, out: &mut Outbox) {
+        if !self
+            .leader
+            .as_ref()
+            .is_some_and(|it| it.ledger.owes_endings())
+        {
+            return;
+        }
+        let (shard, mut replay) = (self.id, std::mem::take(&mut self.replay));
+        if cx.directory().store_of(cx.me).is_none() {
+            replay.on_read(None);
+        }
+        if replay.found.is_none() && cx.now >= replay.ask_at {
+            replay.ask_at = cx.now + RETRY_AFTER;
+            replay.first_asked_at.get_or_insert(cx.now);
+            out.jobs.push(Job::ReadEndings { shard });
+        }
+        if let Some(found) = &mut replay.found
+            && !self.is_importing()
+            && let Some((leader, view)) = self.as_leader(replica, cx)
+            // Erasures are judged by what has been applied, which must include the cut.
+            && view.state.ledger.owes_endings()
+        {
+            // An older one's have been repeated already, and their sequence numbers have been given out again since.
+            found.take_if(|it| {
+                it.history != cx.directory().signed.history_rank()
+                    || it.recovery < leader.ledger.endings_repeated
+            });
+            let mut is_done = true;
+            if let Some(Endings { keys, erasures, .. }) = found {
+                for record in keys.drain(keys.len().saturating_sub(KeyRecord::MAX_IN_A_CALL)..) {
+                    leader.reinstate(&record, &view);
+                }
+                for (session, below) in
+                    erasures.drain(erasures.len().saturating_sub(KeyRecord::MAX_IN_A_CALL)..)
+                {
+                    leader.repeat_erasure(session, below, &view);
+                }
+                is_done = keys.is_empty() && erasures.is_empty();
+            }
+            if is_done {
+                leader.command(Command::EndingsRepeated, &view);
+                replay = Replay::default();
+            }
+        }
+        self.replay = replay;
+    }
+}

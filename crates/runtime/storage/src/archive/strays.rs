@@ -1,0 +1,295 @@
+//! Looks after *strays*: objects that no manifest lists, and that may have the last copies of acknowledged reports.
+//!
+//! They are a lost history's, or of a part that has been given up. Nothing reads them, and their flushes' numbers may
+//! mean nothing to us. So they are judged by what is in them: a purge writes each again without the erased reports, and
+//! one is deleted when all its reports have expired.
+
+use std::{collections::BTreeMap, convert::Infallible, ops::ControlFlow};
+
+use archive::{Error, Listed};
+use directory::{Erasure, LogId, Object, Piece};
+use keys::WallTime;
+use segments::{CheckedPiece, FIRST_KEY, NewFile, Part, ReadAhead, ReadAt, Writer, interleave};
+use server::{Backup, Sweep};
+use wire::ShardId;
+use xxhash_rust::xxh3::Xxh3;
+
+use super::{Connection, connect, object::Remote, transfer::READ_BYTES};
+use crate::{backups, shared::Shared};
+
+#[derive(Clone, Copy)]
+struct Stray {
+    shard: ShardId,
+    object: Object,
+    bytes: u64,
+    /// Its sequence numbers are ours.
+    is_own: bool,
+    /// Listed objects have all its reports that are not erased.
+    is_spare: bool,
+}
+
+/// Takes care of the strays among `listed`, and of those in the folders of shards that no longer exist. Without
+/// `may_change`, it only looks. Returns why one may still have reports that have been purged from the segments.
+pub(super) fn tend(
+    shared: &Shared,
+    connection: &Connection,
+    sweep: &Sweep,
+    listed: &[Listed],
+    may_change: bool,
+) -> Result<Option<String>, Error> {
+    let (manifest, erasures) = (&*sweep.manifest, &sweep.manifest.erasures);
+    let is_purging = erasures.finished() < erasures.rewritten();
+    if !is_purging && sweep.expired_until.is_none() {
+        return Ok(None);
+    }
+    let mut strays = Vec::from_iter(objects_in(listed).filter_map(|(object, bytes)| {
+        let is_spare = !manifest.is_stray(object);
+        // Its name counts a lost history's erasures, and so does not say which of ours it lacks.
+        let is_of_a_lost_purge = object.id.segment.purged > 0
+            && manifest
+                .cuts
+                .last()
+                .is_some_and(|it| object.id.segment.last < it.flush)
+            && manifest.checksum_of(object).is_none()
+            && !manifest.has_purged(object)
+            && !manifest.has_expired(object);
+        (!is_spare || is_of_a_lost_purge).then(|| Stray {
+            shard: sweep.shard,
+            object,
+            bytes,
+            is_own: manifest.is_own(object),
+            is_spare,
+        })
+    }));
+    for shard in lost_shards(shared, connection, sweep.shard)? {
+        let listed =
+            connection.call(|store| store.list(&Object::folder(connection.group, shard)))?;
+        strays.extend(objects_in(&listed).map(|(object, bytes)| Stray {
+            shard,
+            object,
+            bytes,
+            is_own: false,
+            is_spare: false,
+        }));
+    }
+    let mut obstacle = None;
+    for stray in &strays {
+        let path = stray.object.path(connection.group, stray.shard);
+        if let Err(why) = stray.tend(shared, connection, sweep, &strays, may_change) {
+            obstacle.get_or_insert(format!(
+                "{path}, which no shard lists, has yet to be purged: {why}"
+            ));
+        }
+    }
+    Ok(obstacle.filter(|_| is_purging))
+}
+
+fn objects_in(listed: &[Listed]) -> impl Iterator<Item = (Object, u64)> {
+    listed
+        .iter()
+        .filter_map(|it| Some((Object::from_name(&it.name)?, it.bytes)))
+}
+
+/// The shards that began after the copies that the group went back to, and that `root` looks after. Those are its own
+/// prefix's. The first root of a region also takes the prefixes that have none.
+fn lost_shards(
+    shared: &Shared,
+    connection: &Connection,
+    root: ShardId,
+) -> Result<Vec<ShardId>, Error> {
+    let directory = shared
+        .directory()
+        .filter(|it| root.is_root() && it.restoration().is_some());
+    let Some(directory) = directory else {
+        return Ok(Vec::new());
+    };
+    let (layout, group) = (&directory.layout, connection.group);
+    let region_of = |shard| Some(layout.region_of(layout.shards.get(&shard)?.placement.home));
+    let is_first = layout.roots().find(|it| region_of(*it) == region_of(root)) == Some(root);
+    let mut lost = Vec::new();
+    for name in connection.call(|store| store.folders_in(&format!("group-{group:016x}")))? {
+        let shard = name
+            .strip_prefix("shard-")
+            .and_then(|it| it.parse().ok())
+            .map(ShardId);
+        let is_ours = |it: &ShardId| {
+            let its_root = it.prefix().root();
+            !layout.shards.contains_key(it)
+                && (its_root == root || is_first && !layout.shards.contains_key(&its_root))
+        };
+        // Our directory may lack a child that is new, or that a thief has left out.
+        if let Some(shard) = shard.filter(is_ours)
+            && backups::latest_of(&connection.store, group, shard)?
+                .is_some_and(|it| it.series < directory.signed.history_rank())
+        {
+            lost.push(shard);
+        }
+    }
+    Ok(lost)
+}
+
+/// What is left of a stray, without the reports that are erased or expired.
+enum Left {
+    All,
+    Some(NewFile),
+    Nothing,
+}
+
+impl Stray {
+    fn tend(
+        &self,
+        shared: &Shared,
+        connection: &Connection,
+        sweep: &Sweep,
+        others: &[Self],
+        may_change: bool,
+    ) -> Result<(), Box<dyn std::error::Error>> {
+        let (Connection { store, group, .. }, erasures) = (connection, &sweep.manifest.erasures);
+        let unfinished =
+            erasures.all()[erasures.finished() as usize..erasures.rewritten() as usize].iter();
+        let unfinished =
+            Vec::from_iter(unfinished.filter(|it| Piece::of(it.session) == self.object.id.piece));
+        let expired_until = sweep.expired_until.filter(|_| may_change && !self.is_spare);
+        if unfinished.is_empty() && expired_until.is_none() {
+            return Ok(());
+        }
+        let stands_in = |it: &Self| it.shard == self.shard && it.object.stands_in_for(self.object);
+        let left = match self.what_is_left(shared, connection, sweep, &unfinished, expired_until) {
+            Ok(Left::All) => return Ok(()),
+            Err(segments::Error::Damaged { .. }) if unfinished.is_empty() => return Ok(()),
+            // Either an operator has given it up, or it was garbled on its way and sent again.
+            Err(segments::Error::Damaged { .. }) if self.is_own || others.iter().any(stands_in) => {
+                Left::Nothing
+            }
+            Err(damaged @ segments::Error::Damaged { .. }) => {
+                return Err(format!("{damaged}; delete it").into());
+            }
+            left => left?,
+        };
+        let names_it = |backup: Backup| {
+            backup
+                .manifest()
+                .is_some_and(|it| it.checksum_of(self.object).is_some())
+        };
+        if !may_change {
+            return Err("it is still there".into());
+        } else if self.shard == sweep.shard
+            && backups::read(store, *group, self.shard)?.is_some_and(names_it)
+            || backups::held(store, *group, self.shard)?.contains(&self.object)
+        {
+            return Err("a backup or the table still has it".into());
+        }
+        // The archive may have been paused since, to be copied.
+        connect(shared, Some(sweep.epoch))?;
+        if let Left::Some(file) = left {
+            self.upload(shared, connection, &file)?;
+        }
+        Ok(store.delete(&self.object.path(*group, self.shard))?)
+    }
+
+    /// The log will never hear of it, so only reading it back shows that the store has it.
+    fn upload(
+        &self,
+        shared: &Shared,
+        connection: &Connection,
+        file: &NewFile,
+    ) -> Result<(), Box<dyn std::error::Error>> {
+        let piece = CheckedPiece::open(file.source(self.object.id)?, self.shard, self.object.id)?;
+        // It has fewer reports, and so another fingerprint.
+        let (fingerprint, store) = (piece.description().fingerprint, &connection.store);
+        let path = Object {
+            fingerprint,
+            ..self.object
+        }
+        .path(connection.group, self.shard);
+        let (mut upload, mut checksum) = (store.upload(&path), Xxh3::new());
+        for offset in (0..piece.bytes()).step_by(READ_BYTES as usize) {
+            let bytes = piece.read_at(offset, READ_BYTES.min(piece.bytes() - offset) as usize)?;
+            checksum.update(&bytes);
+            upload.write(&bytes)?;
+        }
+        upload.finish()?;
+        let pace = |bytes| shared.archive.throttle.spend(bytes);
+        if connection.call(|store| store.checksum(&path, pace))? != checksum.digest() {
+            store.delete(&path)?;
+            return Err("the store garbled what was left of it".into());
+        }
+        Ok(())
+    }
+
+    fn what_is_left(
+        &self,
+        shared: &Shared,
+        connection: &Connection,
+        sweep: &Sweep,
+        erasures: &[&Erasure],
+        expired_until: Option<WallTime>,
+    ) -> Result<Left, segments::Error> {
+        let (
+            Self {
+                shard,
+                object,
+                bytes,
+                ..
+            },
+            id,
+        ) = (*self, self.object.id);
+        let path = object.path(connection.group, shard);
+        let remote = Remote {
+            connection,
+            object,
+            path,
+            bytes,
+        };
+        let part = Part::open(ReadAhead::in_bulk(Box::new(remote)), shard, id)?;
+        if let Some(until) = expired_until
+            && (part.statistics()?.range_of("received_ms"))
+                .is_none_or(|it| it.end().cast_unsigned() < until.0)
+        {
+            return Ok(Left::Nothing);
+        }
+        let mut found = BTreeMap::new();
+        for &erasure in erasures {
+            if part
+                .seqs_of(erasure.session)?
+                .is_some_and(|it| !self.is_own || it.start < erasure.below)
+            {
+                found.insert(erasure.session, erasure);
+            }
+        }
+        if found.is_empty() {
+            return Ok(Left::All);
+        } else if self.is_spare {
+            return Ok(Left::Nothing);
+        } else if !shared.data_dir.has_room_for(bytes) {
+            return Err(segments::Error::NoRoom(bytes));
+        }
+        let replica = shared.replica(LogId::Shard(sweep.shard));
+        let folder = replica.as_ref().and_then(|it| it.folder.as_ref());
+        let mut writer = Writer::create(folder.ok_or(segments::Error::Unavailable(id))?.path())?;
+        let (cut_at, mut has_erased, mut has_others) =
+            (sweep.manifest.cuts.last().map(|it| it.at), false, false);
+        let ControlFlow::Continue(()) = interleave(&[part], FIRST_KEY, |report| {
+            // A lost history's numbers and clocks are not ours. But all its reports came before any erasure since the cut.
+            let came_before =
+                |it: &Erasure| report.position_ms < it.at.0 || cut_at.is_some_and(|at| it.at >= at);
+            let erases = |it: &&Erasure| report.seq < it.below || !self.is_own && came_before(it);
+            if shared.is_stopped() {
+                return Err(segments::Error::Stopped);
+            } else if found.get(&report.session).is_some_and(erases) {
+                has_erased = true;
+            } else {
+                has_others = true;
+                if let written @ 1.. = writer.push(report)? {
+                    shared.archive.throttle.spend(written);
+                }
+            }
+            Ok(ControlFlow::<Infallible>::Continue(()))
+        })?;
+        Ok(match (has_erased, has_others) {
+            (false, _) => Left::All,
+            (true, true) => Left::Some(writer.finish_file(shard, id)?.0),
+            (true, false) => Left::Nothing,
+        })
+    }
+}
