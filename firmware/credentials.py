@@ -11,8 +11,8 @@ import json
 import sys
 
 given = json.load(sys.stdin)
-if given["version"] != 3:
-    sys.exit(f"these credentials are of version {given['version']}, and the library knows only 3")
+if given["version"] != 4:
+    sys.exit(f"these credentials are of version {given['version']}, and the library knows only 4")
 certificate, handshake = given["certificate"], given["handshake_key"]
 fields = [
     given.get("private_key", "00" * 32),

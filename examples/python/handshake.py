@@ -60,8 +60,8 @@ class Credentials:
 
     @classmethod
     def from_json(cls, file):
-        if file["version"] != 3:
-            raise ValueError(f"these credentials are of version {file['version']}, and only 3 is known")
+        if file["version"] != 4:
+            raise ValueError(f"these credentials are of version {file['version']}, and only 4 is known")
         private_key = bytes.fromhex(file["private_key"])
         if private_key in (bytes(32), b"\xff" * 32):
             raise ValueError("the private key in these credentials is zeroed or erased")

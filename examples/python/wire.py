@@ -16,7 +16,8 @@ MAX_DATAGRAM_BYTES = 1200
 MAX_ACK_BYTES = 256
 MAX_REPORTS_A_PACKET = 255
 PACKET_OVERHEAD_BYTES = 38
-PADDED_PACKET_BYTES = 51
+MIN_PACKET_BYTES = 42
+PADDED_PACKET_BYTES = 54
 CLOCK_BYTES = 10
 POSITION_BYTES = 21
 FRAMED = 0x20
@@ -33,12 +34,12 @@ class Kind(IntEnum):
 
     PACKET = 0x80
     SHORT_ACK = 0xC0
-    LONG_ACK = 0x32
-    EXPIRED = 0x33
-    HELLO = 0x34
-    WELCOME = 0x35
-    COOKIE = 0x36
-    NEW_KEY = 0x37
+    LONG_ACK = 0x42
+    EXPIRED = 0x43
+    HELLO = 0x44
+    WELCOME = 0x45
+    COOKIE = 0x46
+    NEW_KEY = 0x47
 
 
 class Outcome(IntEnum):
@@ -208,7 +209,7 @@ class Grant:
 
     def seal_packet(self, packet_number, epoch, start, reports, padded, extras=()):
         """Reports that follow the position `start`. Never give the same packet number twice (rule 1)."""
-        room = PADDED_PACKET_BYTES - PACKET_OVERHEAD_BYTES if padded or not reports else 0
+        room = (PADDED_PACKET_BYTES if padded or not reports else MIN_PACKET_BYTES) - PACKET_OVERHEAD_BYTES
         framed = bool(extras) or len(reports) != 1 or len(reports[0]) < room
         if framed:
             frames = (len(report).to_bytes(2, "big") + report for report in reports)
@@ -228,7 +229,7 @@ class Grant:
 
     def open_ack(self, datagram, packets, now):
         """`packets` are those that await an answer, oldest first."""
-        if not 26 <= len(datagram) <= MAX_ACK_BYTES:
+        if not 29 <= len(datagram) <= MAX_ACK_BYTES:
             return None
         opener = {Kind.SHORT_ACK: self._open_short, Kind.LONG_ACK: self._open_long}.get(kind_of(datagram))
         acks = (opener(datagram, packet, now) for packet in reversed(packets)) if opener else ()
@@ -237,19 +238,19 @@ class Grant:
     def _open_short(self, datagram, packet, now):
         if not packet.end or datagram[0] % 64 != packet.number % 64:
             return None
-        proven = datagram[:10] + packet.number.to_bytes(2, "big") + bytes(packet.end)
-        body = self._open(packet, datagram[1:10], datagram[10:], proven)
+        proven = datagram[:13] + packet.number.to_bytes(2, "big") + bytes(packet.end)
+        body = self._open(packet, datagram[1:13], datagram[13:], proven)
         if body is None:
             return None
         saved_now = range(packet.first, packet.end.next)
         return Ack(
-            datagram[1:10], packet, Outcome.SAVED, packet.end, saved_now, **clock_and_extras(body, now)
+            datagram[1:13], packet, Outcome.SAVED, packet.end, saved_now, **clock_and_extras(body, now)
         )
 
     def _open_long(self, datagram, packet, now):
-        nonce = datagram[3:12]
+        nonce = datagram[3:15]
         body = number(datagram[1:3]) == packet.number and self._open(
-            packet, nonce, datagram[12:], datagram[:12]
+            packet, nonce, datagram[15:], datagram[:15]
         )
         if not body:
             return None
@@ -270,7 +271,7 @@ class Grant:
 
     def _open(self, packet, nonce, sealed, associated):
         try:
-            return AESGCMSIV(self.ack_key(packet.epoch)).decrypt(b"\x01\0\0" + nonce, sealed, associated)
+            return AESGCMSIV(self.ack_key(packet.epoch)).decrypt(nonce, sealed, associated)
         except InvalidTag:
             return None
 

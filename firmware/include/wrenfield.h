@@ -17,7 +17,7 @@ extern "C" {
 
 #define WRENFIELD_MAX_REPORT_BYTES 1024
 #define WRENFIELD_MAX_DATAGRAM_BYTES 1200
-#define WRENFIELD_MAX_EXTRAS_BYTES 220 /* in all, counting 2 more for each */
+#define WRENFIELD_MAX_EXTRAS_BYTES 217 /* in all, counting 2 more for each */
 #define WRENFIELD_NEVER UINT64_MAX
 
 /* All of one vehicle's memory. It holds keys, and must not be copied. */

@@ -105,7 +105,7 @@ def on_datagrams(stage, dice):
     genuine = intruder.packet([], [b"never delivered intact"]).datagram
     borrowed = replace(intruder.grant, ticket=neighbour.grant.ticket)
     epoch, seq = intruder.grant.clock.epoch, bytes(2)
-    kinds = [*range(0x20, 0x39), 0x80 + intruder.grant.seed_number, 0xA0, 0xBF, 0xC0]
+    kinds = [*range(0x20, 0x49), 0x80 + intruder.grant.seed_number, 0xA0, 0xBF, 0xC0]
     unanswerable = {
         "a packet with any one bit flipped": [flip(genuine, bit) for bit in range(8 * len(genuine))],
         "a packet cut short or lengthened": [genuine[:n] for n in range(len(genuine))] + [genuine + b"\0"],

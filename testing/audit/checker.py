@@ -51,7 +51,7 @@ STATUS_LAG_S = 3  # for a server's word to reach the one that is asked, and a re
 STILL_AFTER_S = 2  # since `status` is right to say `healthy` as soon as they end
 LONGEST_BUSY_S = 3
 NORMAL_WAIT_S, NORMAL_SHARE = 1, 0.9  # not all, since the attacker withholds packets and vehicles reboot
-SHORT_ACK_BYTES, BARE_LONG_ACK_BYTES = 26, 29
+SHORT_ACK_BYTES, BARE_LONG_ACK_BYTES = 29, 32
 
 
 class Checker:
@@ -223,7 +223,7 @@ class Checker:
                     yield all(history[seq : seq + 1] != [r] for seq, r in late), ("saved", revoked, packet)
 
     def sizes(self):
-        """No ack is longer than its packet, or than the protocol makes it. An ordinary one is 26 bytes."""
+        """No ack is longer than its packet, or than the protocol makes it. An ordinary one is 29 bytes."""
         for answer in self.record[Answered]:
             ack, packet = answer.ack, self.copies[answer.ticket, answer.ack.answers.number][0]
             is_ordinary = packet.reports and len(ack.saved_now) == len(packet.reports)

@@ -322,6 +322,25 @@ paths:
         content: { application/json: { schema: { enum: [coded, five_copies] } } }
       responses: *command
 
+  /v1/reservations:
+    put:
+      operationId: reserve
+      summary: Have others count these servers as gone, until each restarts or the time is up. A server may name only itself
+      description: It judges nothing, so use `wrenfield safe-to`. It is refused with 409 if the reservations have changed since the caller looked.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [id, servers, hold_s, revision]
+              properties:
+                id: { type: integer, minimum: 0, description: "Random, and the same in each repeat." }
+                servers: { type: array, items: { type: integer } }
+                hold_s: { type: integer, minimum: 0, description: "0 ends their reservations, whatever the revision." }
+                revision: { type: integer, minimum: 0, description: As `layout.reservations` gave it in the status that the caller judged. }
+      responses: *command
+
   /v1/quota:
     put:
       operationId: setQuota

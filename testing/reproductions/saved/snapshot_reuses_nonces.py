@@ -41,7 +41,7 @@ def replay(packet):
         attacker.sendto(packet, address(server))
         while select.select([attacker], [], [], 0.0005)[0]:
             ack = attacker.recv(2000)
-            acks.update({ack[3:12]: ack} if len(ack) >= 29 and ack[0] < 0x80 else {})
+            acks.update({ack[3:15]: ack} if len(ack) >= 32 and ack[0] < 0x80 else {})
     return acks
 
 

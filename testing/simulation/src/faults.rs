@@ -67,6 +67,8 @@ pub enum Fault {
     WallClock(ServerId, i64),
     /// Moves the monotonic clock forward, and group time with it, as a broken timer or hypervisor might.
     ClockLeap(ServerId, Duration),
+    /// The monotonic clock misses this percentage of the time that passes.
+    SlowClock(ServerId, u32),
     Partition {
         from: Vec<ServerId>,
         to: Vec<ServerId>,
@@ -232,6 +234,10 @@ impl World {
             Fault::WallClock(id, offset_s) => {
                 self.machine(id).wall_offset_s = offset_s;
                 self.promises.clock_stepped(id, offset_s, now);
+            }
+            Fault::SlowClock(id, loss) => {
+                self.machine(id).drift(now);
+                self.machine(id).clock_loss = loss;
             }
             Fault::ClockLeap(id, leap) => {
                 self.promises.clock_leapt(now);

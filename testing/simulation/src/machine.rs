@@ -61,6 +61,8 @@ pub(crate) struct Machine {
     pub is_busy: bool,
     pub capacity: Option<Capacity>,
     pub wall_offset_s: i64,
+    /// The percentage of true time that its monotonic clock misses.
+    pub clock_loss: u32,
     /// Two builds of the server write different files for the same reports.
     pub build: u64,
     pub healthy_at: Option<Duration>,
@@ -76,6 +78,8 @@ pub(crate) struct Process {
     socket: Socket,
     /// Added to true time, so that no two monotonic clocks agree.
     pub uptime_offset: Duration,
+    /// When that was last lowered for a slow clock.
+    clock_read_at: Duration,
     /// What has arrived during a pause.
     pub paused: Option<Vec<Input>>,
     turn_at: Duration,
@@ -108,6 +112,7 @@ impl Machine {
             is_busy: false,
             capacity: None,
             wall_offset_s: 0,
+            clock_loss: 0,
             build: 0,
             healthy_at: None,
             first_checkpoints: Vec::new(),
@@ -119,6 +124,15 @@ impl Machine {
         self.process
             .as_ref()
             .filter(|process| process.paused.is_none())
+    }
+
+    /// Call before the process's clock is read, and before its pace changes.
+    pub fn drift(&mut self, now: Duration) {
+        if let Some(process) = &mut self.process {
+            let passed = now - mem::replace(&mut process.clock_read_at, now);
+            let lost = passed * self.clock_loss / 100;
+            process.uptime_offset = process.uptime_offset.saturating_sub(lost);
+        }
     }
 
     pub fn is_healthy(&self) -> bool {
@@ -157,6 +171,7 @@ impl World {
             out: Outbox::default(),
             socket: Socket::default(),
             uptime_offset,
+            clock_read_at: now,
             paused: None,
             turn_at: now,
             last_turn: now,
@@ -174,6 +189,9 @@ impl World {
 
     pub(crate) fn feed(&mut self, id: ServerId, input: Input) {
         let (true_now, turn) = (self.event_queue.now, self.shape.turn);
+        if let Some(machine) = self.machines.get_mut(&id) {
+            machine.drift(true_now);
+        }
         let Some(Machine {
             process: Some(process),
             capacity,
@@ -256,6 +274,7 @@ impl World {
     pub(crate) fn turn(&mut self, id: ServerId) {
         let now = self.event_queue.now;
         let machine = self.machines.get_mut(&id).expect("it is a machine");
+        machine.drift(now);
         let Some(process) = machine
             .process
             .as_mut()

@@ -118,6 +118,8 @@ pub(crate) struct Promises {
     deliveries: Vec<Delivery>,
     sessions: BTreeMap<SessionId, Session>,
     nonces: HashSet<AckNonce>,
+    /// Of each range. Salts alone would hide one that was granted twice.
+    salts: BTreeMap<(wire::Prefix, u32), [u8; 3]>,
     /// Every disk that each report has ever been durable on.
     synced: HashMap<(SessionId, u64), BTreeMap<ServerId, SiteId>>,
     pub hellos: u64,
@@ -268,6 +270,18 @@ impl Promises {
                 "{:?} was used twice",
                 sealed.nonce
             );
+            let AckNonce {
+                prefix,
+                grant,
+                salt,
+                ..
+            } = sealed.nonce;
+            assert_eq!(
+                *self.salts.entry((prefix, grant)).or_insert(salt),
+                salt,
+                "the range of {:?} was granted twice",
+                sealed.nonce
+            );
             let ack = sealed
                 .open(ack_key, expected)
                 .expect("every server derives the same key and hash");
@@ -349,9 +363,9 @@ impl Promises {
             .for_each(|key| key.replaced_at = key.replaced_at.min(succeeded));
     }
 
-    /// A restore has lost all but the first `count`. Nonces may come again from here on, but no key may.
+    /// A restore has lost all but the first `count`. Ranges may be granted again from here on, but no nonce or key may return.
     pub fn take_back(&mut self, id: SessionId, count: u64) {
-        self.nonces.clear();
+        self.salts.clear();
         let is_kept = |&(of, seq): &(SessionId, u64)| of != id || seq < count;
         self.synced.retain(|report, _| is_kept(report));
         self.acked_at.retain(|report, _| is_kept(report));

@@ -1,7 +1,7 @@
 //! One run from one seed: a random group, two spells of overlapping faults, and healing after each.
 //! In one run of four, a long history of membership takes the first spell's place. A lull with a single fault ends each.
 //! In one of three, shards split all the while. In two of seven, sites come and go, and half of those have two regions.
-//! In three of seven, vehicles are erased.
+//! In three of seven, vehicles are erased. In one of two, a server's monotonic clock runs slow in each spell.
 //!
 //! The faults stay within what the promises assume: at most two disks lost before the group is whole
 //! again, and always five members in a region, counting two a site. `docs/limits.md` lists all that is left out.
@@ -138,6 +138,9 @@ pub fn storm(seed: u64, trace: Trace) -> Tally {
     let has_splits = seed.is_multiple_of(3);
     // Its own, so that a seed draws the same faults with erasures as without.
     let mut erasing = matches!(seed % 7, 0 | 1 | 6).then(|| ChaCha8Rng::seed_from_u64(seed));
+    let mut slowing = (seed / 4)
+        .is_multiple_of(2)
+        .then(|| ChaCha8Rng::seed_from_u64(seed ^ 1 << 63));
     if has_generations {
         tally.former_voters = generations::run(&mut world, &mut rng, has_splits);
     }
@@ -151,6 +154,9 @@ pub fn storm(seed: u64, trace: Trace) -> Tally {
             world.now() + SPELL,
         );
         let mut spell = Spell::new(&mut world, &mut rng);
+        if let Some(rng) = &mut slowing {
+            spell.slow_one_clock(rng);
+        }
         while spell.world.now() < ends {
             let kind = *kinds.choose(&mut spell.rng).expect("some");
             if has_splits && spell.rng.random_bool(0.3) {
@@ -536,6 +542,13 @@ impl<'a> Spell<'a> {
         }
         self.world.inflict(Fault::Pace(pace));
         self.later(lasts / pace, Fault::Pace(1));
+    }
+
+    fn slow_one_clock(&mut self, rng: &mut ChaCha8Rng) {
+        let id = *self.world.servers().choose(rng).expect("some");
+        self.world
+            .inflict(Fault::SlowClock(id, rng.random_range(10..50)));
+        self.later(SPELL, Fault::SlowClock(id, 0));
     }
 
     /// Sometimes on most servers. Only most of them are put right after the spell.

@@ -334,3 +334,25 @@ fn a_server_that_is_behind_when_it_tries_a_packet_has_not_split_the_keys() {
     assert!(world.count(|it| it.dropped.values().sum()) > unopened);
     assert!(world.time_of(outsider).unwrap().since(behind) > Duration::from_secs(300));
 }
+
+/// The world objects to any ack of a packet that arrives over 10 s after its key was replaced.
+#[test]
+fn a_leader_whose_clock_runs_slow_still_ends_an_old_key_in_time() {
+    let mut world = World::new(1, Shape::calm(3, 2, 1));
+    world.run_until_whole(Duration::from_secs(10));
+    world.push_reports(0, 1);
+    world.run_until_acked(Duration::from_secs(5));
+    let log = directory::LogId::Shard(world.shard_of(0));
+    let leader = world.leader_of(log).unwrap();
+
+    world.inflict(Fault::SlowClock(leader, 45));
+    world.inflict(Fault::Rekey);
+    world.run_for(Duration::from_secs(11));
+    let refused = |world: &World| world.count(|it| it.dropped.values().sum());
+    let before = refused(&world);
+    world.inflict(Fault::Spray(0));
+    world.run_for(Duration::from_secs(1));
+
+    assert!(refused(&world) > before);
+    assert_eq!(world.leader_of(log), Some(leader));
+}

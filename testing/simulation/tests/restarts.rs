@@ -47,3 +47,45 @@ fn after_a_power_cut_they_wait_for_it() {
     world.inflict(Fault::Restart(away, OnDisk::Kept));
     world.run_until_acked(MINUTE);
 }
+
+#[test]
+fn a_known_copy_is_not_the_third_disk_of_a_quorum_even_after_a_restart() {
+    let mut world = World::new(1, Shape::calm(5, 1, 1));
+    world.run_until_whole(MINUTE);
+    let [a, b, copied, d, e] = [1, 2, 3, 4, 5].map(ServerId);
+    world.run_for(5 * SECOND);
+    world.inflict(Fault::BackUp(copied));
+    [d, e]
+        .into_iter()
+        .for_each(|id| world.inflict(Fault::Pause(id)));
+    world.inflict(Fault::Partition {
+        from: vec![a, b, copied],
+        to: vec![d, e],
+        lasts: 30 * SECOND,
+        one_way: false,
+        stalls: false,
+    });
+    world.push_reports(0, 1);
+    world.run_until_acked(MINUTE);
+
+    [a, b, copied]
+        .into_iter()
+        .for_each(|id| world.inflict(Fault::CutPower(id)));
+    world.inflict(Fault::Restart(copied, OnDisk::Backup));
+    world.copy_files_of(copied);
+    for (emptied, cut_off) in [(a, d), (b, e)] {
+        world.inflict(Fault::Restart(emptied, OnDisk::Empty));
+        world.inflict(Fault::Resume(cut_off));
+    }
+    for _ in 0..2 {
+        world.run_for(MINUTE);
+        assert!(world.time_of(copied).is_some());
+        assert!(
+            world
+                .servers()
+                .into_iter()
+                .all(|id| world.logs_led_by(id) == 0)
+        );
+        world.inflict(Fault::Restart(copied, OnDisk::Kept));
+    }
+}

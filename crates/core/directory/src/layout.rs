@@ -6,7 +6,8 @@ use serde::{Deserialize, Serialize};
 use wire::{Prefix, ShardId};
 
 use crate::{
-    LogId, MAX_PER_SITE, Member, Phase, Placement, REPLICAS, Region, ServerId, Shard, Site, SiteId,
+    LogId, MAX_PER_SITE, Member, Phase, Placement, REPLICAS, Region, Reservations, ServerId, Shard,
+    Site, SiteId,
 };
 
 /// What has committed is on three of a log's five replicas, so any three that are left have it.
@@ -27,6 +28,7 @@ pub struct Layout {
     pub founding_prefixes: u16,
     /// The last that a shard has had under each prefix. Dropped shards leave `shards`, and their ids must not return.
     pub last_serials: BTreeMap<Prefix, u64>,
+    pub reservations: Reservations,
 }
 
 /// The losses that an operator has accepted. Like removals they only grow, and merge without a quorum.
@@ -114,6 +116,8 @@ pub enum LayoutError {
          bring it back or `wrenfield add` another, and run this again"
     )]
     NoPlaceToSplit(ShardId, ServerId),
+    #[error("the reservations have changed since you looked at the group; look again")]
+    ReservationsChanged,
 }
 
 impl Layout {
@@ -139,6 +143,7 @@ impl Layout {
             shards: BTreeMap::new(),
             founding_prefixes: 0,
             last_serials: BTreeMap::new(),
+            reservations: Reservations::default(),
         };
         if by_site.is_empty() {
             return Err(LayoutError::TooSmall { usable: 0 });

@@ -125,6 +125,7 @@ impl Layout {
                 .iter()
                 .all(|(id, member)| id.is_valid() && self.sites.contains_key(&member.site))
             && self.placements().all(|(_, placement)| is_sound(placement))
+            && (self.reservations.held.keys()).all(|id| self.members.contains_key(id))
             && self.shards.len() <= MAX_SHARDS
             && self.is_a_tree()
     }

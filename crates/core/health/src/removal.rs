@@ -60,6 +60,8 @@ struct Question<'a> {
 /// None if, without `going`, reports would be acknowledged and history could be read even if `spare` more
 /// servers failed. For a stop, less to spare is enough where those servers count for nothing as it is.
 /// Not for a wipe, since a disk that is switched off may be all that there is to spare.
+///
+/// Any other server that is [reserved](directory::Reservations) counts as gone already.
 pub fn objections(
     status: &GroupStatus,
     going: &BTreeSet<ServerId>,
@@ -97,6 +99,10 @@ pub fn objections(
 }
 
 impl Question<'_> {
+    fn is_promised_to_another(&self, server: ServerId) -> bool {
+        self.status.layout.reservations.held.contains_key(&server) && !self.going.contains(&server)
+    }
+
     /// The directory may be behind the log, or ahead of it.
     fn concerns(&self, log: LogId, seen: Option<&LogStatus>) -> bool {
         let holders = self
@@ -153,7 +159,9 @@ impl Question<'_> {
     }
 
     fn of_spread(&self, log: LogId, spread: &Spread, census: &Census) -> Result<(), Objection> {
-        let is_heard = |server| is_current(server, census, &self.status.servers);
+        let is_heard = |server| {
+            is_current(server, census, &self.status.servers) && !self.is_promised_to_another(server)
+        };
         let leaves_enough = |counts: &dyn Fn(ServerId) -> bool| {
             let before =
                 spread.spare_disks(|it| is_heard(it) && (counts(it) || self.going.contains(&it)));
@@ -197,8 +205,9 @@ impl Question<'_> {
         servers: impl Iterator<Item = ServerId>,
         needed: usize,
     ) -> Result<(), Option<u8>> {
-        let (going, staying): (Vec<_>, Vec<_>) =
-            servers.partition(|server| self.going.contains(server));
+        let (going, staying): (Vec<_>, Vec<_>) = servers
+            .filter(|&server| !self.is_promised_to_another(server))
+            .partition(|server| self.going.contains(server));
         let spare = |count: usize| {
             count
                 .checked_sub(needed)

@@ -4,6 +4,8 @@
 //! same server has run somewhere else since, from a copy. But that run counted for nothing until it was
 //! marked recovered, on three of the other four voters. Every quorum that the restarted replica is part of has
 //! one of those three, and no candidate gets that one's vote without the entry. So the log can tell.
+//!
+//! It can tell in the same way that a process which never stopped has been replaced, as when a frozen machine wakes.
 
 use serde::{Deserialize, Serialize};
 
@@ -22,6 +24,18 @@ pub struct RecoveryMark {
     pub incarnation: Incarnation,
 }
 
+impl RecoveryMark {
+    /// Whether a log shows another run of the server after this mark. `marks` are that log's for the server, newest
+    /// first, committed or not: a mark must not be committed with the help of the run that it replaces.
+    ///
+    /// A still later mark for our own incarnation changes nothing until it has been applied, and takes this one's place.
+    pub fn is_replaced(self, marks: impl Iterator<Item = RecoveryMark>) -> bool {
+        marks
+            .take_while(|mark| mark.index > self.index)
+            .any(|mark| mark.incarnation != self.incarnation)
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Lineage {
     /// The last that the replica applied for itself.
@@ -36,6 +50,10 @@ impl Lineage {
             root,
             heirs: [None; MAX_HEIRS],
         }
+    }
+
+    pub fn root(&self) -> RecoveryMark {
+        self.root
     }
 
     #[must_use]

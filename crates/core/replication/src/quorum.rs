@@ -15,7 +15,7 @@ pub(crate) const MAJORITY: usize = 3;
     Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
 )]
 pub enum RecoveryState {
-    /// It began with no log, or a damaged one, and has never been marked recovered since. Entries alone do
+    /// It began with no log, a damaged one or a known copy, and has never been marked recovered since. Entries alone do
     /// not change that, because a deposed leader may have sent them.
     #[default]
     Blank,

@@ -75,6 +75,8 @@ mod rpc;
 mod server;
 mod shard;
 mod slow;
+#[cfg(test)]
+mod test_group;
 mod time;
 
 pub use interface::*;

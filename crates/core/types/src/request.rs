@@ -126,6 +126,8 @@ pub enum Request {
         /// Counted from when a report was accepted.
         age_s: Option<u64>,
     },
+    /// Has everyone else count some servers as gone, or stop doing so.
+    Reserve(directory::Reserve),
     /// Sets how much each vehicle may save.
     SetQuota(directory::Quota),
     /// Sets whether shards split by themselves, and for how much load.

@@ -19,7 +19,7 @@ pub enum Health {
     NoTime,
     /// It lacks the group's secret, or this hour's seed.
     NoKeys,
-    /// No shard has granted it a range of nonces yet.
+    /// No shard has granted it a range of nonces yet, or it has used up the last.
     NoNonces,
     /// It cannot reach any other site, or most of the shards around it.
     CutOff,
@@ -91,6 +91,8 @@ pub struct ServerStatus {
     pub version: String,
     /// Random for each process.
     pub run: u64,
+    /// Since that process started.
+    pub uptime_ms: u64,
     /// It gives out no reports until it is sure who has been revoked.
     pub serves_queries: bool,
     /// How far the history on its disk has been checked.

@@ -1,7 +1,11 @@
 //! Server nonces: a range that is granted once, ever, and a counter within it.
+//!
+//! A grant is only as good as the disks that remember it. If they are all put back from snapshots, the same range
+//! is granted again, so each sealer also draws a salt and the counter's start, which come from no disk.
 
 use std::ops::Range;
 
+use rand::{CryptoRng, Rng};
 use serde::{Deserialize, Serialize};
 use wire::{Ack, AckNonce, Prefix, Reply, Secret};
 
@@ -18,6 +22,8 @@ pub struct NonceRange {
 #[derive(Debug)]
 pub struct AckSealer {
     range: NonceRange,
+    salt: [u8; 3],
+    /// Taken modulo [`AckNonce::COUNTERS`].
     unused: Range<u32>,
 }
 
@@ -29,10 +35,12 @@ pub struct NoncesSpent;
 impl AckSealer {
     /// Ownership ends at a crash, so `range` must have been committed for a request that this very
     /// process made, and must be given to no other sealer.
-    pub fn new(range: NonceRange) -> Self {
+    pub fn new(range: NonceRange, rng: &mut impl CryptoRng) -> Self {
+        let start = rng.random_range(0..AckNonce::COUNTERS);
         Self {
             range,
-            unused: 0..AckNonce::COUNTERS,
+            salt: rng.random(),
+            unused: start..start + AckNonce::COUNTERS,
         }
     }
 
@@ -57,7 +65,8 @@ impl AckSealer {
             nonce: AckNonce {
                 prefix,
                 grant,
-                counter,
+                counter: counter % AckNonce::COUNTERS,
+                salt: self.salt,
             },
         })
     }
@@ -86,9 +95,43 @@ impl UnsealedAck {
 
 #[cfg(test)]
 mod tests {
+    use std::collections::BTreeSet;
+
+    use rand::SeedableRng;
+    use rand_chacha::ChaCha12Rng;
     use wire::Outcome;
 
     use super::*;
+
+    const RANGE: NonceRange = NonceRange {
+        prefix: Prefix(1),
+        grant: 1,
+    };
+
+    fn nonces(seed: u64) -> impl Iterator<Item = AckNonce> {
+        let mut sealer = AckSealer::new(RANGE, &mut ChaCha12Rng::seed_from_u64(seed));
+        let ack = Ack {
+            packet_number: 0,
+            outcome: Outcome::Revoked,
+            clock: None,
+        };
+        std::iter::from_fn(move || Some(sealer.prepare(&Secret::new([7; 32]), &ack, 0).ok()?.nonce))
+    }
+
+    #[test]
+    fn processes_that_are_granted_the_same_range_use_different_nonces() {
+        let used = BTreeSet::from_iter((0..500).flat_map(|seed| nonces(seed).take(1000)));
+        assert_eq!(used.len(), 500 * 1000);
+    }
+
+    #[test]
+    fn a_counter_goes_once_round_from_wherever_it_starts() {
+        let mut seen = vec![false; AckNonce::COUNTERS as usize];
+        for nonce in nonces(0) {
+            assert!(!std::mem::replace(&mut seen[nonce.counter as usize], true));
+        }
+        assert!(!seen.contains(&false));
+    }
 
     #[test]
     fn a_spent_range_seals_nothing_rather_than_wrap() {
@@ -98,6 +141,7 @@ mod tests {
         };
         let mut sealer = AckSealer {
             range,
+            salt: [0; 3],
             unused: AckNonce::COUNTERS - 2..AckNonce::COUNTERS,
         };
         let ack = Ack {

@@ -408,10 +408,13 @@ fn servers_that_send_the_same_ack_never_use_the_same_nonce() {
     };
     let mut nonces = HashSet::new();
     for (shard, grant) in [(0, 0), (0, 1), (1, 0), (1, 1)] {
-        let mut sealer = AckSealer::new(NonceRange {
-            prefix: Prefix(shard),
-            grant,
-        });
+        let mut sealer = AckSealer::new(
+            NonceRange {
+                prefix: Prefix(shard),
+                grant,
+            },
+            &mut rand_chacha::ChaCha12Rng::seed_from_u64(0),
+        );
         for _ in 0..100 {
             let reply = sealer.seal(&Secret::new([1; 32]), &ack, 0).unwrap();
             let Ok(Datagram::Ack(sealed)) = Datagram::parse(&reply) else {

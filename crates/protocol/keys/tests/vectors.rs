@@ -169,6 +169,7 @@ fn the_documents_vectors_are_what_the_code_makes() {
             prefix: Prefix(3),
             grant: 9,
             counter: packet_number.into(),
+            salt: [0x0b; 3],
         };
         let ack = Ack {
             packet_number,

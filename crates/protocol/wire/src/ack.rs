@@ -1,8 +1,8 @@
 //! The ack: what became of one packet.
 //!
 //! ```text
-//! short: 11, packet number 6 bits | nonce 9 | sealed { clock 0 or 10 | extras } | tag 16
-//! long:  kind 1 | packet number 2 | nonce 9 | sealed { outcome 1 | details | clock 0 or 10 | extras } | tag 16
+//! short: 11, packet number 6 bits | nonce 12 | sealed { clock 0 or 10 | extras } | tag 16
+//! long:  kind 1 | packet number 2 | nonce 12 | sealed { outcome 1 | details | clock 0 or 10 | extras } | tag 16
 //! ```
 //!
 //! Nearly every ack says that its packet saved all of its reports. The vehicle knows where that leaves
@@ -22,6 +22,9 @@ pub const ACK_BYTES: usize = SHORT_HEADER_BYTES + Tag::BYTES;
 
 /// The length of an ack that spells out a position. No other is longer than a packet with a report.
 pub const LONG_ACK_BYTES: usize = LONG_HEADER_BYTES + 1 + Position::BYTES + 1 + Tag::BYTES;
+
+/// A vehicle pads every packet to this, so that it can be told that its key is stale: that ack is as long.
+pub const MIN_PACKET_BYTES: usize = LONG_HEADER_BYTES + 1 + Clock::BYTES + Tag::BYTES;
 
 const SHORT_HEADER_BYTES: usize = 1 + AckNonce::BYTES;
 const LONG_HEADER_BYTES: usize = 1 + 2 + AckNonce::BYTES;
@@ -120,36 +123,34 @@ impl Expected {
     }
 }
 
-/// Unique across the whole group for ever: a shard grants each range once, to one process.
+/// Unique across the whole group for ever: a shard grants each range once, to one process. Should a shard go back
+/// to earlier disks and grant it again, the two processes' 48 random bits keep their nonces apart.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct AckNonce {
     /// That of the root shard that granted the range.
     pub prefix: Prefix,
     /// The range's number among that shard's grants.
     pub grant: u32,
-    /// Below [`AckNonce::COUNTERS`].
+    /// Below [`AckNonce::COUNTERS`]. It starts at random, and wraps.
     pub counter: u32,
+    /// Drawn by the process that was granted the range.
+    pub salt: [u8; 3],
 }
 
 impl AckNonce {
     /// Its length in an ack.
-    pub const BYTES: usize = 2 + 4 + 3;
+    pub const BYTES: usize = 2 + 4 + 3 + 3;
     /// How many nonces one grant holds.
     pub const COUNTERS: u32 = 1 << 24;
 
-    /// Prefix, grant and counter, big-endian.
+    /// Prefix, grant, counter and salt, big-endian. They are the cipher's whole nonce.
     pub fn to_bytes(self) -> [u8; Self::BYTES] {
-        let [_, _, _, bytes @ ..] = self.padded();
-        bytes
-    }
-
-    /// The first byte sets it apart from any packet's nonce, though their keys differ too.
-    fn padded(self) -> [u8; 12] {
         assert!(self.counter < Self::COUNTERS, "a nonce would repeat");
-        let mut nonce = [1, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0];
-        nonce[3..5].copy_from_slice(&self.prefix.0.to_be_bytes());
-        nonce[5..9].copy_from_slice(&self.grant.to_be_bytes());
-        nonce[9..].copy_from_slice(&self.counter.to_be_bytes()[1..]);
+        let mut nonce = [0; Self::BYTES];
+        nonce[..2].copy_from_slice(&self.prefix.0.to_be_bytes());
+        nonce[2..6].copy_from_slice(&self.grant.to_be_bytes());
+        nonce[6..9].copy_from_slice(&self.counter.to_be_bytes()[1..]);
+        nonce[9..].copy_from_slice(&self.salt);
         nonce
     }
 
@@ -158,6 +159,7 @@ impl AckNonce {
             prefix: Prefix(fields.u16()?),
             grant: fields.u32()?,
             counter: fields.u24()?,
+            salt: fields.array()?,
         })
     }
 }
@@ -213,11 +215,11 @@ impl Ack {
         let (header, body) = reply.0.split_at_mut(header_bytes);
         let tag = match short {
             Some(end) => key.seal(
-                nonce.padded(),
+                nonce.to_bytes(),
                 &implied(header, self.packet_number, end),
                 body,
             ),
-            None => key.seal(nonce.padded(), header, body),
+            None => key.seal(nonce.to_bytes(), header, body),
         };
         reply.and(&tag.0)
     }
@@ -340,7 +342,7 @@ impl<'a> SealedAck<'a> {
         if !self.may_answer(packet_number) {
             return Err(Unreadable::Forged);
         }
-        let (nonce, scratch) = (self.nonce.padded(), &mut [0; MIN_PATH_BYTES]);
+        let (nonce, scratch) = (self.nonce.to_bytes(), &mut [0; MIN_PATH_BYTES]);
         let (outcome, mut rest) = if self.packet_number.is_some() {
             let mut fields = Reader(key.open(nonce, self.header, self.sealed, scratch)?);
             (Outcome::read(&mut fields)?, fields)

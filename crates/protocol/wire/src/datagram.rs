@@ -11,7 +11,7 @@ use crate::{
 
 /// The protocol's version. Packets and short acks leave it out, since a handshake has settled it.
 /// Every other datagram has it in its high four bits.
-pub const VERSION: u8 = 3;
+pub const VERSION: u8 = 4;
 
 /// The high two bits of a packet, and of a short ack.
 pub(crate) const PACKET: u8 = 0b1000_0000;

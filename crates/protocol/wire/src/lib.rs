@@ -30,7 +30,8 @@ mod shard;
 mod ticket;
 
 pub use ack::{
-    ACK_BYTES, Ack, AckNonce, BusyReason, Expected, LONG_ACK_BYTES, Outcome, SealedAck, Span,
+    ACK_BYTES, Ack, AckNonce, BusyReason, Expected, LONG_ACK_BYTES, MIN_PACKET_BYTES, Outcome,
+    SealedAck, Span,
 };
 pub use datagram::{Buffer, Cookie, Datagram, Kind, Malformed, Reply, Tag, VERSION};
 pub use epoch::{Clock, Epoch};

@@ -9,8 +9,8 @@ use core::fmt;
 
 use crate::{
     Buffer, Epoch, Extras, LONG_ACK_BYTES, MAX_DATAGRAM_BYTES, MAX_REPORT_BYTES,
-    MAX_REPORTS_PER_PACKET, Malformed, Secret, Tag, Ticket, Unreadable, datagram::PACKET,
-    reader::Reader,
+    MAX_REPORTS_PER_PACKET, MIN_PACKET_BYTES, Malformed, Secret, Tag, Ticket, Unreadable,
+    datagram::PACKET, reader::Reader,
 };
 
 /// What a packet adds to a lone report.
@@ -61,7 +61,7 @@ impl<'a> SealedPacket<'a> {
     pub(crate) fn parse(bytes: &'a [u8]) -> Result<Self, Malformed> {
         let tag = bytes
             .last_chunk()
-            .filter(|_| bytes.len() > PACKET_OVERHEAD_BYTES);
+            .filter(|_| bytes.len() >= MIN_PACKET_BYTES);
         let tag = Tag(*tag.ok_or(Malformed::Truncated)?);
         let mut fields = Reader(bytes);
         let ticket = Ticket {
@@ -273,7 +273,7 @@ impl<'a> PacketWriter<'a> {
         let min_end = if is_retry || count == 0 {
             LONG_ACK_BYTES - Tag::BYTES
         } else {
-            0
+            MIN_PACKET_BYTES - Tag::BYTES
         };
         let mut first_byte = PACKET | (header.ticket.seed % Ticket::SEED_NUMBERS);
         if count == 1 && !has_extras && end - PREFIX_BYTES >= min_end {
@@ -346,7 +346,7 @@ mod tests {
             "an extra after a report"
         );
         assert_eq!(
-            count_reports(FRAMED, &[0xff, 2, 7]),
+            count_reports(FRAMED, &[0xff, 3, 7, 7]),
             bad,
             "an extra cut short"
         );

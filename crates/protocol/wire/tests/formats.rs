@@ -28,6 +28,7 @@ const NONCE: AckNonce = AckNonce {
     prefix: Prefix(1),
     grant: 2,
     counter: 3,
+    salt: [4, 5, 6],
 };
 
 fn key() -> Secret {
@@ -120,6 +121,7 @@ fn any_reports_come_back_from_their_packet() {
             ((HEADER.ticket, 4, 5, 7), ShortSeq(0xff00))
         );
         assert!(bytes.len() >= LONG_ACK_BYTES || !is_retry && fitted > 0);
+        assert!(bytes.len() >= MIN_PACKET_BYTES);
         assert!(body.reports.eq(&reports[..fitted]));
         assert!(fitted > 0 || count == 0);
     }
@@ -150,7 +152,7 @@ fn every_outcome_comes_back_from_its_ack_and_all_but_a_position_fit_any_packet()
                 saved_now: 2,
             },
             Some(clock),
-            36,
+            39,
         ),
         (
             Outcome::Saved {
@@ -160,18 +162,18 @@ fn every_outcome_comes_back_from_its_ack_and_all_but_a_position_fit_any_packet()
             None,
             LONG_ACK_BYTES,
         ),
-        (Outcome::Gap, None, 29),
+        (Outcome::Gap, None, 32),
         (
             Outcome::Busy {
                 retry_ms: 60_000,
                 reason: BusyReason::DiskFull,
             },
             None,
-            32,
+            35,
         ),
-        (Outcome::Superseded, None, 29),
-        (Outcome::Revoked, None, 29),
-        (Outcome::Stale, Some(clock), PACKET_OVERHEAD_BYTES + 1),
+        (Outcome::Superseded, None, 32),
+        (Outcome::Revoked, None, 32),
+        (Outcome::Stale, Some(clock), MIN_PACKET_BYTES),
     ] {
         let ack = Ack {
             packet_number: EXPECTED.packet_number,
@@ -187,7 +189,7 @@ fn every_outcome_comes_back_from_its_ack_and_all_but_a_position_fit_any_packet()
             (Ok(ack), NONCE, length)
         );
     }
-    assert_eq!(PACKET_OVERHEAD_BYTES + ACK_BYTES, 64);
+    assert_eq!(PACKET_OVERHEAD_BYTES + ACK_BYTES, 67);
 }
 
 #[test]
@@ -233,11 +235,11 @@ fn a_short_ack_opens_only_for_its_own_packet_and_position() {
 fn an_ack_from_a_later_server_is_read_as_far_as_it_is_known() {
     use aes_gcm_siv::{AeadInOut, Aes256GcmSiv, KeyInit};
     let open = |body: &[u8]| {
-        let (header, mut body) = ([0x32, 0xff, 0xff, 0, 0, 0, 0, 0, 0, 0, 0, 0], body.to_vec());
-        let (cipher, nonce) = (
-            Aes256GcmSiv::new(key().expose().into()),
-            [1, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0],
+        let (header, mut body) = (
+            [0x42, 0xff, 0xff, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0],
+            body.to_vec(),
         );
+        let (cipher, nonce) = (Aes256GcmSiv::new(key().expose().into()), [0; 12]);
         let tag = cipher
             .encrypt_inout_detached(&nonce.into(), &header, (&mut body[..]).into())
             .unwrap();
@@ -305,11 +307,11 @@ fn a_datagram_of_the_wrong_length_version_or_kind_is_refused_by_name() {
             Some(Malformed::Oversized)
         );
         assert_eq!(
-            refusal(&[&[0x22], &datagram[1..]].concat()),
+            refusal(&[&[0x32], &datagram[1..]].concat()),
             Some(Malformed::UnknownVersion)
         );
         assert_eq!(
-            refusal(&[&[0x38], &datagram[1..]].concat()),
+            refusal(&[&[0x48], &datagram[1..]].concat()),
             Some(Malformed::UnknownKind)
         );
     }
@@ -319,7 +321,7 @@ fn a_datagram_of_the_wrong_length_version_or_kind_is_refused_by_name() {
 fn no_reply_is_longer_than_the_shortest_datagram_that_can_draw_it() {
     for datagram in one_of_each_kind() {
         let limit = match Kind::of(&datagram).unwrap() {
-            Kind::Packet | Kind::Ack | Kind::Expired => PACKET_OVERHEAD_BYTES + 1,
+            Kind::Packet | Kind::Ack | Kind::Expired => MIN_PACKET_BYTES,
             Kind::Hello | Kind::Welcome | Kind::Cookie | Kind::NewKey => HELLO_BYTES,
         };
         assert!(datagram.len() <= limit);
@@ -356,11 +358,11 @@ fn credentials_survive_text_and_binary_but_never_show_in_debug() {
 fn credentials_of_an_unknown_version_are_refused_as_such() {
     let later = serde_json::to_string(&credentials())
         .unwrap()
-        .replace(r#""version":3"#, r#""version":4,"novelty":0"#);
+        .replace(r#""version":4"#, r#""version":5,"novelty":0"#);
     assert!(
         serde_json::from_str::<Credentials>(&later)
             .unwrap_err()
             .to_string()
-            .contains("of version 4")
+            .contains("of version 5")
     );
 }

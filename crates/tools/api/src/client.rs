@@ -483,6 +483,11 @@ impl Client {
         self.call(self.request(Method::PUT, "autosplit").json(&settings))
     }
 
+    /// Has everyone else count some servers as gone, or stop doing so.
+    pub fn reserve(&self, request: &directory::Reserve) -> Result<Progress, Error> {
+        self.call(self.request(Method::PUT, "reservations").json(request))
+    }
+
     /// Sets the archive, if its present settings have the epoch `if_epoch`, or with 0 if it has none.
     pub fn set_archive(
         &self,

@@ -1,8 +1,14 @@
 //! Asks whether the group can do without some servers just now, and says why not in words.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    thread,
+    time::{Duration, Instant},
+};
 
-use directory::{LogId, ServerId};
+use anyhow::{Context, bail};
+use api::{GroupStatus, Refusal};
+use directory::{LayoutError, LogId, Reserve, ServerId};
 use health::{Objection, Removal};
 
 use crate::{
@@ -11,15 +17,22 @@ use crate::{
     waiting::{Look, Waiting},
 };
 
+/// Outlasts an election in the control group.
+const RESERVE_TIMEOUT: Duration = Duration::from_secs(10);
+const ASK_AGAIN_AFTER: Duration = Duration::from_millis(100);
+
 /// None if it is safe, which takes a few seconds to be sure of. See [`health::objections`].
+/// In that case the servers have been reserved for `hold_s`, if that is given.
 pub fn objections(
     group: &mut Group,
     servers: &BTreeSet<ServerId>,
-    removal: Removal,
-    spare: u8,
+    (removal, spare): (Removal, u8),
+    hold_s: Option<u32>,
     waiting: &Waiting,
 ) -> anyhow::Result<Vec<String>> {
+    let mut reservations: Option<(u32, Instant)> = None;
     waiting.until_clear(|| {
+        let looked_at = Instant::now();
         let mut status = group.ask(api::Client::status)?;
         let mut objections = health::objections(&status, servers, removal, spare);
         if let [Objection::OutOfTouch(_)] = objections[..] {
@@ -27,16 +40,72 @@ pub fn objections(
             status = group.ask(api::Client::status)?;
             objections = health::objections(&status, servers, removal, spare);
         }
-        let (seen, age_of_evidence) = (
-            describe(objections),
-            health::age_of_objections(&status, removal),
-        );
+        // A reservation ends when its server restarts, and evidence from before that would still count on it.
+        let revision = status.layout.reservations.revision;
+        reservations.take_if(|(known, _)| *known != revision);
+        let (_, unchanged_since) = *reservations.get_or_insert((revision, Instant::now()));
+        let is_fresh = health::age_of_objections(&status, removal)
+            <= looked_at.saturating_duration_since(unchanged_since);
+
+        let mut seen = describe(objections);
+        if !seen.is_empty() {
+            seen.extend(describe_reservations(&status, servers));
+        }
+        let is_settled = seen.is_empty()
+            && is_fresh
+            && hold_s.map_or(Ok(true), |hold_s| reserve(group, servers, hold_s, revision))?;
         Ok(Look {
             obstacle: seen.first().cloned(),
             seen,
-            age_of_evidence,
+            age_of_evidence: if is_settled {
+                Duration::ZERO
+            } else {
+                Duration::MAX
+            },
         })
     })
+}
+
+/// False if the reservations are no longer at that `revision`.
+pub fn reserve(
+    group: &mut Group,
+    servers: &BTreeSet<ServerId>,
+    hold_s: u32,
+    revision: u32,
+) -> anyhow::Result<bool> {
+    let request = Reserve {
+        id: rand::random(),
+        servers: Vec::from_iter(servers.iter().copied()),
+        hold_s,
+        revision,
+    };
+    let deadline = Instant::now() + RESERVE_TIMEOUT;
+    while Instant::now() < deadline {
+        let progress = group.ask(|server| match server.reserve(&request) {
+            Err(api::Error::Refused(Refusal::Layout(LayoutError::ReservationsChanged))) => Ok(None),
+            answer => answer.map(Some),
+        });
+        match progress.context("cannot change the reservations; `--dry-run` only asks")? {
+            None => return Ok(false),
+            Some(progress) if progress.is_done() => return Ok(true),
+            Some(_) => thread::sleep(ASK_AGAIN_AFTER),
+        }
+    }
+    bail!("the control group has yet to record the reservation; see `wrenfield status`")
+}
+
+fn describe_reservations(status: &GroupStatus, ours: &BTreeSet<ServerId>) -> Option<String> {
+    let held = status.layout.reservations.held.iter();
+    let (servers, ends): (Vec<_>, Vec<_>) = held
+        .filter(|(server, _)| !ours.contains(server))
+        .map(|(server, it)| (*server, it.until))
+        .unzip();
+    let left_s = ends.into_iter().max()?.since(status.time?).as_secs() + 1;
+    Some(format!(
+        "An earlier yes has reserved {}, until a restart or for at most {left_s} s more. If it will not be used, \
+         repeat that command with `--cancel`.",
+        text::servers(&servers)
+    ))
 }
 
 /// One sentence for each objection, with all the logs that it is made of.

@@ -246,15 +246,14 @@ fn seal_packet(input: &[u8]) -> Vec<u8> {
     let mut buffer = [0; _];
     wire::PacketWriter::new(&mut buffer, 0).seal(header(&GRANT, 0), false, &KEY);
     buffer[0] = buffer[0] & !FRAMED | flags & FRAMED;
-    seal(&KEY, 0, &buffer[..PACKET_HEADER_BYTES], body)
+    seal(&KEY, &buffer[..PACKET_HEADER_BYTES], body)
 }
 
 fn seal_ack(key: &Secret, packet_number: u16, body: &[u8]) -> Vec<u8> {
     seal(
         key,
-        1,
         &[
-            &[0x32][..],
+            &[0x42][..],
             &packet_number.to_be_bytes(),
             &[0; wire::AckNonce::BYTES],
         ]
@@ -263,9 +262,9 @@ fn seal_ack(key: &Secret, packet_number: u16, body: &[u8]) -> Vec<u8> {
     )
 }
 
-fn seal(key: &Secret, direction: u8, header: &[u8], body: &[u8]) -> Vec<u8> {
+fn seal(key: &Secret, header: &[u8], body: &[u8]) -> Vec<u8> {
     let cipher = LessSafeKey::new(UnboundKey::new(&AES_256_GCM_SIV, key.expose()).unwrap());
-    let nonce = Nonce::assume_unique_for_key([direction, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0]);
+    let nonce = Nonce::assume_unique_for_key([0; 12]);
     let mut sealed = body.to_vec();
     cipher
         .seal_in_place_append_tag(nonce, Aad::from(header), &mut sealed)

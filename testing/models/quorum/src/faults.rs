@@ -4,7 +4,7 @@ use replication::Incarnation;
 
 use crate::{
     Flaw, Scenario, Start,
-    state::{Disk, EntryId, FormerMachine, Loss, Server, State},
+    state::{Disk, EntryId, FormerMachine, Loss, Process, Server, State},
 };
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -28,14 +28,31 @@ pub enum Fault {
     Migrate(usize),
     /// It starts on the machine that it left, where the disk still matches the proof.
     GoBack(usize),
+    /// Its machine freezes, and it is started on another with an empty disk.
+    Replace(usize),
+    /// Its other process is the one that is heard from now on. Both go on, so this may happen any number of times.
+    Wake(usize),
+    /// As `Restore`, but the server knows that it is on a copy.
+    RestoreKnownCopy(usize, EntryId),
 }
 
 impl Scenario {
     pub fn faults(&self, state: &State, mut offer: impl FnMut(Fault)) {
-        if Some(state.faults) == self.bounds.faults {
-            return;
-        }
         for (id, server) in state.servers.iter().enumerate() {
+            if server.frozen.is_some() {
+                offer(Fault::Wake(id));
+            }
+            if Some(state.faults) == self.bounds.faults {
+                continue;
+            }
+            if self.start == Start::RunningOnMachinesThatFreeze {
+                if server.frozen.is_none() {
+                    [Fault::Replace(id), Fault::Wipe(id)]
+                        .into_iter()
+                        .for_each(&mut offer);
+                }
+                continue;
+            }
             // A reboot only lowers a server's weight, so the larger scenarios lose nothing by leaving it out.
             if self.fives.len() == 1 {
                 offer(Fault::Reboot(id));
@@ -44,6 +61,10 @@ impl Scenario {
                 .into_iter()
                 .for_each(&mut offer);
             for last in state.log(server.disk.last).filter(|_| server.disk.joined) {
+                if self.start == Start::RunningWithKnownCopies {
+                    offer(Fault::RestoreKnownCopy(id, last));
+                    continue;
+                }
                 if self.start != Start::RunningOnBadDisks {
                     offer(Fault::Restore(id, last));
                     continue;
@@ -74,8 +95,28 @@ impl Scenario {
     }
 
     pub fn inflict(&self, state: &mut State, fault: Fault) {
-        state.faults += u8::from(self.bounds.faults.is_some());
+        state.faults += u8::from(self.bounds.faults.is_some() && !matches!(fault, Fault::Wake(_)));
         match fault {
+            Fault::Replace(id) => {
+                let server = &mut state.servers[id];
+                server.switch_to(Process {
+                    incarnation: server.incarnation + 1,
+                    loss: Some(Loss::Destroyed),
+                    ..Process::default()
+                });
+            }
+            Fault::Wake(id) => {
+                let server = &mut state.servers[id];
+                server.switch_to(server.frozen.expect("it was offered"));
+            }
+            Fault::RestoreKnownCopy(id, last) => {
+                let disk = Disk {
+                    term: state.entry(last).term,
+                    last,
+                    joined: self.flaw == Some(Flaw::KnownCopiesCount),
+                };
+                self.restore(state, id, disk);
+            }
             Fault::Reboot(id) => self.restart(state, id),
             Fault::Wipe(id) => {
                 (state.servers[id].disk, state.servers[id].loss) =
@@ -158,7 +199,13 @@ impl Scenario {
 
     /// The limit, as `docs/limits.md` states it. At most two of the log's voters are lost or removed.
     /// A five that the log has left does not count, unless one of them runs on a copy from before it left.
+    ///
+    /// A process that has been replaced is not a loss. If every loss is known, any number may stop the log, but must
+    /// not let it go on short.
     pub fn is_within_the_limit(&self, state: &State) -> bool {
+        if self.start == Start::RunningWithKnownCopies {
+            return true;
+        }
         let newest = state
             .entries
             .iter()

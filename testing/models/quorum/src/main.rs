@@ -1,5 +1,6 @@
 //! Checks the quorum rule in every order of events, at small sizes: founding, elections, moves, removals,
-//! empty, old and damaged disks, and restarts with and without a proof. No committed entry may be lost.
+//! empty, old and damaged disks, restarts with and without a proof, and replaced processes that wake.
+//! No committed entry may be lost.
 //!
 //! ```text
 //! cargo run --release -p wrenfield-model
@@ -77,6 +78,10 @@ enum Start {
     RunningWithProofs,
     /// As `Running`, but disks are damaged where they would otherwise be restored.
     RunningOnBadDisks,
+    /// As `Running`, but a server that is restored knows it, and there is no limit on losses.
+    RunningWithKnownCopies,
+    /// As `RunningWithProofs`, but servers are wiped, or replaced by a second process while the first goes on.
+    RunningOnMachinesThatFreeze,
 }
 
 /// A safeguard taken out, or the limit overstepped.
@@ -90,6 +95,12 @@ enum Flaw {
     AnyMarkConfirmsAProof,
     /// A log that is cut back at a bad checksum still counts, whatever it has lost.
     DamageGoesUnnoticed,
+    /// A process's own word that it is recovered is believed, whatever the log says.
+    ReplacedProcessesCount,
+    /// A replaced process counts once the log marks it again, even if that is not committed.
+    AnyMarkBringsAProcessBack,
+    /// A disk that is known to be a copy is not blank.
+    KnownCopiesCount,
     AnyCopyMayBeRestored,
     ThreeMayBeLost,
 }
@@ -192,12 +203,42 @@ fn scenarios() -> Vec<(Scenario, Vec<Flaw>)> {
             ),
             vec![ProofsAreBelieved],
         ),
+        (
+            scenario(
+                "a replaced process wakes",
+                RunningOnMachinesThatFreeze,
+                &[first],
+                bounds(4, 1, 1, Some(2)),
+            ),
+            vec![ReplacedProcessesCount, AnyMarkBringsAProcessBack],
+        ),
+        (
+            scenario(
+                "more replaced processes wake",
+                RunningOnMachinesThatFreeze,
+                &[first],
+                bounds(3, 0, 1, Some(3)),
+            ),
+            vec![ReplacedProcessesCount],
+        ),
+        (
+            scenario(
+                "known copies",
+                RunningWithKnownCopies,
+                &[first],
+                bounds(3, 1, 1, Some(4)),
+            ),
+            vec![KnownCopiesCount],
+        ),
     ]
 }
 
 impl Scenario {
     fn has_proofs(&self) -> bool {
-        self.start == Start::RunningWithProofs
+        matches!(
+            self.start,
+            Start::RunningWithProofs | Start::RunningOnMachinesThatFreeze
+        )
     }
 }
 

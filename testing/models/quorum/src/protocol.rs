@@ -8,7 +8,7 @@ use replication::{
 };
 
 use crate::{
-    Flaw, Scenario,
+    Flaw, Scenario, Start,
     state::{Entry, EntryId, Server, State, fives_at},
 };
 
@@ -181,7 +181,7 @@ impl Scenario {
         {
             proposals.push(Proposal::Reconfigure);
         }
-        if self.has_proofs() {
+        if self.start == Start::RunningWithProofs {
             proposals.push(Proposal::Report);
             proposals.extend(
                 members(set_of(state, |it| it.former_machine.is_some())).map(Proposal::LateMark),
@@ -193,6 +193,7 @@ impl Scenario {
     fn append(&self, state: &mut State, leader: usize, commit: EntryId, what: Proposal) -> EntryId {
         let (disk, id) = (state.servers[leader].disk, state.entries.len());
         let stage = state.entry(disk.last).stage + u8::from(what == Proposal::Reconfigure);
+        let replaced = set_of(state, |it| is_replaced(state, it, disk.last));
         state.entries.push(Entry {
             parent: disk.last,
             term: disk.term,
@@ -206,7 +207,11 @@ impl Scenario {
             .filter(|_| self.has_proofs())
         {
             server.marks[id] = match what {
-                Proposal::MarkRecovered if !server.is_recovered || server.lineage.is_none() => {
+                Proposal::MarkRecovered
+                    if !server.is_recovered
+                        || server.lineage.is_none()
+                        || replaced >> other & 1 == 1 =>
+                {
                     Some(server.incarnation)
                 }
                 Proposal::LateMark(late) if late == other => {
@@ -270,7 +275,16 @@ impl Scenario {
             }
             _ => lineage.is_unbroken(marks()),
         };
-        if server.is_recovered || server.lineage.is_some_and(is_unbroken) {
+        let is_believed = match self.flaw {
+            Some(Flaw::ReplacedProcessesCount) => true,
+            Some(Flaw::AnyMarkBringsAProcessBack) => marks()
+                .next()
+                .is_some_and(|it| it.incarnation.0 == u64::from(server.incarnation)),
+            _ => false,
+        };
+        if is_replaced(state, server, judge.disk.last) && !is_believed {
+            RecoveryState::Blank
+        } else if server.is_recovered || server.lineage.is_some_and(is_unbroken) {
             RecoveryState::Recovered
         } else if server.disk.joined || self.flaw == Some(Flaw::BlankDisksCount) {
             RecoveryState::Recovering
@@ -278,6 +292,12 @@ impl Scenario {
             RecoveryState::Blank
         }
     }
+}
+
+/// Whether the log that ends at `last` shows that a recovered process is no longer its server's latest.
+fn is_replaced(state: &State, server: &Server, last: EntryId) -> bool {
+    let lineage = server.lineage.filter(|_| server.is_recovered);
+    lineage.is_some_and(|it| it.root().is_replaced(state.marks(server, last)))
 }
 
 fn set_of(state: &State, is_in: impl Fn(&Server) -> bool) -> Set {

@@ -1,5 +1,7 @@
 //! One log and its servers, with as little detail as still shows who may lead and commit.
 
+use std::mem::replace;
+
 use replication::{
     Incarnation,
     lineage::{Lineage, RecoveryMark},
@@ -57,6 +59,8 @@ pub struct Server {
     pub lineage: Option<Lineage>,
     /// The machine that it ran on before, which still has its disk and its proof.
     pub former_machine: Option<FormerMachine>,
+    /// Another process of the same server, which is out of touch for now.
+    pub frozen: Option<Process>,
     pub is_removed: bool,
     /// Until it is recovered again. No replica can see this: it is for stating the limit.
     pub loss: Option<Loss>,
@@ -74,6 +78,17 @@ pub struct FormerMachine {
     pub disk: Disk,
     pub incarnation: u8,
     pub lineage: Lineage,
+}
+
+/// The fields of a [`Server`] that each of its processes has for itself.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Process {
+    pub disk: Disk,
+    pub leads: Option<EntryId>,
+    pub is_recovered: bool,
+    pub incarnation: u8,
+    pub lineage: Option<Lineage>,
+    pub loss: Option<Loss>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -116,6 +131,18 @@ impl State {
 }
 
 impl Server {
+    /// Freezes the process that is in touch, and puts `other` in its place.
+    pub fn switch_to(&mut self, other: Process) {
+        self.frozen = Some(Process {
+            disk: replace(&mut self.disk, other.disk),
+            leads: replace(&mut self.leads, other.leads),
+            is_recovered: replace(&mut self.is_recovered, other.is_recovered),
+            incarnation: replace(&mut self.incarnation, other.incarnation),
+            lineage: replace(&mut self.lineage, other.lineage),
+            loss: replace(&mut self.loss, other.loss),
+        });
+    }
+
     pub fn is_among(&self, five: u8) -> bool {
         self.fives >> five & 1 == 1
     }

@@ -16,7 +16,7 @@ use crate::memory_log::EntryId;
 use crate::quorum::RecoveryState;
 use crate::{Entry, Incarnation, Index};
 
-const VERSION: u8 = 5;
+const VERSION: u8 = 6;
 
 /// A message between two replicas of one group. It may be lost, delayed, reordered or repeated.
 #[derive(Clone, PartialEq)]
@@ -32,6 +32,8 @@ pub(crate) struct Header {
     pub to: Option<Incarnation>,
     /// The sender's, when it made this message.
     pub recovery: RecoveryState,
+    /// If it is recovered, the index of the latest mark for it that it has applied and saved.
+    pub marked_at: Index,
     /// Set while the sender is recovering, but has proved that it has the disk that it last wrote.
     pub resumed: Option<Lineage>,
     /// How many changes of membership the sender's log holds.
@@ -193,7 +195,7 @@ mod tests {
     use super::*;
 
     const APPEND: &[u8] =
-        b"\x05\x07\x01\x08\x02\x00\x04\x03\x03\x0a\x02\x09\x03\x01\x02hi\x03\x02\x02\x04\x05";
+        b"\x06\x07\x01\x08\x02\x01\x00\x04\x03\x03\x0a\x02\x09\x03\x01\x02hi\x03\x02\x02\x04\x05";
 
     #[test]
     fn an_append_has_fixed_bytes_and_is_read_without_copying_its_data() {
@@ -202,6 +204,7 @@ mod tests {
             commit: 9,
         };
         let header = Header {
+            marked_at: 1,
             from: Incarnation(7),
             to: Some(Incarnation(8)),
             recovery: RecoveryState::Recovered,

@@ -306,9 +306,7 @@ impl Replica {
         if self.asking_for() == Some((pre_vote, header.term))
             && !(self.is_short() && self.would_overrule(committed))
         {
-            self.election
-                .grants
-                .insert(from, self.weigh(from, header.recovery, header.resumed));
+            self.election.grants.insert(from, self.weigh(from, header));
             self.count_grants();
         }
     }

@@ -34,12 +34,15 @@ pub(super) struct Leadership {
     pub commit_progress: Option<CommitProgress>,
     pub read_index: ReadIndex,
     pub transfer: Transfer,
+    /// We have found that we ourselves count as recovered.
+    pub is_recovered: bool,
     has_unsent: bool,
     is_marked: bool,
 }
 
 #[derive(Default)]
 pub(super) struct Follower {
+    /// As it claims, unless the log shows that it has been replaced.
     pub recovery: RecoveryState,
     /// What it counts for in a quorum: its recovery, or more if we accept its proof.
     pub weight: RecoveryState,
@@ -59,6 +62,7 @@ impl Leadership {
             commit_progress: None,
             read_index: ReadIndex::default(),
             transfer: Transfer::default(),
+            is_recovered: false,
             has_unsent: false,
             is_marked: false,
         }
@@ -127,10 +131,11 @@ impl Replica {
     }
 
     pub(super) fn tick_leadership(&mut self, now: Duration) {
-        let (commit, last) = (self.commit(), self.log().last());
+        let (commit, last, weight) = (self.commit(), self.log().last(), self.own_weight());
         let Some(leadership) = &mut self.leadership else {
             return;
         };
+        leadership.is_recovered = weight == RecoveryState::Recovered;
         leadership.past_commits.rotate_right(1);
         leadership.past_commits[0] = commit.max(leadership.past_commits[1]);
         for follower in leadership.followers.values_mut() {
@@ -151,29 +156,37 @@ impl Replica {
     /// prove that a vote which we have forgotten is not about to elect someone else. One that is recovered
     /// already needs an entry too if it is not the last that the log names, or its proofs would be refused.
     fn mark_the_recovering(&mut self) {
+        let Some(leadership) = &self.leadership else {
+            return;
+        };
         if self.raft.transferee().is_some() {
             return;
         }
-        let own = (
-            self.setup.me,
-            self.setup.incarnation,
-            self.marked_at.is_some(),
-        );
-        let Some(leadership) = &mut self.leadership else {
-            return;
-        };
+        let last_mark = |server| self.marks_for(server).next();
         let mut newcomers = Vec::new();
-        for (&server, follower) in &mut leadership.followers {
-            if !mem::replace(&mut follower.is_marked, true) {
-                newcomers.push((
-                    server,
-                    self.peers[&server].incarnation,
-                    follower.recovery == RecoveryState::Recovered,
-                ));
+        for (&server, follower) in leadership.followers.iter().filter(|it| !it.1.is_marked) {
+            let incarnation = self.peers[&server].incarnation;
+            // A mark takes the vote from the run that the last one names, which a late message from a dead
+            // process must not bring about. Only one that has outlived the last mark can hold it.
+            if last_mark(server)
+                .is_none_or(|last| last.incarnation == incarnation || last.index <= follower.acked)
+            {
+                let is_recovered = follower.recovery == RecoveryState::Recovered;
+                newcomers.push((server, incarnation, is_recovered));
             }
         }
-        newcomers.extend((!mem::replace(&mut leadership.is_marked, true)).then_some(own));
+        if !leadership.is_marked {
+            let me = self.setup.me;
+            let is_recovered =
+                self.marked_at.is_some() && !self.latest_mark().is_replaced(self.marks_for(me));
+            newcomers.push((me, self.setup.incarnation, is_recovered));
+        }
         for (server, incarnation, is_recovered) in newcomers {
+            let leadership = self.leadership.as_mut().expect("appending deposes nobody");
+            match leadership.followers.get_mut(&server) {
+                Some(follower) => follower.is_marked = true,
+                None => leadership.is_marked = true,
+            }
             if !is_recovered
                 || self
                     .marks_for(server)
@@ -186,7 +199,12 @@ impl Replica {
     }
 
     pub(super) fn on_follower_reply(&mut self, from: ServerId, header: &Header) {
-        let weight = self.weigh(from, header.recovery, header.resumed);
+        let known = self.leadership.as_ref();
+        let weight = match known.and_then(|it| it.followers.get(&from)) {
+            // We mark another run of that server only after forgetting this one.
+            Some(follower) if follower.weight == RecoveryState::Recovered => follower.weight,
+            _ => self.weigh(from, header),
+        };
         let Some(leadership) = &mut self.leadership else {
             return;
         };
@@ -199,7 +217,7 @@ impl Replica {
         // marked recovered would lend its weight to what it told us while it was recovering.
         let gained_weight = weight > follower.weight;
         (follower.recovery, follower.weight) = (
-            follower.recovery.max(header.recovery),
+            follower.recovery.max(header.recovery.min(weight)),
             follower.weight.max(weight),
         );
         match header.body {

@@ -76,6 +76,8 @@ pub struct Replica {
     marked_at: Option<Index>,
     /// Whether the log that we started from had been marked recovered, and is whole as far as we can tell.
     had_joined: bool,
+    /// That log is known to be a copy, of any age, and nobody has said to go on from it.
+    is_a_copy: bool,
     /// Set once we are recovered, or have shown that we have the disk of an incarnation that was.
     lineage: Option<Lineage>,
     /// The last process's proof, if it bears on this disk: by fitting it, or by showing it to be behind.
@@ -124,6 +126,7 @@ impl Replica {
             checkpointed: applied.index,
             applied,
             marked_at: None,
+            is_a_copy: false,
             lineage: None,
             inherited: None,
             had_joined: is_whole && log.hard_state.joined,

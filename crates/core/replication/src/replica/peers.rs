@@ -98,6 +98,7 @@ impl Replica {
             from: self.setup.incarnation,
             to: self.peers.get(&to).map(|peer| peer.incarnation),
             recovery: self.recovery(),
+            marked_at: self.latest_mark().index,
             resumed: self.resumed_lineage(),
             generation: self.log().generation(),
             term,

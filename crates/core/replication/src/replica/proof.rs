@@ -13,8 +13,9 @@ use directory::ServerId;
 use serde::{Deserialize, Serialize};
 
 use super::Replica;
-use crate::lineage::Lineage;
+use crate::lineage::{Lineage, RecoveryMark};
 use crate::memory_log::EntryId;
+use crate::message::Header;
 use crate::quorum::RecoveryState;
 
 /// All that a replica may have promised. An entry's index and term name the whole log up to it.
@@ -45,7 +46,7 @@ impl Replica {
         })
     }
 
-    /// Takes up where the last process left off, if the disk is as `proof` says. Call it before all else.
+    /// Takes up where the last process left off, if the disk is as `proof` says. Call it before any input.
     pub fn resume(&mut self, proof: Proof) {
         let Proof {
             lineage,
@@ -60,6 +61,7 @@ impl Replica {
         if is_behind {
             (self.had_joined, self.inherited) = (false, Some(proof));
         } else if self.had_joined && holds_last {
+            self.is_a_copy = false;
             (self.lineage, self.inherited) = (
                 Some(lineage.continued_by(self.setup.incarnation)),
                 Some(proof),
@@ -72,23 +74,41 @@ impl Replica {
         self.lineage.filter(|_| !self.is_recovered())
     }
 
-    /// What a replica counts for in a quorum of ours, given what it says of itself.
-    pub(super) fn weigh(
-        &self,
-        server: ServerId,
-        recovery: RecoveryState,
-        resumed: Option<Lineage>,
-    ) -> RecoveryState {
-        let is_unbroken =
-            resumed.is_some_and(|lineage| lineage.is_unbroken(self.marks_for(server)));
-        if is_unbroken {
-            RecoveryState::Recovered
-        } else {
-            recovery
-        }
+    /// What a peer counts for in a quorum of ours, given what it says of itself.
+    pub(super) fn weigh(&self, server: ServerId, header: &Header) -> RecoveryState {
+        let mark = RecoveryMark {
+            index: header.marked_at,
+            incarnation: header.from,
+        };
+        self.weigh_claim(server, header.recovery, mark, header.resumed)
     }
 
     pub(super) fn own_weight(&self) -> RecoveryState {
-        self.weigh(self.setup.me, self.recovery(), self.resumed_lineage())
+        match &self.leadership {
+            // This spares a search of the log for each ack. No mark of ours can replace us.
+            Some(leadership) if leadership.is_recovered => RecoveryState::Recovered,
+            _ => self.weigh_claim(
+                self.setup.me,
+                self.recovery(),
+                self.latest_mark(),
+                self.resumed_lineage(),
+            ),
+        }
+    }
+
+    fn weigh_claim(
+        &self,
+        server: ServerId,
+        recovery: RecoveryState,
+        mark: RecoveryMark,
+        resumed: Option<Lineage>,
+    ) -> RecoveryState {
+        let marks = || self.marks_for(server);
+        match recovery {
+            // Its server has made promises since, of which it knows nothing.
+            RecoveryState::Recovered if mark.is_replaced(marks()) => RecoveryState::Blank,
+            _ if resumed.is_some_and(|it| it.is_unbroken(marks())) => RecoveryState::Recovered,
+            _ => recovery,
+        }
     }
 }

@@ -39,12 +39,9 @@ impl Replica {
     /// Recovery waits for the disk too. Until then one more crash would undo the repair, and an
     /// operator who saw us recovered might already have replaced the next disk.
     pub fn recovery(&self) -> RecoveryState {
-        if !self.had_joined && !self.durability.synced_joined {
+        if self.is_an_unproven_copy() || !self.had_joined && !self.durability.synced_joined {
             RecoveryState::Blank
-        } else if self
-            .marked_at
-            .is_some_and(|index| index <= self.persisted())
-        {
+        } else if self.has_saved_mark() {
             RecoveryState::Recovered
         } else {
             RecoveryState::Recovering
@@ -53,6 +50,35 @@ impl Replica {
 
     pub fn is_recovered(&self) -> bool {
         self.recovery() == RecoveryState::Recovered
+    }
+
+    fn has_saved_mark(&self) -> bool {
+        self.marked_at
+            .is_some_and(|index| index <= self.persisted())
+    }
+
+    /// A copy may lack anything that its server has promised since, so it counts as blank. Say so before
+    /// [`Self::resume`], whose proof may show that it lacks nothing. Take it back if the loss is accepted.
+    ///
+    /// The log does not record this, so that the loss can still be accepted after a restart.
+    pub fn set_is_a_copy(&mut self, is_a_copy: bool) {
+        self.is_a_copy = is_a_copy && self.had_joined;
+    }
+
+    /// While this holds, the caller must go on remembering that the disk is a copy.
+    pub fn is_an_unproven_copy(&self) -> bool {
+        self.is_a_copy && !self.has_saved_mark()
+    }
+
+    /// The mark on which our claim to be recovered rests, if we make one. Bootstrapping counts as one at index 0.
+    pub(super) fn latest_mark(&self) -> RecoveryMark {
+        let incarnation = self.setup.incarnation;
+        let root = self.lineage.map(|lineage| lineage.root());
+        root.filter(|root| root.incarnation == incarnation)
+            .unwrap_or(RecoveryMark {
+                index: self.marked_at.unwrap_or(0),
+                incarnation,
+            })
     }
 
     /// What the hard state should say. It is written with or after the entries that make it true.

@@ -51,7 +51,7 @@ impl Replica {
                 .filter(|&it| membership.has_voter(it))
                 .filter(is_blank)
                 .collect(),
-            recovered: self.is_recovered(),
+            recovered: self.recovery().min(self.own_weight()) == RecoveryState::Recovered,
             short: self.is_short(),
             forked: self.has_forked(),
             term: self.raft.term(),

@@ -102,6 +102,13 @@ impl Bench {
         self.end_turn(id);
     }
 
+    /// Freezes the process of `id`, and gives it to the caller. The server is started elsewhere, with an empty disk.
+    pub fn replace(&mut self, id: u16) -> Server {
+        let frozen = self.servers.remove(&id).unwrap();
+        self.start(id, SavedLog::default());
+        frozen
+    }
+
     pub fn server(&mut self, id: u16) -> &mut Server {
         self.servers.get_mut(&id).unwrap()
     }

@@ -4,6 +4,7 @@ mod bench;
 mod commit_queue;
 mod former_voters;
 mod proofs;
+mod replaced;
 mod unsafe_recovery;
 
 use bench::{ALL, Bench};

@@ -171,7 +171,7 @@ impl World {
             voters.sort_by_key(|&id| Some(id) != leader);
         }
         let (behind, ahead) = voters.split_at(2);
-        if self.rng.random_bool(0.3) {
+        if self.rng.random_bool(0.3) || self.machines_freeze {
             self.migrate(ahead[0]);
             self.run_for(ms(500));
         }
@@ -233,8 +233,11 @@ impl World {
 
     /// Starts it on another machine, from a copy of its disk.
     fn migrate(&mut self, id: ServerId) {
+        let freezes = self.machines_freeze && self.checker.applied > 0;
+        let process = self.server(id).process.take().filter(|_| freezes);
         self.crash(id, 100);
         let server = self.server(id);
+        server.frozen = process.map(|process| (process, server.writes));
         server.disk.sync(u64::MAX);
         server.former_machine = Some((server.disk.durable.clone(), server.proof.take()));
     }
@@ -269,6 +272,10 @@ impl World {
             self.checker.saw("stale proof");
             self.replace_disk(id, contents);
             self.server(id).proof = proof;
+            if let Some((process, last_write)) = self.server(id).frozen.take() {
+                self.checker.saw("replaced process");
+                return self.wake(id, process, last_write);
+            }
             return self.crash(id, 20);
         }
         let disk = &self.servers[&id].disk;
@@ -400,6 +407,7 @@ impl World {
                 self.checker.saw("retirement");
                 self.replace_disk(id, Contents::default());
                 let server = self.server(id);
+                server.frozen = None;
                 (server.has_replica, server.has_forgotten, server.disk) =
                     (false, false, Disk::default());
             }

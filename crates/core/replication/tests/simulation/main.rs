@@ -45,6 +45,16 @@ fn random_overlapping_faults_never_break_a_promise() {
 }
 
 #[test]
+fn nor_do_they_when_replaced_processes_wake() {
+    let seen = run_seeds(|seed, trace| {
+        let mut world = World::new(seed);
+        (world.trace, world.machines_freeze) = (trace, true);
+        run_in(world)
+    });
+    assert!(seen.contains_key("replaced process") || is_replay());
+}
+
+#[test]
 fn a_seed_replays_its_run() {
     assert_eq!(run(1, false), run(1, false));
 }
@@ -96,6 +106,10 @@ fn run_seeds(run: fn(u64, bool) -> checker::Seen) -> checker::Seen {
 fn run(seed: u64, trace: bool) -> checker::Seen {
     let mut world = World::new(seed);
     world.trace = trace;
+    run_in(world)
+}
+
+fn run_in(mut world: World) -> checker::Seen {
     world.run_with_faults(secs(40));
     world.end_faults();
     if world.has_lost_its_bootstrap() {

@@ -27,6 +27,10 @@ pub struct Server {
     pub proof: Option<Proof>,
     /// The disk and the proof on the machine that it last ran on, if it has moved.
     pub former_machine: Option<(Contents, Option<Proof>)>,
+    /// The process that was frozen on that machine, and its last write.
+    pub frozen: Option<(Process, u64)>,
+    /// After that process has woken: an entry from before which it may have missed something.
+    pub woke_after: Index,
     pub sync_ms: Range<u64>,
     pub paused_until: Duration,
     /// False until it is given a replica, and again once that is deleted.
@@ -72,6 +76,8 @@ impl Server {
             disk: Disk::default(),
             proof: None,
             former_machine: None,
+            frozen: None,
+            woke_after: 0,
             sync_ms: FAST_SYNC_MS,
             paused_until: Duration::ZERO,
             has_replica,
@@ -122,6 +128,15 @@ impl World {
             is_fetching: false,
         };
         self.server(me).process = Some(process);
+        self.later(me, 0..100, Input::Tick);
+    }
+
+    /// Its timers were lost while it was frozen, and its last write was synced.
+    pub fn wake(&mut self, me: ServerId, mut process: Process, last_write: u64) {
+        (process.is_turn_due, process.is_syncing, process.is_fetching) = (false, false, false);
+        process.replica.synced(last_write);
+        self.server(me).process = Some(process);
+        self.server(me).woke_after = self.checker.applied + 1;
         self.later(me, 0..100, Input::Tick);
     }
 
@@ -237,7 +252,14 @@ impl World {
         for event in out.events {
             self.on_event(me, event);
         }
-        if self.process(me).replica.recovery() == RecoveryState::Recovered {
+        // A process that has woken believes itself recovered, until it has seen the log.
+        let woke_after = self.server(me).woke_after;
+        let replica = &self.process(me).replica;
+        if replica.recovery() == RecoveryState::Recovered
+            && (woke_after == 0
+                || replica.persisted().min(replica.applied()) >= woke_after
+                    && replica.status(now).recovered)
+        {
             self.server(me).has_forgotten = false;
         }
     }

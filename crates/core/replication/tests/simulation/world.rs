@@ -39,6 +39,8 @@ pub struct World {
     pub rng: ChaCha8Rng,
     pub now: Duration,
     pub trace: bool,
+    /// Whether a server that moves leaves its process frozen, and not ended.
+    pub machines_freeze: bool,
     pub servers: BTreeMap<ServerId, Server>,
     pub network: Network,
     pub checker: Checker,
@@ -92,6 +94,7 @@ impl World {
             rng: ChaCha8Rng::seed_from_u64(seed),
             now: Duration::ZERO,
             trace: false,
+            machines_freeze: false,
             servers: SERVERS
                 .map(|id| (id, Server::new(INITIAL_VOTERS.contains(&id))))
                 .into(),

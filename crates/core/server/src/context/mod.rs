@@ -97,10 +97,13 @@ impl Context {
     /// Whether this server runs on a copy of its disk, and so may every other. It then learns the time from a peer as
     /// usual, but helps to begin no era, so a group of copies serves nothing until the root key has spoken.
     pub fn awaits_restoration(&self) -> bool {
+        self.is_on_a_copy() && self.stamp().is_none()
+    }
+
+    /// Whether this server started on a copy of its disk, and no restoration has said to go on from that.
+    pub fn is_on_a_copy(&self) -> bool {
         let directory = self.directory();
-        self.disk.copy_of == Some(directory.history())
-            && !directory.is_shut()
-            && self.stamp().is_none()
+        self.disk.copy_of == Some(directory.history()) && !directory.is_shut()
     }
 
     pub fn holds_lease(&self, replica: &Replica) -> bool {

@@ -43,6 +43,10 @@ pub(super) fn apply(change: &Change, leader: &mut Leader, cx: &Context) -> Resul
                 version: draft.version + 1,
             };
         }
+        Change::Reserve(request) => {
+            let stamp = cx.stamp().ok_or(Refusal::Unavailable(LogId::Control))?;
+            draft.layout.reserve(request, stamp.time())?
+        }
         Change::Quota(quota) => draft.quota = *quota,
         Change::Archive { wanted, .. } if has_archive(draft, wanted.as_deref()) => {}
         Change::Archive {
@@ -133,6 +137,7 @@ pub(crate) fn outstanding(change: &Change, committed: &Directory) -> Vec<LogId> 
         Change::Redundancy(scheme) if committed.redundancy.scheme == *scheme => Vec::new(),
         Change::BlockName(name) if committed.blocked_names.contains(*name) => Vec::new(),
         Change::Autosplit(settings) if committed.autosplit == *settings => Vec::new(),
+        Change::Reserve(request) if layout.reservations.have_granted(request) => Vec::new(),
         Change::Quota(quota) if committed.quota == *quota => Vec::new(),
         Change::Credentials(list) if committed.signed.credentials.includes(list) => Vec::new(),
         // A fresh rekey is the shards' business once the requester's own directory has the new seeds.

@@ -108,6 +108,10 @@ impl Leader {
         self.announce_directory(cx, rpc);
         if let Some(stamp) = cx.stamp() {
             self.poll_wall_clocks(stamp.time(), cx.now);
+            self.draft.layout.reservations.review(stamp.time(), |id| {
+                let (at, status) = self.check_ins.get(&id)?;
+                Some(Duration::from_millis(status.uptime_ms).saturating_add(cx.now - *at))
+            });
         }
     }
 

@@ -31,9 +31,13 @@ const MAX_SHARDS_WATCHED: usize = 8;
 const SETTLE_AFTER_START: Duration = Duration::from_secs(10);
 
 pub(crate) struct HealthMonitor {
-    started: Duration,
-    /// The shards that this site's vehicles are enrolled in.
-    pub nearby: Vec<ShardId>,
+    pub started: Duration,
+    /// The roots that this site's vehicles are enrolled under. They grant nonces even when they have closed.
+    pub nearby_roots: Vec<ShardId>,
+    /// The shards that take those vehicles' reports.
+    nearby: Vec<ShardId>,
+    /// When a split brought each of those, until it has had time to answer.
+    newcomers: BTreeMap<ShardId, Duration>,
     /// Since when each of those, or any shard that owes us a verdict, has been asked in vain.
     awaited: BTreeMap<ShardId, Duration>,
     pub isolation: Isolation,
@@ -53,7 +57,9 @@ impl HealthMonitor {
     pub fn new(now: Duration, rng: &mut ChaCha12Rng) -> Self {
         Self {
             started: now,
+            nearby_roots: Vec::new(),
             nearby: Vec::new(),
+            newcomers: BTreeMap::new(),
             awaited: BTreeMap::new(),
             isolation: Isolation::new(rng),
             catch_up_ticks: 0,
@@ -66,12 +72,26 @@ impl HealthMonitor {
         }
     }
 
-    pub fn watch(&mut self, me: ServerId, layout: &Layout) {
-        self.nearby = layout
+    pub fn watch(&mut self, me: ServerId, layout: &Layout, now: Duration) {
+        self.nearby_roots = layout
             .members
             .get(&me)
             .map_or_else(Vec::new, |member| layout.roots_near(member.site));
-        self.nearby.truncate(MAX_SHARDS_WATCHED);
+        self.nearby_roots.truncate(MAX_SHARDS_WATCHED);
+        let is_near = |shard: &ShardId| self.nearby_roots.contains(&shard.prefix().root());
+        let nearby = Vec::from_iter(
+            layout
+                .open_shards()
+                .filter(is_near)
+                .take(MAX_SHARDS_WATCHED),
+        );
+        self.newcomers.retain(|shard, _| nearby.contains(shard));
+        for &shard in nearby.iter().filter(|it| !it.is_root()) {
+            if !self.nearby.is_empty() && !self.nearby.contains(&shard) {
+                self.newcomers.insert(shard, now);
+            }
+        }
+        self.nearby = nearby;
     }
 
     pub fn tick(
@@ -164,10 +184,6 @@ impl HealthMonitor {
 
     pub fn health(&self, has_nonces: bool, cx: &Context, rpc: &Rpc) -> Health {
         let directory = cx.directory();
-        let is_reachable = |shard: &&ShardId| {
-            let span = UNREACHABLE_AFTER + cx.congestion.allowance();
-            rpc.answered_within(LogId::Shard(**shard), span, cx.now)
-        };
         match cx.stamp() {
             _ if directory.layout.removed.contains(&cx.me) => Health::Removed,
             None => Health::NoTime,
@@ -183,9 +199,7 @@ impl HealthMonitor {
             }
             _ if !has_nonces => Health::NoNonces,
             _ if self.isolation.is_isolated() => Health::CutOff,
-            _ if self.nearby.iter().filter(is_reachable).count() * 2 < self.nearby.len().max(1) => {
-                Health::CutOff
-            }
+            _ if !self.reaches_its_shards(cx, rpc) => Health::CutOff,
             _ if self.catch_up_ticks > 0 => Health::CatchingUp,
             _ if directory
                 .layout
@@ -197,6 +211,18 @@ impl HealthMonitor {
             }
             _ => Health::Healthy,
         }
+    }
+
+    fn reaches_its_shards(&self, cx: &Context, rpc: &Rpc) -> bool {
+        let is_reachable = |shard: &&ShardId| {
+            let span = UNREACHABLE_AFTER + cx.congestion.allowance();
+            rpc.answered_within(LogId::Shard(**shard), span, cx.now)
+                || self
+                    .newcomers
+                    .get(shard)
+                    .is_some_and(|&since| cx.now < since + span)
+        };
+        self.nearby.iter().filter(is_reachable).count() * 2 >= self.nearby.len().max(1)
     }
 
     /// Whether our directory is known to be at least as new as any that this server has ever acted
@@ -211,4 +237,47 @@ impl HealthMonitor {
 
 fn is_due(next: &mut Duration, every: Duration, now: Duration) -> bool {
     (now >= *next).then(|| *next = now + every).is_some()
+}
+
+#[cfg(test)]
+mod tests {
+    use directory::{Phase, Shard};
+    use wire::Prefix;
+
+    use super::*;
+    use crate::test_group::{context, rng};
+
+    #[test]
+    fn after_a_split_a_server_judges_itself_by_the_shards_that_take_reports() {
+        let mut cx = context();
+        let (mut layout, root) = (cx.layout().clone(), Prefix(0).root());
+        let mut monitor = HealthMonitor::new(cx.now, &mut rng());
+        let mut rpc = Rpc::new(cx.me, cx.now, &mut rng());
+        monitor.watch(cx.me, &layout, cx.now);
+        let children = [1, 2].map(|serial| ShardId::new(Prefix(0), serial));
+        for child in children {
+            let shard = Shard {
+                parent: Some(root),
+                ..layout.shards[&root].clone()
+            };
+            layout.shards.insert(child, shard);
+        }
+        layout.shards.get_mut(&root).unwrap().phase = Phase::Closed;
+        monitor.watch(cx.me, &layout, cx.now);
+        assert!(
+            monitor.reaches_its_shards(&cx, &rpc),
+            "a split moved routes"
+        );
+
+        let mut is_enough = |answering: &[ShardId]| {
+            cx.now += 2 * UNREACHABLE_AFTER;
+            for &shard in answering {
+                rpc.on_leader_answered(LogId::Shard(shard), ServerId(2), ServerId(2), cx.now);
+            }
+            monitor.reaches_its_shards(&cx, &rpc)
+        };
+        assert!(!is_enough(&[root]));
+        assert!(is_enough(&children));
+        assert_eq!(monitor.nearby_roots, [root]);
+    }
 }

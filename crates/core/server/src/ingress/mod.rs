@@ -91,7 +91,7 @@ impl Ingress {
     }
 
     pub fn has_nonces(&self) -> bool {
-        self.receiver.nonces_left().is_some()
+        self.receiver.nonces_left().is_some_and(|left| left > 0)
     }
 
     pub fn waiting(&self) -> Destinations {
@@ -164,5 +164,35 @@ fn config(cx: &Context) -> Config {
         secret: series.map(|series| series.secret.clone()),
         directory,
         redirects: cx.redirects.clone(),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use keys::AckSealer;
+    use wire::{Ack, Outcome, Prefix, Secret};
+
+    use super::*;
+    use crate::test_group::{context, rng};
+
+    #[test]
+    fn a_server_whose_range_is_used_up_has_no_nonces_until_it_gets_another() {
+        let range = |grant| NonceRange {
+            prefix: Prefix(0),
+            grant,
+        };
+        let ack = Ack {
+            packet_number: 0,
+            outcome: Outcome::Gap,
+            clock: None,
+        };
+        let (mut sealer, key) = (AckSealer::new(range(0), &mut rng()), Secret::new([0; 32]));
+        while sealer.prepare(&key, &ack, 0).is_ok() {}
+        let mut ingress = Ingress::new(&context(), &mut rng());
+        ingress.receiver.use_nonces(sealer);
+        assert!(!ingress.has_nonces());
+
+        ingress.on_nonces(1, range(1));
+        assert!(ingress.has_nonces());
     }
 }

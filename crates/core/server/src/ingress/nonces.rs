@@ -61,7 +61,7 @@ impl Nonces {
     ) -> Option<AckSealer> {
         (request > self.taken && is_low(left)).then(|| {
             self.taken = request;
-            AckSealer::new(range)
+            AckSealer::new(range, &mut self.rng)
         })
     }
 }

@@ -305,6 +305,7 @@ pub(crate) enum Change {
         age_s: Option<u64>,
     },
     Quota(directory::Quota),
+    Reserve(directory::Reserve),
     Archive {
         wanted: Option<Box<directory::Archive>>,
         if_epoch: Option<u64>,

@@ -107,6 +107,7 @@ impl RaftGroup {
         if let StateMachine::Shard(shard) = &mut raft_group.machine {
             shard.history.recover(saved.pieces);
         }
+        raft_group.replica.set_is_a_copy(cx.is_on_a_copy());
         saved
             .proof
             .into_iter()

@@ -248,6 +248,7 @@ fn plan_as_listed(
         }),
         Request::SetRedundancy(scheme) => to_control(Change::Redundancy(scheme)),
         Request::SetAutosplit(settings) => to_control(Change::Autosplit(settings)),
+        Request::Reserve(request) => to_control(Change::Reserve(request)),
         Request::SetQuota(quota) => to_control(Change::Quota(quota)),
         Request::Split { shard } => to_control(Change::Split(shard)),
         Request::Drain { id } => to_control(Change::Drain(id)),

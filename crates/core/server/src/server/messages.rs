@@ -293,6 +293,8 @@ impl Server {
                     },
                 )
             }
+            // Requests for nonces are numbered apart from other calls, so this must not pass for an answer to one.
+            Reply::Nonces { .. } => {}
             Reply::CheckedIn {
                 directory_version,
                 may_leave_routes,
@@ -333,5 +335,41 @@ impl Server {
         {
             self.resend(log);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use wire::{Prefix, Secret, SessionId};
+
+    use super::*;
+    use crate::{Request, RequestId, Saved, Setup, test_group};
+
+    #[test]
+    fn a_grant_of_nonces_that_is_turned_down_answers_no_other_call() {
+        let setup = Setup {
+            me: ServerId(1),
+            secret: None,
+            disk_key: Secret::new([1; 32]),
+            founding: test_group::founding(),
+            seed: [0; 32],
+            replace_after: Duration::MAX,
+        };
+        let (now, out) = (Duration::ZERO, &mut Outbox::default());
+        let mut server = Server::start(setup, Saved::default(), now);
+        server.cx.gossip.confirm(0);
+        let session = SessionId::new(Prefix(0), 7);
+        let (log, revoke) = (LogId::Shard(Prefix(0).root()), Request::Revoke { session });
+        server.on_request(now, RequestId(1), revoke, Duration::MAX, out);
+
+        let from_a_later_series = Reply::Nonces {
+            grant: 0,
+            min_series: 1,
+        };
+        server.on_reply(log, 1, from_a_later_series, out);
+        assert!(out.answers.is_empty(), "the revocation was called done");
+
+        server.on_reply(log, 1, Reply::Done, out);
+        assert_eq!(out.answers.len(), 1);
     }
 }

@@ -247,12 +247,19 @@ impl Server {
             .into_iter()
             .for_each(|time| self.cx.clock.recall(time));
         self.cx.redirects.follow(&directory);
+        if !self.cx.is_on_a_copy() {
+            self.cx.disk.copy_of = None;
+        }
         self.ingress.follow_routes(&self.cx, &mut self.rpc);
         self.slow
             .follow_layout(self.cx.me, &directory.layout, self.cx.now);
-        self.health_monitor.watch(self.cx.me, &directory.layout);
+        self.health_monitor
+            .watch(self.cx.me, &directory.layout, self.cx.now);
         for raft_group in self.raft_groups.values_mut() {
             raft_group.follow_layout(&directory.layout);
+            if !self.cx.is_on_a_copy() {
+                raft_group.replica.set_is_a_copy(false);
+            }
         }
         self.host_saved_replicas();
         for log in directory.layout.logs_held_by(self.cx.me) {

@@ -25,6 +25,13 @@ impl Server {
         }
     }
 
+    /// Until there are none the disk must stay known as a copy, or a restart would make them count.
+    pub(super) fn has_unproven_copies(&self) -> bool {
+        self.raft_groups
+            .values()
+            .any(|it| it.replica.is_an_unproven_copy())
+    }
+
     /// Call only while the directory is known to be current.
     pub(super) fn discard_replicas(&mut self, out: &mut Outbox) {
         let (cx, rpc) = (&self.cx, &mut self.rpc);

@@ -83,6 +83,7 @@ impl Server {
             health,
             version: env!("CARGO_PKG_VERSION").into(),
             run: self.cx.run,
+            uptime_ms: (self.cx.now - self.health_monitor.started).as_millis() as u64,
             serves_queries: self.cx.gossip.may_serve_data(),
             scrub: self.cx.disk.scrubbed.at(self.cx.now),
             listed_ms_ago: self

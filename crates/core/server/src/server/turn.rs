@@ -140,7 +140,8 @@ impl Server {
             self.cx
                 .clock
                 .try_to_begin_era(self.cx.gossip.directory(), &led, self.cx.now);
-        } else if !std::mem::replace(&mut self.has_claimed_disk, true) {
+        } else if !self.has_claimed_disk && !self.has_unproven_copies() {
+            self.has_claimed_disk = true;
             out.jobs.push(Job::ClaimDisk);
         }
         let is_behind = self
@@ -163,7 +164,7 @@ impl Server {
         let is_isolated = self.health_monitor.isolation.is_isolated();
         self.ingress.tick(
             is_isolated,
-            &self.health_monitor.nearby,
+            &self.health_monitor.nearby_roots,
             &self.cx,
             &mut self.rpc,
             &mut self.load.counters,

@@ -2,7 +2,7 @@
 //!
 //! To the servers the two look alike. But only committed entries are ever backed up, and a leader has them all. So if
 //! the store has a backup from after the end of its log, the shard has lost what it once acknowledged. Were it to go on,
-//! it would grant nonces again under the same keys. It waits for the root key's word instead.
+//! it would accept the lost history's keys. It waits for the root key's word instead.
 //!
 //! A store that cannot be asked has not said no. So the shard waits for that too, and writes no backup meanwhile.
 

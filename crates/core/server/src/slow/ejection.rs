@@ -29,7 +29,7 @@ const MAX_PADDING_BYTES_PER_S: f32 = 8e6;
 const OUTPUT_WINDOW: Duration = Duration::from_secs(5);
 /// A frame's TLS, TCP and IP headers, and an ack with its UDP and IP headers.
 const FRAME_OVERHEAD_BYTES: u64 = 76;
-const ACK_BYTES: u64 = 76;
+const ACK_BYTES: u64 = 79;
 
 /// What its neighbours say of a server.
 #[derive(Clone, Copy, PartialEq)]

@@ -90,6 +90,8 @@ pub(crate) struct Clock {
     foreign_ns: u64,
     /// Later times than this are not believed.
     ceiling_ns: u64,
+    /// Our own wall clock, as of this turn.
+    wall: WallTime,
     cold_start: ColdStart,
     /// The date as it was last set, and when that was. It is known whenever the era is.
     date: Option<(WallTime, Duration)>,
@@ -135,6 +137,7 @@ impl Clock {
     }
 
     pub fn set_ceiling(&mut self, directory: &Directory, wall: Duration) {
+        self.wall = WallTime::from_unix(wall);
         let base = wall.max(directory.schedule.founded.since(GroupTime(0)));
         let ceiling = base
             .saturating_add(DAY * (365 * MAX_YEARS_AHEAD + u32::from(directory.latest_series())));
@@ -231,11 +234,21 @@ impl Clock {
             self.foreign_ns = 0;
         }
         let measured_ns = self.nanos(now).max(self.heard_ns);
+        self.catch_date_up(Duration::from_nanos(measured_ns - self.nanos(now)), now);
         let jump = Duration::from_nanos(self.foreign_ns.saturating_sub(measured_ns));
         if self.era.is_some() && jump > MAX_CLOCK_ERROR {
             self.enter(Era(self.foreign_ns.saturating_add(self.salt_ns)));
         }
         (self.reached_ns, self.reached_at) = (measured_ns.max(self.foreign_ns), now);
+    }
+
+    /// A peer is ahead of our monotonic clock, which may have run slow and taken the date with it. Or the peer's
+    /// may have leapt, so the date follows only as far as our wall clock agrees.
+    fn catch_date_up(&mut self, missed: Duration, now: Duration) {
+        let behind = self.date(now).map(|date| self.wall.since(date));
+        if let Some(((_, set_at), behind)) = self.date.as_mut().zip(behind) {
+            *set_at = set_at.saturating_sub(missed.min(behind));
+        }
     }
 
     /// Starts an era if enough servers have lately said that they have no time. We lead the logs in `led`.

@@ -8,8 +8,8 @@ use wrenfield_vehicle::{Event, Ignored, MemoryOutbox, Outbox, Outcome, PushError
 use crate::world::{HOUR, Link, World, ms, secs};
 
 #[test]
-fn a_lone_report_costs_one_packet_38_bytes_longer_and_one_ack_of_26() {
-    for length in [1, 100, 1024] {
+fn a_lone_report_costs_one_packet_38_bytes_longer_and_one_ack_of_29() {
+    for length in [1, 4, 100, 1024] {
         let mut world = World::connected(1, 100 * HOUR);
         world.push(length);
 
@@ -21,9 +21,9 @@ fn a_lone_report_costs_one_packet_38_bytes_longer_and_one_ack_of_26() {
                 .iter()
                 .map(|sent| sent.bytes.len())
                 .collect::<Vec<_>>(),
-            [length + 38]
+            [(length + 38).max(42)]
         );
-        assert_eq!(world.received.last().unwrap().len(), 26);
+        assert_eq!(world.received.last().unwrap().len(), 29);
     }
 }
 
@@ -208,7 +208,7 @@ fn a_tiny_report_whose_ack_was_lost_is_padded_to_draw_another() {
     world.assert_all_saved_once();
     assert_eq!(
         Vec::from_iter(world.sent.iter().map(|sent| sent.bytes.len())),
-        [39, 51]
+        [42, 54]
     );
 }
 

@@ -106,10 +106,13 @@ impl Group {
             busy_ms: None,
             wants_cookies: false,
             keyring: Keyring::new(&secret, &seeds, schedule),
-            sealer: AckSealer::new(NonceRange {
-                prefix: Prefix(0),
-                grant: 0,
-            }),
+            sealer: AckSealer::new(
+                NonceRange {
+                    prefix: Prefix(0),
+                    grant: 0,
+                },
+                &mut rand_chacha::ChaCha12Rng::seed_from_u64(0),
+            ),
             step: 0,
             grace_ends: Duration::ZERO,
             time_offset_ms: 0,

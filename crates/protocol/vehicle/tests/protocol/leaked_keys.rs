@@ -25,6 +25,7 @@ pub fn ack(expected: Expected, clock: Option<Clock>, extras: &Extras<'_>, key: &
         saved_now: expected.reports,
     };
     let nonce = AckNonce {
+        salt: [0; 3],
         prefix: Prefix(0),
         grant: 0,
         counter: 0,

@@ -31,6 +31,8 @@ fn may_call(who: &Identity, method: &Method, route: &str) -> bool {
         // So that its machine needs no other credentials to see how it is doing, or whether it may be taken away,
         // even while it is down. Any server can learn as much from its peers.
         (Identity::Server(_), true, "/v1/health" | "/v1/status") => true,
+        // The route sees to it that it names only itself.
+        (Identity::Server(_), false, "/v1/reservations") => true,
         (Identity::Scraper(_), true, "/metrics" | "/v1/health") => true,
         (Identity::Enroller(_), false, "/v1/vehicles") => method == Method::POST,
         (

@@ -125,6 +125,7 @@ pub fn routes() -> Vec<(&'static str, MethodRouter)> {
             "/v1/redundancy",
             put(async |api, Json(scheme)| ask(api, Request::SetRedundancy(scheme)).await),
         ),
+        ("/v1/reservations", put(reserve)),
         (
             "/v1/quota",
             put(async |api, Json(quota)| ask(api, Request::SetQuota(quota)).await),
@@ -483,6 +484,16 @@ async fn erase(api: Api, Session(session): Session, Json(Erase { below }): Json<
         return Err(Failure::new(StatusCode::CONFLICT, why));
     }
     ask(api, Request::Erase { session, below }).await
+}
+
+async fn reserve(api: Api, Json(request): Json<directory::Reserve>) -> Reply {
+    match api.holder.identity {
+        Identity::Server(id) if request.servers != [id] => Err(Failure::new(
+            StatusCode::FORBIDDEN,
+            format!("server {id} may reserve only itself; use an admin's credentials"),
+        )),
+        _ => ask(api, Request::Reserve(request)).await,
+    }
 }
 
 async fn ask(Extension(caller): Api, request: Request) -> Reply {

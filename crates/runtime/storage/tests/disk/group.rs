@@ -662,6 +662,7 @@ pub fn directory(version: u64) -> Directory {
             )]
             .into(),
             last_serials: Default::default(),
+            reservations: Default::default(),
         },
         schedule,
         seeds: Seeds::new(handshake, &schedule, GroupTime(0), &mut rng),

@@ -1,6 +1,6 @@
 //! `safe-to`: whether a server, or its disk, can be taken away just now.
 
-use std::{collections::BTreeSet, process::ExitCode};
+use std::{collections::BTreeSet, process::ExitCode, time::Duration};
 
 use anyhow::Context;
 use authority::Paths;
@@ -16,7 +16,10 @@ use crate::{
 ///
 /// It is safe if every shard that they hold would still acknowledge reports and give its history, even if one more
 /// server then failed. The archive, and shards that they do not hold, make no difference. A yes takes a few seconds,
-/// since it rests only on what happened after you asked. It reserves nothing, so do one thing at a time.
+/// since it rests only on what happened after you asked.
+///
+/// A yes reserves the servers, and others who ask count them as gone. That ends when they restart, or after --hold,
+/// so act on it within that time, or ask again.
 #[derive(clap::Args)]
 pub struct SafeTo {
     action: Action,
@@ -26,6 +29,15 @@ pub struct SafeTo {
     /// How many more servers must then be able to fail
     #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u8).range(0..=1))]
     spare: u8,
+    /// For how long a yes stays true, if the servers are not stopped meanwhile
+    #[arg(long, value_name = "SPAN", default_value = "5min", value_parser = humantime::parse_duration)]
+    hold: Duration,
+    /// Only ask. Nothing is reserved, so do not act on a yes
+    #[arg(long)]
+    dry_run: bool,
+    /// Give up an earlier yes for these servers
+    #[arg(long, conflicts_with = "dry_run")]
+    cancel: bool,
     #[command(flatten)]
     waiting: Waiting,
     #[command(flatten)]
@@ -59,17 +71,30 @@ impl SafeTo {
             Action::Stop => (Removal::Stop, "stop"),
             Action::Wipe => (Removal::Wipe, "wipe"),
         };
-        let objections =
-            safety::objections(&mut group, &servers, removal, self.spare, &self.waiting)?;
+        let named = text::servers(&Vec::from_iter(servers.iter().copied()));
+        if self.cancel {
+            safety::reserve(&mut group, &servers, 0, 0)?;
+            println!("no longer reserved: {named}");
+            return Ok(ExitCode::SUCCESS);
+        }
+        let hold_s = self.hold.as_secs().clamp(1, u32::MAX.into()) as u32;
+        let hold_s = (!self.dry_run).then_some(hold_s);
+        let objections = safety::objections(
+            &mut group,
+            &servers,
+            (removal, self.spare),
+            hold_s,
+            &self.waiting,
+        )?;
+        if let Some(hold_s) = hold_s.filter(|_| objections.is_empty()) {
+            eprintln!("reserved until a restart, or for {hold_s} s; after that, ask again");
+        }
         let answer = if objections.is_empty() {
             "safe"
         } else {
             "not safe"
         };
-        println!(
-            "{answer} to {verb} {}",
-            text::servers(&Vec::from_iter(servers))
-        );
+        println!("{answer} to {verb} {named}");
         objections
             .iter()
             .for_each(|objection| println!("* {objection}"));

@@ -165,7 +165,7 @@ impl Overview {
             _ => "The servers have been started on copies of their data directories",
         };
         format!(
-            "{sign}, so nothing is served: {logs}. To go on would use nonces again, and accept vehicles that were revoked. \
+            "{sign}, so nothing is served: {logs}. To go on would lose reports in silence, and accept vehicles that were revoked. \
              Go back to the latest disks if you have them. Otherwise run `wrenfield restore --in-place`."
         )
     }
@@ -296,7 +296,10 @@ impl Overview {
                 &format!(
                     "Three or more replicas are lost, counting the empty or damaged disks of {emptied}"
                 ),
-                UNSAFE_RECOVERY,
+                &format!(
+                    "{UNSAFE_RECOVERY} A copied data directory counts as empty. If one is of its server's very last \
+                     state, delete the file `origin` in it, and restart that server."
+                ),
             ),
             (Loss::Unaccepted, REMOVED, UNSAFE_RECOVERY),
             (

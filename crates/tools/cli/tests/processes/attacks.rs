@@ -88,7 +88,7 @@ fn a_short_packet_with_a_long_ones_tag_does_not_draw_the_long_ones_reply() {
     van.send(group.server(1), &seal(&grant, 2, &[0; 20]).0);
     assert_eq!(
         wait_for("the last one's reply", || van.receive())[..3],
-        [0x32, 0, 2]
+        [0x42, 0, 2]
     );
 }
 

@@ -122,6 +122,8 @@ fn first_five_that_an_old_copy_has_revived_stop_answering_once_they_meet_the_res
     });
     fs::remove_dir_all(group.paths.data_dir(ServerId(3))).unwrap();
     copy(&backup, &group.paths.data_dir(ServerId(3)));
+    // So that it passes for a snapshot. A known copy counts as empty, and revives nobody.
+    fs::remove_file(group.paths.data_dir(ServerId(3)).join("origin")).unwrap();
     group.start(&INITIAL_VOTERS);
     let query = |group: &ManualGroup, server: u16| {
         let mut query = group

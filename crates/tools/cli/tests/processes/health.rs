@@ -163,7 +163,7 @@ fn a_servers_own_machine_can_ask_whether_it_may_go_even_while_it_is_down() {
         ],
     );
     assert_eq!(
-        ask(&group.shell, &format!("safe-to wipe {}", own(1))),
+        ask(&group.shell, &format!("safe-to wipe --dry-run {}", own(1))),
         (0, "safe to wipe server 1\n".into())
     );
     assert_eq!(ask(&group.shell, "safe-to stop 1 2").0, NOT_SAFE);
@@ -178,12 +178,53 @@ fn a_servers_own_machine_can_ask_whether_it_may_go_even_while_it_is_down() {
     group
         .shell
         .run(&format!("safe-to stop --spare 0 --wait {}", own(1)));
+    group
+        .shell
+        .run(&format!("safe-to stop --cancel {}", own(1)));
     group.shell.run(&format!("safe-to wipe --wait {}", own(5)));
     assert_eq!(ask(&group.shell, "status --wait --timeout 1s").0, DEGRADED);
 
     group.kill(&[3, 4]);
     assert_eq!(ask(&group.shell, "safe-to stop 1 --spare 0").0, NOT_SAFE);
     wait_until("a stall", || ask(&group.shell, "status").0 == STALLED);
+}
+
+#[test]
+fn of_five_machines_that_ask_at_once_one_is_told_yes_and_the_rest_in_turn() {
+    let mut group = ManualGroup::init();
+    group.shell.run("bootstrap");
+    let own = |id: u16| format!("--dir nowhere --config wrenfield-group/servers/{id}/server.toml");
+    let reserved = |group: &ManualGroup| {
+        let status = wait_for("a status", || group.api(1).status().ok());
+        Vec::from_iter(status.layout.reservations.held.into_keys())
+    };
+    let line = |id| format!("safe-to wipe --wait --hold 1h {}", own(id));
+    let mut asking = Vec::from_iter((1..=5).map(|id| (id, group.shell.start(&line(id), ""))));
+
+    while !asking.is_empty() {
+        let first = wait_for("a yes", || {
+            asking.iter_mut().position(|it| it.1.has_ended())
+        });
+        let (id, mut asked) = asking.remove(first);
+        asked.succeeds();
+        // This takes as long as another yes would.
+        let (code, why) = ask(
+            &group.shell,
+            &format!("safe-to wipe {} --dry-run", id % 5 + 1),
+        );
+        assert_eq!(code, NOT_SAFE, "{why}");
+        assert!(asking.iter_mut().all(|it| !it.1.has_ended()));
+        wait_until("one reservation", || reserved(&group) == [ServerId(id)]);
+        group.restart_empty(&[id]);
+    }
+
+    // A yes that is never used runs out, and a server reserves nobody else.
+    group.shell.run("safe-to stop 1 --wait --hold 3s");
+    group.shell.run("safe-to stop 2 --wait");
+    let refusal = group
+        .shell
+        .refuse(&format!("safe-to stop 2 --cancel {}", own(1)));
+    assert_mentions(&refusal, &["may reserve only itself"]);
 }
 
 #[test]

@@ -91,7 +91,9 @@ fn a_follower_whose_flushes_hang_is_not_counted_on_while_another_server_is_stopp
     group.send("second", sound, 100).succeeds();
     wait_until("a flush to begin", || group.api(sound).flush().is_ok());
     group.wait_for_advice("is slow: its disk");
-    group.shell.run(&format!("safe-to wipe {hung} --wait"));
+    group
+        .shell
+        .run(&format!("safe-to wipe {hung} --wait --dry-run"));
 
     let mut asked = group.shell.start(&format!("safe-to stop {sound}"), "");
     assert_eq!(asked.wait().code(), Some(3));

@@ -17,7 +17,7 @@ use crate::{
     record::{Attack, Datagram, Item, Nonce, Seen, Time},
 };
 
-/// Every sealed datagram, in a pile for each value of its nonce's last byte, so that the piles can be
+/// Every sealed datagram, in a pile for each value of the last byte of its nonce's counter, so that the piles can be
 /// searched side by side.
 pub(super) struct Sealed {
     piles: Vec<Vec<Use>>,
@@ -64,7 +64,7 @@ impl Sealed {
     }
 
     fn add(&mut self, at: Time, vehicle: Vehicle, datagram: &Datagram) {
-        if let Some(nonce @ [.., last]) = datagram.nonce {
+        if let Some(nonce @ [.., last, _, _, _]) = datagram.nonce {
             self.piles[usize::from(last)].push(Use {
                 nonce,
                 digest: datagram.digest,

@@ -15,7 +15,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 use super::Time;
 
 pub(super) const MAGIC: &[u8; 16] = b"wrenfield record";
-pub(super) const VERSION: u32 = 2;
+pub(super) const VERSION: u32 = 3;
 pub(super) const CHUNK_HEADER_BYTES: usize = 16;
 
 /// Lanes of each kind. The largest workload then has about a million items in each.

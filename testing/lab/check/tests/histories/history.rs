@@ -214,7 +214,7 @@ impl History {
         Datagram {
             bytes: 48,
             digest: self.datagrams.to_le_bytes(),
-            nonce: Some([0, 0, 0, 0, a, d % 2, b, c, d]),
+            nonce: Some([0, 0, 0, 0, a, d % 2, b, c, d, 0, 0, 0]),
         }
     }
 

@@ -28,7 +28,7 @@ impl Leader {
             Call::Rekey { .. } if !self.ledger.may_rekey_in(view.epochs.period) => {
                 return Some(Reply::Answer(Err(Refusal::TooManyRekeys)));
             }
-            Call::Rekey { id } => self.rekey(id, view, cx),
+            Call::Rekey { id } => self.rekey(id, view),
             Call::ReachSeries(series) if cx.directory().seeds.series() >= series => {}
             Call::Revoke { session } if self.stage.accepts(session) => self.revoke(session, view),
             Call::ReplaceKey {

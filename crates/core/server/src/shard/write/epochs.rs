@@ -72,17 +72,18 @@ impl Epochs {
 }
 
 /// When the grace of each recent forced rekey ends. It lives only in a leader's memory, so neither a
-/// failover nor a replayed log can start a grace again.
+/// failover nor a replayed log can start a grace again. It is counted in group time, which follows the fastest clock
+/// in touch, since the leader's own may run slow.
 #[derive(Default)]
-pub(crate) struct Grace(VecDeque<Duration>);
+pub(crate) struct Grace(VecDeque<GroupTime>);
 
 impl Grace {
-    pub fn begin(&mut self, now: Duration) {
+    pub fn begin(&mut self, now: GroupTime) {
         self.0.retain(|&until| now < until);
         self.0.push_back(now + GRACE);
     }
 
-    pub fn steps(&self, now: Duration) -> u16 {
+    pub fn steps(&self, now: GroupTime) -> u16 {
         self.0.iter().filter(|&&until| now < until).count() as u16
     }
 }

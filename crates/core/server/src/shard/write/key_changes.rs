@@ -18,7 +18,7 @@ impl Leader {
     pub fn epochs(&self, time: GroupTime, cx: &Context) -> Epochs {
         Epochs::new(
             &self.ledger,
-            self.grace.steps(cx.now),
+            self.grace.steps(time),
             &cx.directory().schedule,
             time,
         )
@@ -73,7 +73,7 @@ impl Leader {
             .retirement
             .filter(|it| it.is_step_due(view.time))
         {
-            self.grace.begin(view.now);
+            self.grace.begin(view.time);
             let (era, retirement) = (self.ledger.era, due.after_step(view.time));
             self.command(Command::Retire { era, retirement }, view);
         }
@@ -94,8 +94,8 @@ impl Leader {
         }
     }
 
-    pub(super) fn rekey(&mut self, id: u64, view: &LeaderView<'_>, cx: &Context) {
-        self.grace.begin(cx.now);
+    pub(super) fn rekey(&mut self, id: u64, view: &LeaderView<'_>) {
+        self.grace.begin(view.time);
         self.command(
             Command::Rekey {
                 id,

@@ -1,0 +1,120 @@
+//! The servers that `safe-to` has said may go. Everyone else who asks must count them as gone already.
+//!
+//! A caller judges the group for itself, and then reserves its servers on condition that no reservation has changed
+//! since it looked. So of those who ask at once, only one is answered from any one view.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use keys::GroupTime;
+use serde::{Deserialize, Serialize};
+
+use crate::{Layout, LayoutError, ServerId};
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Reservations {
+    /// Changes whenever `held` does.
+    pub revision: u32,
+    pub held: BTreeMap<ServerId, Reservation>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Reservation {
+    /// That of the request that made it.
+    pub id: u32,
+    pub since: GroupTime,
+    /// It ends then even if the server has not restarted, since its caller may have died.
+    pub until: GroupTime,
+}
+
+/// Asks for a [`Reservation`] of each of some servers.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Reserve {
+    /// Chosen by the caller, at random.
+    pub id: u32,
+    pub servers: Vec<ServerId>,
+    /// 0 ends their reservations, whatever the revision.
+    pub hold_s: u32,
+    /// Of the reservations that the caller has allowed for.
+    pub revision: u32,
+}
+
+impl Layout {
+    pub fn reserve(&mut self, request: &Reserve, time: GroupTime) -> Result<(), LayoutError> {
+        let mut servers = request.servers.iter().copied();
+        if let Some(id) = servers.find(|id| !self.members.contains_key(id)) {
+            return Err(LayoutError::UnknownServer(id));
+        }
+        let reservations = &mut self.reservations;
+        if reservations.have_granted(request) {
+            return Ok(());
+        }
+        if request.hold_s == 0 {
+            reservations.end(|server, _| request.servers.contains(&server));
+            return Ok(());
+        }
+        if request.revision != reservations.revision {
+            return Err(LayoutError::ReservationsChanged);
+        }
+        let until = time + Duration::from_secs(request.hold_s.into());
+        for &server in &request.servers {
+            let earlier = reservations.held.get(&server);
+            let reservation = Reservation {
+                id: request.id,
+                since: time,
+                until: earlier.map_or(until, |it| it.until.max(until)),
+            };
+            reservations.held.insert(server, reservation);
+        }
+        reservations.revision = reservations.revision.wrapping_add(1);
+        Ok(())
+    }
+}
+
+impl Reservations {
+    pub fn have_granted(&self, request: &Reserve) -> bool {
+        let wanted = (request.hold_s > 0).then_some(request.id);
+        let mut servers = request.servers.iter();
+        servers.all(|server| self.held.get(server).map(|it| it.id) == wanted)
+    }
+
+    /// Ends those that have run out, or been used. A server that has restarted since shows for itself what it is worth.
+    pub fn review(&mut self, time: GroupTime, uptime: impl Fn(ServerId) -> Option<Duration>) {
+        self.end(|server, it| {
+            time >= it.until || uptime(server).is_some_and(|up| up < time.since(it.since))
+        });
+    }
+
+    fn end(&mut self, is_over: impl Fn(ServerId, &Reservation) -> bool) {
+        let before = self.held.len();
+        self.held.retain(|&server, it| !is_over(server, it));
+        if self.held.len() < before {
+            self.revision = self.revision.wrapping_add(1);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_reservation_ends_at_a_later_restart_or_when_it_runs_out() {
+        let is_held = |ms, uptime_ms: Option<u64>| {
+            let reservation = Reservation {
+                id: 1,
+                since: GroupTime(1000),
+                until: GroupTime(9000),
+            };
+            let mut reservations = Reservations {
+                revision: 0,
+                held: [(ServerId(1), reservation)].into(),
+            };
+            reservations.review(GroupTime(ms), |_| uptime_ms.map(Duration::from_millis));
+            assert_eq!(reservations.revision == 0, !reservations.held.is_empty());
+            reservations.revision == 0
+        };
+        assert!(is_held(8999, None) && is_held(5000, Some(4001)));
+        assert!(!is_held(9000, None) && !is_held(5000, Some(3999)));
+    }
+}

@@ -1,0 +1,88 @@
+//! Server 5 is replaced while its first process is frozen, or comes back on a copy of its disk.
+
+use std::mem::swap;
+
+use wrenfield_replication::SavedLog;
+
+use crate::bench::{ALL, Bench, Server};
+
+fn commits(bench: &mut Bench, leader: u16, peers: &[u16], data: &'static str) -> bool {
+    bench.lose_mail();
+    for _ in 0..2 {
+        bench.propose(leader, data);
+        bench.work(leader, peers);
+    }
+    bench.server(leader).applied.iter().any(|it| it == data)
+}
+
+/// Every replica has applied the mark of the second process. Returns the first.
+fn replaced() -> (Bench, Server) {
+    let mut bench = Bench::founded();
+    let frozen = bench.replace(5);
+    (0..3).for_each(|_| bench.work(1, &ALL));
+    assert!(bench.status(5).recovered);
+    (bench, frozen)
+}
+
+#[test]
+fn a_replaced_process_and_its_replacement_cannot_both_complete_a_quorum() {
+    let (mut bench, mut other) = replaced();
+    bench.forget_leader(&[4, 5]);
+    bench.elect(3, &[4, 5]);
+    bench.work(3, &[4, 5]);
+    assert!(commits(&mut bench, 3, &[4, 5], "south"));
+
+    swap(bench.server(5), &mut other);
+    assert!(!commits(&mut bench, 1, &[2, 5], "north"));
+    // By now these three hold a new mark for it, which they must not take for committed.
+    for candidate in [2, 5, 1] {
+        bench.tick(1, 12);
+        bench.forget_leader(&[2, 5]);
+        bench.elect(candidate, &[1, 2, 5]);
+        assert!(!bench.leads(candidate));
+    }
+}
+
+#[test]
+fn a_replaced_process_takes_its_vote_back_if_three_others_agree() {
+    let (mut bench, mut other) = replaced();
+    swap(bench.server(5), &mut other);
+    (0..3).for_each(|_| bench.work(1, &[2, 3, 5]));
+    assert!(commits(&mut bench, 1, &[2, 5], "by the first"));
+
+    swap(bench.server(5), &mut other);
+    assert!(!commits(&mut bench, 1, &[2, 5], "by the second"));
+}
+
+#[test]
+fn a_late_message_from_a_dead_process_does_not_take_the_vote_from_the_live_one() {
+    let mut bench = Bench::founded();
+    bench.tick(1, 1);
+    let heartbeat = bench.intercept(1, 5);
+    bench.deliver(1, 5, heartbeat);
+    let late_reply = bench.intercept(5, 1);
+    bench.replace(5);
+    (0..3).for_each(|_| bench.work(1, &ALL));
+
+    bench.deliver(5, 1, late_reply);
+    bench.tick(1, 1);
+    assert!(commits(&mut bench, 1, &[2, 5], "acknowledged"));
+}
+
+#[test]
+fn a_known_copy_and_two_empty_disks_are_no_quorum_until_the_loss_is_accepted() {
+    let mut bench = Bench::founded();
+    let (copy, _) = bench.machine(5);
+    assert!(commits(&mut bench, 1, &[2, 5], "acknowledged"));
+    bench.start(1, SavedLog::default());
+    bench.start(2, SavedLog::default());
+    bench.start(5, copy);
+    bench.server(5).replica.set_is_a_copy(true);
+    bench.forget_leader(&[4]);
+    bench.elect(3, &ALL);
+    assert!(!bench.leads(3));
+
+    bench.server(5).replica.set_is_a_copy(false);
+    bench.elect(3, &ALL);
+    assert!(bench.leads(3));
+}

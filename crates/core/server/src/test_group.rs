@@ -1,0 +1,67 @@
+//! A founding directory, for tests of one server's parts.
+
+use std::time::Duration;
+
+use directory::{Addresses, Directory, Layout, Member, ServerId, Site, SiteId};
+use keys::{GroupSecret, GroupTime, HandshakeSeed, Schedule, Seeds};
+use rand::SeedableRng;
+use rand_chacha::ChaCha12Rng;
+use wire::{RootKey, Secret};
+
+use crate::context::{Context, Gossip};
+
+pub fn rng() -> ChaCha12Rng {
+    ChaCha12Rng::seed_from_u64(0)
+}
+
+/// Five servers in five sites.
+pub fn founding() -> Directory {
+    let site = |n: u16| Site {
+        name: n.to_string(),
+        location: [n.into(), 0.0],
+        region: Default::default(),
+    };
+    let member = |n: u16| Member {
+        name: n.to_string(),
+        site: SiteId(n),
+        addresses: Addresses {
+            vehicles: "v:1".into(),
+            peers: "p:2".into(),
+            api: "a:3".into(),
+        },
+        draining: false,
+    };
+    let sites = (1..=5).map(|n| (SiteId(n), site(n))).collect();
+    let members = (1..=5).map(|n| (ServerId(n), member(n))).collect();
+    let (root, secret) = (
+        RootKey::from_seed(&[1; 32]),
+        GroupSecret(Secret::new([2; 32])),
+    );
+    let (successor, schedule) = (root.public(), Schedule::new(GroupTime(0), 3_600_000));
+    let handshake = HandshakeSeed::new(Default::default(), &secret, &root, successor, &mut rng());
+    Directory {
+        format: Directory::FORMAT,
+        group: 1,
+        root: root.public(),
+        successor,
+        version: 0,
+        layout: Layout::found(sites, members).unwrap(),
+        schedule,
+        seeds: Seeds::new(handshake, &schedule, schedule.founded, &mut rng()),
+        signed: Default::default(),
+        flush_bytes: 4096,
+        retention: None,
+        quota: Default::default(),
+        autosplit: Default::default(),
+        blocked_names: Default::default(),
+        redundancy: Default::default(),
+        archive: None,
+        backup_key: Secret::new([5; 32]),
+    }
+}
+
+/// Of server 1, which has just started.
+pub fn context() -> Context {
+    let gossip = Gossip::new(founding(), None, Vec::new());
+    Context::new(ServerId(1), 0, Duration::MAX, gossip, Duration::ZERO)
+}
