@@ -444,11 +444,40 @@ fn a_removal_and_a_blocked_name_that_only_the_archive_knows_of_outlive_a_restore
         })
     });
     return_to_cold_copy(&mut group, &[6]);
-    group.start(&INITIAL_VOTERS);
+    group.start(&INITIAL_VOTERS[1..]);
 
     group.shell.run("restore --in-place --yes");
     let seen = directory(&group);
     assert!(seen.layout.removed.contains(&ServerId(1)));
     assert_eq!(seen.blocked_names.count(), 1);
     assert_mentions(&group.shell.run(&add(&group, 7, "s1")), &["added server 7"]);
+}
+
+#[test]
+fn a_copy_whose_servers_key_has_been_replaced_since_is_restored_once_it_has_the_new_one() {
+    let mut group = running();
+    take_cold_copy(&mut group);
+    group
+        .shell
+        .run("credential issue server 1 --out new-key --yes");
+    return_to_cold_copy(&mut group, &[]);
+    // The rig asks each server whether it has started, and must not refuse the old key.
+    fs::remove_file(group.paths.admin().join("revoked.txt")).unwrap();
+    group.start(&INITIAL_VOTERS);
+    assert_mentions(
+        &group.shell.refuse(RESTORE),
+        &["server 1", "latest key.pem"],
+    );
+
+    group.kill(&[1]);
+    for file in ["key.pem", "cert.pem"] {
+        copy(
+            &group,
+            &format!("new-key/{file}"),
+            &format!("wrenfield-group/servers/1/{file}"),
+        );
+    }
+    group.start(&[1]);
+    group.shell.run(RESTORE);
+    assert_has_lost_nothing(&group);
 }
