@@ -12,7 +12,7 @@ It was also routed by its newest segment alone, which every server has whole whi
 - A time is found by bisection, and not by reading every earlier report.
 - A server that turns out to lack a part passes the lookup to its holder, and a long walk asks for nine segments at a time.
 
-**What it costs.** Up to 512 searches are remembered on a server, which by arithmetic is 50 MB if each has passed a thousand segments. With a retention, a lookup decodes its first page twice.
+**What it costs.** Up to 4,096 searches are remembered on a server. A run of segments without the vehicle takes one entry, however long it is. With a retention, a lookup decodes its first page twice.
 A search of very many segments on distant servers may still need several tries, but each goes on from the last.
 
 The tests are `a_time_is_found_in_a_large_part_whose_holder_is_gone_without_reading_all_of_it`, `with_two_disks_gone_and_no_cache_a_search_reads_each_segment_once_however_often_it_is_tried` and `a_server_that_has_only_the_newest_part_passes_a_search_to_the_holder_of_the_rest`

@@ -538,7 +538,7 @@ fn a_file_that_stays_unreadable_is_kept_for_as_long_as_its_logs_lack_three_other
     world.inflict(Fault::Restart(away, OnDisk::Kept));
 
     assert_heals(&mut world);
-    assert_eq!(set_aside_on(&world, victim), ["control/checkpoint.damaged"]);
+    assert!(set_aside_on(&world, victim).contains(&"control/checkpoint.damaged".into()));
 }
 
 #[test]
@@ -565,5 +565,19 @@ fn a_scrub_finds_decay_that_the_page_cache_hides() {
             .iter()
             .any(|it| it.contains("checkpoint"))
     );
+    assert_heals(&mut world);
+}
+
+/// It would then replace the file that shows it, and count as the original for good.
+#[test]
+fn a_server_that_cannot_read_whether_its_disk_is_a_copy_does_not_start() {
+    let (mut world, victim) = with_history(13);
+    world.inflict(Fault::Kill(victim));
+    world.inflict(Fault::FailReads(victim, "origin"));
+    world.inflict(Fault::Restart(victim, OnDisk::Kept));
+    assert!(world.health_of(victim).is_none());
+
+    world.inflict(Fault::MendDisk(victim));
+
     assert_heals(&mut world);
 }

@@ -163,7 +163,7 @@ impl Storage {
                 &data_dir.directory_file(),
                 give_up >= GiveUp::TheDirectory,
             )?,
-            is_a_copy: disk::origin::is_a_copy(data_dir.path()),
+            is_a_copy: disk::origin::is_a_copy(data_dir.path(), give_up)?,
             ..Saved::default()
         };
         if saved.is_a_copy {

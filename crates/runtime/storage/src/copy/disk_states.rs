@@ -9,7 +9,7 @@ use std::{
     time::Duration,
 };
 
-use directory::{Directory, LogId, Phase, ServerId};
+use directory::{Directory, LogId, ServerId};
 use replication::DiskState;
 
 use super::{Dial, Reply, Request, receive, send};
@@ -29,12 +29,12 @@ pub fn log_that_needs(me: ServerId, mut directory: Arc<Directory>, dial: &Dial) 
             let disk_states = disk_states.filter_map(|(peer, all)| Some((*peer, all.get(log)?)));
             DiskState::suffice(&disk_states.collect())
         };
-        // It has acknowledged nothing, and may be unable to begin without us.
-        let is_pending = |log: &LogId| matches!(log, LogId::Shard(it) if layout.shards[it].phase == Phase::Pending);
+        // A pending shard has acknowledged nothing, and may be unable to begin without us.
+        let ours = layout
+            .lasting_placements()
+            .filter(|(_, it)| it.holders.contains(&me));
+        let log = ours.map(|(log, _)| log).find(|log| !is_safe(log));
         // Our directory may be old, so someone must have had the chance to say what we hold.
-        let log = layout
-            .logs_held_by(me)
-            .find(|log| !is_pending(log) && !is_safe(log));
         let log = log.or(answers.is_empty().then_some(LogId::Control))?;
         let holders = [log, LogId::Control].map(|log| layout.placement(log));
         let mut peers = holders.into_iter().flatten().flat_map(|it| &it.holders);

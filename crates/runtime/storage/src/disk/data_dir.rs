@@ -165,7 +165,7 @@ impl DataDir {
     /// then take all that the next one saves there.
     pub(crate) fn sync_replica_folders(&self) -> Result<(), Failure> {
         let shards = self.path.join("shards");
-        if fs::is_dir(&shards) {
+        if fs::exists(&shards).map_err(Failure::reading(&shards))? {
             Ok(sync_folder(&shards)?)
         } else {
             Ok(())

@@ -4,23 +4,27 @@
 //! `cp`, `rsync` or `tar`, has the same bytes and another identity. So has an earlier version that is written over it.
 //! A snapshot of a whole device or file system keeps both, and is not noticed here.
 
-use std::{io::Write, path::Path};
+use std::{
+    io::{ErrorKind, Write},
+    path::Path,
+};
 
 use host::fs;
 use segments::NewFile;
 
-use super::checksummed;
+use super::{checksummed, unreadable::GiveUp};
 use crate::Failure;
 
 const ORIGIN: &str = "origin";
 
-/// A file that is missing or damaged shows nothing.
-pub fn is_a_copy(data_dir: &Path) -> bool {
+/// A file that is missing or damaged shows nothing. One that cannot be read just now might, and is about to be replaced.
+pub fn is_a_copy(data_dir: &Path, give_up: GiveUp) -> Result<bool, Failure> {
     let path = data_dir.join(ORIGIN);
-    let recorded = fs::read(&path).ok();
-    let recorded = recorded.and_then(|bytes| checksummed::decode::<u128>(&bytes).ok());
-    let actual = fs::metadata(&path).map(|it| it.identity);
-    recorded.is_some_and(|recorded| actual.is_ok_and(|actual| actual != recorded))
+    match fs::read(&path).and_then(|bytes| Ok((bytes, fs::metadata(&path)?.identity))) {
+        Ok((bytes, actual)) => Ok(checksummed::decode(&bytes).is_ok_and(|it: u128| it != actual)),
+        Err(error) if error.kind() == ErrorKind::NotFound || give_up.covers(&error) => Ok(false),
+        Err(error) => Err(Failure::reading(&path)(error)),
+    }
 }
 
 /// Makes this the original.

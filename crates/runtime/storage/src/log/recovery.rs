@@ -14,7 +14,7 @@ use directory::LogId;
 use host::{fs, sync::Mutex, thread};
 use raft_engine::{Command, Error};
 use replication::SavedLog;
-use segments::create_folder;
+use segments::{NewFile, create_folder};
 use server::SavedReplica;
 
 use super::{
@@ -39,6 +39,7 @@ impl Log {
         replicas: &mut BTreeMap<LogId, SavedReplica>,
     ) -> Result<Self, Failure> {
         create_folder(folder)?;
+        NewFile::sweep(folder)?;
         let files = files_oldest_first(folder)?;
         let synced = Arc::new(Mutex::new(SyncedLengths::open(
             folder,
@@ -76,6 +77,8 @@ impl Log {
                 tracing::error!(
                     "entries of {id} after {last} are dropped ({why}); they will come back from peers"
                 );
+                // The rest stay in the files, dead. This keeps a wipe off them while they may be the last copies.
+                NewFile::create(folder)?.commit(&folder.join("entries.damaged"))?;
                 mends.add_command(group_of(id), Command::Clean);
                 add_contents(&mut mends, id, &saved.entries, Some(saved.hard_state))?;
             } else if has_lost_writes {

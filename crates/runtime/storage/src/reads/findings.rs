@@ -13,8 +13,8 @@ use wire::{SessionId, ShardId};
 
 use crate::lock;
 
-/// With a thousand segments each, these take some 50 MB. Beyond that, a search keeps its findings only for one try.
-const MAX_SEARCHES: usize = 512;
+/// Each takes a few kilobytes, however long its history. Beyond this, a search keeps its findings only for one try.
+const MAX_SEARCHES: usize = 4096;
 /// Longer than a caller waits between tries.
 const KEEP_FOR: Duration = Duration::from_secs(60);
 /// A search that is asked for again and again would otherwise gather findings for ever.
@@ -22,19 +22,48 @@ const MAX_AGE: Duration = Duration::from_secs(3600);
 
 #[derive(Default)]
 pub struct Findings {
-    /// The numbers of the session's reports in each segment.
-    held: Mutex<BTreeMap<SegmentId, Option<Range<u64>>>>,
+    /// The numbers of the session's reports in the segments that have any.
+    held: Mutex<BTreeMap<SegmentId, Range<u64>>>,
+    /// The runs of flushes that have none, by their first. A compaction leaves that true.
+    gaps: Mutex<BTreeMap<u64, Gap>>,
     /// The positions of some of those reports.
     positions: Mutex<BTreeMap<(SegmentId, u64), u64>>,
 }
 
+#[derive(Clone, Copy)]
+struct Gap {
+    end: u64,
+    /// Of its last flush. One of a later term is of another history.
+    term: u64,
+}
+
 impl Findings {
     pub fn held_in(&self, segment: SegmentId) -> Option<Option<Range<u64>>> {
-        lock(&self.held).get(&segment).cloned()
+        let gaps = lock(&self.gaps);
+        match gaps.range(..=segment.first).next_back() {
+            Some((_, gap)) if segment.last < gap.end && segment.term <= gap.term => Some(None),
+            _ => lock(&self.held).get(&segment).cloned().map(Some),
+        }
     }
 
     pub fn note_held(&self, segment: SegmentId, held: Option<Range<u64>>) {
-        lock(&self.held).insert(segment, held);
+        if let Some(held) = held {
+            lock(&self.held).insert(segment, held);
+            return;
+        }
+        let (mut gaps, Range { mut start, end }) = (lock(&self.gaps), segment.flushes());
+        let mut new = Gap {
+            end,
+            term: segment.term,
+        };
+        while let Some((&first, &gap)) = gaps.range(..=new.end).next_back()
+            && gap.end >= start
+        {
+            gaps.remove(&first);
+            start = start.min(first);
+            new = if gap.end > new.end { gap } else { new };
+        }
+        gaps.insert(start, new);
     }
 
     pub fn position_of(
@@ -90,5 +119,49 @@ impl Searches {
 
     pub fn note_answered(&mut self, key: (ShardId, SessionId)) {
         self.0.entry(key).and_modify(|it| it.is_answered = true);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn segments_without_the_session_take_no_room_and_vouch_for_no_others() {
+        let segment = |first, last, term| SegmentId {
+            first,
+            last,
+            term,
+            purged: 0,
+        };
+        let findings = Findings::default();
+        for flush in [9, 8, 6, 5, 7, 2, 3] {
+            findings.note_held(segment(flush, flush, 1), None);
+        }
+        findings.note_held(segment(4, 4, 1), Some(1..3));
+
+        let asked = [
+            (5, 9, 1),
+            (2, 2, 1),
+            (4, 4, 1),
+            (2, 9, 1),
+            (9, 10, 1),
+            (1, 1, 1),
+            (9, 9, 2),
+        ];
+        let known = asked.map(|(first, last, term)| findings.held_in(segment(first, last, term)));
+        assert_eq!(
+            known,
+            [
+                Some(None),
+                Some(None),
+                Some(Some(1..3)),
+                None,
+                None,
+                None,
+                None
+            ]
+        );
+        assert_eq!(lock(&findings.gaps).len(), 2);
     }
 }

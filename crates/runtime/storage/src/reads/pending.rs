@@ -261,7 +261,10 @@ impl PendingLookup {
                 )
                 .map(Some),
         };
-        if let (Err(Error::WouldBlock), Some(search)) = (&found, search) {
+        // On a slow disk even a search that fetches nothing may outlast its caller's patience.
+        let may_be_repeated =
+            matches!(found, Err(Error::WouldBlock)) || Instant::now() >= self.page_due;
+        if let Some(search) = search.filter(|_| may_be_repeated) {
             lock(&shared.searches).keep(search, findings);
         }
         let object_of =

@@ -354,6 +354,10 @@ fn a_damaged_entry_costs_other_replicas_nothing() {
     disk.stop();
     flip(&disk.path("log/0000000000000001.raftlog"), 15_000);
     assert_eq!(surviving(&mut disk, 10_000, 3), 1);
+    assert!(
+        disk.path("log/entries.damaged").exists(),
+        "a wipe would not wait"
+    );
     assert_eq!(
         disk.restart().replicas[&LogId::Control].log.entries.len(),
         3
