@@ -305,3 +305,53 @@ fn the_pieces_of_a_former_holder_that_returns_count_for_nothing() {
         );
     }
 }
+
+/// Its search passes every segment, each several long round trips away, which no single try has time for.
+#[test]
+fn a_vehicle_that_was_parked_for_most_of_a_long_history_is_read_with_any_two_servers_down() {
+    const PARKED: usize = 0;
+    let shape = Shape {
+        flush_bytes: 4 << 10,
+        delay_a_site: Duration::from_millis(30),
+        ..Shape::calm(5, 1, 30)
+    };
+    let mut world = World::new(1, shape);
+    world.is_reading = false;
+    world.run_until_whole(seconds(60));
+    let busy = (1..30).find(|it| world.shard_of(*it) == world.shard_of(PARKED));
+    world.push_reports(PARKED, 5);
+    while world.flushes_of(PARKED) < 20 * directory::FLUSHES_IN_A_SEGMENT {
+        world.push_reports(busy.unwrap(), 40);
+        world.run_until_acked(seconds(60));
+    }
+    world.push_reports(PARKED, 5);
+    world.run_until_acked(seconds(60));
+    world.command(Request::Compact { id: 1 });
+    world.run_until_whole(seconds(600));
+    let (voters, session) = (world.initial_voters_of(PARKED), world.session_of(PARKED));
+
+    for down in (0..5).map(|first| [voters[first], voters[(first + 1) % 5]]) {
+        down.iter().for_each(|id| world.inflict(Fault::Kill(*id)));
+        world.run_for(seconds(10));
+        let asked = voters.into_iter().find(|id| !down.contains(id)).unwrap();
+        let (mut read, mut tries) = (0, 0);
+        while read < 10 {
+            tries += 1;
+            assert!(tries <= 12, "only {read} were read without {down:?}");
+            let (start, limit) = (server::Start::From(read), 10);
+            let query = server::Query::Reports {
+                session,
+                start,
+                limit,
+            };
+            if let Ok(server::Answer::Reports(page)) = world.answer_at(asked, Request::Query(query))
+            {
+                read += page.reports.len() as u64;
+            }
+        }
+        println!("{tries} tries without {down:?}");
+        down.iter()
+            .for_each(|id| world.inflict(Fault::Restart(*id, OnDisk::Kept)));
+        world.run_until_whole(seconds(600));
+    }
+}
