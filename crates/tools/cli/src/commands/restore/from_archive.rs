@@ -80,8 +80,9 @@ pub(super) fn run(args: &Restore, old_dir: &Path, paths: &Paths) -> anyhow::Resu
             text::count(missing, "object")
         ))?;
     }
-    // Readers are given it in whole seconds.
-    let restored_at = WallTime(now().0 / 1000 * 1000);
+    // Readers are given it in whole seconds. It must be after every lost report, and before every new one.
+    let restored_at = WallTime(now().0.next_multiple_of(1000));
+    std::thread::sleep(restored_at.since(now()));
     let shards = restore_shards(&salvage, restored_at, &mut draft.founding.layout)?;
     let new_id = draft.founding.group;
     for source in stores.values() {
