@@ -18,6 +18,8 @@ The formats of frames, entries and checkpoints changed.
 | 8 Mbit/s | 7.4 s | 7.7 MB | 0 |
 | 3.2 Mbit/s | 21.4 s | 10.5 MB | 7 |
 
+With real processes, the split of 300,000 now kept a report waiting for 20 s, and sent 54 MiB.
+
 A first window of 128 sessions was too much for the narrowest link: it took 54 s, with 551 elections.
 
 `a_split_over_narrow_links_sends_its_sessions_once` and `an_import_goes_on_from_where_the_last_leader_left_it`, in `simulation/tests/stalls.rs`, show it.

@@ -97,3 +97,37 @@ fn late_frames_make_few_more_frames_and_move_little() {
         world.run_until_acked(seconds(5));
     }
 }
+
+/// Every uplink is too narrow for 3 s, and is then a quarter wider than any server had needed.
+#[test]
+#[should_panic(expected = "servers are still out")]
+fn known_issue_107_servers_come_back_to_narrow_links_that_are_wide_enough() {
+    let mut world = after_a_flap(1);
+    world.take_traffic();
+    world.run_for(seconds(5));
+    let traffic = world.take_traffic();
+    let needs = || {
+        traffic
+            .values()
+            .map(|it| (it.bytes_sent + 40 * it.frames_sent) / 5)
+    };
+    let (mean, greatest) = (needs().sum::<u64>() / 60, needs().max().unwrap());
+    for (bytes_per_s, span) in [(mean * 3 / 4, 3), (greatest * 5 / 4, 20)] {
+        let narrow = SlowNet {
+            bytes_per_s: Some(bytes_per_s as u32),
+            ..SlowNet::default()
+        };
+        for id in world.servers() {
+            world.inflict(Fault::SlowNet(id, narrow));
+        }
+        world.run_for(seconds(span));
+    }
+    for _ in 0..100 {
+        let out = world
+            .servers()
+            .into_iter()
+            .filter(|&id| !world.is_healthy(id));
+        assert_eq!(out.count(), 0, "servers are still out");
+        world.run_for(ms(100));
+    }
+}

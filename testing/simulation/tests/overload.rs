@@ -146,6 +146,21 @@ fn other_vehicles_hardly_wait_for_a_surge_of_backlogs() {
     assert!(later.iter().all(|p99| *p99 <= seconds(1)), "{waits:?}");
 }
 
+/// The same bounds, on seeds that nobody has chosen.
+#[test]
+#[should_panic(expected = "is out of bounds")]
+fn known_issue_107_every_surge_keeps_to_its_bounds() {
+    for seed in 1..=64 {
+        // It panics if the backlogs do not clear in time.
+        let waits = std::panic::catch_unwind(|| waits_during_a_surge(seed));
+        let is_within = waits.is_ok_and(|waits| {
+            let bound = |second| Duration::from_millis(if second < 2 { 1500 } else { 1000 });
+            (0..).zip(waits).all(|(second, p99)| p99 <= bound(second))
+        });
+        assert!(is_within, "seed {seed} is out of bounds");
+    }
+}
+
 /// Its packets are full for a moment, and if that made it a backlog it would wait until the surge had cleared.
 #[test]
 fn a_busy_vehicle_that_the_start_of_a_surge_has_delayed_catches_up() {

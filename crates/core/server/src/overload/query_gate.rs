@@ -84,6 +84,17 @@ mod tests {
 
     use super::*;
 
+    /// The gate is not told which reads wait for the archive, and so put nothing on a link.
+    #[test]
+    #[should_panic(expected = "another read is refused")]
+    fn known_issue_107_reads_that_hang_in_the_archive_keep_no_others_out() {
+        let (mut gate, log, kind) = (QueryGate::default(), LogId::Control, QueryKind::Older);
+        gate.lanes.entry((log, kind)).or_default().page_bytes = 16 << 10;
+        (0..200).for_each(|_| _ = gate.opens(log, kind, Duration::ZERO));
+        let later = Duration::from_secs(1);
+        assert!(gate.opens(log, kind, later), "another read is refused");
+    }
+
     #[test]
     fn the_larger_the_pages_the_fewer_are_asked_for_at_once() {
         let open_at_once = |(reports, bytes)| {
