@@ -37,9 +37,9 @@ class Vectors(unittest.TestCase):
         self.assertEqual(self.handshake.hello(), self.vectors["hello"])
         self.assertEqual(self.grant.ticket, self.vectors["ticket"])
         self.assertEqual(self.grant.secret, self.vectors["ticket secret"])
-        for step in (17, 18):
+        for step, nth in ((17, 0), (18, 5)):
             self.assertEqual(self.grant.packet_key(Epoch(258, step)), self.vectors[f"packet key {step}"])
-            self.assertEqual(self.grant.ack_key(Epoch(258, step)), self.vectors[f"ack key {step}"])
+            self.assertEqual(self.grant.ack_key(Epoch(258, step), nth), self.vectors[f"ack key {nth}"])
         self.assertEqual((self.grant.period_s, self.grant.position), (3600, Position()))
         self.assertEqual(self.grant.clock, (Epoch(258, 17), 0, 50 * 60))
 

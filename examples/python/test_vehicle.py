@@ -38,7 +38,7 @@ class Rules(unittest.TestCase):
 
     def answer(self, packet, body, now):
         header = bytes([Kind.LONG_ACK]) + packet.number.to_bytes(2, "big") + bytes(12)
-        sealed = AESGCMSIV(self.grant.ack_key(packet.epoch)).encrypt(bytes(12), body, header)
+        sealed = AESGCMSIV(self.grant.ack_key(packet.epoch, packet.number)).encrypt(bytes(12), body, header)
         self.vehicle.receive(header + sealed, now)
 
     def test_a_late_busy_is_obeyed_once_and_no_other_ack_cuts_it_short(self):

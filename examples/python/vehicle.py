@@ -24,6 +24,7 @@ REVOKED_RETRY_S = 3600
 MAX_PACKETS_A_TICKET = 65536
 MAX_REPORTS_A_TICKET = 32767
 MAX_STEPS_A_TICKET = 15
+ACK_KEY_LIFE_S = 10
 REMEMBERED_PACKETS = 64
 
 
@@ -112,7 +113,8 @@ class Vehicle:
         """Gives a datagram to send at once, or None."""
         kind = wire.kind_of(datagram)
         if kind in (Kind.SHORT_ACK, Kind.LONG_ACK):
-            if ack := self.ticket and self.ticket.grant.open_ack(datagram, self.ticket.remembered, now):
+            ack = self.ticket and self.ticket.grant.open_ack(datagram, self.ticket.remembered, now)
+            if ack and now <= ack.answers.ack_key_ends:
                 self._on_ack(ack, now)
         elif kind == Kind.EXPIRED:
             self._on_expired(datagram, now)
@@ -140,7 +142,7 @@ class Vehicle:
         start, is_retry = self.position or Position(), self._held_and_sent > 0
         packet = ticket.grant.seal_packet(
             ticket.packets_sent, ticket.epoch(now), start, reports, is_retry, extras
-        )
+        )._replace(ack_key_ends=now + ACK_KEY_LIFE_S)
         ticket.packets_sent += 1  # rule 1
         ticket.remembered.append(packet)
         self._in_flight = packet

@@ -161,6 +161,7 @@ class Packet(NamedTuple):
     first: int
     end: Position | None  # None if it carries no report
     datagram: bytes
+    ack_key_ends: float = float("inf")  # set when it is sent
 
 
 @dataclass(frozen=True)
@@ -200,12 +201,12 @@ class Grant:
     def packet_key(self, epoch):
         return self._key(b"wrenfield 3 packet", epoch)
 
-    def ack_key(self, epoch):
-        return self._key(b"wrenfield 3 ack", epoch)
+    def ack_key(self, epoch, packet_number):
+        return self._key(b"wrenfield 3 ack", epoch, packet_number.to_bytes(2, "big"))
 
-    def _key(self, label, epoch):
+    def _key(self, label, epoch, detail=b""):
         name = epoch.period.to_bytes(4, "big") + bytes([epoch.step % 16])
-        return hashlib.sha256(self.secret + label + name).digest()
+        return hashlib.sha256(self.secret + label + name + detail).digest()
 
     def seal_packet(self, packet_number, epoch, start, reports, padded, extras=()):
         """Reports that follow the position `start`. Never give the same packet number twice (rule 1)."""
@@ -271,7 +272,7 @@ class Grant:
 
     def _open(self, packet, nonce, sealed, associated):
         try:
-            return AESGCMSIV(self.ack_key(packet.epoch)).decrypt(nonce, sealed, associated)
+            return AESGCMSIV(self.ack_key(packet.epoch, packet.number)).decrypt(nonce, sealed, associated)
         except InvalidTag:
             return None
 

@@ -114,8 +114,8 @@ def on_datagrams(stage, dice):
             genuine[:20]
             + AESGCMSIV(key).encrypt(first + bytes(9) + genuine[18:20], seq + bytes(20), genuine[:20])
             for key, first in (
-                (intruder.grant.ack_key(epoch), b"\x01"),
-                (intruder.grant.ack_key(epoch), b"\x00"),
+                (intruder.grant.ack_key(epoch, int.from_bytes(genuine[18:20], "big")), b"\x01"),
+                (intruder.grant.ack_key(epoch, int.from_bytes(genuine[18:20], "big")), b"\x00"),
                 (intruder.grant.packet_key(epoch), b"\x01"),
             )
         ],

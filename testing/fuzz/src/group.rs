@@ -342,7 +342,9 @@ impl Group {
         let (now, mut forgotten) = (self.now, Transcript::default());
         let transcript = self.transcript.as_mut().unwrap_or(&mut forgotten);
         for (to, frame) in out.frames {
-            let (server, out) = self.servers.get_mut(&to).unwrap();
+            let Some((server, out)) = self.servers.get_mut(&to) else {
+                continue;
+            };
             server.on_frame(now, id, Bytes::copy_from_slice(&frame), out);
             transcript.frames.push(frame);
         }

@@ -188,6 +188,12 @@ impl World {
                     .ack_key(&header)
                     .map(|key| (header, key, expected)),
             };
+            let epoch_key = packet.as_ref().and_then(|(header, ..)| {
+                van.vehicle.ack_key(&wire::Header {
+                    packet_number: 0,
+                    ..*header
+                })
+            });
             let (session, bytes) = (van.vehicle.session(), buffer[..transmit.len].to_vec());
             let datagram = self.promises.sent(
                 Captured {
@@ -195,6 +201,7 @@ impl World {
                     session,
                     bytes,
                     packet,
+                    epoch_key,
                     welcomed_at: van.welcomed_at,
                 },
                 now,

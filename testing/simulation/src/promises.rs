@@ -46,6 +46,8 @@ pub(crate) struct Captured {
     pub bytes: Vec<u8>,
     /// With all that opens its acks. `None` for a hello.
     pub packet: Option<(Header, Secret, Expected)>,
+    /// Stands for all the keys of its ticket and epoch: it is the ack key that packet 0 would have.
+    pub epoch_key: Option<Secret>,
     /// When its ticket was issued, by the server that did so.
     pub welcomed_at: Moment,
 }
@@ -143,8 +145,8 @@ impl Promises {
             self.ticket_first_used.entry(header.ticket).or_insert(now);
         }
         let keys = &mut self.sessions.entry(captured.session).or_default().keys;
-        match &captured.packet {
-            Some((_, ack_key, _)) if keys.iter().rev().all(|key| key.ack_key != *ack_key) => {
+        match &captured.epoch_key {
+            Some(ack_key) if keys.iter().rev().all(|key| key.ack_key != *ack_key) => {
                 keys.push(Key {
                     ack_key: ack_key.clone(),
                     first_used: now,
@@ -255,6 +257,7 @@ impl Promises {
             bytes,
             packet,
             welcomed_at,
+            ..
         } = &self.captured[delivery.datagram];
         assert!(
             reply.len() <= bytes.len() && !delivery.answered,
@@ -290,6 +293,10 @@ impl Promises {
                 "an ack answers another packet"
             );
             let session = self.sessions.get_mut(id).expect("it sent the packet");
+            let ack_key = self.captured[delivery.datagram]
+                .epoch_key
+                .as_ref()
+                .expect("it is a packet");
             assert!(
                 session.keys[..session.keys_lost]
                     .iter()

@@ -141,7 +141,7 @@ impl Keyring {
             generation,
             epoch: Epoch { step, ..epoch },
             body,
-            ack_key: epoch.ack_key(&secret),
+            ack_key: epoch.ack_key(&secret, packet.packet_number),
         })
     }
 

@@ -141,7 +141,7 @@ fn the_documents_vectors_are_what_the_code_makes() {
         };
         let (key, ack_key) = (
             epoch.packet_key(&grant.secret),
-            epoch.ack_key(&grant.secret),
+            epoch.ack_key(&grant.secret, packet_number),
         );
         let (length, _) = writer.seal(
             Header {
@@ -179,7 +179,7 @@ fn the_documents_vectors_are_what_the_code_makes() {
         .seal_with(&down, reports.len() as u8, &ack_key, nonce);
         if [0, 5].contains(&packet_number) {
             rows.push(row(&format!("packet key {step}"), key.expose()));
-            rows.push(row(&format!("ack key {step}"), ack_key.expose()));
+            rows.push(row(&format!("ack key {packet_number}"), ack_key.expose()));
         }
         rows.push(row(&format!("packet {packet_number}"), &buffer[..length]));
         rows.push(row(&format!("ack {packet_number}"), &ack));

@@ -23,6 +23,9 @@ const MIN_WINDOW_BYTES: u32 = 2 * MAX_DATAGRAM_BYTES as u32;
 const TWINS_FROM_IN_FLIGHT: usize = 4;
 /// Twins pay only at losses above 1%, so they stop after this many and must be earned again.
 const TWINS_AFTER_GAP: u8 = 200;
+/// A packet's ack key ends this long after it was sent. So one that has leaked is of no use 10 s after a rekey, even
+/// to someone who keeps that rekey from the vehicle. Servers answer within 4 s or not at all.
+const ACK_KEY_LIFE: Duration = Duration::from_secs(10);
 
 pub(crate) struct Flight {
     /// Oldest first. The first `abandoned` are no longer waited for, but are remembered so that a
@@ -170,6 +173,16 @@ impl Flight {
             .enumerate()
             .rev()
             .find_map(|(at, it)| Some((at, open(it)?)))?;
+        if now > self.packets[index].sent_at + ACK_KEY_LIFE {
+            // Nothing in it is believed, but it is a reason to try again soon, once. Otherwise a device that
+            // sleeps through a long backoff would read every answer too late.
+            if index >= self.abandoned {
+                self.go_back();
+            }
+            self.silence = Backoff::NONE;
+            self.remove(index);
+            return None;
+        }
         let answered = Answered {
             packet: self.packets[index],
             index,

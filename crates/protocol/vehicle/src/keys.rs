@@ -143,7 +143,8 @@ impl Keys {
     }
 
     pub fn ack_key(&self, header: &Header) -> Option<Secret> {
-        (header.ticket == self.ticket).then(|| header.epoch.ack_key(&self.secret))
+        (header.ticket == self.ticket)
+            .then(|| header.epoch.ack_key(&self.secret, header.packet_number))
     }
 
     /// Whether the shard's step has gone beyond what a packet can name, as it may after a long blackout.

@@ -21,24 +21,32 @@ pub struct Epoch {
 impl Epoch {
     /// The key that seals a ticket's packets during this epoch.
     pub fn packet_key(self, ticket_secret: &Secret) -> Secret {
-        self.derive(ticket_secret, b"wrenfield 3 packet")
+        self.derive(ticket_secret, b"wrenfield 3 packet", &[])
     }
 
-    /// The key that seals the acks of those packets. Whoever has only the other cannot forge one.
-    pub fn ack_key(self, ticket_secret: &Secret) -> Secret {
-        self.derive(ticket_secret, b"wrenfield 3 ack")
+    /// The key that seals the acks of one of those packets. Whoever has only the other cannot forge one.
+    ///
+    /// A vehicle hears of a forced rekey only from an ack, so it cannot end a key that serves a whole epoch and
+    /// has leaked. It can end this one by itself.
+    pub fn ack_key(self, ticket_secret: &Secret, packet_number: u16) -> Secret {
+        self.derive(
+            ticket_secret,
+            b"wrenfield 3 ack",
+            &packet_number.to_be_bytes(),
+        )
     }
 
     /// The input fits one block, and neither label's is a prefix of the other's, so the bare hash is a sound
     /// derivation (the one-step KDF of NIST SP 800-56C) at a quarter of the cost of HMAC. Four bits of the
     /// step are enough, because a ticket does not outlive 16 of them.
-    fn derive(self, ticket_secret: &Secret, label: &[u8]) -> Secret {
+    fn derive(self, ticket_secret: &Secret, label: &[u8], detail: &[u8]) -> Secret {
         let hash = Sha256::new()
             .chain_update(ticket_secret.expose())
             .chain_update(label);
         let hash = hash
             .chain_update(self.period.to_be_bytes())
-            .chain_update([self.step as u8 % 16]);
+            .chain_update([self.step as u8 % 16])
+            .chain_update(detail);
         Secret::new(hash.finalize().into())
     }
 }

@@ -72,18 +72,18 @@ fn no_clock_holds_a_vehicle_in_an_epoch_whose_ack_key_has_leaked() {
     for (period, ends_in_ms) in [(0, u32::MAX), (0, 3_600_000), (u32::MAX, 0)] {
         let mut world = World::connected(1, HOUR);
         let (header, mut expected) = intercept_packet(&mut world);
-        let (leaked, clock) = (
-            world.vehicle.ack_key(&header).unwrap(),
-            Clock {
-                step: 0,
-                period,
-                ends_in_ms,
-            },
-        );
+        // Every ack key of that epoch has leaked.
+        let secret = world.group.ticket_secret.clone().unwrap();
+        let leaked = |it: Expected| header.epoch.ack_key(&secret, it.packet_number);
+        let clock = Clock {
+            step: 0,
+            period,
+            ends_in_ms,
+        };
 
         while is_fooled(
             &mut world,
-            &ack(expected, Some(clock), &Extras::default(), &leaked),
+            &ack(expected, Some(clock), &Extras::default(), &leaked(expected)),
         ) {
             assert!(
                 world.now < HOUR + secs(2),
@@ -148,4 +148,44 @@ fn a_clock_that_names_a_step_or_a_period_too_soon_costs_one_handshake_and_mutes_
         assert!(world.vehicle.outbox().is_empty(), "{clock:?} has muted it");
         assert_eq!(world.hellos(), 1);
     }
+}
+
+#[test]
+fn a_leaked_ack_key_erases_nothing_ten_seconds_after_a_rekey_that_is_kept_from_the_vehicle() {
+    let mut world = World::connected(1, HOUR);
+    let (header, before) = intercept_packet(&mut world);
+    let leaked = world.vehicle.ack_key(&header).unwrap();
+    world.group.rekey(world.now);
+
+    world.run_for(secs(10) + std::time::Duration::from_millis(1));
+
+    let remembered = Vec::from_iter(world.vehicle.remembered().map(|(_, it)| it));
+    assert!(remembered.len() > 1, "it has sent the report again");
+    for expected in remembered.into_iter().chain([before]) {
+        let forged = ack(expected, None, &Extras::default(), &leaked);
+        assert!(!is_fooled(&mut world, &forged));
+    }
+    assert_eq!(world.vehicle.outbox().len(), 1);
+    world.link = Link::default();
+    world.run_for(secs(30));
+    assert!(world.vehicle.outbox().is_empty());
+}
+
+#[test]
+fn a_device_that_reads_an_ack_too_late_after_a_long_silence_soon_asks_again() {
+    let mut world = World::connected(1, HOUR);
+    intercept_packet(&mut world);
+    world.run_for(secs(2400));
+    let (header, expected) = world.vehicle.remembered().last().unwrap();
+    let key = world.vehicle.ack_key(&header).unwrap();
+    world.now += secs(11);
+
+    assert!(!is_fooled(
+        &mut world,
+        &ack(expected, None, &Extras::default(), &key)
+    ));
+
+    let sent = world.sent.len();
+    world.run_for(secs(3));
+    assert!(world.sent.len() >= sent + 2, "it is still backing off");
 }

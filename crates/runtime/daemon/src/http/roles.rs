@@ -32,7 +32,7 @@ fn may_call(who: &Identity, method: &Method, route: &str) -> bool {
         // even while it is down. Any server can learn as much from its peers.
         (Identity::Server(_), true, "/v1/health" | "/v1/status") => true,
         // The route sees to it that it names only itself.
-        (Identity::Server(_), false, "/v1/reservations") => true,
+        (Identity::Server(_), false, "/v1/reservations") => method == Method::PUT,
         (Identity::Scraper(_), true, "/metrics" | "/v1/health") => true,
         (Identity::Enroller(_), false, "/v1/vehicles") => method == Method::POST,
         (

@@ -690,7 +690,7 @@ fn every_route_is_closed_to_ended_keys_and_to_every_role_that_is_not_listed_for_
     assert_eq!(open_to(&scraper), ["GET /metrics", "GET /v1/health"]);
     assert_eq!(
         open_to(&group.server(2)),
-        ["GET /v1/health", "GET /v1/status"]
+        ["GET /v1/health", "GET /v1/status", "PUT /v1/reservations"]
     );
     assert_eq!(
         open_to(&enroller),

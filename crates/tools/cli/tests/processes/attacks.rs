@@ -131,7 +131,7 @@ fn a_thief_is_held_to_its_share_of_tickets_and_none_that_it_kept_works_once_its_
             panic!("not an ack")
         };
         assert_eq!(
-            ack.open(&epoch(grant).ack_key(&grant.secret), &expected)
+            ack.open(&epoch(grant).ack_key(&grant.secret, 1), &expected)
                 .unwrap()
                 .outcome,
             Outcome::Superseded

@@ -168,7 +168,12 @@ impl Coordinator {
                 let mut changes = mem::take(&mut self.plan.durable_marks);
                 let is_keeping_up = |(server, _)| {
                     self.heard.contains(&server)
-                        && self.inventory(server).state.in_log.end + MAX_FLUSHES_BEHIND
+                        && self
+                            .inventory(server)
+                            .state
+                            .in_log
+                            .end
+                            .saturating_add(MAX_FLUSHES_BEHIND)
                             >= manifest.flushes()
                 };
                 let is_degraded = !target.iter().all(is_keeping_up);
