@@ -276,6 +276,10 @@ impl Overview {
              see `wrenfield unsafe-recover --help`.";
         let leaderless = self.logs_with(Reason::NoLeader);
         let about = |(loss, what, remedy): (Loss, &str, &str)| {
+            // Copies count as empty, but a whole group of them needs a restore, which has its own advice.
+            if loss == Loss::Emptied && self.has_doubt(Reason::RolledBack) {
+                return None;
+            }
             let logs =
                 self.logs_where(|log| leaderless.contains(&log.id) && log.loss == Some(loss));
             (!logs.is_empty()).then(|| format!("{what}: {}. {remedy}", text::logs(&logs)))
