@@ -6,6 +6,7 @@
 //! false, and if that failure has destroyed something, the proof is how the next start finds out.
 
 use std::{
+    mem,
     ops::ControlFlow,
     sync::{
         Arc,
@@ -29,6 +30,8 @@ use crate::{
 };
 
 const RETRY_INTERVAL: Duration = Duration::from_secs(3);
+/// After a blackout, shards may be waiting for this server.
+const PROMPT_RETRY: Duration = Duration::from_millis(100);
 
 /// Dropping it gives up, and does not wait for the disk.
 pub struct Outage {
@@ -49,8 +52,12 @@ impl Outage {
         let (data_dir, gives_up) = (data_dir.clone(), is_abandoned.clone());
         let thread = thread::spawn("outage", move || {
             drop(failed);
+            let mut is_halfway = data_dir.failed_reads().is_halfway();
             loop {
-                thread::sleep(RETRY_INTERVAL);
+                thread::sleep(match mem::take(&mut is_halfway) {
+                    true => PROMPT_RETRY,
+                    false => RETRY_INTERVAL,
+                });
                 if gives_up.load(Ordering::Relaxed) {
                     return;
                 } else if data_dir.has_room() {

@@ -36,6 +36,8 @@ pub struct FailedReads {
     since: Option<Instant>,
     /// For the next try alone.
     pub leave: GiveUp,
+    /// What the last try had leave to give up.
+    taken: GiveUp,
 }
 
 impl FailedReads {
@@ -52,6 +54,12 @@ impl FailedReads {
     }
 
     pub fn take_leave(&mut self) -> GiveUp {
-        mem::take(&mut self.leave)
+        self.taken = mem::take(&mut self.leave);
+        self.taken
+    }
+
+    /// Whether the last try gave up the directory, only to meet another such file. That one has had its wait too.
+    pub fn is_halfway(&self) -> bool {
+        self.since.is_some() && self.taken == GiveUp::TheDirectory
     }
 }
