@@ -24,6 +24,8 @@
 //! | Module | What it does |
 //! |---|---|
 //! | `restore` | Works out a new group's shards from another's backups. No running server uses it |
+//! | `pedigree` | Says which of a store's backups belong to one history |
+//! | `test_group` | A small group for unit tests |
 //! | `server` | Owns all the others, takes each input to one of them, and ends the turn |
 //! | `batching` | Says when to forward, propose and write, so that reports travel in batches |
 //! | `ingress` | Gives the receiver its keys and nonces, and carries its batches to the shards |
@@ -83,7 +85,6 @@ pub use interface::*;
 pub use outbox::Outbox;
 pub use receiver::{Handshake, OpenedBatch, Opener, WorkedHandshake};
 pub use server::{Server, Setup};
-pub use shard::endings::Endings;
 pub use shard::state::{
     Checkpoint, Flush, decompress, imported_in, inherited_at, manifest_at, positions_at,
     released_by, reports_in, restore::key_records_at, sessions_at,

@@ -3,6 +3,7 @@
 mod archive;
 mod backup;
 mod disk;
+mod endings;
 mod reads;
 mod replies;
 
@@ -14,6 +15,7 @@ pub use disk::{
     Done, Found, Job, Kept, LogBatch, LogChange, Lookup, Proofs, Saved, SavedDirectory,
     SavedReplica, Scan, Task, TaskKind,
 };
+pub use endings::Endings;
 pub use reads::{CallId, HistoryRead, ReadMessage, ReadReply, ReadRequest};
 pub use replies::{Replies, ReturnPath};
 // What callers of the API see too, and so is defined below this crate.

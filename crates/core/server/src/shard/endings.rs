@@ -7,40 +7,13 @@ use std::time::Duration;
 
 use replication::Replica;
 use types::KeyRecord;
-use wire::SessionId;
 
-use super::{
-    Shard,
-    state::{Command, State, restore::key_records_at},
-};
-use crate::{Backup, Job, Outbox, context::Context};
+use super::{Shard, state::Command};
+use crate::{Endings, Job, Outbox, context::Context};
 
 const RETRY_AFTER: Duration = Duration::from_secs(2);
 /// `status` says so once the store has kept a shard waiting for this long.
 const USUAL_ANSWER_TIME: Duration = Duration::from_secs(5);
-
-/// What a backup has that must outlast the log that it was made from.
-pub struct Endings {
-    history: directory::HistoryRank,
-    /// The last unsafe recovery that its log had been through.
-    recovery: u8,
-    keys: Vec<KeyRecord>,
-    erasures: Vec<(SessionId, u64)>,
-}
-
-impl Endings {
-    /// It is a pass over the sessions, and not for the loop.
-    pub fn of(backup: &Backup) -> Self {
-        let state = State::at(&backup.checkpoint);
-        let erasures = state.manifest.erasures.all().iter();
-        Self {
-            history: backup.group.signed.history_rank(),
-            recovery: state.ledger.unsafe_recoveries(),
-            keys: key_records_at(&backup.checkpoint).collect(),
-            erasures: erasures.map(|it| (it.session, it.below)).collect(),
-        }
-    }
-}
 
 /// Of one leader's term.
 #[derive(Default)]

@@ -14,7 +14,7 @@
 //! Requests from other servers come in through `requests`, and the passing of time through `tick`.
 
 mod backups;
-pub(crate) mod endings;
+mod endings;
 mod history;
 mod history_driver;
 mod membership;
