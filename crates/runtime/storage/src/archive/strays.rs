@@ -7,7 +7,7 @@
 use std::{collections::BTreeMap, convert::Infallible, ops::ControlFlow};
 
 use archive::{Error, Listed};
-use directory::{Erasure, LogId, Object, Piece};
+use directory::{Erasure, Object, Piece};
 use keys::WallTime;
 use segments::{CheckedPiece, FIRST_KEY, NewFile, Part, ReadAhead, ReadAt, Writer, interleave};
 use server::{Backup, Sweep};
@@ -22,7 +22,7 @@ struct Stray {
     shard: ShardId,
     object: Object,
     bytes: u64,
-    /// Its sequence numbers are ours.
+    /// Its sequence numbers are those that the erasures count in.
     is_own: bool,
     /// Listed objects have all its reports that are not erased.
     is_spare: bool,
@@ -39,8 +39,16 @@ pub(super) fn tend(
 ) -> Result<Option<String>, Error> {
     let (manifest, erasures) = (&*sweep.manifest, &sweep.manifest.erasures);
     let is_purging = erasures.finished() < erasures.rewritten();
+    let lost_shards = lost_shards(shared, connection, sweep.shard)?;
+    let mut forgotten = None;
+    for &shard in lost_shards
+        .iter()
+        .filter(|it| may_change && it.prefix() != sweep.shard.prefix())
+    {
+        forgotten = forgotten.or(finish_erasures_of(shard, shared, connection, sweep)?);
+    }
     if !is_purging && sweep.expired_until.is_none() {
-        return Ok(None);
+        return Ok(forgotten);
     }
     let mut strays = Vec::from_iter(objects_in(listed).filter_map(|(object, bytes)| {
         let is_spare = !manifest.is_stray(object);
@@ -61,7 +69,7 @@ pub(super) fn tend(
             is_spare,
         })
     }));
-    for shard in lost_shards(shared, connection, sweep.shard)? {
+    for shard in lost_shards {
         let listed =
             connection.call(|store| store.list(&Object::folder(connection.group, shard)))?;
         strays.extend(objects_in(&listed).map(|(object, bytes)| Stray {
@@ -72,16 +80,69 @@ pub(super) fn tend(
             is_spare: false,
         }));
     }
+    let unfinished = &erasures.all()[erasures.finished() as usize..erasures.rewritten() as usize];
+    let obstacle = tend_each(&strays, shared, connection, sweep, unfinished, may_change);
+    Ok(obstacle.filter(|_| is_purging).or(forgotten))
+}
+
+fn tend_each(
+    strays: &[Stray],
+    shared: &Shared,
+    connection: &Connection,
+    sweep: &Sweep,
+    erasures: &[Erasure],
+    may_change: bool,
+) -> Option<String> {
     let mut obstacle = None;
-    for stray in &strays {
+    for stray in strays {
         let path = stray.object.path(connection.group, stray.shard);
-        if let Err(why) = stray.tend(shared, connection, sweep, &strays, may_change) {
+        if let Err(why) = stray.tend(shared, connection, sweep, erasures, strays, may_change) {
             obstacle.get_or_insert(format!(
                 "{path}, which no shard lists, has yet to be purged: {why}"
             ));
         }
     }
-    Ok(obstacle.filter(|_| is_purging))
+    obstacle
+}
+
+/// No log has the prefix of a site that a restore has undone, so only that shard's last backup knows of its erasures.
+fn finish_erasures_of(
+    shard: ShardId,
+    shared: &Shared,
+    connection: &Connection,
+    sweep: &Sweep,
+) -> Result<Option<String>, Error> {
+    let is_genuine = |it: &Backup| {
+        shared
+            .directory()
+            .is_some_and(|directory| it.is_tagged_under(&directory.backup_key))
+    };
+    let backup = match connection.call(|store| Ok(backups::read(store, connection.group, shard)))? {
+        Ok(backup) => backup.filter(is_genuine),
+        Err(error) => {
+            return Ok(Some(format!(
+                "the erasures of lost shard {shard} are unknown: {error}"
+            )));
+        }
+    };
+    let Some(manifest) = backup.and_then(|it| it.manifest()) else {
+        return Ok(None);
+    };
+    let unfinished = &manifest.erasures.all()[manifest.erasures.finished() as usize..];
+    if unfinished.is_empty() {
+        return Ok(None);
+    }
+    let listed = connection.call(|store| store.list(&Object::folder(connection.group, shard)))?;
+    let strays = Vec::from_iter(objects_in(&listed).map(|(object, bytes)| Stray {
+        shard,
+        object,
+        bytes,
+        is_own: manifest.is_own(object),
+        is_spare: false,
+    }));
+    Ok(tend_each(
+        &strays, shared, connection, sweep, unfinished, true,
+    ))
 }
 
 fn objects_in(listed: &[Listed]) -> impl Iterator<Item = (Object, u64)> {
@@ -141,14 +202,16 @@ impl Stray {
         shared: &Shared,
         connection: &Connection,
         sweep: &Sweep,
+        erasures: &[Erasure],
         others: &[Self],
         may_change: bool,
     ) -> Result<(), Box<dyn std::error::Error>> {
-        let (Connection { store, group, .. }, erasures) = (connection, &sweep.manifest.erasures);
-        let unfinished =
-            erasures.all()[erasures.finished() as usize..erasures.rewritten() as usize].iter();
-        let unfinished =
-            Vec::from_iter(unfinished.filter(|it| Piece::of(it.session) == self.object.id.piece));
+        let Connection { store, group, .. } = connection;
+        let unfinished = Vec::from_iter(
+            erasures
+                .iter()
+                .filter(|it| Piece::of(it.session) == self.object.id.piece),
+        );
         let expired_until = sweep.expired_until.filter(|_| may_change && !self.is_spare);
         if unfinished.is_empty() && expired_until.is_none() {
             return Ok(());
@@ -158,7 +221,9 @@ impl Stray {
             Ok(Left::All) => return Ok(()),
             Err(segments::Error::Damaged { .. }) if unfinished.is_empty() => return Ok(()),
             // Either an operator has given it up, or it was garbled on its way and sent again.
-            Err(segments::Error::Damaged { .. }) if self.is_own || others.iter().any(stands_in) => {
+            Err(segments::Error::Damaged { .. })
+                if self.is_own && self.shard == sweep.shard || others.iter().any(stands_in) =>
+            {
                 Left::Nothing
             }
             Err(damaged @ segments::Error::Damaged { .. }) => {
@@ -264,9 +329,8 @@ impl Stray {
         } else if !shared.data_dir.has_room_for(bytes) {
             return Err(segments::Error::NoRoom(bytes));
         }
-        let replica = shared.replica(LogId::Shard(sweep.shard));
-        let folder = replica.as_ref().and_then(|it| it.folder.as_ref());
-        let mut writer = Writer::create(folder.ok_or(segments::Error::Unavailable(id))?.path())?;
+        // A shard that has never flushed has no folder.
+        let mut writer = Writer::create(shared.data_dir.path())?;
         let (cut_at, mut has_erased, mut has_others) =
             (sweep.manifest.cuts.last().map(|it| it.at), false, false);
         let ControlFlow::Continue(()) = interleave(&[part], FIRST_KEY, |report| {

@@ -1,0 +1,24 @@
+"""A site is added after a cold copy, and one of its vehicles is erased. The group goes back to the copy before
+the purge. No shard has that site's prefix then, so nothing repeats the erasure, and the archive keeps the reports."""
+
+from erasure_rig import files_with, secrets, send, until
+from group import verdict
+from restore_rig import Fleet
+
+group = Fleet([1] * 5).found().with_archive()
+group.take_cold_copy()
+group.count += 1
+group.must("add", "--site", "s6", "--location", "6,0", "--listen", ",".join(group.addresses(6)))
+group.tune(6), group.start(6)
+group.must("add", "--resume", 6)
+group.await_health()
+group.enroll("private", "s6")
+sent = send(group, "private", secrets(10))
+until(lambda: files_with(sent, group.lake), 90, "the reports to be archived")
+group.must("erase", "private", "--yes")
+group.await_backups()
+
+group.return_to_cold_copy()
+group.must("restore", "--in-place", "--yes")
+is_gone = until(lambda: not files_with(sent, group.lake), 30)
+verdict(not is_gone, f"objects that have the erased reports: {list(files_with(sent, group.lake))}")
