@@ -1,0 +1,82 @@
+"""Rarer events, each of which a run has once if `--also` names it."""
+
+import copy
+import json
+import os
+import re
+import shutil
+import signal
+import subprocess as sp
+import threading
+import time
+
+from readers import Refused
+
+
+def move_the_store(stage):
+    """As the guide says to, amid the faults. The store that is left stays where it was."""
+    with stage.archiving:
+        stage.insist("archive", "pause")
+        store, lake = f"{stage.root}/store2", f"{stage.root}/lake2"
+        while True:
+            with stage.lock:  # No fault begins, and no follower starts, while the store is copied.
+                if not stage.unmounted:
+                    stage.stop_followers()
+                    sp.run(["cp", "-a", stage.store, store], check=True)
+                    os.mkdir(lake)
+                    sp.run(["mount", "--bind", store, lake], check=True)
+                    stage.world.set(store=stage.world.value["store"].replace(stage.store, store))
+                    stage.store, stage.lake = store, lake
+                    break
+            time.sleep(0.1)
+        stage.insist("archive", "set", lake, "--after", f"{stage.after}s")
+
+
+def use_a_stale_folder(stage):
+    """The root key's commands, from a copy of its folder that was made at the start. They may refuse."""
+    stale = copy.copy(stage.g)
+    stale.dir = f"{stage.root}/stale"
+    for args in (["rekey", "--fresh"], ["recover", "--yes"]):
+        stage.run(*args, through=stale, e="rekey" if args[0] == "rekey" else "command")
+        stage.insist("archive", "set", stage.lake, "--after", f"{stage.after}s")  # `recover` turns it off
+        stage.heal()
+
+
+def wake_a_replaced_server(stage):
+    """A machine freezes and is replaced by an empty one. It then wakes, cut off with two others."""
+    g, twin = stage.g, 200
+    server, *others = stage.dice.sample(sorted(stage.members), 3)
+    stage.record("fault", kind="wakes", servers=[server, *others], length=10)
+    stage.say(f"  server {server} freezes, and will wake beside {others}")
+    g.servers[server].send_signal(signal.SIGSTOP)
+    shutil.copytree(os.path.dirname(g.config(server)), os.path.dirname(g.config(twin)))
+    g.edit(g.config(twin), rf"{re.escape(stage.host(server))}\b", f"{g.net}.{twin}")
+    g.tune(twin)
+    g.start(twin)
+
+    def has_caught_up():
+        """Nobody can call it at its new address, so this goes by what the logs' leaders say."""
+        time.sleep(5)
+        status = json.loads(g.run("status", "--json", "--server", others[0]).stdout or "{}")
+        logs = status["shards"] + [status["control"]] if status else []
+        if not logs or any(not log["leader"] or log["lagging"] + log["blank"] for log in logs):
+            raise Refused("it lags")
+        return True
+
+    if stage.must("a replacement does not catch up", has_caught_up, 90):
+        stage.cut(
+            [server, *others],
+            10,
+            meanwhile=lambda: (
+                g.servers[server].send_signal(signal.SIGCONT)
+                or threading.Timer(9, g.servers[server].kill).start()
+            ),
+        )
+    g.power_off(server)
+    stage.kill(twin, reboot=True)
+    shutil.rmtree(g.data(server))
+    shutil.rmtree(os.path.dirname(g.config(twin)))
+    os.rename(g.data(twin), g.data(server))
+    stage.copies.pop(server, None)
+    g.start(server)
+    stage.heal()

@@ -1,0 +1,118 @@
+"""Records what clients send and get while servers fail under load, and judges it. See ../README.md."""
+
+import argparse
+import glob
+import multiprocessing
+import os
+import re
+import shutil
+import subprocess as sp
+import sys
+from pathlib import Path
+
+HERE = Path(__file__).resolve().parent
+sys.path[1:1] = [str(HERE.parents[1] / "reproductions/lib"), str(HERE.parents[2] / "examples/python")]
+
+import episodes
+from forgeries import examine
+from group import verdict
+from judge import Stuck
+from readers import readers
+from restores import lose_and_restore
+from stage import Stage
+from vehicles import fleet
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("seed", type=int, nargs="?", default=1)
+    parser.add_argument("seconds", type=int, nargs="?", default=120)
+    parser.add_argument(
+        "--restore", choices=["none", "archive", "in-place", "in-place-twice", "both"], default="none"
+    )
+    parser.add_argument("--also", nargs="+", choices=["move", "stale", "wake", "harry"], default=[])
+    parser.add_argument(
+        "--patience", type=int, default=1, help="wait this many times as long for the group to recover"
+    )
+    parser.add_argument(
+        "--sink",
+        action="store_true",
+        help="run and kill the Kafka sink too. It needs wrenfield-kafka on the PATH, and sinks/kafka/tests/requirements.txt",
+    )
+    parser.add_argument("--keep", metavar="DIR", help="copy the record and the logs here")
+    parser.add_argument("--judge", metavar="DIR", help="only judge a record that was kept")
+    options = parser.parse_args()
+    if options.judge:
+        verdict(*examine(options.judge))
+    if not os.environ.get("IN_NAMESPACES"):
+        os.execvpe(
+            "unshare",
+            [
+                *"unshare --net --mount --pid --mount-proc --kill-child".split(),
+                sys.executable,
+                "-B",
+                *sys.argv,
+            ],
+            {
+                **os.environ,
+                "IN_NAMESPACES": "1",
+                "AWS_ACCESS_KEY_ID": "test",
+                "AWS_SECRET_ACCESS_KEY": "test",
+            },
+        )
+    sp.run(["ip", "link", "set", "lo", "up"], check=True)
+    stage = Stage(options)
+    for work, *args in [
+        (fleet,),
+        (readers, ["query"] * 5 + ["list", "follow"]),
+        (readers, ["again", "export", "table"]),
+    ]:
+        stage.clients.append(
+            multiprocessing.get_context("spawn").Process(
+                target=work, args=(stage.root, options.seed, *args), daemon=True
+            )
+        )
+        stage.clients[-1].start()
+    try:
+        stage.storm(
+            options.seconds,
+            retention=stage.dice.random() < 0.7,
+            beside=[episodes.move_the_store] * ("move" in options.also),
+        )
+        for name, episode in (
+            ("stale", episodes.use_a_stale_folder),
+            ("wake", episodes.wake_a_replaced_server),
+        ):
+            if name in options.also:
+                stage.heal()
+                episode(stage)
+        stage.settle()
+        if options.restore != "none":
+            lose_and_restore(stage, options.restore)
+            stage.storm(options.seconds / 3)
+            stage.settle()
+    except Stuck as stuck:
+        stage.record("stuck", text=str(stuck), status=stage.g.run("status").stdout)
+    if not all(client.is_alive() for client in stage.clients):
+        stage.record("own_error", text="a client's process died")
+    for client in stage.clients:
+        client.kill()
+    stage.stop_followers()
+    stage.record("last_status", status=stage.g.status())
+    stage.kill(*list(stage.g.servers))
+    for path in glob.glob(f"{stage.root}/*.log"):
+        for line in re.findall(r".*panicked at.*\n.*", open(path, errors="replace").read())[:3]:
+            stage.record("exited", server=os.path.basename(path), code="panic", log=line)
+        shutil.copy(path, f"{stage.root}/record")
+    if options.keep:
+        shutil.copytree(f"{stage.root}/record", options.keep, dirs_exist_ok=True)
+        sp.run(
+            f"cd {stage.root} && find store* data* -type f -printf '%p %s %TT\\n'",
+            shell=True,
+            stdout=open(f"{options.keep}/files.txt", "w"),
+        )
+    verdict(*examine(f"{stage.root}/record"))
+
+
+if __name__ == "__main__":
+    main()

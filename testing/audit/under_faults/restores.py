@@ -1,0 +1,159 @@
+"""The group is lost, and restored from the archive, from a cold copy, or twice over."""
+
+import glob
+import os
+import random
+import shutil
+import signal
+import subprocess as sp
+import time
+from time import time as now
+
+from readers import Reader, Refused
+from stage import PASSING_FAULTS
+from world import spawn
+
+
+def stop_all_in_the_midst(stage):
+    """Of a split and a purge, with whatever the last faults have left undone."""
+
+    def attempt(work, *args):
+        try:
+            work(random.Random(stage.dice.random()), *args)
+        except Refused:
+            pass
+
+    threads = [spawn(stage.record, attempt, stage.erase, True)]
+    time.sleep(stage.dice.uniform(0, 4))
+    stage.splits -= 1
+    threads.append(spawn(stage.record, attempt, stage.change_servers, "split"))
+    time.sleep(stage.dice.uniform(0.3, 1.6))
+    for server in stage.members:
+        stage.g.servers[server].send_signal(signal.SIGSTOP)
+    stage.kill(*stage.members, reboot=True)
+    for thread in threads:
+        thread.join()
+
+
+def lose_and_restore(stage, how):
+    g, dice, old, is_abrupt = stage.g, stage.dice, sorted(stage.members), stage.options.seed % 4 >= 2
+    if how != "archive":
+        stage.storm(10) if is_abrupt else time.sleep(dice.uniform(2, 10))
+        stage.spared = 30  # Vehicles that the copy may lack are not erased, since docs/limits.md admits that fault. Nor are servers added or removed.
+        old = sorted(stage.members)
+        stop_all_in_the_midst(stage) if is_abrupt else stage.kill(*old, reboot=True)
+        stage.record("copied" if how != "both" else "note")
+        stage.copies = {}
+        for server in old:
+            sp.run(["cp", "-a", g.data(server), f"{stage.root}/copy{server}"], check=True)
+        stage.say("every disk has been copied")
+        g.start(*old)
+    if how == "archive" and is_abrupt:
+        stage.record("unsure")  # later erasures may not reach the backups
+        stage.keys_are_left_alone = True
+        stage.storm(stage.options.seconds / 5)
+        stop_all_in_the_midst(stage)
+        stage.keys_are_left_alone = False
+    else:
+        stage.storm(stage.options.seconds / 5)
+        stage.heal()
+        time.sleep(10)  # for the backups to follow the last erasure and revocation
+        stage.kill(*stage.members, reboot=True)
+    stage.stop_followers()
+    stage.record("disaster", how=how)
+    if how in ("in-place-twice", "both"):
+        live_unseen(stage, old)
+    reader = Reader(stage.world, stage.record, dice)
+    stage.calm_since = now()
+    stage.insist("table", stage.lake, "--once")
+    reader.table(archived=True)
+    time.sleep(7)  # no call spans both histories
+    stage.history, stage.spared = 1, None
+    if how.startswith("in-place"):
+        put_back(stage, old)
+        stage.record("restarted")
+        signal_clients(stage, signal.SIGCONT)
+        g.start(*old)
+        time.sleep(6)
+        stage.record("restoring")
+        restore(stage, "--in-place")
+    else:
+        plan = "".join(f'[[site]]\nname = "s{n}"\nlocation = [{n}.0, 0.0]\n' for n in (1, 2, 3))
+        for n in range(dice.choice([5, 6, 7])):
+            vehicles, peers, api = g.addresses(101 + n)
+            plan += f'[[server]]\nsite = "s{n % 3 + 1}"\n'
+            plan += f'listen = {{ vehicles = "{vehicles}", peers = "{peers}", api = "{api}" }}\n'
+        open(f"{stage.root}/plan2.toml", "w").write(plan)
+        old_dir, g.dir, stage.members = g.dir, f"{stage.root}/group2", set()
+        restore(stage, "--old-dir", old_dir, "--from", stage.lake, "--plan", f"{stage.root}/plan2.toml")
+        shutil.rmtree(stage.world.value["store"])  # as the page says to
+        stage.join(*map(int, os.listdir(f"{g.dir}/servers")))
+        stage.record("restarted")
+        signal_clients(stage, signal.SIGCONT)
+        stage.record("restoring")
+        g.start(*sorted(stage.members))
+        stage.calm_since = now()
+        stage.insist("bootstrap")
+        stage.find_store()
+    stage.record("restored")
+    stage.heal()
+    stage.must("the list fails after the restore", reader.listing)
+    time.sleep(8)
+
+
+def put_back(stage, servers):
+    for server in servers:
+        shutil.rmtree(stage.g.data(server))
+        sp.run(["cp", "-a", f"{stage.root}/copy{server}", stage.g.data(server)], check=True)
+
+
+def signal_clients(stage, how):
+    for client in stage.clients:
+        os.kill(client.pid, how)
+
+
+def restore(stage, *flags):
+    """If it is harried, the command is killed twice, and servers fail while it runs."""
+    dice, ends = random.Random(stage.dice.random()), now() + 25
+
+    def harry(n):
+        dice = random.Random(f"{stage.options.seed} {n}")
+        while now() < ends:
+            stage.fault(dice, PASSING_FAULTS)
+            time.sleep(dice.uniform(0, 3))
+
+    is_harried, is_in_place = "harry" in stage.options.also, "--in-place" in flags
+    threads = [spawn(stage.record, harry, n) for n in range(2 * (is_harried and is_in_place))]
+    stage.calm_since = ends + 12 if threads else now()
+    for _ in range(2 * is_harried):
+        if (
+            stage.run(
+                "restore", *flags, "--yes", timeout=dice.uniform(0.05, 12 if is_in_place else 0.4)
+            ).returncode
+            == 0
+        ):
+            break
+    else:
+        stage.insist("restore", *flags, "--yes", timeout=120)
+    for thread in threads:
+        thread.join()
+
+
+def live_unseen(stage, servers):
+    """A first restore, whose history no client meets. It splits, backs up and purges, and is lost in its turn."""
+    time.sleep(7)
+    signal_clients(stage, signal.SIGSTOP)
+    put_back(stage, servers)
+    stage.g.start(*servers)
+    time.sleep(6)
+    restore(stage, "--in-place")
+    stage.splits -= 2
+    for _ in range(2):
+        stage.heal()
+        stage.change_servers(stage.dice, "split")
+    stage.heal()
+    time.sleep(3 * stage.after + 5)  # for its backups
+    stage.kill(*servers, reboot=True)
+    stage.stop_followers()
+    for leftover in glob.glob(f"{stage.root}/feed0.*"):
+        os.remove(leftover)

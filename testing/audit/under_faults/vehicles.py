@@ -1,0 +1,161 @@
+"""Vehicles that report without a break, and an attacker on their path who sprays and replays."""
+
+import dataclasses
+import json
+import os
+import random
+import selectors
+import socket
+import time
+import zlib
+from collections import deque
+from time import time as now
+
+import wire
+from handshake import Credentials
+from vehicle import Vehicle
+from world import Record, World, payload
+
+NONCE_BYTES = 12
+
+
+def fleet(root, seed):
+    world, record, dice, selector, vans = (
+        World(root),
+        Record(f"{root}/record", "fleet"),
+        random.Random(seed),
+        selectors.DefaultSelector(),
+        [],
+    )
+
+    class Stubborn(Vehicle):
+        """It may ignore news of a rekey until it is refused, and it goes on trying when it is revoked."""
+
+        deaf = False
+
+        def _on_ack(self, ack, at):
+            super()._on_ack(
+                dataclasses.replace(ack, clock=None)
+                if self.deaf and ack.outcome != wire.Outcome.STALE
+                else ack,
+                at,
+            )
+
+        def _on_revoked(self, at):
+            self._handshake, self._quiet_until = None, at + 0.5
+            self._hellos.hold(at, 1)
+            if dice.random() < 0.2:
+                self._drop_ticket()
+
+    class Van:
+        def __init__(self, about):
+            self.v, self.made, self.sent, self.key, self.swap_at, self.due, self.host = (
+                about["v"],
+                0,
+                0,
+                about["key"],
+                None,
+                0,
+                None,
+            )
+            self.take(about, (), None)
+            self.recent, self.replayed, self.captured, self.epochs = deque(maxlen=70), deque(maxlen=8), [], {}
+            self.socket = socket.socket(socket.AF_INET, socket.SOCK_DGRAM)
+            self.socket.setblocking(False)
+            selector.register(self.socket, selectors.EVENT_READ, self)
+
+        def take(self, about, held, position):
+            self.logic, self.key, self.swap_at = (
+                Stubborn(Credentials.from_json(about["credentials"]), held, position),
+                about["key"],
+                None,
+            )
+            self.logic.deaf = self.v % 3 == 0
+
+        def send(self, datagram, hosts):
+            for host in hosts:
+                try:
+                    self.socket.sendto(datagram, (host, 27100))
+                except OSError:
+                    pass
+
+        def step(self, about, hosts, loaded):
+            at, logic = time.monotonic(), self.logic
+            if about["key"] != self.key:  # the old tracker goes on trying for a while
+                self.swap_at = self.swap_at or at + 3
+                if at > self.swap_at:
+                    self.take(about, logic.held, logic.position)
+                    logic = self.logic
+            if loaded and at > self.due and len(logic.held) < 150:
+                parks = self.v % 4 == 1 and dice.random() < 0.03
+                self.due = at + (dice.uniform(15, 90) if parks else dice.expovariate(2 + self.v % 5 * 3))
+                for _ in range(40 if dice.random() < 0.005 else 1):
+                    logic.push(payload(self.v, self.made))
+                    self.made += 1
+            unanswered = logic._in_flight or logic._handshake
+            if datagram := logic.poll(at):
+                if self.host not in hosts or self.v % 7 == 0 or unanswered and dice.random() < 0.6:
+                    self.host = dice.choice(hosts)
+                if wire.kind_of(datagram) == wire.Kind.PACKET:
+                    packet, grant = logic._in_flight, logic.ticket.grant
+                    if (
+                        upto := self.made - len(logic.held) + logic._held_and_sent
+                    ) > self.sent and packet.end:
+                        self.sent = upto
+                        record("sent", v=self.v, n=upto)
+                    known = self.epochs.setdefault((grant.ticket, packet.epoch), now())
+                    self.recent.append(
+                        (grant, packet, {"sent": now(), "key": self.key, "epoch_known": known})
+                    )
+                    if dice.random() < 0.05:
+                        self.captured.append(self.recent[-1])
+                self.send(datagram, dice.sample(hosts, len(hosts)) if dice.random() < 0.04 else [self.host])
+            if self.captured and dice.random() < 0.002:
+                self.replayed.append(dice.choice(self.captured[-dice.choice([3, 10**6]) :]))
+                self.send(self.replayed[-1][1].datagram, hosts)
+
+        def receive(self, datagram):
+            at, logic, kind = time.monotonic(), self.logic, wire.kind_of(datagram)
+            if kind in (wire.Kind.SHORT_ACK, wire.Kind.LONG_ACK):
+                nonce, opened = datagram[1 if kind == wire.Kind.SHORT_ACK else 3 :][:NONCE_BYTES], {}
+                for grant, packet, facts in [*reversed(self.recent), *self.replayed]:
+                    if ack := grant.open_ack(datagram, [packet], at):
+                        opened = dict(
+                            facts,
+                            outcome=ack.outcome.name,
+                            saved=[ack.saved_now.start, ack.saved_now.stop],
+                            longer=len(datagram) > len(packet.datagram),
+                        )
+                        break
+                record("ack", v=self.v, nonce=nonce.hex(), crc=zlib.crc32(datagram), **opened)
+            before = logic.position, logic.mismatches
+            if reply := logic.receive(datagram, at):
+                self.send(reply, [self.host])
+            if (logic.position, logic.mismatches) != before:
+                record(
+                    "renumbered" if logic.mismatches != before[1] else "saved",
+                    v=self.v,
+                    count=logic.position.next,
+                    n=self.made - len(logic.held),
+                )
+
+    flaps, told = 0, 0
+    while True:
+        state = world.get()
+        vans += [Van(about) for about in state["vans"][len(vans) :]]
+        if state["flaps"] != flaps:
+            flaps, site = state["flaps"], dice.sample(state["hosts"], 2)
+            for van in dice.sample(vans, len(vans) // 2):
+                van.host = dice.choice(site)
+        for van, about in zip(vans, state["vans"], strict=False):
+            van.step(about, state["hosts"], state["loaded"])
+        for key, _ in selector.select(0.01):
+            try:
+                while True:
+                    key.data.receive(key.fileobj.recv(2048))
+            except OSError:
+                pass
+        if now() - told > 0.5:
+            told = now()
+            json.dump([van.v for van in vans if van.logic.held], open(f"{root}/holding.new", "w"))
+            os.rename(f"{root}/holding.new", f"{root}/holding")
