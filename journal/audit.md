@@ -312,7 +312,7 @@ At 59d1cba that same server declared its network slow 100 ms after its restart, 
 ## The third audit
 
 The second audit passed at `40f9010`, where one flipped bit could lose acknowledged reports. It had flipped bits only on two present voters of a group
-with no past, and it used `healthy` without ever doubting it. A third auditor, who also did not read the Rust, listed [what is promised now](../testing/audit/promises.md) and added sixteen scenarios.
+with no past, and it used `healthy` without ever doubting it. A third auditor, who also did not read the Rust, listed [what is promised now](../testing/audit/scenarios.md) and added sixteen scenarios.
 
 | Scenario | What happens |
 |---|---|
@@ -396,11 +396,11 @@ Thirteen of the new scenarios also kept every promise with seed 2 at 6f2af83, wi
 With two of five servers dead, a vehicle sometimes waited up to 23 s for two acks. We traced three waits of about 10 s, and in each most of its packets had gone to the dead servers, as the audit's routes
 never leave them. The longer ones were not traced.
 
-[What is not checked](../testing/audit/promises.md#not-checked) is listed with the promises. Syncs to memory are quick, so these runs say nothing of slow disks, and none was made on separate machines.
+[What is not checked](../testing/audit/scenarios.md#not-checked) is listed with the promises. Syncs to memory are quick, so these runs say nothing of slow disks, and none was made on separate machines.
 
 ## The fourth audit
 
-Fifteen more scenarios cover overload, splits by hand and by load, new sites, regions and a site that retires. [The list of promises](../testing/audit/promises.md#overload)
+Fifteen more scenarios cover overload, splits by hand and by load, new sites, regions and a site that retires. [The list of promises](../testing/audit/scenarios.md#overload)
 says what each one checks. The last five use groups with a past, since a fresh group hides whatever depends on its first voters.
 
 A region's promise is about bytes on disks, so we did not ask the servers where they keep things. Reports are random, and `grep` finds their first twelve bytes in any

@@ -95,6 +95,13 @@ class Checker:
                 offered = dict(enumerate(packet.reports, packet.first)).get(seq)
                 if history is not None and history[seq : seq + 1] != [offered]:
                     yield False, (f"the history has another report at {seq}", packet, answer)
+        # An unsafe recovery may give a number out again, but until it came there was only one log.
+        for loss in self.record[Abandoned]:
+            until_then = {number: claim for number, claim in claims.items() if claim.at <= loss.began}
+            for answer in (answer for answer in self.positions_ever if is_forfeit(answer, loss)):
+                for seq in answer.ack.saved_now:
+                    earlier = until_then.setdefault((answer.session, seq), answer)
+                    yield earlier is answer, ("accepted twice", earlier, answer)
 
     def exactly_what_was_sent(self):
         """A history holds only what was sent for each place; an honest vehicle's is all that it made."""
@@ -299,9 +306,7 @@ class Checker:
     def unless_forfeit(self, events):
         """An unsafe recovery may undo what a shard did while only the lost servers need have known of it."""
         for loss in self.record[Abandoned]:
-            events = [
-                e for e in events if not (loss.began < e.at < loss.at and shard_of(e.session) in loss.shards)
-            ]
+            events = [event for event in events if not is_forfeit(event, loss)]
         return events
 
     def only_forfeits_missing(self, session, reports, made):
@@ -509,6 +514,10 @@ class Highest:
 
     def before(self, at):
         return self._values[bisect_left(self._times, at)]
+
+
+def is_forfeit(event, loss):
+    return loss.began < event.at < loss.at and shard_of(event.session) in loss.shards
 
 
 def lacks_only_runs(reports, made, spans):

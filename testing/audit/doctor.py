@@ -3,7 +3,7 @@
 from dataclasses import replace
 from itertools import pairwise
 
-from checker import ACK_TIMEOUT_S, NORMAL_WAIT_S, OLD_KEY_LIMIT_S, Checker
+from checker import ACK_TIMEOUT_S, NORMAL_WAIT_S, OLD_KEY_LIMIT_S, Checker, is_forfeit
 from group import shard_of
 from record import (
     Abandoned,
@@ -43,7 +43,8 @@ def last(events):
 
 
 def a_saving_ack(record):
-    return last(answer for answer in record[Answered] if answer.ack.saved_now)
+    """Not one that an unsafe recovery may have undone, which comes last if it was opened only at the end."""
+    return last(answer for answer in Checker(record).positions if answer.ack.saved_now)
 
 
 def a_history(record):
@@ -94,6 +95,12 @@ def all_copies_are_in_one_site(record):
 
 def a_replay_is_accepted(record):
     answer = a_saving_ack(record)
+    return record.replacing(answer, answer, answer._replace(ack=replace(answer.ack, nonce=b"another")))
+
+
+def the_lost_accept_a_replay(record):
+    loss = last(record[Abandoned])
+    answer = last(a for a in record[Answered] if a.ack.saved_now and is_forfeit(a, loss))
     return record.replacing(answer, answer, answer._replace(ack=replace(answer.ack, nonce=b"another")))
 
 
@@ -325,6 +332,7 @@ FORGERIES = {
     only_two_disks_reach_back_to_a_report: Checker.three_disks,
     all_copies_are_in_one_site: Checker.three_disks,
     a_replay_is_accepted: Checker.at_most_once,
+    the_lost_accept_a_replay: Checker.at_most_once,
     a_nonce_recurs: Checker.nonces,
     a_period_ended_earlier: Checker.old_keys,
     a_rekey_returned_earlier: Checker.old_keys,
