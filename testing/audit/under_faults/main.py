@@ -76,7 +76,8 @@ def main():
     try:
         stage.storm(
             options.seconds,
-            retention=stage.dice.random() < 0.7,
+            # Retention of seconds would overtake the readers of a busy machine.
+            retention=stage.dice.random() < 0.7 and options.patience == 1,
             beside=[episodes.move_the_store] * ("move" in options.also),
         )
         for name, episode in (

@@ -9,8 +9,8 @@ import subprocess as sp
 import time
 from time import time as now
 
+from faults import PASSING_FAULTS
 from readers import Reader, Refused
-from stage import PASSING_FAULTS
 from world import spawn
 
 
