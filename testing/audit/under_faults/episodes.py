@@ -9,8 +9,11 @@ import signal
 import subprocess as sp
 import threading
 import time
+from functools import partial
+from time import time as now
 
 from readers import Refused
+from world import spawn
 
 
 def move_the_store(stage):
@@ -80,3 +83,39 @@ def wake_a_replaced_server(stage):
     stage.copies.pop(server, None)
     g.start(server)
     stage.heal()
+
+
+def lose_three_servers(stage):
+    """Once all is quiet and in five copies, so that the unsafe recovery has no excuse for losing anything."""
+    g = stage.g
+    stage.insist("redundancy", "five-copies")
+    stage.quieten()
+    stage.insist("compact", timeout=120)
+    stage.heal()
+    sites = {server["id"]: server["site"] for server in g.status()["servers"]}
+    lost = stage.dice.sample(stage.dice.choice(g.status()["shards"])["voters"], 3)
+    stage.record("unsafe_recovery", servers=lost)
+    stage.has_recovered_unsafely, stage.calm_since, stage.copies = True, now(), {}
+    stage.kill(*lost)
+    stage.set_members(stage.members - set(lost))
+    stage.stop_followers()
+    for server in lost:
+        shutil.rmtree(g.data(server))
+    command = spawn(stage.record, partial(stage.insist, "unsafe-recover", *lost, "--yes", timeout=150))
+
+    def has_taken_effect():
+        if set(lost) & {server["id"] for server in g.status().get("servers", [{"id": lost[0]}])}:
+            raise Refused("the lost servers are listed")
+
+    stage.must("an unsafe recovery does not take effect", has_taken_effect, 90)
+    for server in lost:
+        stage.next_host += 1
+        before = set(os.listdir(f"{g.dir}/servers"))
+        stage.insist("add", "--site", sites[server], "--listen", ",".join(g.addresses(stage.next_host)))
+        (added,) = map(int, set(os.listdir(f"{g.dir}/servers")) - before)
+        stage.join(added)
+        g.start(added)
+    stage.world.set(loaded=True)
+    command.join()
+    stage.heal()
+    stage.storm(stage.options.seconds / 3)

@@ -100,7 +100,8 @@ class Faults:
                 for server in victims:
                     g.servers[server].terminate()
                 for server in victims:
-                    g.servers.pop(server).wait(30 * self.patience)
+                    if (code := g.servers.pop(server).wait(30 * self.patience)) not in (0, -signal.SIGTERM):
+                        self.record("exited", server=server, code=code, log="")
             else:
                 self.kill(*victims, reboot=kind != "kill" and dice.random() < 0.8)
             for server in victims:
@@ -139,7 +140,6 @@ class Faults:
                 g.start(*victims)
             time.sleep(length)
             g.dial("errors", "", *victims)
-            self.restart_those_that_could_not_read(victims)
         elif kind in ("cut", "deaf"):
             self.cut(victims, length, both_ways=kind == "cut")
         elif kind == "store":
@@ -152,13 +152,6 @@ class Faults:
         self.world.set(flaps=self.world.value["flaps"] + (kind == "flap" or dice.random() < 0.3))
         with self.lock:
             self.busy -= set(victims)
-
-    def restart_those_that_could_not_read(self, servers):
-        """A server that cannot read its disk as it starts exits with an error, and systemd starts it again."""
-        time.sleep(self.patience)
-        for server in servers:
-            if self.g.servers[server].poll() == 1:
-                self.g.start(server)
 
     def cut(self, victims, length, both_ways=True, meanwhile=lambda: None):
         g = self.g

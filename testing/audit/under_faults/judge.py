@@ -672,6 +672,8 @@ class Judge:
                 self.fail(
                     "a refusal of the feed carries the cursor to go on from", e, "its `resume` is no cursor"
                 )
+            if "id" in e and any(loss["t1"] < e["t1"] for loss in self.of["unsafe_recovery"]):
+                return  # A cursor may be beyond the cut. The reader is still owed every report.
             is_sure = v is not None and not {"since_ms", "until_ms", "last"} & set(ask)
             start = self.skip(h, v, ask.get("from", 0), e["t1"], expiry=True) if is_sure else 0
             stop = max(start + 1, min(ask.get("until", NEVER), start + ask.get("limit", NEVER)))

@@ -30,7 +30,7 @@ def main():
     parser.add_argument(
         "--restore", choices=["none", "archive", "in-place", "in-place-twice", "both"], default="none"
     )
-    parser.add_argument("--also", nargs="+", choices=["move", "stale", "wake", "harry"], default=[])
+    parser.add_argument("--also", nargs="+", choices=["move", "stale", "wake", "unsafe", "harry"], default=[])
     parser.add_argument(
         "--patience", type=int, default=1, help="wait this many times as long for the group to recover"
     )
@@ -83,6 +83,7 @@ def main():
         for name, episode in (
             ("stale", episodes.use_a_stale_folder),
             ("wake", episodes.wake_a_replaced_server),
+            ("unsafe", episodes.lose_three_servers),
         ):
             if name in options.also:
                 stage.heal()
@@ -102,8 +103,10 @@ def main():
     stage.record("last_status", status=stage.g.status())
     stage.kill(*list(stage.g.servers))
     for path in glob.glob(f"{stage.root}/*.log"):
-        for line in re.findall(r".*panicked at.*\n.*", open(path, errors="replace").read())[:3]:
-            stage.record("exited", server=os.path.basename(path), code="panic", log=line)
+        for line in re.findall(r".*panicked at.*\n.*", open(path, errors="replace").read()):
+            # The log's engine panics at the errors that we make, and a server catches that. Its exit would be noted.
+            if not ("raft-engine" in line and "os error 5" in line):
+                stage.record("exited", server=os.path.basename(path), code="panic", log=line)
         shutil.copy(path, f"{stage.root}/record")
     if options.keep:
         shutil.copytree(f"{stage.root}/record", options.keep, dirs_exist_ok=True)

@@ -11,6 +11,7 @@ import socket
 import ssl
 import subprocess as sp
 import sys
+import tempfile
 import time
 import traceback
 from concurrent.futures import ThreadPoolExecutor
@@ -55,6 +56,10 @@ def call(connection, path, body=None):
     connection.request("GET" if body is None else "POST", f"/v1/{path}", body and json.dumps(body), headers)
     response = connection.getresponse()
     return response.status, response.read()
+
+
+def session_of(group):
+    return json.loads(group.must("vehicle", "van", "--json"))["session"]
 
 
 def nothing_is_acknowledged_before_bootstrap():
@@ -159,7 +164,7 @@ def harmful_commands_ask_first():
         assert group.run(*command.split(), input="").returncode == 1, command
     assert group.run("archive", "set", f"{group.root}/absent/lake").returncode == 1
     admin = connect(group, "admin")
-    session = json.loads(call(admin, "vehicles/van")[1])["session"]
+    session = session_of(group)
     assert call(admin, f"sessions/{session}/erase", {"below": 21})[0] == 409
     assert call(admin, f"sessions/{int(session, 16) ^ 1:016x}/erase", {"below": 1})[0] == 404
     open(f"{group.root}/fleet.csv", "w").write("name\nnew\nvan\n")
@@ -227,6 +232,71 @@ def a_restore_asks_first_and_needs_its_checkpoints():
         old.tune(server)
     old.start(*servers)
     assert "restored" in (refusal := old.run("bootstrap")).stderr and refusal.returncode == 1, refusal
+
+
+def up_starts_a_group_and_resumes_it():
+    """P15"""
+    with tempfile.TemporaryDirectory() as folder:
+        for _ in range(2):
+            with sp.Popen([BINARY, "--dir", f"{folder}/group", "up"], stdout=sp.PIPE, text=True) as up:
+                try:
+                    assert any("ready" in line for line in up.stdout)
+                    status = json.loads(sp.run([*up.args[:3], "status", "--json"], stdout=sp.PIPE).stdout)
+                    assert len(status["servers"]) == 6 and len({it["site"] for it in status["servers"]}) == 3
+                finally:
+                    up.send_signal(signal.SIGINT)
+                assert up.wait(WAIT_S) == 0
+            assert not any(os.path.exists(f"/proc/{it['pid']}") for it in status["servers"])
+
+
+def archived(group):
+    """Gives the store, once the van's reports are there and nowhere else."""
+    os.mkdir(lake := f"{group.root}/lake")
+    group.must("archive", "set", lake, "--after", "1s")
+    pieces = lambda folder: glob.glob(f"{folder}/**/*.parquet", recursive=True)
+    eventually("it is archived", lambda: pieces(lake) and not pieces(f"{group.root}/data*"))
+    return lake
+
+
+def a_missing_object_is_named():
+    """P87, P132"""
+    group = with_a_van()
+    for path in glob.glob(f"{archived(group)}/**/*.parquet", recursive=True):
+        os.remove(path)
+    group.kill(*group.servers)  # Nothing is left in any cache.
+    group.start(1, 2, 3, 4, 5)
+    eventually("status names it", lambda: says(group, "missing", ".parquet"))
+    group.must("enroll", "other", "--home", "s2")
+    eventually(
+        "a read gets 502",
+        lambda: call(connect(group, "reader"), f"sessions/{session_of(group)}/reports")[0] == 502,
+    )
+    listed = group.run("vehicles", "--latest")
+    assert listed.returncode == 1 and "other" in listed.stdout, listed
+
+
+def expired_reports_leave_the_store():
+    """P107"""
+    group = with_a_van()
+    lake = archived(group)
+    group.must("retain", "5s", "--yes")
+    eventually("they have gone", lambda: not glob.glob(f"{lake}/**/*.parquet", recursive=True))
+
+
+def acks_do_not_wait_for_a_store_that_is_down():
+    """P130"""
+    group = with_a_van()
+    os.rename(lake := archived(group), f"{lake}.away")
+    assert group.send("van", ["more"], via=1, patience=WAIT_S)
+    eventually("status says so", lambda: says(group, "degraded", "archive"))
+    group.power_off(1, 2, 3, 4, 5)
+    group.start(1, 2, 3, 4, 5)
+    # After a blackout they do wait, since only the store can show that the disks are old copies.
+    eventually("status says why", lambda: says(group, "stalled", "archive"))
+    assert not group.send("van", ["held"], via=1, patience=15)
+    os.rename(f"{lake}.away", lake)
+    assert group.send("van", [], via=1, patience=WAIT_S)
+    eventually("every report is read", lambda: group.count_reports("van", via=1) == 22)
 
 
 CHECKS = [

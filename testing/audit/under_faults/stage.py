@@ -212,14 +212,14 @@ class Stage(Faults):
                 os.devnull,
             ),
             "feed": (
-                ["feed", "--follow", "--cursors", feed + ".cursors"] + ["--skip-lost"] * self.history,
+                ["feed", "--follow", "--cursors", feed + ".cursors"] + ["--skip-lost"] * self.skips_lost,
                 feed + ".jsonl",
             ),
         }
         if self.options.sink:
             commands["sink"] = (
                 ["sink", "kafka", "--brokers", BROKER, "--topic", f"reports{self.history}"]
-                + ["--skip-lost"] * self.history,
+                + ["--skip-lost"] * self.skips_lost,
                 os.devnull,
             )
         with self.lock:
@@ -239,7 +239,11 @@ class Stage(Faults):
             self.followers[name].kill()
             self.followers.pop(name).wait()
 
-    history = 0
+    history, has_recovered_unsafely = 0, False
+
+    @property
+    def skips_lost(self):
+        return bool(self.history or self.has_recovered_unsafely)
 
     def enrol(self, dice, home=None):
         with self.enrolling:
@@ -554,6 +558,16 @@ class Stage(Faults):
             raise judge.Stuck(f"the group is not healthy {seconds} s after the faults ended:\n" + done.stdout)
         self.lost = 0
 
+    def quieten(self):
+        self.world.set(loaded=False)
+        time.sleep(1)
+
+        def drained():
+            if holding := set(json.load(open(f"{self.root}/holding"))) - self.revoked:
+                raise Refused(f"vehicles {sorted(holding)}")
+
+        self.must("reports are not acknowledged", drained)
+
     def settle(self):
         """With no more faults, everything must work."""
         self.heal()
@@ -565,14 +579,7 @@ class Stage(Faults):
                 partial(admin.command, f"sessions/{van['session']}/purge", {}),
                 120,
             )
-        self.world.set(loaded=False)
-        time.sleep(1)
-
-        def drained():
-            if holding := set(json.load(open(f"{self.root}/holding"))) - self.revoked:
-                raise Refused(f"vehicles {sorted(holding)}")
-
-        self.must("reports are not acknowledged", drained)
+        self.quieten()
         restored = self.history and judge.Judge(judge.load(f"{self.root}/record"))
         reader, t0, last = Reader(self.world, self.record, self.dice), now(), set()
         for van in self.world.value["vans"]:
@@ -593,7 +600,7 @@ class Stage(Faults):
                 )
                 last |= {(van["v"], line["seq"]) for line in lines if "seq" in line}
         self.must("the list fails", reader.listing)
-        self.must("export fails", lambda: reader.export(*["--skip-lost"] * self.history, whole=True))
+        self.must("export fails", lambda: reader.export(*["--skip-lost"] * self.skips_lost, whole=True))
         self.must("the feed fails", Feed(reader).catch_up)
         self.must("reports are not in the table", lambda: reader.table(if_has=last), 3 * self.after + 60)
         time.sleep(min(self.after, 8) + 2 * self.patience**2)
