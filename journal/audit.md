@@ -473,3 +473,10 @@ The 20 scenarios that roll back a disk ran once in that form, beside the run abo
 
 All 53 scenarios were then run once more, at 24f9bfe1, with the same seed and with the two changes above. The twelve that had failed ran three at a time, and the other 41 seven at a time, at load averages of 30 to 150.
 **Every one passed,** in 1,538,323 acked positions and 2,236,432 nonces, and all 38 kinds of doctored record were caught.
+
+## After the review of 7bb62ac
+
+A review of 7bb62ac found about a hundred bugs. These runs were made as their fixes landed, by someone who wrote none of them, and [the list of promises](../testing/audit/promises.md) has the result for each.
+All were of a development build, on 32 cores that were shared with other work, at load averages of 70 to 250.
+
+[The recorder](../testing/audit/README.md#the-recorder) came into the project for this. Passing read errors, a server that wakes, a stale folder, a move of the store, an unsafe recovery, two restores and faults during a restore are new in it.

@@ -186,10 +186,12 @@ def disks(found, dice):
 def damage(found, dice):
     """Bits flip in every kind of file. Always on the same two disks, since damage may lie unseen."""
     stage = found([2, 2, 1], honest=8)
-    victims = dice.sample(stage.group.servers, 2)
-    others = [server for server in stage.group.servers if server not in victims]
     sleep(20)
     stage.operate("compact")  # no shard need have filled a flush by itself
+    # A server has the same piece of each of a shard's segments, so it may have only parts, or only parity.
+    kinds = {server: {path.suffix for path in server.disk.data.rglob("*")} for server in stage.group.servers}
+    victims = dice.sample([server for server in kinds if {".parquet", ".parity"} <= kinds[server]], 2)
+    others = [server for server in stage.group.servers if server not in victims]
     for pattern in ("*.parquet", "*.parity", "*.raftlog", "checkpoint", "directory", "*"):
         stage.faults.kill(*victims)
         stage.faults.damage(pattern, dice, *victims)

@@ -265,7 +265,7 @@ def a_missing_object_is_named():
         os.remove(path)
     group.kill(*group.servers)  # Nothing is left in any cache.
     group.start(1, 2, 3, 4, 5)
-    eventually("status names it", lambda: says(group, "missing", ".parquet"))
+    eventually("status names it", lambda: says(group, "Missing from the archive", ".parquet"))
     group.must("enroll", "other", "--home", "s2")
     eventually(
         "a read gets 502",
