@@ -20,7 +20,7 @@ def call(group, server, folder, method, path, body=..., headers=(), timeout=10, 
     link = connection or connect(group, server, folder, timeout)
     try:
         data = None if body is ... else body if isinstance(body, bytes) else json.dumps(body)
-        link.request(method, path, data, {"Content-Type": "application/json", **headers})
+        link.request(method, path, data, {"Content-Type": "application/json", **dict(headers)})
         response = link.getresponse()
         text = response.read()
     except (OSError, http.client.HTTPException) as error:
