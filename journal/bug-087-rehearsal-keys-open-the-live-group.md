@@ -12,7 +12,7 @@ a key that its own list records, which is how a restored group takes over the ol
 listed gets no file, no status and no answer. Its directory is heard only if it comes with the latest secret, which is how a server that is behind still learns of a new member.
 
 It costs some steps after a real restore. Provisioners must be issued again, and credentials that `wrenfield` uses need the new group's `group.id`. Earlier certificates are refused.
-Vehicles still trust a rehearsal's handshake key, as they must any restored group's, so the guide now says to run `rekey --fresh` afterwards.
+Vehicles still trust a rehearsal's handshake key, as they must any restored group's, so the guide now says to run `rekey --fresh` afterwards. That is bug 129.
 
 The tests are `a_server_of_another_group_with_the_same_root_is_not_heard`, `a_restored_group_takes_over_the_old_ones_credentials_and_gives_it_none`, `a_server_that_is_not_listed_gets_no_file`,
 `a_server_that_has_a_certificate_but_was_never_added_learns_nothing` and `a_group_is_restored_from_a_folder_while_the_old_one_runs`.

@@ -12,6 +12,6 @@ Each backup also has a tag under a key that servers hold in the directory and th
 That changes the formats of the directory and of backups, and a backup is encoded once more as it is made.
 
 The tag's key never changes, so a thief who has both a server's files and the store's credentials can still forge vehicles, erasures and settings, as that server could before it was removed.
-Replacing the store's credentials ends that.
+Replacing the store's credentials stops that only while the new ones stay secret, which is bug 128.
 
 The tests are `a_restore_takes_neither_roots_nor_an_earlier_roots_credentials_from_a_backup`, `restore_signs_a_thiefs_successor.py` and `forged_erasure_purges_reports.py`.

@@ -11,6 +11,6 @@ The packet number now goes into the ack key, so each key serves one packet, and 
 10 s after it. Both sides already derived this key for each packet, and its input is still one block of SHA-256, so it costs no time or bytes.
 
 It changes the protocol, as part of version 4. It also costs availability: a link whose round trip stays above 10 s gets no report acknowledged, though all are kept.
-A late ack still ends the backoff, so that a device which sleeps between tries reads the next one in time. A leaked ticket secret still gives every key, as the threat model says.
+A late ack still ends the longest backoff (see bug 127), so that a device which sleeps between tries reads the next one in time. A leaked ticket secret still gives every key, as the threat model says.
 
 `a_leaked_ack_key_erases_nothing_ten_seconds_after_a_rekey_that_is_kept_from_the_vehicle` shows it.

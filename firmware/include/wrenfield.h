@@ -116,7 +116,7 @@ size_t wrenfield_poll_transmit(wrenfield_vehicle *vehicle, uint64_t now_ms,
                                uint8_t datagram[WRENFIELD_MAX_DATAGRAM_BYTES]);
 
 /* Takes any datagram that arrived. One that means nothing gives WRENFIELD_OK. An ack counts only within
- * 10 seconds of its packet; a later one just brings the next try forward. */
+ * 10 seconds of its packet; a later one at most brings the next try forward. */
 wrenfield_status wrenfield_receive(wrenfield_vehicle *vehicle, uint64_t now_ms, const uint8_t *datagram,
                                    size_t length);
 

@@ -174,13 +174,12 @@ impl Flight {
             .rev()
             .find_map(|(at, it)| Some((at, open(it)?)))?;
         if now > self.packets[index].sent_at + ACK_KEY_LIFE {
-            // Nothing in it is believed, but it is a reason to try again soon, once. Otherwise a device that
-            // sleeps through a long backoff would read every answer too late.
-            if index >= self.abandoned {
-                self.go_back();
+            // Nothing in it is believed, but it ends the longest waits, or a device that sleeps through them would read
+            // every answer too late. Shorter ones go on, since the delay may be a queue of this vehicle's own retries.
+            if self.silence.is_out_of_coverage() {
+                self.link_is_back();
+                self.remove(index);
             }
-            self.silence = Backoff::NONE;
-            self.remove(index);
             return None;
         }
         let answered = Answered {

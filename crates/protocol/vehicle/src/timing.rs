@@ -72,6 +72,10 @@ impl Backoff {
         self.0 = self.0.saturating_add(more.0);
     }
 
+    pub fn is_out_of_coverage(self) -> bool {
+        self.0 > OUT_OF_COVERAGE_AFTER
+    }
+
     /// `first`, and half as much again for each failure, up to `PATIENT_WAIT`.
     pub fn wait(self, first: Duration, rng: &mut impl Rng) -> Duration {
         let wait = match self.0 {
@@ -87,7 +91,7 @@ impl Backoff {
     /// The same, when nothing at all has been heard. In the end the wait grows again, by an eighth each
     /// time, so that it never adds much more than an eighth to the outage.
     pub fn wait_in_silence(self, first: Duration, rng: &mut impl Rng) -> Duration {
-        if self.0 <= OUT_OF_COVERAGE_AFTER {
+        if !self.is_out_of_coverage() {
             return self.wait(first, rng);
         }
         let longer = |wait: Duration, _| (wait * 9 / 8).min(OUT_OF_COVERAGE_WAIT);

@@ -3,7 +3,7 @@
 //! An id that the plan lacks says nothing of the server that may have it. Where the two give one id to different
 //! servers or sites, either may be wrong, since a thief can write to the directory. So only an operator can choose.
 
-use std::net::SocketAddr;
+use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 
 use config::server::Listen;
 use directory::{Layout, Member, ServerId, Site, SiteId};
@@ -12,6 +12,7 @@ use crate::{Plan, PlanError, ServerPlan};
 
 /// An id is spent even if its `add` is interrupted, so a few may be missing from the group's list.
 const MAX_IDS_SKIPPED: usize = 16;
+const NOWHERE: SocketAddr = SocketAddr::new(IpAddr::V4(Ipv4Addr::UNSPECIFIED), 0);
 
 impl Plan {
     /// Each server or site of which this plan and `layout` say different things.
@@ -56,6 +57,12 @@ impl Plan {
             site.name != unused_name(id.0.into())
                 || self.servers.iter().any(|it| it.site == site.name)
         })
+    }
+
+    /// Whether this server was described here. What was copied from the group may be a thief's word.
+    pub fn is_first_hand(&self, id: ServerId) -> bool {
+        self.numbered_servers()
+            .any(|(its, server)| its == id && server.listen.api != NOWHERE)
     }
 
     /// Takes every site and server of `layout`, in the place of any that has its id here.
@@ -104,7 +111,8 @@ impl Plan {
         }
         // A name counts the servers before it in its site, and the group's names never change.
         for (id, member) in self.members()? {
-            let named = layout.members.get(&id).or(before.get(&id));
+            let own = before.get(&id).filter(|_| self.is_first_hand(id));
+            let named = own.or(layout.members.get(&id)).or(before.get(&id));
             if let Some(named) = named.filter(|it| it.name != member.name)
                 && before
                     .get(&id)
@@ -135,13 +143,12 @@ pub(crate) fn unknown_server() -> ServerPlan {
 
 /// Only its own configuration says where it listens.
 fn elsewhere(site: &str) -> ServerPlan {
-    let nowhere = SocketAddr::from(([0; 4], 0));
     ServerPlan::new(
         site,
         Listen {
-            vehicles: nowhere,
-            peers: nowhere,
-            api: nowhere,
+            vehicles: NOWHERE,
+            peers: NOWHERE,
+            api: NOWHERE,
         },
     )
 }

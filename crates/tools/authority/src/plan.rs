@@ -119,7 +119,7 @@ impl Plan {
         (1..=u16::MAX).map(SiteId).zip(&self.sites)
     }
 
-    fn numbered_servers(&self) -> impl Iterator<Item = (ServerId, &ServerPlan)> {
+    pub(crate) fn numbered_servers(&self) -> impl Iterator<Item = (ServerId, &ServerPlan)> {
         (1..=u16::MAX).map(ServerId).zip(&self.servers)
     }
 

@@ -385,3 +385,63 @@ fn a_prefix_that_awaits_its_site_stays_reserved_in_a_group_that_is_restored_from
     );
     assert!(restored.lost_prefixes().unwrap().contains_key(&prefix));
 }
+
+#[test]
+fn no_directory_renames_a_server_that_was_described_here() {
+    let (_dir, mut authority) = found();
+    authority.servers().spend([ServerId(7)]).unwrap();
+    for host in [4, 5] {
+        let servers = authority.servers();
+        servers.provision(server(1, host), None).unwrap();
+    }
+    let ours = authority.plan().members().unwrap();
+    let mut theirs = plan(3);
+    theirs.servers.extend([3, 4, 5].map(|it| server(1, it)));
+    let mut layout = authority.layout();
+    layout.members = theirs.members().unwrap();
+
+    authority.servers().catch_up(&layout).unwrap();
+
+    let mut after = authority.plan().members().unwrap();
+    after.remove(&ServerId(7)).unwrap();
+    assert_eq!(after, ours);
+}
+
+#[test]
+#[should_panic(expected = "the stolen key still tags backups")]
+fn known_issue_128_a_fresh_rekey_ends_a_stolen_servers_key_to_backups() {
+    let (dir, mut authority) = found();
+    let stolen = authority.directory().clone();
+
+    let in_use = authority.handshake_key().id();
+    let series = authority.fresh_series(in_use).unwrap();
+    let key = *series.handshake_key();
+    authority.adopt_handshake_key(key).unwrap();
+
+    let restoring = OldAuthority::open(dir.path()).unwrap();
+    assert!(
+        restoring.backup_key(stolen.group) != stolen.backup_key,
+        "the stolen key still tags backups"
+    );
+}
+
+#[test]
+#[should_panic(expected = "a vehicle would take the rehearsal's key")]
+fn known_issue_129_the_running_groups_vehicles_refuse_a_rehearsals_handshake_key() {
+    let (dir, running) = found();
+    let (founding, spare) = (running.directory(), tempfile::tempdir().unwrap());
+    let old = OldAuthority::open(dir.path()).unwrap();
+    let backup = OldGroup {
+        id: founding.group,
+        roots: (founding.root, founding.successor),
+        signed: &founding.signed,
+    };
+    let draft = old.draft(&backup, old.plan_after(ServerId(6), None).unwrap());
+    let rehearsal = old.found(&Paths::new(spare.path()), draft.unwrap());
+
+    let (known, offered) = (running.handshake_key(), *rehearsal.unwrap().handshake_key());
+    assert!(
+        !offered.id().is_after(known.id()) || offered.verify_after(known).is_err(),
+        "a vehicle would take the rehearsal's key"
+    );
+}

@@ -265,6 +265,20 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "a vehicle behind that address is kept out")]
+    fn known_issue_132_different_hellos_from_most_of_an_addresss_ports_leave_room_for_the_rest() {
+        let mut admission = Admission::default();
+        let _others = flood(&mut admission, |_| ([198, 51, 100, 1], 1).into(), false);
+
+        let _attackers = flood(&mut admission, |nth| (CARRIER, 2048 + nth).into(), true);
+
+        assert!(
+            lets_in(&mut admission, 1),
+            "a vehicle behind that address is kept out"
+        );
+    }
+
+    #[test]
     fn hellos_forged_in_a_vehicles_name_do_not_use_up_its_share() {
         let mut admission = Admission::default();
         assert_eq!(

@@ -189,3 +189,19 @@ fn a_device_that_reads_an_ack_too_late_after_a_long_silence_soon_asks_again() {
     world.run_for(secs(3));
     assert!(world.sent.len() >= sent + 2, "it is still backing off");
 }
+
+#[test]
+fn acks_that_come_too_late_draw_no_more_retries_than_silence_does() {
+    let mut world = World::connected(1, HOUR);
+    world.link.extra = secs(6);
+    (0..20).for_each(|_| world.push(1000));
+    world.run_for(secs(120));
+    let before = world.sent.len();
+
+    world.run_for(secs(320));
+
+    let retries = world.sent.len() - before;
+    assert!(retries <= 51, "{retries} packets, not one in 6.4 s");
+    world.link = Link::default();
+    world.assert_all_saved_once();
+}

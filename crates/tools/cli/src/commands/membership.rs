@@ -326,7 +326,10 @@ impl Servers {
         paths: &Paths,
         group: &mut Group,
     ) -> anyhow::Result<Vec<(ServerId, Member)>> {
-        let local = own_record_of_members(paths);
+        let mut local = own_record_of_members(paths);
+        if let Ok(plan) = paths.read_plan() {
+            local.retain(|id, _| plan.is_first_hand(*id));
+        }
         let listed = group.ask(api::Client::directory)?.layout;
         let by_id =
             "a thief can rename servers, so give each one's id, which is in its configuration";

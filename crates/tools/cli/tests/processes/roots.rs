@@ -266,3 +266,26 @@ fn retiring_a_stolen_root_ends_the_vehicles_that_its_thief_made_or_took_over_and
     group.run("enroll taken --replace");
     group.van("taken").report(group.router());
 }
+
+#[test]
+#[should_panic(expected = "nothing names the vehicle that the thief brought back")]
+fn known_issue_131_retiring_a_stolen_root_names_a_vehicle_whose_revocation_its_thief_undid() {
+    let group = Group::new();
+    group.run("enroll lost");
+    group.run("revoke lost");
+    group.copy("wrenfield-group", "stolen");
+    let key = authority::read_ledger(&group.paths.ledger()).unwrap()[0].public_key;
+    let key = hex::encode(key.0);
+    group.run(&format!(
+        "--dir stolen enroll lost --replace --public-key {key}"
+    ));
+    group.run("root roll wrenfield-group/successor/root-1.key");
+    let _servers = replace_certificates(&group);
+
+    let said = group.run("root retire --stolen --yes");
+
+    assert!(
+        said.contains("lost (session") || group.run("vehicles").contains("revoked"),
+        "nothing names the vehicle that the thief brought back"
+    );
+}

@@ -220,3 +220,24 @@ fn a_stolen_server_is_removed_by_its_id_or_its_name_whatever_its_thief_has_named
         assert_eq!(directory(1).layout.removed, [ServerId(6)].into());
     }
 }
+
+#[test]
+fn a_name_that_the_plan_has_copied_from_the_group_removes_no_stolen_server() {
+    let group = Group::new();
+    let mut layout = group.api(1).directory().unwrap().layout;
+    let mut copied = layout.members[&ServerId(1)].clone();
+    copied.name = "forged.1".into();
+    (copied.addresses.api, copied.addresses.peers) = (
+        "127.0.0.1:1".parse().unwrap(),
+        "127.0.0.1:2".parse().unwrap(),
+    );
+    layout.members.insert(ServerId(7), copied);
+    let mut authority = Authority::open(group.paths.dir()).unwrap();
+    authority.servers().catch_up(&layout).unwrap();
+    drop(authority);
+
+    assert_mentions(
+        &group.refuse("remove --now forged.1 --yes"),
+        &["know of no server forged.1", "give each one's id"],
+    );
+}
