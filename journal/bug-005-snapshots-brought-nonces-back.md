@@ -14,4 +14,4 @@ The vehicle protocol is version 4. Every ack is 3 bytes longer, so an ordinary o
 of under 4 bytes is padded to 42. Extras have 217 bytes and not 220. A process that is resumed from a snapshot of its memory still repeats its nonces, as `docs/limits.md` says.
 
 `processes_that_are_granted_the_same_range_use_different_nonces` in `keys` and `testing/reproductions/saved/snapshot_reuses_nonces.py` show it. A salt would hide a range that was
-granted twice, so the simulation now checks for that too.
+granted twice, so the simulation, the lab and the audit now check for that too.

@@ -6,7 +6,7 @@ Three servers alone had the latest report. Two started empty, and the third on a
 
 Being a copy only kept a server from helping to begin an era. Its replicas counted as any restarted one does.
 
-They now count as blank until they are marked recovered, unless a restoration has accepted the loss, or the machine's proof shows that the copy lacks nothing. The data directory stays known as a copy until all
+They now count as blank until they are marked recovered, unless a restoration that is under way accepts the loss (bug 134), or the machine's proof shows that the copy lacks nothing. The data directory stays known as a copy until all
 its replicas count again, so a restart does not make it forget. Nothing is written to the log, so `restore --in-place`, or deleting `origin`, can still take the copy as it is.
 
 A shard with three copied or empty disks now stops even where the copies were complete, and `status` says how to go on.

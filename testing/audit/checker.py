@@ -128,11 +128,13 @@ class Checker:
                 )
 
     def nonces(self):
-        """No ack's nonce recurs, even under another key, and nor does a welcome's ephemeral key."""
-        seen = {}
+        """No ack's nonce recurs, even under another key. Nor does a range, or a welcome's ephemeral key."""
+        seen, ranges = {}, {}
         for answer in self.record[Answered]:
             earlier = seen.setdefault(answer.ack.nonce, answer)
             yield earlier is answer, ("one nonce twice", earlier, answer)
+            earlier = ranges.setdefault(answer.ack.nonce[:6], answer)
+            yield earlier.ack.nonce[9:] == answer.ack.nonce[9:], ("one range granted twice", earlier, answer)
         for welcome in self.record[Welcomed]:
             earlier = seen.setdefault(welcome.ephemeral_key, welcome)
             yield earlier is welcome, ("one ephemeral key twice", earlier, welcome)

@@ -104,6 +104,12 @@ def the_lost_accept_a_replay(record):
     return record.replacing(answer, answer, answer._replace(ack=replace(answer.ack, nonce=b"another")))
 
 
+def a_range_is_granted_twice(record):
+    answer, nonce = a_saving_ack(record), record[Answered][0].ack.nonce
+    salted_anew = nonce[:-1] + bytes([nonce[-1] ^ 1])
+    return record.replacing(answer, answer._replace(ack=replace(answer.ack, nonce=salted_anew)))
+
+
 def a_nonce_recurs(record):
     answer, nonce = a_saving_ack(record), record[Answered][0].ack.nonce
     return record.replacing(answer, answer._replace(ack=replace(answer.ack, nonce=nonce)))
@@ -334,6 +340,7 @@ FORGERIES = {
     a_replay_is_accepted: Checker.at_most_once,
     the_lost_accept_a_replay: Checker.at_most_once,
     a_nonce_recurs: Checker.nonces,
+    a_range_is_granted_twice: Checker.nonces,
     a_period_ended_earlier: Checker.old_keys,
     a_rekey_returned_earlier: Checker.old_keys,
     a_fenced_off_packet_is_accepted: Checker.fencing,

@@ -333,11 +333,12 @@ paths:
           application/json:
             schema:
               type: object
-              required: [id, servers, hold_s, revision]
+              required: [id, servers, hold_s, is_for_a_wipe, revision]
               properties:
                 id: { type: integer, minimum: 0, description: "Random, and the same in each repeat." }
                 servers: { type: array, items: { type: integer } }
                 hold_s: { type: integer, minimum: 0, description: "0 ends their reservations, whatever the revision." }
+                is_for_a_wipe: { type: boolean, description: "If so, only a restart on an empty disk ends them early." }
                 revision: { type: integer, minimum: 0, description: As `layout.reservations` gave it in the status that the caller judged. }
       responses: *command
 

@@ -508,6 +508,26 @@ fn read_errors_that_pass_cost_nothing_on_three_servers_or_five_however_long_they
 }
 
 #[test]
+fn the_last_files_that_have_the_groups_secrets_are_not_given_up() {
+    let (mut world, _) = with_history(10);
+    let servers = world.servers();
+    for &id in &servers {
+        world.inflict(Fault::CutPower(id));
+    }
+    for &id in &servers {
+        world.inflict(Fault::FailReads(id, "directory"));
+        world.inflict(Fault::Restart(id, OnDisk::Kept));
+    }
+
+    world.run_for(MINUTE);
+    for &id in &servers {
+        assert_eq!(set_aside_on(&world, id), [""; 0]);
+        world.inflict(Fault::MendDisk(id));
+    }
+    assert_heals(&mut world);
+}
+
+#[test]
 fn a_file_that_stays_unreadable_is_kept_for_as_long_as_its_logs_lack_three_other_voters() {
     let (mut world, _) = with_history(11);
     let [_, victim, emptied, away, _] = world.initial_voters_of(0);

@@ -67,7 +67,8 @@ pub enum LayoutError {
     #[error(
         "{log} has already lost two replicas, and removing server {server} too could lose acknowledged reports; \
          bring it back with its disk, and wait until `wrenfield status` shows the repair done, or if that \
-         disk is gone for good see `wrenfield unsafe-recover --help`"
+         disk is gone for good see `wrenfield unsafe-recover --help`. A server that `safe-to wipe` has \
+         reserved counts as lost, unless that is repeated with `--cancel`"
     )]
     WouldLoseData { server: ServerId, log: LogId },
     #[error(
@@ -341,19 +342,27 @@ impl Layout {
         self.members
             .get(&id)
             .ok_or(LayoutError::UnknownServer(id))?;
+        if let Some(log) = self.log_that_cannot_spare(id) {
+            return Err(LayoutError::WouldLoseData { server: id, log });
+        }
+        self.removed.insert(id);
+        Ok(())
+    }
+
+    /// One that `id` still holds, and two of whose other holders are removed or may be wiped at any moment.
+    pub(crate) fn log_that_cannot_spare(&self, id: ServerId) -> Option<LogId> {
+        let is_gone = |other: &&ServerId| {
+            let reservation = self.reservations.held.get(other);
+            self.removed.contains(other)
+                || **other != id && reservation.is_some_and(|it| it.is_for_a_wipe)
+        };
         let at_risk = self.lasting_placements().find(|(_, placement)| {
             placement.holders.contains(&id)
-                && placement.holders.intersection(&self.removed).count() >= SPARE_REPLICAS
+                && placement.holders.iter().filter(is_gone).count() >= SPARE_REPLICAS
         });
-        match at_risk {
-            Some((log, _)) if !self.removed.contains(&id) => {
-                Err(LayoutError::WouldLoseData { server: id, log })
-            }
-            _ => {
-                self.removed.insert(id);
-                Ok(())
-            }
-        }
+        at_risk
+            .map(|(log, _)| log)
+            .filter(|_| !self.removed.contains(&id))
     }
 
     /// Gives up `shards`, which have no replica left. It counts as an unsafe recovery.

@@ -24,6 +24,8 @@ pub struct Reservation {
     pub since: GroupTime,
     /// It ends then even if the server has not restarted, since its caller may have died.
     pub until: GroupTime,
+    /// If so, a restart on the same disk does not end it.
+    pub is_for_a_wipe: bool,
 }
 
 /// Asks for a [`Reservation`] of each of some servers.
@@ -35,6 +37,8 @@ pub struct Reserve {
     pub servers: Vec<ServerId>,
     /// 0 ends their reservations, whatever the revision.
     pub hold_s: u32,
+    /// Their disks may be emptied, and not only switched off.
+    pub is_for_a_wipe: bool,
     /// Of the reservations that the caller has allowed for.
     pub revision: u32,
 }
@@ -45,6 +49,14 @@ impl Layout {
         if let Some(id) = servers.find(|id| !self.members.contains_key(id)) {
             return Err(LayoutError::UnknownServer(id));
         }
+        // A removal needs no quorum, so it changes no revision.
+        let is_overtaken = request.is_for_a_wipe
+            && request.servers.iter().any(|&id| {
+                self.log_that_cannot_spare(id).is_some_and(|log| {
+                    let holders = self.placement(log).map(|it| &it.holders);
+                    holders.is_some_and(|it| !it.is_disjoint(&self.removed))
+                })
+            });
         let reservations = &mut self.reservations;
         if reservations.have_granted(request) {
             return Ok(());
@@ -53,7 +65,7 @@ impl Layout {
             reservations.end(|server, _| request.servers.contains(&server));
             return Ok(());
         }
-        if request.revision != reservations.revision {
+        if request.revision != reservations.revision || is_overtaken {
             return Err(LayoutError::ReservationsChanged);
         }
         let until = time + Duration::from_secs(request.hold_s.into());
@@ -63,6 +75,7 @@ impl Layout {
                 id: request.id,
                 since: time,
                 until: earlier.map_or(until, |it| it.until.max(until)),
+                is_for_a_wipe: request.is_for_a_wipe || earlier.is_some_and(|it| it.is_for_a_wipe),
             };
             reservations.held.insert(server, reservation);
         }
@@ -79,9 +92,17 @@ impl Reservations {
     }
 
     /// Ends those that have run out, or been used. A server that has restarted since shows for itself what it is worth.
-    pub fn review(&mut self, time: GroupTime, uptime: impl Fn(ServerId) -> Option<Duration>) {
+    /// `start` gives a server's uptime, and whether it began on an empty disk.
+    pub fn review(
+        &mut self,
+        time: GroupTime,
+        start: impl Fn(ServerId) -> Option<(Duration, bool)>,
+    ) {
         self.end(|server, it| {
-            time >= it.until || uptime(server).is_some_and(|up| up < time.since(it.since))
+            let is_used = |(uptime, began_empty)| {
+                uptime < time.since(it.since) && (began_empty || !it.is_for_a_wipe)
+            };
+            time >= it.until || start(server).is_some_and(is_used)
         });
     }
 
@@ -105,16 +126,37 @@ mod tests {
                 id: 1,
                 since: GroupTime(1000),
                 until: GroupTime(9000),
+                is_for_a_wipe: false,
             };
             let mut reservations = Reservations {
                 revision: 0,
                 held: [(ServerId(1), reservation)].into(),
             };
-            reservations.review(GroupTime(ms), |_| uptime_ms.map(Duration::from_millis));
+            reservations.review(GroupTime(ms), |_| {
+                uptime_ms.map(|ms| (Duration::from_millis(ms), false))
+            });
             assert_eq!(reservations.revision == 0, !reservations.held.is_empty());
             reservations.revision == 0
         };
         assert!(is_held(8999, None) && is_held(5000, Some(4001)));
         assert!(!is_held(9000, None) && !is_held(5000, Some(3999)));
+    }
+
+    #[test]
+    fn a_reservation_for_a_wipe_outlasts_a_restart_on_the_same_disk() {
+        let reservation = Reservation {
+            id: 1,
+            since: GroupTime(1000),
+            until: GroupTime(9000),
+            is_for_a_wipe: true,
+        };
+        let mut reservations = Reservations {
+            revision: 0,
+            held: [(ServerId(1), reservation)].into(),
+        };
+        for began_empty in [false, true] {
+            reservations.review(GroupTime(5000), |_| Some((Duration::ZERO, began_empty)));
+            assert_eq!(reservations.held.is_empty(), began_empty);
+        }
     }
 }

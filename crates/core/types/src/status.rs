@@ -93,6 +93,8 @@ pub struct ServerStatus {
     pub run: u64,
     /// Since that process started.
     pub uptime_ms: u64,
+    /// Its disk then had no replicas.
+    pub began_empty: bool,
     /// It gives out no reports until it is sure who has been revoked.
     pub serves_queries: bool,
     /// How far the history on its disk has been checked.

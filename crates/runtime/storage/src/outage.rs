@@ -24,7 +24,11 @@ use server::{SavedDirectory, manifest_at};
 
 use crate::{
     DataDir, Dial, Failure, Storage,
-    copy::{Limits, disk_states::log_that_needs, fetch::fetch},
+    copy::{
+        Limits,
+        disk_states::{is_any_peer_intact, log_that_needs},
+        fetch::fetch,
+    },
     disk::{checksummed, data_dir::replica_folders, unreadable::GiveUp},
     shared::Shared,
 };
@@ -104,7 +108,10 @@ fn what_to_give_up(
     let directory = match checksummed::load(&data_dir.directory_file()) {
         Ok(Some(SavedDirectory { directory, .. })) => directory,
         Ok(None) => Arc::new(founding),
-        Err(_) => return GiveUp::TheDirectory,
+        Err(_) if is_any_peer_intact(data_dir.server(), &founding, &dial_in(&founding)) => {
+            return GiveUp::TheDirectory;
+        }
+        Err(_) => return GiveUp::Nothing,
     };
     let dial = dial_in(&directory);
     match log_that_needs(data_dir.server(), directory, &dial) {

@@ -53,7 +53,9 @@ pub fn objections(
         }
         let is_settled = seen.is_empty()
             && is_fresh
-            && hold_s.map_or(Ok(true), |hold_s| reserve(group, servers, hold_s, revision))?;
+            && hold_s.map_or(Ok(true), |hold_s| {
+                reserve(group, servers, removal, hold_s, revision)
+            })?;
         Ok(Look {
             obstacle: seen.first().cloned(),
             seen,
@@ -70,6 +72,7 @@ pub fn objections(
 pub fn reserve(
     group: &mut Group,
     servers: &BTreeSet<ServerId>,
+    removal: Removal,
     hold_s: u32,
     revision: u32,
 ) -> anyhow::Result<bool> {
@@ -77,6 +80,7 @@ pub fn reserve(
         id: rand::random(),
         servers: Vec::from_iter(servers.iter().copied()),
         hold_s,
+        is_for_a_wipe: removal == Removal::Wipe,
         revision,
     };
     let deadline = Instant::now() + RESERVE_TIMEOUT;
@@ -102,7 +106,7 @@ fn describe_reservations(status: &GroupStatus, ours: &BTreeSet<ServerId>) -> Opt
         .unzip();
     let left_s = ends.into_iter().max()?.since(status.time?).as_secs() + 1;
     Some(format!(
-        "An earlier yes has reserved {}, until a restart or for at most {left_s} s more. If it will not be used, \
+        "An earlier yes has reserved {}, until it is used or for at most {left_s} s more. If it will not be used, \
          repeat that command with `--cancel`.",
         text::servers(&servers)
     ))

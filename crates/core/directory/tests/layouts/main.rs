@@ -511,3 +511,28 @@ fn a_new_site_gets_a_root_though_every_disk_is_over_nine_tenths_full() {
         Ok(())
     );
 }
+
+#[test]
+fn a_removal_and_a_yes_to_wipe_cannot_overtake_each_other_to_a_logs_third_disk() {
+    let mut layout = found(&[1; 8]).unwrap();
+    let [first, second, wiped, ..] = layout.control.target;
+    let request = wrenfield_directory::Reserve {
+        id: 1,
+        servers: vec![wiped],
+        hold_s: 300,
+        is_for_a_wipe: true,
+        revision: 0,
+    };
+    layout.remove(first).unwrap();
+    let mut removed_sooner = layout.clone();
+
+    layout.reserve(&request, keys::GroupTime(0)).unwrap();
+    assert!(layout.remove(second).is_err());
+
+    removed_sooner.remove(second).unwrap();
+    assert!(
+        removed_sooner
+            .reserve(&request, keys::GroupTime(0))
+            .is_err()
+    );
+}

@@ -86,3 +86,26 @@ fn a_known_copy_and_two_empty_disks_are_no_quorum_until_the_loss_is_accepted() {
     bench.elect(3, &ALL);
     assert!(bench.leads(3));
 }
+
+#[test]
+fn two_processes_that_take_the_vote_from_each_other_cost_only_that_vote() {
+    let (mut bench, mut other) = replaced();
+    for data in ["first", "second", "third", "fourth"] {
+        swap(bench.server(5), &mut other);
+        (0..3).for_each(|_| bench.work(1, &ALL));
+        assert!(commits(&mut bench, 1, &[2, 3], data));
+    }
+}
+
+#[test]
+#[should_panic(expected = "leads without an acknowledged entry")]
+fn known_issue_136_a_replaced_machine_that_reboots_is_not_the_third_disk_of_a_quorum() {
+    let (mut bench, frozen) = replaced();
+    assert!(commits(&mut bench, 1, &[2, 5], "acknowledged"));
+    bench.start(1, SavedLog::default());
+    bench.start(2, SavedLog::default());
+    bench.start(5, frozen.log);
+    bench.forget_leader(&[4]);
+    bench.elect(3, &ALL);
+    assert!(!bench.leads(3), "it leads without an acknowledged entry");
+}

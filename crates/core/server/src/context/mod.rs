@@ -56,8 +56,10 @@ pub(crate) struct DiskState {
     pub flushes_unwritten: usize,
     /// The memory that those hold.
     pub bytes_unwritten: usize,
-    /// Set if it is a copy, to the [history](Directory::history) that it was taken in.
-    pub copy_of: Option<u64>,
+    /// It was a copy at the start, and no restoration has accepted that since.
+    pub is_a_copy: bool,
+    /// It had nothing on it at the start.
+    pub began_empty: bool,
 }
 
 impl Context {
@@ -101,9 +103,9 @@ impl Context {
     }
 
     /// Whether this server started on a copy of its disk, and no restoration has said to go on from that.
+    /// Only one that is under way says so: once it has opened the group, there are new promises for a copy to lack.
     pub fn is_on_a_copy(&self) -> bool {
-        let directory = self.directory();
-        self.disk.copy_of == Some(directory.history()) && !directory.is_shut()
+        self.disk.is_a_copy && self.directory().restoration().is_none_or(|it| it.is_open)
     }
 
     pub fn holds_lease(&self, replica: &Replica) -> bool {

@@ -110,7 +110,8 @@ impl Leader {
             self.poll_wall_clocks(stamp.time(), cx.now);
             self.draft.layout.reservations.review(stamp.time(), |id| {
                 let (at, status) = self.check_ins.get(&id)?;
-                Some(Duration::from_millis(status.uptime_ms).saturating_add(cx.now - *at))
+                let uptime = Duration::from_millis(status.uptime_ms).saturating_add(cx.now - *at);
+                Some((uptime, status.began_empty))
             });
         }
     }

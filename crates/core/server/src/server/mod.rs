@@ -109,7 +109,8 @@ impl Server {
         let gossip = Gossip::new(founding, directory, secrets);
         let mut rng = ChaCha12Rng::from_seed(seed);
         let mut cx = Context::new(me, rng.random(), replace_after, gossip, now);
-        cx.disk.copy_of = saved.is_a_copy.then(|| cx.directory().history());
+        cx.disk.is_a_copy = saved.is_a_copy;
+        cx.disk.began_empty = saved.replicas.is_empty();
         let mut server = Self {
             ingress: Ingress::new(&cx, &mut rng),
             cx,
@@ -247,9 +248,7 @@ impl Server {
             .into_iter()
             .for_each(|time| self.cx.clock.recall(time));
         self.cx.redirects.follow(&directory);
-        if !self.cx.is_on_a_copy() {
-            self.cx.disk.copy_of = None;
-        }
+        self.cx.disk.is_a_copy = self.cx.is_on_a_copy();
         self.ingress.follow_routes(&self.cx, &mut self.rpc);
         self.slow
             .follow_layout(self.cx.me, &directory.layout, self.cx.now);

@@ -16,6 +16,7 @@ use super::{Dial, Reply, Request, receive, send};
 
 /// Meanwhile the disk is not being tried again.
 const TIMEOUT: Duration = Duration::from_secs(1);
+const MOST_ASKED: usize = 16;
 
 /// A log of `me` that the others cannot be shown to hold safely, if there is any.
 pub fn log_that_needs(me: ServerId, mut directory: Arc<Directory>, dial: &Dial) -> Option<LogId> {
@@ -48,6 +49,14 @@ pub fn log_that_needs(me: ServerId, mut directory: Arc<Directory>, dial: &Dial) 
             directory = later.unwrap_or(directory);
         }
     }
+}
+
+/// Whether another server is in service with a disk that it has not lost, and so has the group's secrets.
+pub fn is_any_peer_intact(me: ServerId, founding: &Directory, dial: &Dial) -> bool {
+    let peers = founding.layout.servers().filter(|(id, _)| *id != me);
+    peers.take(MOST_ASKED).any(|(peer, _)| {
+        matches!(ask(peer, u64::MAX, dial), Some(Reply::DiskStates(all, _)) if all.values().any(DiskState::is_intact))
+    })
 }
 
 fn ask(peer: ServerId, after: u64, dial: &Dial) -> Option<Reply> {

@@ -18,7 +18,7 @@ use crate::error::is_unreadable;
 pub enum GiveUp {
     #[default]
     Nothing,
-    /// It needs nobody's leave. The control group has the original, and we may know nobody to ask without it.
+    /// One intact peer is leave enough. The control group has the original, but only such files have the group's secrets.
     TheDirectory,
     Anything,
 }

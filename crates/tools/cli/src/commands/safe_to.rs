@@ -18,8 +18,8 @@ use crate::{
 /// server then failed. The archive, and shards that they do not hold, make no difference. A yes takes a few seconds,
 /// since it rests only on what happened after you asked.
 ///
-/// A yes reserves the servers, and others who ask count them as gone. That ends when they restart, or after --hold,
-/// so act on it within that time, or ask again.
+/// A yes reserves the servers, and others who ask count them as gone. That ends when they restart, which for a
+/// wipe must be on an empty disk, or after --hold. So act on it within that time, or ask again.
 #[derive(clap::Args)]
 pub struct SafeTo {
     action: Action,
@@ -73,7 +73,7 @@ impl SafeTo {
         };
         let named = text::servers(&Vec::from_iter(servers.iter().copied()));
         if self.cancel {
-            safety::reserve(&mut group, &servers, 0, 0)?;
+            safety::reserve(&mut group, &servers, removal, 0, 0)?;
             println!("no longer reserved: {named}");
             return Ok(ExitCode::SUCCESS);
         }
@@ -87,7 +87,7 @@ impl SafeTo {
             &self.waiting,
         )?;
         if let Some(hold_s) = hold_s.filter(|_| objections.is_empty()) {
-            eprintln!("reserved until a restart, or for {hold_s} s; after that, ask again");
+            eprintln!("reserved until it is used, or for {hold_s} s; after that, ask again");
         }
         let answer = if objections.is_empty() {
             "safe"

@@ -3,6 +3,8 @@
 //! The protocol keeps this promise by never repeating a nonce under *any* key, and that is what is checked.
 //! It is stricter, it needs no key, and it catches a counter that restarts at zero with its first datagram.
 //! A repeat under the same key would wait for the same vehicle to draw the same count again by luck.
+//!
+//! A salt would hide a range that was granted twice, so each range must also have only one.
 
 use std::sync::Mutex;
 
@@ -17,7 +19,7 @@ use crate::{
     record::{Attack, Datagram, Item, Nonce, Seen, Time},
 };
 
-/// Every sealed datagram, in a pile for each value of the last byte of its nonce's counter, so that the piles can be
+/// Every sealed datagram, in a pile that its nonce's range chooses, so that the piles can be
 /// searched side by side.
 pub(super) struct Sealed {
     piles: Vec<Vec<Use>>,
@@ -35,6 +37,9 @@ struct Use {
 }
 
 const ATTACKER: Vehicle = Vehicle::MAX;
+/// A nonce is a range, a counter and a salt.
+const RANGE_BYTES: usize = 6;
+const SALT_FROM: usize = 9;
 
 impl Default for Sealed {
     fn default() -> Self {
@@ -64,8 +69,8 @@ impl Sealed {
     }
 
     fn add(&mut self, at: Time, vehicle: Vehicle, datagram: &Datagram) {
-        if let Some(nonce @ [.., last, _, _, _]) = datagram.nonce {
-            self.piles[usize::from(last)].push(Use {
+        if let Some(nonce @ [_, prefix, _, _, _, grant, ..]) = datagram.nonce {
+            self.piles[usize::from(prefix ^ grant.reverse_bits())].push(Use {
                 nonce,
                 digest: datagram.digest,
                 at,
@@ -98,6 +103,20 @@ impl Sealed {
 fn search(context: &RunContext, sessions: &[(Vehicle, SessionId)], mut pile: Vec<Use>) -> Findings {
     let mut findings = Findings::default();
     pile.sort_unstable_by_key(|used| (used.nonce, used.at, used.vehicle));
+    for uses in pile.chunk_by(|a, b| a.nonce[..RANGE_BYTES] == b.nonce[..RANGE_BYTES]) {
+        let first = uses[0].nonce;
+        if let Some(other) = uses
+            .iter()
+            .find(|it| it.nonce[SALT_FROM..] != first[SALT_FROM..])
+        {
+            let [first, other] = [first, other.nonce].map(hex::encode);
+            findings.fail(
+                Check::Nonces,
+                Victim(None),
+                format!("the range of nonces {first} and {other} was granted twice"),
+            );
+        }
+    }
     for uses in pile.chunk_by(|a, b| a.nonce == b.nonce) {
         findings.examined(Check::Nonces, 1);
         let first = &uses[0];
