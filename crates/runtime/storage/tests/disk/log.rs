@@ -537,3 +537,34 @@ fn a_wipe_leaves_what_was_set_aside_until_every_replica_has_had_its_entries_back
     say(SHARD, intact);
     eventually(|| kept.iter().all(|it| !it.exists()).then_some(()));
 }
+
+#[test]
+#[should_panic(expected = "what may be the last copy is gone")]
+fn known_issue_141_entries_that_a_start_has_dropped_stay_on_the_disk_while_their_replica_is_blank()
+{
+    let mut rng = StdRng::seed_from_u64(1);
+    let mut noise = |bytes| Bytes::from_iter((0..bytes).map(|_| rng.random::<u8>()));
+    let (report, other) = (noise(64), noise(16 << 10));
+    let mut disk = Disk::alone();
+    disk.tuning.log_file_bytes = 32 << 10;
+    disk.restart();
+    // No checkpoint leads up to it, as if that had been lost.
+    disk.write(SHARD, append(1, 5..6, |_| report.clone()));
+    assert!(disk.restart().replicas[&SHARD].log.entries.is_empty());
+    let folder = disk.path("log");
+    let is_kept = || {
+        let files = fs::read_dir(&folder).unwrap();
+        let mut files = files.filter_map(|file| fs::read(file.ok()?.path()).ok());
+        files.any(|bytes| bytes.windows(32).any(|it| it == &report[16..48]))
+    };
+    assert!(is_kept());
+
+    // Another log goes on, until the first file has been purged.
+    let first = folder.join("0000000000000001.raftlog");
+    for index in (1..).take_while(|&index| index < 5000 && (first.exists() || is_kept())) {
+        let mut write = append(1, index..index + 1, |_| other.clone());
+        write.discard = Some(Discard::Through(index - 1));
+        disk.write(LogId::Control, write);
+    }
+    assert!(is_kept(), "what may be the last copy is gone");
+}
