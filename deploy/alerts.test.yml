@@ -378,6 +378,17 @@ tests:
       - *quiet
       - { expr: *firing, eval_time: 20m, exp_samples: [{ labels: '{alertname="WrenfieldClosedShardDown"}', value: 1 }] }
 
+  - name: a shard that has been given up
+    interval: 15s
+    input_series:
+      - *shards
+      - *acknowledging
+      - *control
+      - { series: 'wrenfield_shards_given_up{instance="a"}', values: 0x40 2x80 }
+    promql_expr_test:
+      - *quiet
+      - { expr: *firing, eval_time: 20m, exp_samples: [{ labels: '{alertname="WrenfieldShardGivenUp"}', value: 1 }] }
+
   - name: claims that stay unproven or fail, but not redundancy that a scrub proves again
     interval: 15s
     input_series:

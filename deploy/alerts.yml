@@ -106,6 +106,13 @@ groups:
         annotations:
           summary: "{{ $value }} shards that have split have no leader, so their history cannot be read. `wrenfield status` says why."
 
+      # It never ends, so silence it once those vehicles have been enrolled again. The count tells a later loss apart.
+      - alert: WrenfieldShardGivenUp
+        expr: count_values("shards", max(wrenfield_shards_given_up) > 0)
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.shards }} shards lost all five replicas, and were given up. Enrol their vehicles again under new names."
+
       - alert: WrenfieldControlGroupStalled
         expr: absent(wrenfield_log_leading{log="control"} == 1) and on () count(wrenfield_shards)
         for: 1m

@@ -1,6 +1,8 @@
 # Bug 62: unfinished and late uploads outlasted a purge
 
-Status: fixed.
+Status: open.
+
+Unfinished uploads, and those that are under 30 s late, are fixed. A later one is not.
 
 `erase --now` said that the bytes were gone while a folder had them in `NAME.parquet#1`, or just before a slow PUT brought them back. S3 also kept the
 parts of a dead server's multipart upload.
@@ -18,3 +20,7 @@ For an hour the shard sweeps again at least every five minutes, and deletes it.
 `unfinished_upload_outlasts_purge.py` and `late_upload_spoils_archived_object.py erased` show it. So do the simulation's
 `an_upload_that_arrives_after_a_purge_is_deleted_without_waiting_for_a_routine_sweep` and the end of
 `a_group_that_is_killed_in_the_middle_of_an_upload_loses_nothing_and_finishes_it`.
+
+`known_issue_062_an_upload_that_is_minutes_late_brings_back_what_was_said_to_be_gone` shows what is left. A longer wait would only move the limit. The
+next thing to try is a fence: send even a small object as a multipart upload, since one that a sweep has aborted can never be completed. Its sender
+must then look for the erasure in the store's backup, and not in its own manifest, which is stale if it has been cut off.

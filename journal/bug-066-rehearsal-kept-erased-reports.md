@@ -9,7 +9,7 @@ The running group did not know of the copy, and nothing said to delete it.
 
 `restore` now leaves a note in the folder that it copies from (`storage/src/archive/copies.rs`), and says to delete the copy after a rehearsal. A
 purge does not finish while a noted copy has the erased reports, and `status` and `erase --now` name the folder. The purge does not delete it, since
-that group may be in use. A restored group does not wait for the folder that it was restored from. `restore` says to delete that, and `erase` now
-claims only this group's folder.
+that group may be in use. If it is, the operator
+repeats the erasure there and deletes the note, as the message says. The same holds the other way round, which is bug 118.
 
 `rehearsal_keeps_erased_reports.py` shows that the command waits, names the folder, and ends once it has been deleted.

@@ -8,4 +8,4 @@ The calendar, which turns dates into positions, kept 256 steps, and took the who
 
 It now keeps 65,536 steps, which is ten years at that rate, and is searched by bisection. A query that begins or ends in a stretch that has been forgotten even so is refused, and told to use `export`, which goes by each report's own date. A full calendar takes 1 MiB of a replica's memory, and is in each checkpoint.
 
-`a_span_of_dates_is_still_exact_after_five_years_of_drifting_clocks` shows it, and so does `answers/old_span_of_dates_runs_on.py`, in six minutes.
+`a_span_of_dates_is_still_exact_after_five_years_of_drifting_clocks` shows it, and so does `answers/old_span_of_dates_runs_on.py`, in six minutes. `a_span_of_dates_is_exact_or_refused_once_steps_have_been_forgotten` shows the refusal, on the calendar alone.

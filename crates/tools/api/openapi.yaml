@@ -85,8 +85,10 @@ paths:
             application/json:
               schema:
                 type: [object, "null"]
-                required: [session]
-                properties: { session: { $ref: "#/components/schemas/Session" } }
+                required: [session, registered]
+                properties:
+                  session: { $ref: "#/components/schemas/Session" }
+                  registered: { type: boolean, description: "If false, only the hash has matched, so it may be a vehicle of another name." }
         default: { $ref: "#/components/responses/Problem" }
 
   /v1/sessions/{session}:

@@ -5,6 +5,7 @@ given. Control: --four, which loses four sites."""
 import sys
 
 from group import verdict
+from https import call
 from restore_rig import Fleet
 
 lost = range(2, 6) if "--four" in sys.argv else range(1, 6)
@@ -27,6 +28,10 @@ if works and "--four" not in sys.argv:
     assert group.report("cab", ["a"])
     assert "given up" in group.run("export", f"{group.root}/all.parquet").stderr
     assert "Given up" in group.run("status").stdout
+    # An alert that waited for those shards would page for good.
+    lines = call(group, 9, "admin", "GET", "/metrics", timeout=60)[1].splitlines()
+    gauges = dict(line.rsplit(" ", 1) for line in lines if line.startswith("wrenfield_shards"))
+    assert int(gauges["wrenfield_shards"]) == 10 - int(gauges["wrenfield_shards_given_up"]) < 10, gauges
     group.must("export", "--skip-lost", f"{group.root}/rest.parquet")
 verdict(
     not works or rekey != 0,

@@ -203,6 +203,26 @@ fn an_upload_that_arrives_after_a_purge_is_deleted_without_waiting_for_a_routine
     world.run_until_purged_everywhere(seconds(300));
 }
 
+#[test]
+#[should_panic(expected = "the archive has report")]
+fn known_issue_062_an_upload_that_is_minutes_late_brings_back_what_was_said_to_be_gone() {
+    let mut world = reporting(21, None);
+    world.is_reporting = false;
+    world.inflict(Fault::Store(StoreFault::Late, seconds(200)));
+    let arrives = world.now() + seconds(200);
+    world.set_archive(Archive::new("lake".into(), 3));
+    world.run_until(seconds(60), |world| {
+        let has_pieces = |it: &_| !world.pieces_on(*it).is_empty();
+        (world.servers().iter().any(has_pieces)).then(|| "some history is local".into())
+    });
+    world.set_archive(Archive::new("lake".into(), 86_400));
+    let erased = erase_now(&mut world);
+
+    world.run_for(arrives - world.now() + Duration::from_millis(1));
+
+    assert_eq!(world.trace_of(VAN, erased), None);
+}
+
 /// A small segment's purge is nearly all waiting for the store, so a shard with many would take long over them.
 #[test]
 fn several_archived_segments_are_purged_at_once() {

@@ -100,6 +100,58 @@ fn a_group_whose_reports_were_all_archived_is_restored_whole_and_keeps_a_revoked
 }
 
 #[test]
+#[should_panic(expected = "a garbled copy was taken for a good one")]
+fn known_issue_117_a_restore_does_not_read_its_copies_back() {
+    let mut world = archiving(1);
+    report_for(&mut world, seconds(10));
+    world.run_for(seconds(60));
+    let originals = world.archived_at("lake");
+
+    world.inflict(Fault::Store(StoreFault::Garbles, seconds(10)));
+    let new = world.restore_from(world.backups());
+
+    let is_intact = |bytes| originals.iter().any(|it| it.2 == bytes);
+    assert!(
+        world
+            .archived_at("lake")
+            .into_iter()
+            .all(|it| is_intact(it.2))
+            || new.shards.values().any(|it| it.lost_from.is_some()),
+        "a garbled copy was taken for a good one"
+    );
+}
+
+#[test]
+fn a_restored_groups_purge_waits_for_the_former_groups_folder_and_names_it() {
+    let mut world = archiving(1);
+    report_for(&mut world, seconds(10));
+    world.run_for(seconds(60));
+    let former = format!("group-{:016x}", world.directory().group);
+    let new = world.restore_from(world.backups());
+    world.start_new_group(new);
+    world.run_until_whole(TIMEOUT);
+    let log = LogId::Shard(world.shard_of(0));
+
+    world.erase_now(0);
+    world.run_for(TIMEOUT * 2);
+    assert!(!world.has_done_all_commands());
+    world.run_until(TIMEOUT, |world| {
+        let obstacle = world.status_of(log).archive.obstacle.unwrap_or_default();
+        (!obstacle.contains(&format!("{former}/, which this group was restored from")))
+            .then_some(obstacle)
+    });
+
+    let store = world.store_at("lake");
+    for listed in store.list(&former).unwrap() {
+        store.delete(&format!("{former}/{}", listed.name)).unwrap();
+    }
+    world.run_until(TIMEOUT * 2, |world| {
+        (!world.has_done_all_commands()).then(|| "the purge is unfinished".into())
+    });
+    assert_eq!(world.trace_of(0, world.acked(0)), None);
+}
+
+#[test]
 fn reports_that_were_not_archived_are_refused_as_lost_and_the_new_group_archives_and_repairs_past_them()
  {
     for seed in 2..5 {

@@ -112,6 +112,8 @@ pub struct Vehicle {
     /// The one session that it has for life.
     #[serde(with = "as_text")]
     pub session: SessionId,
+    /// If not, the group has only 48 bits of its name's hash, so it may be a vehicle of another name.
+    pub registered: bool,
 }
 
 /// What the group is told of an enrolment. None of it is secret.

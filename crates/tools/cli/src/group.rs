@@ -9,7 +9,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use anyhow::{Context, anyhow, bail};
+use anyhow::{Context, anyhow, bail, ensure};
 use api::{Client, Credentials, Health, Identity, Progress, PublicDirectory, Refusal, Revoked};
 use authority::{Name, Paths};
 use directory::{CredentialList, Member, ServerId};
@@ -366,6 +366,25 @@ impl Group {
         word: &Name,
     ) -> anyhow::Result<Option<SessionId>> {
         let ours = paths.look_up(word)?;
+        let found = self.look_up_by_hash(paths, word, ours)?;
+        if let Some(session) = found.filter(|_| found != ours && found != word.as_session()) {
+            let summary = self.ask(|server| server.summary(session))?;
+            ensure!(
+                summary.is_some_and(|it| it.name.is_some()),
+                "session {session} has never been registered, so only a hash says that it is {word}; \
+                 give its session id instead, or first run `wrenfield register` where it was enrolled"
+            );
+        }
+        Ok(found)
+    }
+
+    /// Likewise, but it may give a vehicle of which only the name's hash is known. The files here have `ours`.
+    pub fn look_up_by_hash(
+        &mut self,
+        paths: &Paths,
+        word: &Name,
+        ours: Option<SessionId>,
+    ) -> anyhow::Result<Option<SessionId>> {
         if ours.is_some() && ours == word.as_session() {
             return Ok(ours);
         }

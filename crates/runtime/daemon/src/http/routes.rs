@@ -375,8 +375,11 @@ async fn find(api: Api, Path(name): Path<String>) -> Reply {
     let Answer::Found(found) = reports::ask(&api, query, 0).await? else {
         unreachable!("a name was looked up")
     };
-    let session = Namesake::choose(&name, found)?;
-    Ok(Json(session.map(|session| Vehicle { session })).into_response())
+    let vehicle = Namesake::choose(&name, found.clone())?.map(|session| Vehicle {
+        session,
+        registered: (found.iter()).any(|it| it.session == session && it.name.is_some()),
+    });
+    Ok(Json(vehicle).into_response())
 }
 
 async fn register(

@@ -1,15 +1,18 @@
-//! The copies that `restore` has made of a running group's objects, as in a rehearsal.
+//! The copies that `restore` has made of a group's objects, and the originals that it made them from.
 //!
-//! They belong to another group, which may be in use, so no purge deletes them. But none is finished while they
-//! have the erased reports. Each copy is preceded by an empty object in the folder that it is made from:
+//! To either group, the other's may be in use, as in a rehearsal, so no purge deletes them. But none is finished while
+//! they have the erased reports. Each copy is preceded by an empty object in each group's folder:
 //!
 //! ```text
-//! group-5f0c…/copies/12/9a41…-3    group 9a41… has shard 12's objects, from when the shard had three erasures
+//! group-5f0c…/copies/12/9a41…-3             group 9a41… has shard 12's objects, from when the shard had three erasures
+//! group-9a41…/copies/12/5f0c…-3.original    and group 5f0c… is where they came from
 //! ```
 
 use archive::{Error, Store};
 use directory::{Manifest, Object};
 use wire::ShardId;
+
+const ORIGINAL: &str = ".original";
 
 fn notes(group: u64, shard: ShardId) -> String {
     format!("group-{group:016x}/copies/{shard}")
@@ -23,6 +26,8 @@ pub fn note(
     manifest: &Manifest,
 ) -> Result<(), Error> {
     let erasures = manifest.erasures.count();
+    let back = format!("{}/{from:016x}-{erasures}{ORIGINAL}", notes(to, shard));
+    store.put(&back, &[])?;
     store.put(&format!("{}/{to:016x}-{erasures}", notes(from, shard)), &[])
 }
 
@@ -37,31 +42,39 @@ pub(super) fn obstacle(
         return None;
     }
     match find(store, group, shard, manifest) {
-        Ok(copy) => copy.map(|copy| {
+        Ok(found) => found.map(|(other, is_original)| {
+            let what = match is_original {
+                true => "which this group was restored from; delete that folder if that group has stopped for good",
+                false => "a copy that `wrenfield restore` made in the same store; delete that folder if it was a rehearsal",
+            };
             format!(
-                "erased reports are still in group-{copy:016x}/, a copy that `wrenfield restore` made in the same \
-                 store; delete that folder if it was a rehearsal, and otherwise repeat the erasure in that group"
+                "erased reports are still in group-{other:016x}/, {what}. Otherwise repeat the erasure in that group with \
+                 --now, and then delete {}/{other:016x}-*, after which no purge here waits for that group",
+                notes(group, shard)
             )
         }),
         Err(error) => Some(format!("it cannot look for copies of erased reports: {error}")),
     }
 }
 
+/// A group whose folder has erased reports, and whether ours was restored from it.
 fn find(
     store: &Store,
     group: u64,
     shard: ShardId,
     manifest: &Manifest,
-) -> Result<Option<u64>, Error> {
+) -> Result<Option<(u64, bool)>, Error> {
     let parse = |name: &str| {
-        let (copy, erasures) = name.split_once('-')?;
+        let original = name.strip_suffix(ORIGINAL);
+        let (copy, erasures) = original.unwrap_or(name).split_once('-')?;
         Some((
             u64::from_str_radix(copy, 16).ok()?,
             erasures.parse::<u32>().ok()?,
+            original.is_some(),
         ))
     };
     let noted = store.list(&notes(group, shard))?;
-    for (copy, erasures) in noted.iter().filter_map(|it| parse(&it.name)) {
+    for (copy, erasures, is_original) in noted.iter().filter_map(|it| parse(&it.name)) {
         let listed = store.list(&Object::folder(copy, shard))?;
         let mut objects = listed.iter().filter_map(|it| Object::from_name(&it.name));
         let has_erased_reports = |mut object: Object| {
@@ -70,7 +83,7 @@ fn find(
             manifest.has_purged(object)
         };
         if objects.any(has_erased_reports) {
-            return Ok(Some(copy));
+            return Ok(Some((copy, is_original)));
         }
     }
     Ok(None)

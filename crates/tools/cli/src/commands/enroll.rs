@@ -22,7 +22,7 @@ use super::register::{
 };
 use crate::{
     atomic_file::AtomicFile,
-    group::Target,
+    group::{Target, unknown_vehicle},
     text::{self, count},
 };
 
@@ -112,7 +112,9 @@ impl Enroll {
     fn replace_key(&self, paths: &Paths) -> anyhow::Result<()> {
         let word = self.name.as_ref().expect("it is required without --csv");
         let (authority, mut group) = (Authority::open(paths.dir())?, self.target.connect(paths)?);
-        let session = group.find_session(paths, word)?;
+        // A vehicle that is neither registered nor in the ledger can be given a key in no other way.
+        let session = group.look_up_by_hash(paths, word, paths.look_up(word)?)?;
+        let session = session.with_context(|| unknown_vehicle(word))?;
         // The word may be a session id, and the ledger goes by names.
         let registered = group.ask(|server| server.summary(session))?;
         let name = registered

@@ -41,12 +41,10 @@ impl Erase {
         let session = group.find_session(paths, name)?;
         let summary = group.ask(|server| server.summary(session))?;
         let summary = summary.with_context(|| unknown_vehicle(name))?;
+        // If its shard was silent just now, the look-up had only the files here to go by.
         ensure!(
-            summary.name.is_some()
-                || name.as_session() == Some(session)
-                || paths.look_up(name)? == Some(session),
-            "session {session} has never been registered, so only a hash says that it is {name}; \
-             give its session id instead, or first run `wrenfield register`"
+            name.as_session() == Some(session) || summary.name.as_ref().is_none_or(|it| it == name),
+            "session {session} is another vehicle's, whose name has the same hash as {name}"
         );
         let count = summary.reports.saturating_sub(summary.erased);
         let reports = text::count(count, "report");
@@ -63,7 +61,7 @@ impl Erase {
         }
         if self.now {
             purge(&mut group, session)?;
-            // The folder of a group that this one was restored from is not its to purge.
+            // The store may have folders that no note leads to, such as an operator's own copy.
             println!(
                 "their bytes are gone from the servers that hold its shards, and from this group's folder in the archive"
             );

@@ -2,13 +2,14 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use anyhow::{Context, ensure};
-use api::FreshRekey;
+use anyhow::{Context, anyhow, ensure};
+use api::{FreshRekey, Refusal, Registration};
 use authority::{Authority, Name, Paths};
 use directory::{Member, ServerId, Statements};
 use keys::SeriesSecret;
-use wire::{KeyId, SessionId};
+use wire::{KeyId, Prefix, PublicKey, SessionId};
 
+use super::register::check_names_are_free;
 use crate::{
     group::{Group, Target, unknown_vehicle},
     survey::Survey,
@@ -166,6 +167,7 @@ pub fn revoke(
         "{}. To block the name even so, repeat this with --unregistered",
         unknown_vehicle(name)
     );
+    ensure_no_other_has_the_hash(group, paths, name)?;
     // The first needs no control group. The second is for a root that opened just before the name was listed.
     revoke_under_every_prefix(group, name)?;
     group
@@ -176,6 +178,40 @@ pub fn revoke(
         "blocked the name {name}: the group knows no such vehicle, and will save no report of one"
     );
     Ok(())
+}
+
+/// A block goes by the hash alone.
+fn ensure_no_other_has_the_hash(
+    group: &mut Group,
+    paths: &Paths,
+    name: &Name,
+) -> anyhow::Result<()> {
+    let refusal = |holder| {
+        anyhow!(
+            "{name} has the hash of another vehicle's name, so to block it would revoke that vehicle, which is session \
+             {holder}. The group never registers {name}; if it has connected all the same, revoke it by its session id"
+        )
+    };
+    let session = SessionId::of_name(Prefix(0), name.as_str());
+    if paths.ledger().exists() {
+        let listed = authority::read_ledger(&paths.ledger())?;
+        let is_other =
+            |it: &&Registration| it.session.is_named(name.as_str()) && it.name != name.as_str();
+        if let Some(other) = listed.iter().find(is_other) {
+            return Err(refusal(other.session));
+        }
+    }
+    // The check covers every prefix, and looks at no key.
+    let vehicle = Registration {
+        name: name.to_string(),
+        session,
+        public_key: PublicKey([9; 32]),
+    };
+    let checked = check_names_are_free(group, &[vehicle]);
+    checked.map_err(|error| match error.downcast_ref() {
+        Some(Refusal::NameTaken { holder, .. }) => refusal(*holder),
+        _ => error,
+    })
 }
 
 /// A name gives all of a session's id but its prefix.

@@ -30,7 +30,7 @@ pub struct SafeTo {
     #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u8).range(0..=1))]
     spare: u8,
     /// For how long a yes stays true, if the servers are not stopped meanwhile
-    #[arg(long, value_name = "SPAN", default_value = "5min", value_parser = humantime::parse_duration)]
+    #[arg(long, value_name = "SPAN", default_value = "5min", value_parser = crate::times::span)]
     hold: Duration,
     /// Only ask. Nothing is reserved, so do not act on a yes
     #[arg(long)]

@@ -204,6 +204,32 @@ fn an_unregistered_vehicle_is_not_erased_on_the_word_of_a_hash() {
 }
 
 #[test]
+fn no_command_reaches_a_vehicle_by_another_name_with_the_same_hash() {
+    let group = Group::new();
+    let away = group.away(ADMIN, 1);
+    enroll_offline(&group, "van-4275327");
+    let mut van = group.van("van-4275327");
+    let session = van.vehicle.session().to_string();
+    let block = |place: &str| group.refuse(&format!("revoke van-20624869 --unregistered {place}"));
+
+    // Only the ledger knows of it.
+    assert_mentions(&block(""), &["another vehicle", &session]);
+
+    // The group knows only its hash.
+    van.report(group.router());
+    for command in ["query", "vehicle", "revoke"] {
+        let said = group.refuse(&format!("{command} van-20624869 {away}"));
+        assert_mentions(&said, &["never been registered", &session]);
+    }
+    assert_eq!(group.query(&format!("{session} {away}")), van.reports);
+
+    group.run("register");
+    assert_mentions(&block(&away), &["another vehicle", &session]);
+    van.report(group.router());
+    assert_eq!(group.query(&format!("van-4275327 {away}")), van.reports);
+}
+
+#[test]
 fn the_vehicles_of_up_have_their_names() {
     let group = Group::with("--vehicles 2");
     assert_mentions(&group.run("vehicles"), &["demo-1", "demo-2"]);

@@ -343,12 +343,9 @@ impl Reads {
         }
         match query {
             Query::Between { since, until, .. }
-                if let before = feed.state.calendar.exact_from()
-                    && [since, until]
-                        .iter()
-                        .any(|it| (1..before.0).contains(&it.0)) =>
+                if let Err(refusal) = feed.state.calendar.check_exact(since, until) =>
             {
-                self.answer(read, Err(Refusal::DatesForgotten { before }), rpc)
+                self.answer(read, Err(refusal), rpc)
             }
             Query::Between {
                 session,

@@ -9,6 +9,8 @@ use directory::Retention;
 use keys::{ClockOffset, GroupTime, WallTime};
 use serde::{Deserialize, Serialize};
 
+use crate::Refusal;
+
 /// Clocks that drift by 50 parts in a million take a step every 80 minutes, so this is ten years of them, in 1 MiB.
 /// Past it the oldest two become one, in the way that makes a reader start earlier and a report expire later.
 const MAX_STEPS: usize = 1 << 16;
@@ -96,10 +98,22 @@ impl Calendar {
     }
 
     /// If steps have been forgotten, the date before which [`Self::dated_within`] may give far too long a run.
-    pub fn exact_from(&self) -> WallTime {
+    fn exact_from(&self) -> WallTime {
         match self.steps[..] {
             [(_, greatest), (end, _), ..] if self.steps.len() == MAX_STEPS => greatest.date_at(end),
             _ => WallTime(0),
+        }
+    }
+
+    /// Refuses a span that begins or ends where steps have been forgotten. 0 stands for the oldest report.
+    pub fn check_exact(&self, since: WallTime, until: WallTime) -> Result<(), Refusal> {
+        let before = self.exact_from();
+        match [since, until]
+            .iter()
+            .any(|it| (1..before.0).contains(&it.0))
+        {
+            true => Err(Refusal::DatesForgotten { before }),
+            false => Ok(()),
         }
     }
 
@@ -240,6 +254,32 @@ mod tests {
         assert_eq!((date.0, calendar.exact_from().0), (7_000_250, 0));
         let run = calendar.dated_within(date..WallTime(date.0 + 1));
         assert_eq!(run.start.0..run.end.0, 7_000_000..7_000_001);
+    }
+
+    #[test]
+    fn a_span_of_dates_is_exact_or_refused_once_steps_have_been_forgotten() {
+        let mut calendar = Calendar::default();
+        let step = |nth: u64| (GroupTime(nth * 1000), ClockOffset(nth as i64 * 10));
+        for (position, offset) in (1..MAX_STEPS as u64 + 50).map(step) {
+            calendar.add_entry(position, offset);
+        }
+
+        for (nth, (from, offset)) in (1..100).map(|nth| (nth, step(nth))) {
+            let position = GroupTime(from.0 + 500);
+            let date = offset.date_at(position);
+            let after = WallTime(date.0 + 1);
+            let checked = [
+                (date, after),
+                (WallTime(0), after),
+                (date, WallTime(u64::MAX)),
+            ]
+            .map(|(since, until)| calendar.check_exact(since, until).is_ok());
+            assert_eq!(checked, [nth > 50; 3], "step {nth}");
+            if nth > 50 {
+                let run = calendar.dated_within(date..after);
+                assert_eq!(run, position..GroupTime(position.0 + 1));
+            }
+        }
     }
 
     #[test]
