@@ -88,6 +88,14 @@ def await_archiving(group, reports, servers=None):
     until(lambda: has_all() and is_empty(), 90, "the reports to be archived")
 
 
+def await_backups(lake):
+    """Until shard 0 has had two more, since the first may have been begun already."""
+    names = lambda: {it for it in glob.glob(f"{lake}/group-*/backups/0/*") if "#" not in it}
+    for _ in range(2):
+        seen = names()
+        until(lambda seen=seen: names() - seen, 90, "a backup")
+
+
 def reboot_all(group, meanwhile):
     servers = list(group.servers)
     group.kill(*servers)

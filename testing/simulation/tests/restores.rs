@@ -390,6 +390,29 @@ fn a_blackout_ends_by_itself_though_two_disks_are_copies_and_as_soon_as_the_stor
 }
 
 #[test]
+#[should_panic(expected = "the shard waits for its leader")]
+fn known_issue_139_after_a_blackout_a_leader_that_alone_cannot_reach_the_store_hands_over() {
+    let mut world = archiving(14);
+    report_for(&mut world, seconds(8));
+    for id in world.servers() {
+        world.inflict(Fault::CutPower(id));
+    }
+    // For long enough that every leader is where it will stay.
+    world.inflict(Fault::Store(StoreFault::Down, seconds(125)));
+    for id in world.servers() {
+        world.inflict(Fault::Restart(id, OnDisk::Kept));
+    }
+    world.run_for(seconds(120));
+    let leader = world.leader_of(LogId::Shard(world.shard_of(0))).unwrap();
+    world.inflict(Fault::Store(StoreFault::Denies(leader), seconds(200)));
+
+    let before = world.acked(0);
+    world.push_reports(0, 1);
+    world.run_for(seconds(90));
+    assert!(world.acked(0) > before, "the shard waits for its leader");
+}
+
+#[test]
 fn snapshots_whose_store_is_down_serve_nobody_and_keep_the_later_backups() {
     let mut world = archiving(15);
     report_for(&mut world, seconds(10));

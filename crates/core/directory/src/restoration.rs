@@ -5,7 +5,10 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 use wire::{KeyId, ShardId};
 
-use crate::{Directory, Layout, LayoutError, Placement, Site, SiteId, Statement, Statements};
+use crate::{
+    Directory, Layout, LayoutError, Placement, Site, SiteId, Statement, Statements,
+    split::SERIALS_A_SERIES,
+};
 
 /// The root's word that the group goes on from copies of its disks. What it did after they were taken is lost.
 ///
@@ -21,6 +24,13 @@ pub struct Restoration {
     /// The history in which the copies were taken. Those before it have had their erasures repeated already, and
     /// gave the same sequence numbers to other reports.
     pub copied_in: HistoryRank,
+}
+
+impl Restoration {
+    /// Whether `shard` is a child whose id was given out in an earlier series.
+    pub fn is_after(&self, shard: ShardId) -> bool {
+        !shard.is_root() && shard.serial() / SERIALS_A_SERIES < self.key.series.into()
+    }
 }
 
 /// Orders a group's histories, by the root and the date of the key that opened each. The first has zeros.

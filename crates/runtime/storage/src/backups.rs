@@ -13,7 +13,7 @@ use std::{
 };
 
 use archive::{Error, Store};
-use directory::Object;
+use directory::{HistoryRank, Object};
 use server::{Backup, Rank};
 use wire::ShardId;
 
@@ -48,8 +48,36 @@ pub fn latest_of(store: &Store, group: u64, shard: ShardId) -> Result<Option<Ran
 
 /// A shard's latest backup. One that is damaged is an error, since an earlier one may lack a revocation.
 pub fn read(store: &Store, group: u64, shard: ShardId) -> Result<Option<Backup>, Error> {
+    read_last(store, group, shard, |_| true)
+}
+
+/// The last backup of each history before that of `latest`, as far back as the history `first`.
+pub fn read_earlier(
+    store: &Store,
+    latest: &Backup,
+    first: HistoryRank,
+) -> Result<Vec<Backup>, Error> {
+    let began = |it: &Backup| it.group.signed.history_rank().min(it.rank.series);
+    let (mut found, mut end) = (Vec::new(), began(latest));
+    while end > first
+        && let Some(backup) = read_last(store, latest.group.id, latest.shard, |it| {
+            (first..end).contains(&it.series)
+        })?
+    {
+        end = began(&backup);
+        found.push(backup);
+    }
+    Ok(found)
+}
+
+fn read_last(
+    store: &Store,
+    group: u64,
+    shard: ShardId,
+    is_wanted: impl Fn(&Rank) -> bool,
+) -> Result<Option<Backup>, Error> {
     for _ in 0..MAX_READS {
-        let Some(rank) = latest_of(store, group, shard)? else {
+        let Some(rank) = ranks(store, group, shard)?.into_iter().rfind(&is_wanted) else {
             return Ok(None);
         };
         let path = path(group, shard, rank);

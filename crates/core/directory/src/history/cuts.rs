@@ -71,6 +71,24 @@ impl Manifest {
             && (!self.is_own(object) || self.overlapping(segment.flushes()).iter().any(has_lost_it))
     }
 
+    /// Whether a stray's part was given up after it had been archived, and so because the store lacked it. A part
+    /// that was lost from the disks counts as empty, and nobody has then looked at the store.
+    pub fn has_given_up(&self, object: Object) -> bool {
+        let PieceId { segment, piece } = object.id;
+        let was_archived = |it: &Segment| {
+            let description = it
+                .archived
+                .and(it.durable)
+                .map(|it| it.parts[piece.index()]);
+            description.is_some_and(|it| it.bytes > 0)
+        };
+        let segments = self.overlapping(segment.flushes()).iter();
+        self.is_own(object)
+            && segments
+                .filter(|it| it.lost.contains(piece))
+                .all(was_archived)
+    }
+
     /// Whether to erase these reports would add anything. The first erasure of a session after a cut always does,
     /// since the lost history's objects may have reports that this one never counted.
     pub fn would_erase(&self, session: SessionId, below: u64) -> bool {

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use archive::Error;
-use server::{Backup, Done, Endings, Flush};
+use server::{Backup, Done, Endings, Flush, Rank};
 use wire::ShardId;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -68,6 +68,7 @@ pub fn read_endings(shared: &Arc<Shared>, shard: ShardId) {
 fn carry_out(shared: &Shared, epoch: u64, backup: Backup<Flush>) -> Result<(), Error> {
     let connection = connect(shared, Some(epoch))?;
     let (group, shard, rank) = (connection.group, backup.shard, backup.rank);
+    let history = backup.group.signed.history_rank();
     // This comes first, so that a store which is down costs no pass over the memtable.
     let earlier = connection.call(|store| backups::ranks(store, group, shard))?;
     if earlier.last() == Some(&rank) {
@@ -97,9 +98,14 @@ fn carry_out(shared: &Shared, epoch: u64, backup: Backup<Flush>) -> Result<(), E
         return Err(Error::Invalid(format!("the store garbled {path}")));
     }
     // A log that has been taken back is in a new series, and may lack a revocation that the last one's backup has.
-    let kept = earlier.iter().rfind(|it| it.series < rank.series);
+    // Only a lost history's last says how far its erasures go in the other copies that were taken of it.
+    let last_before = |series| earlier.iter().rfind(|it| it.series < series);
+    let is_kept = |it: &Rank| {
+        let is_last_of_series = earlier.iter().rfind(|last| last.series == it.series) == Some(it);
+        Some(it) == last_before(rank.series) || it.series < history && is_last_of_series
+    };
     earlier
         .iter()
-        .filter(|&it| Some(it) != kept)
+        .filter(|it| !is_kept(it))
         .try_for_each(|&earlier| store.delete(&backups::path(group, shard, earlier)))
 }

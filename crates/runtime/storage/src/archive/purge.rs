@@ -100,21 +100,31 @@ pub(super) fn can_mend(
     shard: ShardId,
     missing: Object,
 ) -> Result<bool, archive::Error> {
-    for (object, bytes) in other_versions(connection, shard, missing)? {
-        let path = object.path(connection.group, shard);
-        let remote = Remote {
-            connection,
-            object,
-            path,
-            bytes,
-        };
-        let part = Part::open(ReadAhead::in_bulk(Box::new(remote)), shard, object.id);
-        let go_on = |_: segments::Report<&[u8]>| Ok(ControlFlow::<Infallible>::Continue(()));
-        match part.and_then(|part| interleave(&[part], FIRST_KEY, go_on)) {
-            Ok(_) => return Ok(true),
-            Err(Error::Damaged { .. }) => {}
-            Err(error) => return Err(archive::Error::Unavailable(error.to_string())),
+    for version in other_versions(connection, shard, missing)? {
+        if is_whole(connection, shard, version)? {
+            return Ok(true);
         }
     }
     Ok(false)
+}
+
+/// Whether every report of an object of that length can be read.
+pub(super) fn is_whole(
+    connection: &Connection,
+    shard: ShardId,
+    (object, bytes): (Object, u64),
+) -> Result<bool, archive::Error> {
+    let remote = Remote {
+        connection,
+        object,
+        path: object.path(connection.group, shard),
+        bytes,
+    };
+    let part = Part::open(ReadAhead::in_bulk(Box::new(remote)), shard, object.id);
+    let go_on = |_: segments::Report<&[u8]>| Ok(ControlFlow::<Infallible>::Continue(()));
+    match part.and_then(|part| interleave(&[part], FIRST_KEY, go_on)) {
+        Ok(_) => Ok(true),
+        Err(Error::Damaged { .. }) => Ok(false),
+        Err(error) => Err(archive::Error::Unavailable(error.to_string())),
+    }
 }

@@ -14,7 +14,7 @@ use server::{Backup, Sweep};
 use wire::ShardId;
 use xxhash_rust::xxh3::Xxh3;
 
-use super::{Connection, connect, object::Remote, transfer::READ_BYTES};
+use super::{Connection, connect, object::Remote, purge::is_whole, transfer::READ_BYTES};
 use crate::{backups, shared::Shared};
 
 #[derive(Clone, Copy)]
@@ -180,8 +180,10 @@ fn lost_shards(
         };
         // Our directory may lack a child that is new, or that a thief has left out.
         if let Some(shard) = shard.filter(is_ours)
-            && backups::latest_of(&connection.store, group, shard)?
-                .is_some_and(|it| it.series < directory.signed.history_rank())
+            && match backups::latest_of(&connection.store, group, shard)? {
+                Some(backup) => backup.series < directory.signed.history_rank(),
+                None => directory.restoration().is_some_and(|it| it.is_after(shard)),
+            }
         {
             lost.push(shard);
         }
@@ -216,18 +218,16 @@ impl Stray {
         if unfinished.is_empty() && expired_until.is_none() {
             return Ok(());
         }
-        let stands_in = |it: &Self| it.shard == self.shard && it.object.stands_in_for(self.object);
         let left = match self.what_is_left(shared, connection, sweep, &unfinished, expired_until) {
             Ok(Left::All) => return Ok(()),
             Err(segments::Error::Damaged { .. }) if unfinished.is_empty() => return Ok(()),
-            // Either an operator has given it up, or it was garbled on its way and sent again.
-            Err(segments::Error::Damaged { .. })
-                if self.is_own && self.shard == sweep.shard || others.iter().any(stands_in) =>
-            {
-                Left::Nothing
-            }
             Err(damaged @ segments::Error::Damaged { .. }) => {
-                return Err(format!("{damaged}; delete it").into());
+                let is_given_up =
+                    self.shard == sweep.shard && sweep.manifest.has_given_up(self.object);
+                if !is_given_up && !self.has_a_stand_in(connection, others)? {
+                    return Err(format!("{damaged}; put a good copy back, or delete it").into());
+                }
+                Left::Nothing
             }
             left => left?,
         };
@@ -250,6 +250,21 @@ impl Stray {
             self.upload(shared, connection, &file)?;
         }
         Ok(store.delete(&self.object.path(*group, self.shard))?)
+    }
+
+    /// Whether it was garbled on its way and sent again. The fault may instead be in our reading, so the other upload
+    /// counts only if it can be read, or has been dealt with since it was listed.
+    fn has_a_stand_in(&self, connection: &Connection, others: &[Self]) -> Result<bool, Error> {
+        let stands_in = |it: &&Self| it.shard == self.shard && it.object.stands_in_for(self.object);
+        for other in others.iter().filter(stands_in) {
+            let path = other.object.path(connection.group, other.shard);
+            if connection.call(|store| store.size(&path))?.is_none()
+                || is_whole(connection, other.shard, (other.object, other.bytes))?
+            {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     /// The log will never hear of it, so only reading it back shows that the store has it.

@@ -13,6 +13,7 @@ use api::{FreshRekey, KeyRecord};
 use authority::{Authority, Name, Paths};
 use directory::{Archive, Restoration, Statements};
 use server::Backup;
+use storage::backups;
 use wire::{KeyId, ShardId};
 
 use super::{Restore, advise_readers, date, lost_sites::LostSites, now, read_backups};
@@ -29,26 +30,35 @@ pub(super) fn run(args: &Restore, paths: &Paths) -> anyhow::Result<()> {
     let directory = group.latest_directory()?;
     let urls = directory.archive.iter().flat_map(Archive::stores);
     let sources = args.sources(urls.map(|(_, url)| url.clone()));
+    let copied_in = authority.verified(&directory.signed).history_rank();
     let found = sources.and_then(|sources| {
-        let found = read_backups(&sources, directory.group)?.into_iter();
-        Ok(BTreeMap::from_iter(found.map(|(id, it)| (id, it.0))))
+        let found = read_backups(&sources, directory.group)?;
+        // A restore since the copies repeated each erasure only as far as its own copies went, which may be less far.
+        let earlier = super::for_each_shard(
+            found.iter().map(|(&id, it)| (id, it)).collect(),
+            |_, (latest, source)| Ok(backups::read_earlier(&source.store, latest, copied_in)?),
+        )?;
+        let latest = BTreeMap::from_iter(found.into_iter().map(|(id, it)| (id, it.0)));
+        Ok((latest, Vec::from_iter(earlier.into_values().flatten())))
     });
-    let backups = match found {
+    let (backups, earlier) = match found {
         Err(error) if args.revoked.is_some() => {
             eprintln!("cannot read the archive's backups: {error:#}");
-            BTreeMap::new()
+            Default::default()
         }
         found => found
             .context("cannot read the archive's backups; to go on without them, give --revoked")?,
     };
-    super::check_backups(backups.values(), &authority.directory().backup_key)?;
+    super::check_backups(
+        backups.values().chain(&earlier),
+        &authority.directory().backup_key,
+    )?;
     let mut roots = backups.values().map(|it| it.group.signed.root_number());
     ensure!(
         roots.all(|it| it <= authority.root_number()),
         "the root was replaced after this copy of the authority's folder was made; first run `wrenfield root roll` as you did then"
     );
     // An earlier history's endings are in the copies already, and it gave their sequence numbers to other reports.
-    let copied_in = authority.verified(&directory.signed).history_rank();
     let mut backups = backups;
     backups.retain(|_, it| it.group.signed.history_rank() >= copied_in);
     let latest = server::restore::latest(backups.values());
@@ -166,7 +176,7 @@ pub(super) fn run(args: &Restore, paths: &Paths) -> anyhow::Result<()> {
     for name in &revoked {
         keys::revoke(&mut group, paths, name, true)?;
     }
-    for (session, below) in server::restore::erased_in(backups.values()) {
+    for (session, below) in server::restore::erased_in(backups.values().chain(&earlier)) {
         // A shard erases no more than it has, since later numbers will be given to other reports. It purges them at once.
         if let Some(shard) = directory.layout.shard_of(session)
             && !(directory.layout.ancestry(shard))
@@ -205,7 +215,8 @@ fn read_names(file: &Path) -> anyhow::Result<Vec<Name>> {
 
 fn describe_loss(backups: &BTreeMap<ShardId, Backup>, unknown: &[ShardId]) -> String {
     let mut loss = "That would accept the loss of every report since the copies were taken, replace every key, and end \
-                    every cursor. The old servers must be gone for good."
+                    every cursor. The old servers must be gone for good. Unless this is a rehearsal, given as --rehearse, \
+                    it takes their archive from them."
         .to_string();
     if let Some(earliest) = backups.values().map(|it| it.date).min() {
         loss += &format!(

@@ -1,0 +1,37 @@
+"""The archive moves after a cold copy, and a van is then erased. `restore --in-place` must refuse the store
+that was left, whose backups lack that, and repeat the erasure when it is given the later one."""
+
+import os
+import shutil
+
+from erasure_rig import await_backups, lake_of, query, reboot_all, secrets, send, take_cold_copy, told, until
+from group import verdict
+from history_rig import enroll, new_group
+
+
+def put_back(servers):
+    for server in servers:
+        shutil.rmtree(group.data(server))
+        shutil.copytree(f"{group.root}/copy/{server}", group.data(server))
+
+
+group = new_group()
+enroll(group, "van")
+lake_of(group, "1day")
+new = f"{group.root}/next"
+send(group, "van", secrets(10))
+take_cold_copy(group)
+os.mkdir(new)
+group.must("archive", "set", new, "--after", "1s")
+group.must("erase", "van", "--yes")
+await_backups(new)
+
+reboot_all(group, put_back)
+until(lambda: group.status().get("condition"), 90, "the servers to start")
+refused = group.run("restore", "--in-place", "--yes")
+group.must("restore", "--in-place", "--from", new, "--yes")
+answer = query(group, "van")
+verdict(
+    "out of date" not in refused.stderr or answer != [],
+    f"from the old store: {refused.stderr.strip()[:60]}; a query of the erased van then gives {told(answer)}",
+)
