@@ -1,12 +1,18 @@
 # Bug 42: a lost site's prefix passed to another site
 
-Status: fixed.
+Status: open. It is fixed wherever the archive or the folder knows of the prefix.
 
 Two sites were added again in another order after `restore --in-place`, and European reports were stored in America.
 
 The copy did not know of the later prefixes, and gave out the next one to whichever site came first.
 
 The restore now signs a *reservation* for each prefix that the backups or the folder know of and the copy lacks. The group skips those unless one is asked for by number, and the root key confirms it only for the site on record.
-The message that asks for a root changed with that. [Two cases are beyond it](../docs/limits.md#new-sites-and-regions): when nothing knows of the prefix, and a restore from the archive while only some of the sites have been added again.
+The message that asks for a root changed with that.
 
 `histories/in_place_sends_a_fleet_abroad.py` and `sites_that_a_restore_has_lost_get_their_own_prefixes_back_with_their_revocations` show it.
+
+A later restore from the archive still gave an empty root to a reserved prefix below the last in use, and a revoked vehicle's report was saved there. Such a prefix now gets no root, and the roots after it count as added ones, which the root key confirms.
+`add --resume` gives it back even to a site that the new group was founded with. `commands/archive_restore_fills_a_reserved_prefix.py` shows it.
+
+What is open is a restore with no archive, from a folder that is older than the site. Nothing then knows of the prefix, and `commands/in_place_forgets_a_prefix_that_nothing_knows.py` shows another site taking it.
+A vehicle's certificate does not name its site, so no server can tell. The next step is for a restore without backups to ask how many sites were added, and to reserve that many prefixes.

@@ -35,16 +35,32 @@ impl Credential {
     fn rank(&self) -> (u32, bool, [u8; 32]) {
         (self.serial, self.revoked, self.key.0)
     }
+
+    /// Vehicles are known by their enroller's key. Two copies of the authority may each have given out its name, and
+    /// neither record may displace the other.
+    fn slot(&self) -> Slot {
+        let key = matches!(self.holder, Identity::Enroller(_)).then_some(self.key.0);
+        (self.holder.clone(), key)
+    }
 }
 
-/// The latest record for each name.
+type Slot = (Identity, Option<[u8; 32]>);
+
+/// The latest record for each name, and for each key of an enroller.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(from = "Vec<Signed<Credential>>", into = "Vec<Signed<Credential>>")]
-pub struct CredentialList(BTreeMap<Identity, Signed<Credential>>);
+pub struct CredentialList(BTreeMap<Slot, Signed<Credential>>);
 
 impl CredentialList {
     pub fn get(&self, holder: &Identity) -> Option<&Credential> {
-        self.0.get(holder).map(|record| &record.value)
+        let slots = (holder.clone(), None)..=(holder.clone(), Some([u8::MAX; 32]));
+        let records = self.0.range(slots).map(|(_, record)| &record.value);
+        records.max_by_key(|it| it.rank())
+    }
+
+    /// The record that either displaces `credential` or is displaced by it.
+    pub fn rival_of(&self, credential: &Credential) -> Option<&Credential> {
+        self.0.get(&credential.slot()).map(|record| &record.value)
     }
 
     pub fn iter(&self) -> impl Iterator<Item = &Credential> {
@@ -60,7 +76,7 @@ impl CredentialList {
 
     pub fn insert(&mut self, record: Signed<Credential>) {
         if !self.has_reached(&record.value) {
-            self.0.insert(record.value.holder.clone(), record);
+            self.0.insert(record.value.slot(), record);
         }
     }
 
@@ -77,15 +93,15 @@ impl CredentialList {
     }
 
     fn has_reached(&self, credential: &Credential) -> bool {
-        self.get(&credential.holder)
+        self.rival_of(credential)
             .is_some_and(|ours| ours.rank() >= credential.rank())
     }
 
     /// The records that are in `known` are not checked again.
     pub fn is_from(&self, group: u64, root: &RootPublic, known: &Self) -> bool {
-        self.0.iter().all(|(holder, record)| {
-            known.0.get(holder) == Some(record) || record.is_from(group, root)
-        })
+        self.0
+            .iter()
+            .all(|(slot, record)| known.0.get(slot) == Some(record) || record.is_from(group, root))
     }
 }
 

@@ -47,6 +47,39 @@ impl ReplicaState {
 }
 
 impl Layout {
+    /// What the replicas of each shard that has been given up would say, had any been left. Without that, a recovery
+    /// would take such a child for a thief's, and would forget the children of such a parent.
+    ///
+    /// Only the layouts that have been `seen` know of those children, so they count only if `replicas` bear them out.
+    pub fn states_of_the_given_up(
+        &self,
+        seen: &[&Layout],
+        replicas: &ReplicaReports,
+    ) -> Vec<ReplicaState> {
+        let is_real = |child: &Child| {
+            let (log, mut states) = (LogId::Shard(child.id), replicas.values().flatten());
+            self.has_given_up(log) || states.any(|it| it.log == log && it.has_opened())
+        };
+        let state = |&shard: &ShardId| {
+            let closed = seen
+                .iter()
+                .filter(|it| it.phase(shard) == Some(Phase::Closed));
+            let children = closed.filter_map(|it| it.ready_children(shard));
+            let borne_out = |both: &[Child; 2]| both.iter().filter(|it| is_real(it)).count();
+            let children = children
+                .filter(|it| borne_out(it) > 0)
+                .max_by_key(borne_out);
+            ReplicaState {
+                log: LogId::Shard(shard),
+                applied: LogPosition::default(),
+                voters: BTreeSet::new(),
+                others: BTreeSet::new(),
+                stage: children.map_or(ReplicaStage::Open, ReplicaStage::Closed),
+            }
+        };
+        self.unsafe_recoveries.shards.iter().map(state).collect()
+    }
+
     /// Takes a layout whose servers are right and whose placements are the founding ones or the claimed ones, and puts each log
     /// where its replicas say that it is. `series` is the one that the recovery begins. Returns what the root must sign.
     ///

@@ -82,7 +82,8 @@ pub fn restore(
     layout: &mut Layout,
 ) -> Result<BTreeMap<ShardId, RestoredShard>, RestoreError> {
     let backups = || salvage.values().map(|it| &it.backup);
-    let newest = &latest(backups()).expect("there is a backup").group.layout;
+    let record = &latest(backups()).expect("there is a backup").group;
+    let newest = &record.layout;
     let last_root = backups().flat_map(|it| it.group.layout.roots()).max();
     let prefixes = last_root.map_or(0, |root| root.prefix().0 + 1);
     let mut tree = Tree {
@@ -90,8 +91,17 @@ pub fn restore(
         children: splits_in(backups()),
         nodes: BTreeMap::new(),
     };
-    // A prefix that was never confirmed gets an empty root, since a group is founded with no gap among its prefixes.
-    for prefix in (0..prefixes).map(Prefix) {
+    // It has vehicles, of a site that a restore in place has lost, so only that site may be given a root for it.
+    let awaits_its_site = |prefix: &Prefix| {
+        record.signed.prefixes.is_reserved(*prefix)
+            && newest.phase(prefix.root()) < Some(Phase::Open)
+            && !salvage.keys().any(|it| it.prefix() == *prefix)
+    };
+    // There is no gap among a group's founding prefixes. So one that was never confirmed gets an empty root, and those
+    // after a reserved one count as added, and serve once the root key has confirmed them.
+    let first_gap = (0..prefixes).map(Prefix).find(awaits_its_site);
+    let founding_prefixes = first_gap.map_or(prefixes, |it| it.0);
+    for prefix in (0..prefixes).map(Prefix).filter(|it| !awaits_its_site(it)) {
         tree.grow(prefix.root(), Bucket::whole(prefix), None)?;
     }
     let Tree {
@@ -122,13 +132,14 @@ pub fn restore(
         .map_err(RestoreError::Layout)?;
 
     layout.shards.clear();
-    layout.founding_prefixes = prefixes;
+    layout.founding_prefixes = founding_prefixes;
     let mut restored = BTreeMap::new();
     let erased = erased_in(backups());
     for (id, (mut node, bucket, parent)) in nodes {
         node.erase(&erased);
         // The group is new, so no other log has ever had this number under this id.
-        let log_number = |id: ShardId| (!id.is_root()).then_some(id.0);
+        let is_added = |id: ShardId| !id.is_root() || id.prefix().0 >= founding_prefixes;
+        let log_number = |id: ShardId| is_added(id).then_some(id.0);
         let child = |id| Child {
             id,
             initial_voters: placements[&id].initial_voters,
@@ -158,7 +169,7 @@ pub fn restore(
             log_number: log_number(id).unwrap_or_default(),
         };
         layout.shards.insert(id, shard);
-        if !id.is_root() {
+        if is_added(id) {
             layout.last_serials.insert(id.prefix(), id.serial());
         }
         let shard = RestoredShard {

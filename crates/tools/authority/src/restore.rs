@@ -6,7 +6,10 @@
 use std::{fs, path::PathBuf};
 
 use api::Identity;
-use directory::{Credential, CredentialList, Directory, Layout, Roots, ServerId, Statements};
+use directory::{
+    Credential, CredentialList, Directory, Layout, PrefixClaim, PrefixClaims, Roots, ServerId,
+    Statements,
+};
 use wire::{RootPublic, SignedHandshakeKey};
 
 use crate::{
@@ -172,8 +175,17 @@ impl OldAuthority {
         // Their sites have yet to be added again, since an earlier restore in place.
         let layout = &authority.directory().layout;
         let reserved = reserved.into_iter().filter(|it| layout.may_yet_add(*it));
-        let reserved = reserved.map(|it| authority.sign(directory::PrefixClaim::reservation(it)));
-        authority.servers.founding.signed.prefixes = reserved.collect();
+        let added = layout
+            .added_roots()
+            .flat_map(|(id, _)| layout.claim_for(id));
+        let added = added.map(|claim| PrefixClaim {
+            is_confirmed: true,
+            ..claim
+        });
+        let claims = reserved.map(PrefixClaim::reservation).chain(added);
+        let claims = PrefixClaims::from_iter(claims.map(|it| authority.sign(it)));
+        authority.note_prefixes(&claims)?;
+        authority.servers.founding.signed.prefixes = claims;
         // Enrollers' vehicles go on connecting, and whoever was revoked stays so.
         let kept = credentials
             .iter()

@@ -75,7 +75,7 @@ impl Authority {
         let (ours, mut foreign) = (self.credentials()?, Vec::new());
         let mut credentials = ours.clone();
         for record in theirs.credentials.iter() {
-            let our = ours.get(&record.holder);
+            let our = ours.rival_of(record);
             let is_server = matches!(record.holder, Identity::Server(_));
             let kept = match our {
                 _ if is_settled => record.clone(),
@@ -86,16 +86,10 @@ impl Authority {
                 },
                 _ => {
                     foreign.push(record.clone());
-                    let may_be_ours = record.revoked && our.is_none() && !is_server;
+                    let may_be_ours =
+                        record.revoked && ours.get(&record.holder).is_none() && !is_server;
                     if is_stolen && !may_be_ours {
                         continue;
-                    }
-                    if let (Some(our), Identity::Enroller(_)) = (our, &record.holder) {
-                        let revoked = our.revoked || record.revoked;
-                        credentials.insert(self.sign(Credential {
-                            revoked,
-                            ..our.clone()
-                        }));
                     }
                     adopted(record, our, theirs.root_number())
                 }
@@ -173,23 +167,13 @@ impl Authority {
 /// A `record` that root number `signer` made elsewhere, in a form that does not outlast that root.
 fn adopted(record: &Credential, our: Option<&Credential>, signer: u8) -> Credential {
     let next = our.map_or(0, |it| it.serial.saturating_add(1));
-    let mut kept = Credential {
+    Credential {
         serial: record
             .serial
             .clamp(next, next.saturating_add(MAX_SERIALS_AHEAD)),
         root: record.root.min(signer),
         ..record.clone()
-    };
-    // Vehicles are known by their enroller's key, so neither of two that share a name may displace the other.
-    if let (Some(_), Identity::Enroller(_)) = (our, &record.holder) {
-        kept.holder = Identity::Enroller(format!("key-{}", hex::encode(&record.key.0[..8])));
-        return Credential {
-            serial: 0,
-            revoked: true,
-            ..kept
-        };
     }
-    kept
 }
 
 /// The rollover has happened once its record is written, so all that it names is written first.

@@ -414,8 +414,19 @@ impl Group {
 
     /// Likewise, but an unknown vehicle is an error.
     pub fn find_session(&mut self, paths: &Paths, word: &Name) -> anyhow::Result<SessionId> {
-        self.look_up_vehicle(paths, word)?
-            .with_context(|| unknown_vehicle(word))
+        if let Some(session) = self.look_up_vehicle(paths, word)? {
+            return Ok(session);
+        }
+        let given_up = self
+            .ask(Client::directory)
+            .map(|it| it.layout.unsafe_recoveries.shards);
+        match Vec::from_iter(given_up.unwrap_or_default()) {
+            shards if shards.is_empty() => bail!(unknown_vehicle(word)),
+            shards => bail!(
+                "no shard that is left knows of {word}; it may have been in shards {}, which have been given up",
+                text::list(&shards)
+            ),
+        }
     }
 
     /// Repeats a command until every log has carried it out, and meanwhile says which have not.

@@ -11,7 +11,8 @@ use std::{
 use anyhow::{Context, ensure};
 use api::{Client, KeyRecord, Refusal};
 use authority::Authority;
-use directory::{Layout, LayoutError, PrefixClaim, PrefixClaims, Region, SiteId};
+use directory::{Layout, LayoutError, PrefixClaim, PrefixClaims, Region, Site, SiteId};
+use wire::Prefix;
 
 use crate::group::{Group, PROBE_TIMEOUT};
 
@@ -36,6 +37,18 @@ pub fn without_a_shard(
     sites
 }
 
+/// The prefix that `site` had before a restore, if it has yet to be given back.
+pub fn prefix_kept_for(
+    authority: &Authority,
+    site: Option<&Site>,
+    claims: &PrefixClaims,
+) -> anyhow::Result<Option<Prefix>> {
+    let mut lost = authority.lost_prefixes()?.into_iter();
+    let kept =
+        lost.find(|(prefix, it)| it.site.as_ref() == site && claims.awaits_its_site(*prefix));
+    Ok(kept.map(|(prefix, _)| prefix))
+}
+
 /// With `is_starting`, servers that are not running yet are waited for.
 pub fn add_shard(
     authority: &mut Authority,
@@ -45,13 +58,13 @@ pub fn add_shard(
 ) -> anyhow::Result<PrefixClaim> {
     let waits_until = Instant::now() + STEP_TIMEOUT / 2;
     let seen = group.latest_directory()?;
-    let mut lost = authority.lost_prefixes()?.into_iter();
-    let reserved = lost.find(|(prefix, it)| {
-        it.site.as_ref() == seen.layout.sites.get(&site)
-            && seen.signed.prefixes.awaits_its_site(*prefix)
-    });
-    let start = |server: &Client| match &reserved {
-        Some((prefix, _)) => server.return_prefix(site, *prefix),
+    let reserved = prefix_kept_for(
+        authority,
+        seen.layout.sites.get(&site),
+        &seen.signed.prefixes,
+    )?;
+    let start = |server: &Client| match reserved {
+        Some(prefix) => server.return_prefix(site, prefix),
         None => server.add_root(site),
     };
     let claim = repeat("its log did not start", || {

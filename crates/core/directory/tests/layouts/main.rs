@@ -1,6 +1,7 @@
 //! Founding, planning and operators' changes, on groups of many shapes.
 
 mod loads;
+mod recoveries;
 
 use std::collections::{BTreeMap, BTreeSet};
 

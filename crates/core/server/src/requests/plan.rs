@@ -206,11 +206,21 @@ fn plan_as_listed(
             secret,
             signed,
             removed,
-        } => begin_series(gossip, *secret, |directory| {
-            directory.signed.merge(&signed);
-            directory.layout.unsafe_recoveries = directory.signed.unsafe_recoveries();
-            directory.layout.removed.extend(removed);
-        }),
+        } => {
+            // The command has checked, but another removal may have come since. Only an unsafe recovery makes a third.
+            if secret.series() > gossip.directory().latest_series() {
+                let mut trial = layout.clone();
+                trial.removed.extend(signed.unsafe_recoveries().servers);
+                for &id in removed.iter().filter(|id| layout.has_server(**id)) {
+                    trial.remove(id)?;
+                }
+            }
+            begin_series(gossip, *secret, |directory| {
+                directory.signed.merge(&signed);
+                directory.layout.unsafe_recoveries = directory.signed.unsafe_recoveries();
+                directory.layout.removed.extend(removed);
+            })
+        }
         Request::Recover {
             secret,
             recovery,

@@ -258,7 +258,7 @@ impl List {
             let (role, name) = it.holder.role_and_name();
             let is_unpublished = published
                 .as_ref()
-                .is_some_and(|list| list.get(&it.holder) != Some(it));
+                .is_some_and(|list| list.rival_of(it) != Some(it));
             let state = if it.revoked { "revoked" } else { "valid" };
             let state = if is_unpublished {
                 format!("{state}, not published")
@@ -286,7 +286,9 @@ impl Revoke {
             .context("copy revocations.json from beside the root key")?;
         records.retain(|it| format!("{}.", it.value.holder).starts_with(&format!("{name}.")));
         let directory::Credential { holder, serial, .. } = match &records[..] {
-            [record] => record.value.clone(),
+            [record, rest @ ..] if rest.iter().all(|it| it.value.holder == record.value.holder) => {
+                record.value.clone()
+            }
             [] => bail!(
                 "{} has no credential called {name}; see `wrenfield credential list`, and for a server `wrenfield remove`",
                 file.display()

@@ -182,6 +182,11 @@ impl Add {
         let mut authority = Authority::open(paths.dir())?;
         let claims = authority.verified(&signed).prefixes;
         authority.note_prefixes(&claims)?;
+        // A group that was restored from the archive may have been founded with a site whose prefix is still reserved.
+        let home = layout.members[&id].site;
+        if new_sites::prefix_kept_for(&authority, layout.sites.get(&home), &claims)?.is_some() {
+            sites.insert(home);
+        }
         if self.resume.is_some() {
             for claim in new_sites::unconfirmed(&layout, &claims) {
                 new_sites::confirm(&mut authority, group, claim)?;

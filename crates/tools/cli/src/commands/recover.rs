@@ -245,7 +245,13 @@ impl Recover {
                 .retain(|it| it.has_opened() || !is_abandoned(it.log));
             Ok((id, answer.replicas))
         });
-        reports.collect()
+        let mut reports: ReplicaReports = reports.collect::<anyhow::Result<_>>()?;
+        let seen = Vec::from_iter(roll.seen.iter().map(|it| &it.layout));
+        let given_up = roll.layout.states_of_the_given_up(&seen, &reports);
+        if let Some(any) = reports.values_mut().next() {
+            any.extend(given_up);
+        }
+        Ok(reports)
     }
 
     /// A log of which no answer shows a trace may be a thief's invention, or be on servers that nobody here knows of.
@@ -275,11 +281,25 @@ impl Recover {
             .filter(|it| it.applied.index > 0);
         let held = BTreeSet::from_iter(held.map(|it| it.log));
         let roots = trial.roots().map(LogId::Shard).chain([LogId::Control]);
-        let unheld = Vec::from_iter(roots.filter(|log| !held.contains(log)));
+        let unheld =
+            Vec::from_iter(roots.filter(|log| !held.contains(log) && !trial.has_given_up(*log)));
         if !unheld.is_empty() {
             harms.push(format!(
                 "* No server that answers holds {}.",
                 text::logs(&unheld)
+            ));
+        }
+        let is_orphan = |log: &LogId| {
+            let mut given_up = trial.unsafe_recoveries.shards.iter();
+            matches!(log, LogId::Shard(id) if given_up.any(|it| it.prefix() == id.prefix()))
+                && trial.placement(*log).is_none()
+        };
+        let opened = rounds[1].values().flatten().filter(|it| it.has_opened());
+        let orphans = BTreeSet::from_iter(opened.map(|it| it.log).filter(is_orphan));
+        if !orphans.is_empty() {
+            harms.push(format!(
+                "* That would lose every report in {}, whose parent was given up, and which no directory lists.",
+                text::logs(&Vec::from_iter(orphans))
             ));
         }
         let holders = BTreeSet::from_iter(roll.seen.iter().flat_map(|it| it.layout.holders()));

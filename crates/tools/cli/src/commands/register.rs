@@ -5,6 +5,7 @@ use std::path::PathBuf;
 use anyhow::{Context, bail, ensure};
 use api::{Refusal, RegisterQuery, Registration};
 use authority::{Delegate, Paths};
+use directory::{LayoutError, LogId};
 
 use crate::{
     group::{Group, Target},
@@ -144,6 +145,15 @@ fn first_refused(
         && let Some(place) = vehicles.iter().position(|it| it.session == *session)
     {
         return Ok(Some((place, why.clone())));
+    }
+    if let Some(api::Error::Refused(why)) = error.downcast_ref()
+        && let Refusal::Layout(LayoutError::GivenUp(LogId::Shard(lost))) = why
+    {
+        let layout = group.ask(api::Client::directory)?.layout;
+        let is_lost = |it: &Registration| layout.shard_of(it.session) == Some(*lost);
+        if let Some(place) = vehicles.iter().position(is_lost) {
+            return Ok(Some((place, why.clone())));
+        }
     }
     Err(error)
 }

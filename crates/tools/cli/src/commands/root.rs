@@ -8,6 +8,7 @@ use std::{
 use anyhow::{Context, ensure};
 use api::{Client, Credentials, Identity, Refusal, Registration, vehicles::VehiclesQuery};
 use authority::{Authority, Paths};
+use directory::LogId;
 use wire::SessionId;
 
 use super::{
@@ -264,7 +265,7 @@ impl Retire {
     ) -> anyhow::Result<()> {
         let taken = pin_keys(group, ours)?;
         let mut strangers = BTreeMap::new();
-        let mut cursors = vec![None];
+        let (layout, mut cursors) = (group.ask(Client::directory)?.layout, vec![None]);
         while let Some(cursor) = cursors.pop() {
             let page = group.ask(|server| {
                 server.vehicles(VehiclesQuery {
@@ -272,7 +273,10 @@ impl Retire {
                     latest: false,
                 })
             })?;
-            cursors.extend(page.next.into_iter().map(Some));
+            // A shard that has been given up lets no vehicle in.
+            let next = page.next.into_iter();
+            let next = next.filter(|it| !layout.has_given_up(LogId::Shard(it.0.shard)));
+            cursors.extend(next.map(Some));
             for vehicle in page.vehicles.into_iter().filter(|it| !it.revoked) {
                 let (session, name) = (
                     vehicle.session,

@@ -50,7 +50,12 @@ impl Vehicles {
     pub fn run(self, paths: &Paths) -> anyhow::Result<()> {
         let mut group = self.target.connect(paths)?;
         let layout = group.ask(api::Client::directory)?.layout;
-        let first = group.ask(|server| server.vehicles(VehiclesQuery::default()))?;
+        let mut first = group.ask(|server| server.vehicles(VehiclesQuery::default()))?;
+        let log_of = |it: &VehicleCursorText| LogId::Shard(it.0.shard);
+        let given_up = first
+            .next
+            .extract_if(.., |it| layout.has_given_up(log_of(it)));
+        let given_up = Vec::from_iter(given_up.map(|it| log_of(&it)));
         let (mut out, mut unavailable) = (io::stdout().lock(), 0);
         if !self.json {
             let last = if self.latest { "LATEST" } else { "" };
@@ -81,6 +86,11 @@ impl Vehicles {
             unavailable == 0,
             "the latest report of {} could not be read; try again, and see `wrenfield status` if this lasts",
             count(unavailable, "vehicle")
+        );
+        anyhow::ensure!(
+            given_up.is_empty(),
+            "all are listed but the vehicles of {}, which an unsafe recovery has given up",
+            crate::text::logs(&given_up)
         );
         Ok(())
     }

@@ -4,7 +4,7 @@ use std::{fs, process::Command};
 
 use api::PublicDirectory;
 use authority::{Authority, ServerPlan};
-use directory::{Region, ServerId, Site};
+use directory::{LayoutError, Region, ServerId, Site};
 use serde_json::{Value, json};
 
 use crate::rig::{INITIAL_VOTERS, ManualGroup, assert_mentions, wait_until};
@@ -162,6 +162,56 @@ fn a_fresh_rekey_makes_no_third_removal_and_says_how_to_go_on() {
     assert_mentions(&group.shell.refuse("recover --reinstate 1-3"), &["--yes"]);
     group.shell.run("recover --reinstate 1,2,3 --yes");
     assert_has_lost_nothing(&group);
+}
+
+#[test]
+fn a_server_makes_no_third_removal_for_a_fresh_rekey_that_was_checked_before_the_second() {
+    let group = running();
+    let authority = Authority::open(group.paths.dir()).unwrap();
+    let in_use = directory(&group).signed.key_id();
+    let rekey = api::FreshRekey {
+        secret: authority.fresh_series(in_use).unwrap(),
+        removed: (1..=3).map(ServerId).collect(),
+        signed: Default::default(),
+    };
+
+    let refusal = group.api(5).rekey_fresh(&rekey).unwrap_err();
+    assert!(matches!(
+        refusal,
+        api::Error::Refused(api::Refusal::Layout(LayoutError::WouldLoseData { .. }))
+    ));
+    assert!(directory(&group).layout.removed.is_empty());
+    assert_has_lost_nothing(&group);
+}
+
+#[test]
+#[should_panic(expected = "it believed the thief")]
+fn known_issue_122_recover_takes_a_thiefs_word_for_the_site_of_a_provisioners_server() {
+    let mut group = running();
+    provision(&mut group, 6, "s1");
+    let member = |group: &ManualGroup, at| {
+        let members = group.api(at).directory().unwrap().layout.members;
+        members.get(&ServerId(6)).cloned()
+    };
+    wait_until("server 6 to be admitted", || member(&group, 6).is_some());
+    let honest = member(&group, 6).unwrap();
+
+    let file = group.paths.server_folder(ServerId(1)).join("founding.json");
+    let mut lie: Value = serde_json::from_slice(&fs::read(&file).unwrap()).unwrap();
+    lie["version"] = 1_000_000.into();
+    lie["layout"]["control"]["settled_at"] =
+        json!({ "generation": u32::MAX, "term": 1, "index": 1 });
+    lie["layout"]["members"]["6"] = json!(honest);
+    lie["layout"]["members"]["6"]["site"] = 2.into();
+    fs::write(file, lie.to_string()).unwrap();
+    group.restart_empty(&[1]);
+    wait_until("the lie to spread", || {
+        (2..=6).all(|id| group.api(id).directory().unwrap().version >= 1_000_000)
+    });
+    group.kill(&[1]);
+
+    group.shell.run("recover 1 --yes");
+    assert_eq!(member(&group, 5), Some(honest), "it believed the thief");
 }
 
 #[test]

@@ -1,0 +1,46 @@
+"""Shards 0 to 2 lose all five replicas, and are given up.
+
+With no argument: `vehicles`, `recover` and `root retire` must go on for the other shards.
+With `status`, `name` or `archive`, it shows one of the things that are left undone."""
+
+import glob
+import sys
+
+from group import verdict
+from https import call
+from restore_rig import Fleet
+
+group = Fleet([1] * 10).found().with_archive()
+group.enroll("van", "s9")
+group.enroll("gone", "s1")
+assert group.report("gone", ["a"], patience=90)
+if "archive" in sys.argv:
+    group.await_archived()
+group.power_off(*range(1, 6))
+group.must("unsafe-recover", *range(1, 6), "--yes")
+
+if "status" in sys.argv:
+    verdict(group.run("status", "--wait", timeout=20).returncode, "`status --wait` did not succeed")
+if "name" in sys.argv:
+    status, said = call(group, 6, "admin", "GET", "/v1/vehicles/gone")
+    assert status
+    verdict(status == 200 and said is None, f"the API says {status} {said}")
+if "archive" in sys.argv:
+    done = group.run("erase", "gone", "--now", "--yes")
+    left = glob.glob(f"{group.lake}/**/*.parquet", recursive=True)
+    verdict(done.returncode and left, f"{len(left)} objects are left: {done.stderr.strip()}")
+
+listed = group.run("vehicles")
+if "van" not in listed.stdout or "all are listed but" not in listed.stderr:
+    verdict(True, f"`vehicles` said: {listed.stderr}")
+assert "given up" in group.run("query", "in-no-list").stderr
+group.must("recover")
+group.must("root", "roll", f"{group.dir}/successor/root-1.key")
+group.must("credential", "issue", "admin", "later", "--out", f"{group.root}/later")
+for server in range(6, 11):
+    group.must("credential", "issue", "server", server, "--out", f"{group.dir}/servers/{server}", "--yes")
+    group.kill(server)
+    group.start(server)
+assert group.report("van", ["a"], patience=90)
+done = group.run("root", "retire", "--yes", "--credentials", f"{group.root}/later")
+verdict(done.returncode, f"`root retire` ended with {done.returncode} {done.stderr}")
