@@ -100,7 +100,7 @@ Each took 10 to 12 GB. The first tries missed, or could not finish, for five rea
   had to have a quarter of the reports. Now the lesser half need only be a third of a server's share (5c53edd), and that run gives 1.42.
 - **One late split set off a chain of moves.** With that rule, 200 servers had been still for 16 s when a split and five moves followed. Each move unsettles its servers,
   which lowers the bar for the next. Now one of the two servers must also stand out in its site, at over 5/4 of the mean or under 3/5 (5c53edd). The table below compares them.
-  A shard that is almost hot can still split late, so a small group may fail the test of rest on some seed.
+  A shard that was almost hot could still split late, which was [bug 140](bug-140-a-group-at-rest-split-again-for-noise.md).
 - **The feed's audit timed out,** at 200 servers. The simulation had a reader for each vehicle, so 160 read the whole of each root at once.
   With two a root, one of which follows through all the faults, the whole audit of 1,000 servers took 3 simulated seconds in seeds 1 and 2 (0904253). No server was changed for it.
   Seed 3's took 63 s, most of it in the feed, whose limit is 60. Its shards split later, so its late reader probably had more to read in sequence. Another seed may run out of time.

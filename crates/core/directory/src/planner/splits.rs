@@ -157,6 +157,13 @@ impl Planner<'_> {
         let takers = self.takers.values().flatten().count().max(1) as u64;
         let share = (self.fair_share.saturating_sub(swing / takers))
             .max(led.saturating_sub(swing) / servers.max(1));
+        // Splitting stops with some shards just under these bars, and noise would carry them over one by one, each for
+        // ever. So once the whole group has come to rest, both are an eighth higher.
+        let share = if self.unsettled.is_empty() {
+            share + share / 8
+        } else {
+            share
+        };
         load.rate.least >= self.observed.autosplit.min_reports_per_min()
             && 4 * load.rate.least > HOT_QUARTERS * share
             // One hot vehicle cannot be divided. But a lopsided split will do, if it sheds a third of a server's share.

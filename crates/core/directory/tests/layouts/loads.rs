@@ -250,6 +250,34 @@ fn a_shard_that_stays_hot_splits_but_not_for_a_surge_or_if_the_operator_says_no(
 }
 
 #[test]
+fn a_group_at_rest_splits_no_shard_that_is_only_just_hot() {
+    let splits = |times: f64, is_at_rest| {
+        let mut group = usual();
+        group.run(3 * MINUTE);
+        let (hot, mut loads) = (
+            Prefix(0).root(),
+            group.history.loads(group.autosplit, group.now),
+        );
+        for (id, load) in &mut loads {
+            let rate = (1e6 * if *id == hot { times } else { 1.0 }) as u64;
+            (load.rate.least, load.rate.most, load.lesser_half) = (rate, rate, rate / 2);
+            load.is_at_rest = is_at_rest;
+        }
+        group.layout.plan(&Observed {
+            present: everyone(&group.layout),
+            loads,
+            autosplit: group.autosplit,
+            ..Observed::default()
+        });
+        group.layout.shards[&hot].children.is_some()
+    };
+    // Among its site's three shards, these are 1.85 and 2 times a server's share.
+    assert!(splits(3.2, false));
+    assert!(!splits(3.2, true));
+    assert!(splits(4.0, true));
+}
+
+#[test]
 fn one_hot_vehicle_splits_nothing_and_its_leader_is_relieved_of_other_work() {
     let mut group = Group::new(&[3; 5], &[9e3; 5]);
     group.hot_vehicle = 50e3;
