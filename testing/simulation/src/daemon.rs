@@ -390,6 +390,11 @@ impl World {
     }
 
     fn check_done(&mut self, id: ServerId, done: &Done) {
+        if let Done::Swept { shard, .. } | Done::BackedUp { shard, .. } = done
+            && self.verdicts.is_storm
+        {
+            self.check_backup(*shard);
+        }
         match done {
             Done::Synced(number) => self.machines[&id]
                 .disk

@@ -3,15 +3,20 @@
 //! What must *stay* is checked as it always is: only reports that someone has asked to erase are excused.
 
 use std::{
+    cell::OnceCell,
     collections::{BTreeMap, BTreeSet, HashMap},
     time::Duration,
 };
 
+use bytes::Bytes;
 use directory::{LogId, Piece, PieceId, SegmentId, ServerId};
+use memchr::memmem;
 use server::{Answer, Request, RequestId, Start};
 use wire::{SessionId, ShardId};
 
 use crate::{World, operator::Purpose, promises::report};
+
+const ZSTD_MAGIC: [u8; 4] = [0x28, 0xb5, 0x2f, 0xfd];
 
 #[derive(Default)]
 pub(crate) struct Erased {
@@ -291,7 +296,18 @@ impl Search {
         }
     }
 
+    /// A long entry of a log is compressed, so this also looks inside whatever begins as such an entry does.
     fn in_bytes(&self, bytes: &[u8]) -> Option<(SessionId, u64)> {
+        self.in_plain_bytes(bytes).or_else(|| {
+            let all = OnceCell::new();
+            memmem::find_iter(bytes, &ZSTD_MAGIC).find_map(|at| {
+                let all = all.get_or_init(|| Bytes::copy_from_slice(bytes));
+                self.in_plain_bytes(&server::decompress(&all.slice(at..))?)
+            })
+        })
+    }
+
+    fn in_plain_bytes(&self, bytes: &[u8]) -> Option<(SessionId, u64)> {
         let repeated = bytes
             .windows(16)
             .filter(|it| it[..8] == it[8..] && it[..8] != [0; 8]);

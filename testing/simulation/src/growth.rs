@@ -61,28 +61,24 @@ pub fn grow(seed: u64, servers_a_site: usize, steps: usize, trace: Trace) -> Gro
         }
         world.trace_growth();
     }
-    // Most splits come after the last server has, so the faults go on.
+    // Most splits come after the last server has, so the faults go on, for the control group's leader too.
     while world.directory().layout.open_shards().count() < servers / 2 {
         assert!(
             world.now() < began + 3 * TIMEOUT,
             "too few shards have split"
         );
-        world.inflict_passing_faults(false);
+        world.inflict_passing_faults(faults % 4 == 0);
         faults += 1;
         world.run_for(FAULT_EVERY);
         world.trace_growth();
     }
     world.wake_readers();
-    // Among hundreds of shards, one that is nearly hot is now and then found to be so.
-    let is_at_rest = |before: (usize, u32), after: (usize, u32)| {
-        after.0.abs_diff(before.0) / 2 + after.1.abs_diff(before.1) as usize <= servers / 50
-    };
     loop {
         assert!(world.now() < began + 3 * TIMEOUT, "the planner never rests");
         let before = world.changes_of_place();
         world.run_for(WINDOW + FAULT_EVERY);
         world.trace_growth();
-        if is_at_rest(before, world.changes_of_place()) {
+        if is_at_rest(servers, before, world.changes_of_place()) {
             break;
         }
     }
@@ -106,10 +102,15 @@ pub fn grow(seed: u64, servers_a_site: usize, steps: usize, trace: Trace) -> Gro
     world.audit();
     world.trace(format_args!("the audit has passed"));
     assert!(
-        is_at_rest(before, after),
+        is_at_rest(servers, before, after),
         "the planner began again: {before:?}, then {after:?}"
     );
     grown
+}
+
+/// Among hundreds of shards, one that is nearly hot is now and then found to be so.
+fn is_at_rest(servers: usize, before: (usize, u32), after: (usize, u32)) -> bool {
+    after.0.abs_diff(before.0) / 2 + after.1.abs_diff(before.1) as usize <= servers / 50
 }
 
 impl World {
@@ -205,5 +206,19 @@ impl World {
             self.directory().version,
             self.operator.reports_fed,
         ));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::is_at_rest;
+
+    #[test]
+    #[should_panic(expected = "passes for rest")]
+    fn known_issue_109_a_large_group_that_still_splits_and_moves_is_not_at_rest() {
+        assert!(
+            !is_at_rest(1000, (1400, 300), (1420, 310)),
+            "a window with ten splits and ten moves passes for rest"
+        );
     }
 }

@@ -1,7 +1,7 @@
 //! Object stores that are slow, go down, turn servers away, garble what they are given, get it late, or are not shared.
 
 use std::{
-    collections::{BTreeMap, btree_map::Entry},
+    collections::{BTreeMap, BTreeSet, btree_map::Entry},
     sync::{Arc, Mutex, MutexGuard},
     time::{Duration, SystemTime},
 };
@@ -286,6 +286,34 @@ impl World {
             }
         }
         all
+    }
+
+    /// The latest in each store that has one. Unlike [`Self::store_at`], this leaves no mark on the run.
+    fn backups_of(&self, shard: ShardId) -> Vec<(&str, Backup)> {
+        let in_store = |url: &String| {
+            let place = (url.clone(), None);
+            let objects = self.stores.state().buckets.get(&place)?.objects.clone();
+            let store = Store::in_memory(move || Ok(objects.clone()), |_| SystemTime::UNIX_EPOCH);
+            backups::read(&store, self.founding.group, shard).ok()?
+        };
+        let urls = self.archive_urls.iter();
+        urls.filter_map(|url| Some((url.as_str(), in_store(url)?)))
+            .collect()
+    }
+
+    /// A restore could begin at any moment, so a shard's latest backup may name only objects that its store has.
+    pub(crate) fn check_backup(&self, shard: ShardId) {
+        for (url, backup) in self.backups_of(shard) {
+            let there = self.archived_at(url).into_iter().filter(|it| it.0 == shard);
+            let there = BTreeSet::from_iter(there.map(|it| it.1));
+            let manifest = backup.manifest().expect("a leader made it");
+            for (object, _) in manifest.objects() {
+                assert!(
+                    there.contains(&object),
+                    "the latest backup of shard {shard} names {object}, which the store lacks"
+                );
+            }
+        }
     }
 
     pub fn set_archive(&mut self, archive: Archive) {

@@ -135,6 +135,7 @@ pub fn storm(seed: u64, trace: Trace) -> Tally {
 
     let mut tally = Tally::default();
     let has_generations = seed % 4 == 1;
+    (world.verdicts.is_storm, world.verdicts.may_fork) = (true, has_generations);
     let has_splits = seed.is_multiple_of(3);
     // Its own, so that a seed draws the same faults with erasures as without.
     let mut erasing = matches!(seed % 7, 0 | 1 | 6).then(|| ChaCha8Rng::seed_from_u64(seed));

@@ -38,6 +38,10 @@ pub(crate) struct Verdicts {
     acks_owed: BTreeMap<usize, AckOwed>,
     query_owed: Option<(Duration, SessionId, Start)>,
     pub healthy_looks: u64,
+    /// Backups and news of forks are checked only then, since a script may delete objects or steal a server.
+    pub is_storm: bool,
+    /// The storm revives former voters.
+    pub may_fork: bool,
 }
 
 struct AckOwed {
@@ -157,6 +161,14 @@ impl World {
                 self.check_safe_to_wipe(status);
             }
         }
+        if is_fresh(health::age_of_objections(status, Removal::Stop)) {
+            self.check_safe_to_stop(status);
+        }
+        let fork = verdict.doubts.iter().find(|it| it.reason == Reason::Forked);
+        assert!(
+            fork.is_none() || !self.verdicts.is_storm || self.verdicts.may_fork,
+            "no former voter has been revived, but status says {fork:?}"
+        );
         if verdict.condition() == Condition::Healthy && is_fresh(health::age_of_verdict(status)) {
             self.verdicts.healthy_at = Some(asked_at);
             self.verdicts.healthy_looks += 1;
@@ -190,6 +202,39 @@ impl World {
                 count >= REPLICAS,
                 "two disks may be lost, says status, but {log} has {count} replicas"
             );
+        }
+    }
+
+    /// Each log of a server that may be stopped must have a majority running without it.
+    fn check_safe_to_stop(&self, status: &GroupStatus) {
+        let mut running = BTreeMap::<_, Vec<_>>::new();
+        for (&id, machine) in &self.machines {
+            let logs = machine.running().map(|it| it.server.logs());
+            for (log, seen) in logs.into_iter().flatten() {
+                if seen.replica.recovered {
+                    running.entry(log).or_default().push(id);
+                }
+            }
+        }
+        let roles = Roles::of_group(status);
+        for (log, _) in &status.logs {
+            let servers = running.remove(log).unwrap_or_default();
+            let holders = status.layout.placement(*log).map(|it| &it.holders);
+            if servers.len() > REPLICAS - SPARE_REPLICAS
+                || roles.of(*log) == Role::Pending
+                || status.layout.has_given_up(*log)
+            {
+                continue;
+            }
+            for id in servers
+                .iter()
+                .filter(|id| holders.is_some_and(|it| it.contains(id)))
+            {
+                assert!(
+                    !health::objections(status, &[*id].into(), Removal::Stop, 0).is_empty(),
+                    "it is said to be safe to stop server {id}, but {log} runs only on {servers:?}"
+                );
+            }
         }
     }
 

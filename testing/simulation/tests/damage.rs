@@ -317,6 +317,32 @@ fn the_file_that_names_a_disks_owner_is_made_again_if_it_is_deleted() {
     assert!(world.files_on(victim).contains(&mark));
 }
 
+/// The server refuses such a directory. The world should say so, or keep it, and not hand over an empty one.
+#[test]
+#[should_panic(expected = "was replaced in silence")]
+fn known_issue_110_a_disk_that_loses_its_owners_file_while_stopped_is_not_replaced_in_silence() {
+    let (mut world, victim) = with_history(8);
+    world.inflict(Fault::Kill(victim));
+    let files = world.files_on(victim);
+    let mark = files.iter().find(|it| it.0.starts_with("wrenfield-v"));
+    let mark = mark.unwrap().0.clone();
+    world.inflict(Fault::DamageFile(victim, mark, Damage::Delete));
+
+    // It can copy nothing back, so whatever history it has is what it kept.
+    for id in world.servers() {
+        world.inflict(Fault::Kill(id));
+    }
+    let has_history = |world: &World| {
+        let files = world.files_on(victim);
+        files.iter().any(|it| it.0.starts_with("shards/"))
+    };
+    assert!(has_history(&world));
+    world.inflict(Fault::Restart(victim, OnDisk::Kept));
+    world.run_for(5 * SECOND);
+
+    assert!(has_history(&world), "its disk was replaced in silence");
+}
+
 /// A new log has such a file, and a start that misses it gives up all the others.
 #[test]
 fn the_loss_of_a_log_file_is_noticed_even_if_nothing_in_it_was_synced() {
