@@ -278,6 +278,33 @@ fn a_group_at_rest_splits_no_shard_that_is_only_just_hot() {
 }
 
 #[test]
+#[should_panic(expected = "no margin at rest")]
+fn known_issue_140_a_group_at_rest_moves_nothing_off_a_server_that_only_just_stands_out() {
+    let mut group = usual();
+    group.run(3 * MINUTE);
+    let moves = |percent: u64, is_at_rest| {
+        let mut loads = group.history.loads(group.autosplit, group.now);
+        for (id, load) in &mut loads {
+            let is_hot = *id == Prefix(0).root();
+            let rate = 10_000 * if is_hot { percent } else { 100 };
+            (load.rate.least, load.rate.most) = (rate, rate);
+            (load.is_at_rest, load.may_split) = (is_at_rest, false);
+        }
+        let mut layout = group.layout.clone();
+        layout.plan(&Observed {
+            present: everyone(&layout),
+            loads,
+            autosplit: group.autosplit,
+            ..Observed::default()
+        });
+        layout.shards.values().any(|it| it.placement.is_moving())
+    };
+    let least = (100..400).find(|it| moves(*it, false)).unwrap();
+    assert!(least > 100);
+    assert!(!moves(least, true), "there is no margin at rest");
+}
+
+#[test]
 fn one_hot_vehicle_splits_nothing_and_its_leader_is_relieved_of_other_work() {
     let mut group = Group::new(&[3; 5], &[9e3; 5]);
     group.hot_vehicle = 50e3;
