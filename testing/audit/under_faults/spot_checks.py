@@ -59,7 +59,7 @@ def call(connection, path, body=None):
 
 
 def session_of(group):
-    return json.loads(group.must("vehicle", "van", "--json"))["session"]
+    return json.loads(call(connect(group, "reader"), "vehicles/van")[1])["session"]
 
 
 def nothing_is_acknowledged_before_bootstrap():
