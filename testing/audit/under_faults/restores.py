@@ -42,7 +42,7 @@ def lose_and_restore(stage, how):
         stage.spared = 30  # Vehicles that the copy may lack are not erased, since docs/limits.md admits that fault. Nor are servers added or removed.
         old = sorted(stage.members)
         stop_all_in_the_midst(stage) if is_abrupt else stage.kill(*old, reboot=True)
-        stage.record("copied" if how != "both" else "note")
+        stage.record("copied" if how != "both" else "copied_unseen")
         stage.copies = {}
         for server in old:
             sp.run(["cp", "-a", g.data(server), f"{stage.root}/copy{server}"], check=True)
