@@ -480,3 +480,31 @@ A review of 7bb62ac found about a hundred bugs. These runs were made as their fi
 All were of a development build, on 32 cores that were shared with other work, at load averages of 70 to 250.
 
 [The recorder](../testing/audit/README.md#the-recorder) came into the project for this. Passing read errors, a server that wakes, a stale folder, a move of the store, an unsafe recovery, two restores and faults during a restore are new in it.
+
+| Commit | Seeds, with the seconds of the first spell of faults and the options | Result |
+|---|---|---|
+| 6bd4a91 | 4101 (60, `wake stale`) | **Broken, as it should be.** Bug 4 was not yet fixed, and the judge saw reports lost and numbers accepted twice |
+| 6bd4a91 | 4102 (60, `archive`, `move`), 4104 (60, `in-place`), 4105 (CI's) | Held |
+| 14cc59c | 4106 (45, `in-place-twice`, `harry`), 4107 (45, `both`), 4109 (45, `archive`, `harry`) | Held, but see below for 4106 |
+| 353abae | 4101 again, 4105, 4110 (90, `in-place`, `move stale wake`), 4111 (90, `archive`, `stale move`), 4112 (60, `both`, `harry`), 4113 (45, `unsafe`), 4114 (45, `in-place`, `unsafe`), 4115 (120, `archive`, `harry move unsafe`), 4116 (150), 4118 (120, `in-place-twice`, `move`), 4119 (120, `both`, `stale`) | Held, but see below for 4110 and 4111 |
+| 8556a15 | 4105, 4122 (90, `in-place`, `harry wake`), 4123 (90, `archive`, `unsafe stale`) | Held |
+| 584c7d9 | 4126 (60, `in-place`, `move`), 4127 (60, `archive`, `harry`), 4128 (90, `wake unsafe`) | Held, but see below for 4126 |
+| 6ed2ee4 | 4105, 4130 (40, `archive`), 4132 (40, `in-place`), 4133 (60, `wake stale`) | Held, but see below for 4132 |
+
+Every doctored record was rejected. No run failed for want of processors. Five ended as broken through faults of the recorder:
+
+- **4106, 4110 and 4111** had nothing against them but a panic in a server's log. It was the log's engine meeting a read error that the recorder had made, and the server caught it, as it has since bug 67, and rejoined.
+  That one kind of panic no longer counts. Any exit still does.
+- **4126** gave two reports another date after `restore --in-place` than they had had in the lost history. Both had been sent just before the cold copy, and neither had been acknowledged or read by then.
+  The lost history saved them anew 8 s later, and the restored one kept the entries that the copy had. The judge now lets such a report have one date in each history, and the same record then held.
+- **4132** seemed to restore one report more than had been sent by the time of the copy. The judge took a parked vehicle's count from the first list after the restore, by when it had saved a new one.
+  It now goes by the first number that the restored group acknowledged too, and the same record then held.
+
+Eighteen of the 53 scenarios were run, and passed: `lost_twice`, `lost_cold`, `regions`, `safe_to`, `roots` and `hostile` at 6bd4a91; `hostile`, `lost_coded`, `lost_fresh`, `disks`, `new_region`, `credentials`, `safe_to`, `routes`,
+`coded`, `full`, `running` and `blackouts` at 353abae; `hostile`, `shrink`, `lost_twice` and `damage` at 8556a15; and `lost_fresh` and `safe_to` at 6ed2ee4. `damage` could not be set up at first, since a victim held no parity.
+It now draws its victims from the servers that hold every kind of file. No scenario of overload or of splits was run. [Bug 111](bug-111-the-audit-missed-its-own-forgery.md) was the checker's own.
+
+The 16 spot checks passed at 8556a15. So did the six reproductions that had broken a promise of the list, and the review's 24 cases of earlier bugs, which are not in the project.
+
+**These runs found no new bug in the servers.** Readers of the code found several in the same hour, which are among the known issues, so a promise that held here may still have a case that breaks it.
+Two promises are no longer true as they were worded, because of what fixes cost: an ack is 29 bytes (P19), and after a blackout a shard waits for its store (P130). The recorder was not run with the Kafka sink.

@@ -133,6 +133,10 @@ class Judge:
         for e in self.of["list"]:
             for van in e["vans"] * (e["t0"] > self.restarted):
                 listed[van["v"]] = min(listed[van["v"]], van["reports"])
+        for e in self.of["ack"]:  # The first list may count reports that the restored group has saved.
+            first, end = e.get("saved", (0, 0))
+            if self.h(e) and first < end:
+                listed[e["v"]] = min(listed[e["v"]], first)
         for e in self.of["table"]:
             for v, seq, *_ in sorted(e["rows"]) * bool(e.get("archived")):
                 # After a split, later reports may be archived before earlier ones. So this is the first unbroken run.
