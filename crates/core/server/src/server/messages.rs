@@ -131,6 +131,8 @@ impl Server {
                 self.rpc
                     .send(response.origin.server, Message::Response(response))
             }
+            // It is asked again within a moment.
+            Message::WhatTime { .. } if self.cx.clock.may_be_behind(self.cx.now) => {}
             Message::WhatTime { run, asked_at } => {
                 // No era begins without the wall clocks of three of some log's holders.
                 if let Some(wall) = wall.filter(|_| !self.cx.awaits_restoration()) {

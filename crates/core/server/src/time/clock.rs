@@ -34,6 +34,8 @@ const MAX_YEARS_AHEAD: u32 = 50;
 const MAX_YEARS_FROM_WALL_CLOCKS: u32 = 25;
 /// One cold start makes a few, as leaders begin them together. Forgetting one costs a shard a step.
 const ERAS_REMEMBERED: usize = 16;
+/// How often the monotonic clock's pace is compared with the wall clock's.
+const PACE_INTERVAL: Duration = Duration::from_millis(100);
 const DAY: Duration = Duration::from_secs(86_400);
 const YEAR: Duration = Duration::from_secs(365 * 86_400);
 
@@ -95,6 +97,8 @@ pub(crate) struct Clock {
     cold_start: ColdStart,
     /// The date as it was last set, and when that was. It is known whenever the era is.
     date: Option<(WallTime, Duration)>,
+    /// Both of our clocks when they were last compared, and whether the monotonic one had lost time.
+    compared: (WallTime, Duration, bool),
 }
 
 impl Clock {
@@ -235,6 +239,7 @@ impl Clock {
         }
         let measured_ns = self.nanos(now).max(self.heard_ns);
         self.catch_date_up(Duration::from_nanos(measured_ns - self.nanos(now)), now);
+        self.make_up_for_a_slow_pace(now);
         let jump = Duration::from_nanos(self.foreign_ns.saturating_sub(measured_ns));
         if self.era.is_some() && jump > MAX_CLOCK_ERROR {
             self.enter(Era(self.foreign_ns.saturating_add(self.salt_ns)));
@@ -246,9 +251,35 @@ impl Clock {
     /// may have leapt, so the date follows only as far as our wall clock agrees.
     fn catch_date_up(&mut self, missed: Duration, now: Duration) {
         let behind = self.date(now).map(|date| self.wall.since(date));
-        if let Some(((_, set_at), behind)) = self.date.as_mut().zip(behind) {
-            *set_at = set_at.saturating_sub(missed.min(behind));
+        if let Some(((date, set_at), behind)) = self.date.as_mut().zip(behind) {
+            // A young process's clock has too little behind it to take the whole gain.
+            let gain = missed.min(behind);
+            date.0 += gain.saturating_sub(*set_at).as_millis() as u64;
+            *set_at = set_at.saturating_sub(gain);
         }
+    }
+
+    /// With no peer in touch, only the wall clock shows that the monotonic one runs slow. It is believed if it had
+    /// the date right, and has gained twice running: a step gains only once.
+    fn make_up_for_a_slow_pace(&mut self, now: Duration) {
+        let (wall, at, had_lost) = self.compared;
+        let counted = now.saturating_sub(at);
+        if counted < PACE_INTERVAL {
+            return;
+        }
+        let lost = self.wall.since(wall).saturating_sub(counted);
+        let has_lost = (counted / 50..=counted).contains(&lost);
+        let was_right = |date| self.wall.since(date) <= lost + MAX_CLOCK_ERROR / 2;
+        if had_lost && has_lost && self.date(now).is_some_and(was_right) {
+            self.catch_date_up(lost, now);
+        }
+        self.compared = (self.wall, now, has_lost);
+    }
+
+    /// Whether a slow clock has just sat out a pause, so that the date is behind until this turn ends.
+    pub fn may_be_behind(&self, now: Duration) -> bool {
+        let (_, at, had_lost) = self.compared;
+        had_lost && now.saturating_sub(at) > MAX_ROUND_TRIP
     }
 
     /// Starts an era if enough servers have lately said that they have no time. We lead the logs in `led`.
@@ -272,6 +303,30 @@ impl Clock {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    /// The date's error after a server has been alone for 5 s, and then paused for 10 s.
+    fn error_alone_ms(pace_percent: u64, step_in_the_pause_ms: u64) -> i64 {
+        let mut clock = Clock {
+            date: Some((WallTime(0), Duration::ZERO)),
+            ..Clock::new(0)
+        };
+        let monotonic = |ms| Duration::from_millis(ms * pace_percent / 100);
+        for (ms, step) in (0..500)
+            .map(|it| (it * 10, 0))
+            .chain([(15_000, step_in_the_pause_ms)])
+        {
+            clock.wall = WallTime(ms + step);
+            clock.end_turn(monotonic(ms));
+        }
+        let date = clock.date(monotonic(15_000)).unwrap();
+        date.ms_ahead_of(WallTime(15_000))
+    }
+
+    #[test]
+    fn a_server_that_is_alone_keeps_the_date_through_a_slow_pace_and_ignores_a_step() {
+        assert!(error_alone_ms(60, 0).abs() < 250);
+        assert_eq!(error_alone_ms(100, 4000), 0);
+    }
 
     /// As when wall clocks are slow at two cold starts, and an idle shard's log is the latest that is known.
     #[test]
