@@ -14,7 +14,7 @@ upload with one, and a rejected object would still have to be deleted and writte
 
 This changes the formats of entries, checkpoints and frames. A new leader sends again what the last had not committed, and those leftovers stay until
 a sweep deletes them an hour later. After a restore or an unsafe recovery they stay until they expire or are purged. A server deletes its last
-rejected upload of a part before it sends another. The copies that `restore` has the store make keep their names, which is part of bug 117.
+rejected upload of a part before it sends another. Bug 117 covers the copies that `restore` has the store make.
 
 `late_upload_spoils_archived_object.py` and `purge_overwrites_only_copy.py` show it. The simulated store now garbles overwrites and has
 `StoreFault::Late`, and storms use both. With one name for every upload, `an_upload_that_arrives_late_and_garbled_spoils_nothing_that_is_listed`

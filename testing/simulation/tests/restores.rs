@@ -100,25 +100,62 @@ fn a_group_whose_reports_were_all_archived_is_restored_whole_and_keeps_a_revoked
 }
 
 #[test]
-#[should_panic(expected = "a garbled copy was taken for a good one")]
-fn known_issue_117_a_restore_does_not_read_its_copies_back() {
+fn a_restore_fails_while_the_store_garbles_its_copies_and_loses_nothing_when_it_is_run_again() {
     let mut world = archiving(1);
     report_for(&mut world, seconds(10));
     world.run_for(seconds(60));
     let originals = world.archived_at("lake");
 
     world.inflict(Fault::Store(StoreFault::Garbles, seconds(10)));
-    let new = world.restore_from(world.backups());
-
+    let (store, to) = (world.store_at("lake"), !world.directory().group);
+    let backup = world.backups().remove(&world.shard_of(0)).unwrap();
+    let outcome = storage::restore::salvage(&store, backup, to, drop);
+    let error = outcome
+        .err()
+        .expect("a garbled copy was taken for a good one");
+    assert!(error.to_string().contains("garbles"), "{error}");
     let is_intact = |bytes| originals.iter().any(|it| it.2 == bytes);
     assert!(
         world
             .archived_at("lake")
             .into_iter()
             .all(|it| is_intact(it.2))
-            || new.shards.values().any(|it| it.lost_from.is_some()),
-        "a garbled copy was taken for a good one"
     );
+
+    world.run_for(seconds(60));
+    let new = world.restore_from(world.backups());
+    world.start_new_group(new);
+    assert_eq!(assert_goes_on(&mut world, &[]), 0);
+}
+
+#[test]
+fn a_restore_that_is_run_again_trusts_no_earlier_copy_and_no_late_one_replaces_what_it_lists() {
+    let mut world = archiving(1);
+    report_for(&mut world, seconds(10));
+    // Until the backups list all that is in the store.
+    world.run_for(seconds(120));
+    let (store, from) = (world.store_at("lake"), world.directory().group);
+    let originals = world.archived_at("lake");
+    // Every other copy, so that the second run also finds some that are good.
+    let spoil = || {
+        for (shard, object, bytes) in originals.iter().step_by(2) {
+            store
+                .put(&object.path(!from, *shard), &vec![0; bytes.len()])
+                .unwrap();
+        }
+    };
+
+    world.restore_from(world.backups());
+    spoil();
+    let new = world.restore_from(world.backups());
+    assert_eq!(world.archived_at("lake").len(), originals.len() * 2);
+    spoil();
+
+    for (shard, object, _) in &originals {
+        store.delete(&object.path(from, *shard)).unwrap();
+    }
+    world.start_new_group(new);
+    assert_eq!(assert_goes_on(&mut world, &[]), 0);
 }
 
 #[test]

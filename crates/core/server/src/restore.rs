@@ -18,6 +18,8 @@ use crate::{
 /// What a restore has of one shard.
 pub struct Salvage {
     pub backup: Backup,
+    /// The copies of its objects, some of which may have names of their own.
+    pub copies: Vec<Object>,
     /// Objects that the backup names, and the store does not have.
     pub missing: Vec<Object>,
 }
@@ -155,6 +157,7 @@ pub fn restore(
             placement.initial_voters,
             log_number(id),
             children.map(|both| both.map(child)),
+            salvage.get(&id).map_or(&[], |it| &it.copies),
             salvage.get(&id).map_or(&[], |it| &it.missing),
         );
         // So no replica that lacks the checkpoint can begin the log, or lead it.

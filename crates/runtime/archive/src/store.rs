@@ -366,9 +366,12 @@ impl Store {
         Ok(names.map(String::from).collect())
     }
 
-    /// Has the store copy an object, so that its bytes do not pass through this machine.
+    /// Has the store copy an object, so that its bytes do not pass through this machine. The request is never repeated.
     pub fn copy(&self, from: &str, to: &str) -> Result<(), Error> {
-        self.request(COPY_TIMEOUT, self.objects()?.copy(&from.into(), &to.into()))
+        self.request(
+            COPY_TIMEOUT,
+            self.objects_sent_once()?.copy(&from.into(), &to.into()),
+        )
     }
 
     pub fn delete(&self, name: &str) -> Result<(), Error> {

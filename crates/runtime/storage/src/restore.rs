@@ -1,12 +1,17 @@
 //! The parts of a restore from the archive that touch a store or a disk. [`server::restore`] decides the rest.
 
-use std::{collections::BTreeSet, path::Path};
+use std::{
+    collections::BTreeMap,
+    path::Path,
+    time::{Duration, UNIX_EPOCH},
+};
 
 use archive::{Error, Store};
-use directory::{LogId, Object};
+use directory::{LogId, Object, PieceId};
 use segments::{create_folder, sync_folder};
 use server::{Backup, Checkpoint, restore::Salvage};
 use wire::ShardId;
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::{
     DataDir, Failure,
@@ -16,7 +21,10 @@ use crate::{
     list,
 };
 
-/// Copies the objects that `backup` names to the group `to`, unless they are there. The store does the copying.
+/// The pauses before each try at one object, in milliseconds. They outlast a store's request to slow down.
+const COPY_PAUSES_MS: [u64; 5] = [0, 10, 100, 500, 2000];
+
+/// Copies the objects that `backup` names to the group `to`, unless they are there, and reads every copy back.
 ///
 /// The old group may still be running. It deletes an object only after a later backup has let it go, so if one is
 /// missing, this goes on from that backup. `progress` is told of each object's length.
@@ -27,24 +35,24 @@ pub fn salvage(
     progress: impl Fn(u64),
 ) -> Result<Salvage, Error> {
     let (from, shard) = (backup.group.id, backup.shard);
+    let mut copier = Copier::new(store, (from, to), shard)?;
     loop {
-        let listed = store.list(&Object::folder(to, shard))?;
-        let copied = BTreeSet::from_iter(listed.into_iter().map(|it| (it.name, it.bytes)));
-        let (manifest, mut missing) = (backup.manifest().expect("it was read"), Vec::new());
+        let manifest = backup.manifest().expect("it was read");
+        let (mut copies, mut missing) = (Vec::new(), Vec::new());
         copies::note(store, (from, to), shard, &manifest)?;
         for (object, bytes) in manifest.objects() {
-            let (source, copy) = (object.path(from, shard), object.path(to, shard));
-            if !copied.contains(&(object.to_string(), bytes)) {
-                match store.copy(&source, &copy) {
-                    Ok(()) if store.size(&copy)? == Some(bytes) => {}
-                    Ok(()) | Err(Error::Missing(_)) => missing.push(object),
-                    Err(error) => return Err(error),
-                }
+            match copier.copy(object, manifest.checksum_of(object))? {
+                Some((copy, length)) if length == bytes => copies.push(copy),
+                _ => missing.push(object),
             }
             progress(bytes);
         }
         if missing.is_empty() {
-            return Ok(Salvage { backup, missing });
+            return Ok(Salvage {
+                backup,
+                copies,
+                missing,
+            });
         }
         // An object that both backups name has not been swept, but lost.
         let explains = |later: &Backup| {
@@ -54,31 +62,140 @@ pub fn salvage(
         match backups::read(store, from, shard)?.filter(explains) {
             Some(later) => backup = later,
             None => {
-                let missing = copy_other_versions(store, (from, to), shard, missing)?;
-                return Ok(Salvage { backup, missing });
+                let missing = copier.copy_other_versions(missing)?;
+                return Ok(Salvage {
+                    backup,
+                    copies,
+                    missing,
+                });
             }
         }
     }
 }
 
-/// The old group may have had yet to mend objects that a lost purge had replaced. The new one then does that.
-/// Returns those of which there is no version at all.
-fn copy_other_versions(
-    store: &Store,
-    (from, to): (u64, u64),
+/// Has the store copy one shard's objects. It writes no name twice, since a request that seemed to fail may arrive
+/// after another copy has been checked.
+struct Copier<'a> {
+    store: &'a Store,
+    from: u64,
+    to: u64,
     shard: ShardId,
-    mut missing: Vec<Object>,
-) -> Result<Vec<Object>, Error> {
-    let listed = store.list(&Object::folder(from, shard))?;
-    let there = Vec::from_iter(listed.iter().filter_map(|it| Object::from_name(&it.name)));
-    let absent = Vec::from_iter(missing.iter().copied().filter(|it| !there.contains(it)));
-    for version in there {
-        if absent.iter().any(|it| version.is_version_of(*it)) {
-            store.copy(&version.path(from, shard), &version.path(to, shard))?;
-            missing.retain(|it| !(absent.contains(it) && version.is_version_of(*it)));
+    /// An earlier run may have asked for a copy under any original's name.
+    is_resumed: bool,
+    /// What earlier runs have left, by part and fingerprint.
+    unchecked: BTreeMap<(PieceId, u64), Vec<Object>>,
+    /// Each original's copy, and its length.
+    checked: BTreeMap<Object, (Object, u64)>,
+}
+
+impl<'a> Copier<'a> {
+    fn new(store: &'a Store, (from, to): (u64, u64), shard: ShardId) -> Result<Self, Error> {
+        let mut unchecked = BTreeMap::<_, Vec<_>>::new();
+        let listed = store.list(&Object::folder(to, shard))?;
+        for copy in listed.iter().filter_map(|it| Object::from_name(&it.name)) {
+            unchecked
+                .entry((copy.id, copy.fingerprint))
+                .or_default()
+                .push(copy);
         }
+        let (is_resumed, checked) = (copies::have_begun(store, to, shard)?, BTreeMap::new());
+        Ok(Self {
+            store,
+            from,
+            to,
+            shard,
+            is_resumed,
+            unchecked,
+            checked,
+        })
     }
-    Ok(missing)
+
+    /// A faithful copy and its length, or `None` if there is neither that nor an original.
+    fn copy(
+        &mut self,
+        original: Object,
+        checksum: Option<u64>,
+    ) -> Result<Option<(Object, u64)>, Error> {
+        if let Some(known) = self.checked.get(&original) {
+            return Ok(Some(*known));
+        }
+        let found = match self.find_or_make(original, checksum) {
+            Err(Error::Missing(_)) => return Ok(None),
+            found => found?,
+        };
+        self.checked.insert(original, found);
+        Ok(Some(found))
+    }
+
+    fn find_or_make(
+        &self,
+        original: Object,
+        checksum: Option<u64>,
+    ) -> Result<(Object, u64), Error> {
+        let earlier = self.unchecked.get(&(original.id, original.fingerprint));
+        for &copy in earlier.into_iter().flatten() {
+            match self.check(original, copy, checksum) {
+                Ok(Some(bytes)) => return Ok((copy, bytes)),
+                Ok(None) | Err(Error::Missing(_)) => {}
+                Err(error) => return Err(error),
+            }
+        }
+        let (source, mut why) = (original.path(self.from, self.shard), String::new());
+        for pause_ms in COPY_PAUSES_MS {
+            host::thread::sleep(Duration::from_millis(pause_ms));
+            let mut copy = original;
+            if self.is_resumed || pause_ms > 0 {
+                let now = host::time::date()
+                    .duration_since(UNIX_EPOCH)
+                    .unwrap_or_default();
+                copy.upload = (xxh3_64(&now.as_nanos().to_le_bytes()) as u32).max(1);
+            }
+            let copied = self.store.copy(&source, &copy.path(self.to, self.shard));
+            why = match copied.and_then(|()| self.check(original, copy, checksum)) {
+                Ok(Some(bytes)) => return Ok((copy, bytes)),
+                Ok(None) => format!("it garbles or loses its copies of {source}"),
+                Err(Error::Unavailable(why)) => why,
+                Err(error) => return Err(error),
+            };
+        }
+        Err(Error::Unavailable(why))
+    }
+
+    /// The length of `copy` if it is faithful. Otherwise it is deleted. An original that is itself damaged is worth
+    /// having, since the rest of it can be read.
+    fn check(
+        &self,
+        original: Object,
+        copy: Object,
+        checksum: Option<u64>,
+    ) -> Result<Option<u64>, Error> {
+        let (path, mut bytes) = (copy.path(self.to, self.shard), 0);
+        let found = match self.store.checksum(&path, |piece| bytes += piece) {
+            Err(Error::Missing(_)) => return Ok(None),
+            found => found?,
+        };
+        let source = original.path(self.from, self.shard);
+        if Some(found) == checksum || found == self.store.checksum(&source, drop)? {
+            return Ok(Some(bytes));
+        }
+        self.store.delete(&path).map(|()| None)
+    }
+
+    /// The old group may have had yet to mend objects that a lost purge had replaced. The new one then does that.
+    /// Returns those of which there is no version at all.
+    fn copy_other_versions(&mut self, mut missing: Vec<Object>) -> Result<Vec<Object>, Error> {
+        let listed = self.store.list(&Object::folder(self.from, self.shard))?;
+        let there = Vec::from_iter(listed.iter().filter_map(|it| Object::from_name(&it.name)));
+        let absent = Vec::from_iter(missing.iter().copied().filter(|it| !there.contains(it)));
+        for version in there {
+            if absent.iter().any(|it| version.is_version_of(*it)) {
+                let gone = || Error::Missing(version.to_string());
+                self.copy(version, None)?.ok_or_else(gone)?;
+                missing.retain(|it| !(absent.contains(it) && version.is_version_of(*it)));
+            }
+        }
+        Ok(missing)
+    }
 }
 
 /// Writes a shard's first checkpoint into `folder`, for [`DataDir::begin_from`].

@@ -389,9 +389,11 @@ impl Manifest {
 
     /// For a new group, which has the archive and none of the disks. Every other segment is lost, and so are the
     /// `missing` objects. Those segments count as archived, since no server need hold anything of them.
+    /// The other objects go by the names of their `copies`.
     pub fn keep_only_the_archive(
         &mut self,
         voters: [ServerId; crate::REPLICAS],
+        copies: &[Object],
         missing: &[Object],
     ) {
         let redundancy = RedundancySetting {
@@ -408,6 +410,9 @@ impl Manifest {
                 segment.durable = Some(Durable { parts, holders });
                 (segment.lost, segment.archived) = (Pieces::PARTS, Some([0; PARTS]));
             });
+        }
+        for &Object { id, upload, .. } in copies {
+            self.change(id.segment, |it| it.uploads[id.piece.index()] = upload);
         }
         for Object { id, .. } in missing {
             self.apply(ManifestChange::Lose(id.segment, id.piece.into()));

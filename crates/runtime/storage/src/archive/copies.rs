@@ -31,6 +31,11 @@ pub fn note(
     store.put(&format!("{}/{to:016x}-{erasures}", notes(from, shard)), &[])
 }
 
+/// Whether any of the shard's objects may have been copied to the group `to`.
+pub fn have_begun(store: &Store, to: u64, shard: ShardId) -> Result<bool, Error> {
+    Ok(!store.list(&notes(to, shard))?.is_empty())
+}
+
 /// What an operator must do about copies before the shard's purge can be finished.
 pub(super) fn obstacle(
     store: &Store,

@@ -195,6 +195,7 @@ impl Restored {
         voters: [ServerId; REPLICAS],
         log_number: Option<u64>,
         children: Option<[Child; 2]>,
+        copies: &[Object],
         missing: &[Object],
     ) -> (Checkpoint, Milestone) {
         let Self {
@@ -212,7 +213,7 @@ impl Restored {
             state.flush(at);
         }
         let manifest = Arc::make_mut(&mut state.manifest);
-        manifest.keep_only_the_archive(voters, missing);
+        manifest.keep_only_the_archive(voters, copies, missing);
         for cut in &mut manifest.cuts {
             cut.is_inherited = true;
         }

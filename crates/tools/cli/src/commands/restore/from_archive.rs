@@ -54,6 +54,7 @@ pub(super) fn run(args: &Restore, old_dir: &Path, paths: &Paths) -> anyhow::Resu
     // Tried once before anything is copied, since that may take hours.
     let whole = |(backup, _): &(Backup, _)| Salvage {
         backup: backup.clone(),
+        copies: Vec::new(),
         missing: Vec::new(),
     };
     let foreseen = found.iter().map(|(&shard, it)| (shard, whole(it)));
