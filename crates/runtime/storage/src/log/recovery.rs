@@ -77,8 +77,7 @@ impl Log {
                 tracing::error!(
                     "entries of {id} after {last} are dropped ({why}); they will come back from peers"
                 );
-                // The rest stay in the files, dead. This keeps a wipe off them while they may be the last copies.
-                NewFile::create(folder)?.commit(&folder.join("entries.damaged"))?;
+                log.set_aside_entries(folder, id, saved.entries.len())?;
                 mends.add_command(group_of(id), Command::Clean);
                 add_contents(&mut mends, id, &saved.entries, Some(saved.hard_state))?;
             } else if has_lost_writes {
@@ -165,6 +164,33 @@ impl Log {
                 (opened, _) => return fuse.check(opened),
             }
         }
+    }
+
+    /// Copies all that can be read of a log, past the first `kept` entries, to a file that no purge touches. They may be
+    /// the last copies. Even if there are none, the file keeps a wipe waiting.
+    fn set_aside_entries(&self, folder: &Path, id: LogId, kept: usize) -> Result<(), Failure> {
+        let (engine, group) = (&self.engine, group_of(id));
+        let held = engine.first_index(group).zip(engine.last_index(group));
+        let dropped = (held
+            .into_iter()
+            .flat_map(|(first, last)| first..=last)
+            .skip(kept))
+        .filter_map(|index| engine.get_entry::<Entries>(group, index).ok()?)
+        .map(|it| (it.index, it.term, it.entry_type as u8, it.context, it.data));
+        let dropped = thread::with_fresh_locals(|| Vec::from_iter(dropped));
+        self.files.fuse.check(Ok(()))?;
+        let bytes = checksummed::encode(&(id, dropped));
+        // A start that fails after this is tried again and again, and must not fill the disk.
+        let (mut path, mut number) = (folder.join("entries.damaged"), 1);
+        while fs::exists(&path).map_err(Failure::reading(&path))?
+            && !fs::read(&path).is_ok_and(|it| it == bytes)
+        {
+            number += 1;
+            path = folder.join(format!("entries.{number}.damaged"));
+        }
+        let mut file = NewFile::create(folder)?;
+        file.append(&bytes)?;
+        Ok(file.commit(&path)?)
     }
 
     fn logs(&self) -> impl Iterator<Item = LogId> {

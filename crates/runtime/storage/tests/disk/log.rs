@@ -539,9 +539,7 @@ fn a_wipe_leaves_what_was_set_aside_until_every_replica_has_had_its_entries_back
 }
 
 #[test]
-#[should_panic(expected = "what may be the last copy is gone")]
-fn known_issue_141_entries_that_a_start_has_dropped_stay_on_the_disk_while_their_replica_is_blank()
-{
+fn entries_that_a_start_has_dropped_stay_on_the_disk_while_their_replica_is_blank() {
     let mut rng = StdRng::seed_from_u64(1);
     let mut noise = |bytes| Bytes::from_iter((0..bytes).map(|_| rng.random::<u8>()));
     let (report, other) = (noise(64), noise(16 << 10));
@@ -567,4 +565,30 @@ fn known_issue_141_entries_that_a_start_has_dropped_stay_on_the_disk_while_their
         disk.write(LogId::Control, write);
     }
     assert!(is_kept(), "what may be the last copy is gone");
+}
+
+#[test]
+fn sound_entries_beyond_a_damaged_one_are_set_aside_and_never_over_earlier_ones() {
+    let mut disk = Disk::alone();
+    let mut rng = StdRng::seed_from_u64(1);
+    let mut noise = || Bytes::from_iter((0..64).map(|_| rng.random::<u8>()));
+    let place = |path: &std::path::Path, data: &[u8]| {
+        let bytes = fs::read(path).unwrap();
+        bytes.windows(data.len()).position(|it| it == data)
+    };
+    disk.write(SHARD, append(1, 1..2, filled(10)));
+    let mut next = 1;
+    let kept = ["log/entries.damaged", "log/entries.2.damaged"].map(|name| {
+        let (bad, sound) = (noise(), noise());
+        disk.write(SHARD, append(1, 2..3, |_| bad.clone()));
+        disk.write(SHARD, append(1, 3..4, |_| sound.clone()));
+        disk.write(LogId::Control, append(1, next..next + 1, filled(10)));
+        next += 1;
+        disk.stop();
+        let path = disk.path("log/0000000000000001.raftlog");
+        flip(&path, place(&path, &bad).unwrap() as u64);
+        assert_eq!(disk.restart().replicas[&SHARD].log.entries.len(), 1);
+        (disk.path(name), sound)
+    });
+    assert!(kept.iter().all(|(path, it)| place(path, it).is_some()));
 }
