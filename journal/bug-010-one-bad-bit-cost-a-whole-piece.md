@@ -6,7 +6,7 @@ Three pieces of a segment each had one flipped bit, far apart. All three were se
 
 Nothing read a piece once it had been set aside. Now, when fewer than three whole pieces are left, each range is taken from whichever files pass their checksums there,
 including damaged and unreadable ones (`storage/src/pieces/patchwork.rs`). Queries read in that way. The holder of a damaged piece also tries every 10 s to rebuild it so, since its leader
-assigns repairs only from whole pieces. A piece whose header or top index is damaged, or that has been cut short, still gives nothing: no other byte of it can be checked.
+assigns repairs only from whole pieces. A piece whose header or top index is damaged, or that has been cut short, still gave nothing, which was bug 143.
 
 A reader's error could also arrive after the piece had been rebuilt, and set the new file aside. A replacement is now read through before such an error is believed.
 

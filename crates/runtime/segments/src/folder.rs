@@ -25,6 +25,7 @@ use crate::{
 const DAMAGED: &str = "damaged";
 const SPARE: &str = "spare";
 const SPARE_STEP_BYTES: usize = 1 << 20;
+const SECTOR_BYTES: usize = 4 << 10;
 const PARTIAL: &str = "partial";
 const PARTIAL_TIMEOUT: Duration = Duration::from_secs(3600);
 
@@ -168,6 +169,25 @@ impl Folder {
         let piece = CheckedPiece::open(LocalFile::open(&path, id).ok()?, self.shard, id).ok()?;
         let len = len.min(piece.bytes().checked_sub(offset)? as usize);
         Some((piece.description(), piece.read_at(offset, len).ok()?))
+    }
+
+    /// A range of whatever file there is of a piece, unchecked, with zeros for what is missing or unreadable.
+    pub fn remnant(&self, id: PieceId, offset: u64, len: usize) -> Option<Bytes> {
+        let mut path = self.path.join(file_name(id));
+        if self.description(id).is_none() && !locked(&self.unreadable).contains(&id) {
+            locked(&self.damaged).get(&id)?;
+            path.set_extension(DAMAGED);
+        }
+        let (file, mut bytes) = (LocalFile::open(&path, id).ok()?, vec![0; len]);
+        let (mut at, end) = (offset, file.bytes().min(offset.saturating_add(len as u64)));
+        while at < end {
+            let next = end.min((at + 1).next_multiple_of(SECTOR_BYTES as u64));
+            if let Ok(sector) = file.read_at(at, (next - at) as usize) {
+                bytes[(at - offset) as usize..][..sector.len()].copy_from_slice(&sector);
+            }
+            at = next;
+        }
+        Some(bytes.into())
     }
 
     /// The pieces that [`Self::salvage`] may have some of.

@@ -17,6 +17,7 @@ mod merge;
 mod new_file;
 mod parity;
 mod piece;
+mod remnants;
 mod segment;
 mod source;
 
@@ -27,6 +28,7 @@ pub use merge::interleave;
 pub use new_file::{NewFile, create_folder, sync_folder};
 pub use parity::derive;
 pub use piece::CheckedPiece;
+pub use remnants::from_remnants;
 pub use segment::{
     MAX_EMPTY_PART_BYTES, Part, ROW_GROUP_ROWS, Sink, Statistics, Whereabouts, Writer,
 };

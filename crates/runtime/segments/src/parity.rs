@@ -128,6 +128,33 @@ fn read_padded(source: &dyn ReadAt, range: Range<u64>) -> Result<Bytes, Error> {
     })
 }
 
+/// What the code sees of a range of a piece, with no check of it.
+pub(crate) fn read_unchecked(
+    piece: Piece,
+    file: &dyn ReadAt,
+    range: Range<u64>,
+) -> Result<Bytes, Error> {
+    if piece.is_part() {
+        return read_padded(file, range);
+    }
+    let mut parity = Vec::new();
+    for block in range.start / BLOCK_BYTES..range.end.div_ceil(BLOCK_BYTES) {
+        let start = block * BLOCK_BYTES;
+        let place = |at: u64| {
+            HEADER_BYTES + block * FRAMED_BYTES + at.clamp(start, start + BLOCK_BYTES) - start
+        };
+        parity.extend(read_padded(file, place(range.start)..place(range.end))?);
+    }
+    Ok(parity.into())
+}
+
+/// A range of one piece, from the same range of three others.
+pub(crate) fn solve(known: [(Piece, &[u8]); PARTS], wanted: Piece) -> Option<Bytes> {
+    let mut solved = Vec::new();
+    Coder::default().solve(known, wanted, &mut solved).ok()?;
+    Some(solved.into())
+}
+
 /// Keeps the library's working memory from one step to the next.
 #[derive(Default)]
 struct Coder {

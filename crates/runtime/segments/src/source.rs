@@ -21,6 +21,11 @@ pub trait ReadAt: Sync {
     /// Exactly `len` bytes, which must lie within the piece.
     fn read_at(&self, offset: u64, len: usize) -> Result<Bytes, Error>;
 
+    /// Likewise. A source that has several versions of the bytes picks the one with this checksum.
+    fn read_expecting(&self, offset: u64, len: usize, _checksum: u64) -> Result<Bytes, Error> {
+        self.read_at(offset, len)
+    }
+
     /// Says that several reads within `range` will follow, to a source that takes long over each request.
     fn prefetch(&self, _range: Range<u64>) -> Result<(), Error> {
         Ok(())

@@ -3,8 +3,8 @@
 use bytes::Bytes;
 use directory::{Description, Piece, PieceId, Pieces, SegmentId};
 use rand::{Rng, RngCore, SeedableRng, rngs::SmallRng};
-use wire::ShardId;
-use wrenfield_segments::{CheckedPiece, Source, derive};
+use wire::{SessionId, ShardId};
+use wrenfield_segments::{CheckedPiece, Error, Report, Source, Writer, derive, from_remnants};
 use xxhash_rust::xxh3::xxh3_64;
 
 const SHARD: ShardId = ShardId(3);
@@ -130,5 +130,76 @@ fn a_flipped_bit_anywhere_in_parity_is_found_and_never_decoded() {
                 .is_none_or(|decoded| decoded == stripe.files[0]),
             "byte {byte}"
         );
+    }
+}
+
+#[test]
+fn remnants_give_every_piece_wherever_three_are_damaged_and_never_a_wrong_byte() {
+    let (mut rng, folder) = (SmallRng::seed_from_u64(3), tempfile::tempdir().unwrap());
+    let written = Piece::PARTS.map(|piece| {
+        let mut writer = Writer::create(folder.path())
+            .unwrap()
+            .with_row_group_rows(100);
+        for seq in 0..250 + 30 * piece.index() as u64 {
+            let payload: [u8; 64] = rng.random();
+            let report = Report {
+                session: SessionId(1),
+                seq,
+                position_ms: seq,
+                received_ms: seq,
+                payload: &payload[..],
+            };
+            writer.push(report).unwrap();
+        }
+        let (file, description) = writer.finish_file(SHARD, id(piece)).unwrap();
+        let file = file.source(id(piece)).unwrap();
+        (description, file.read_at(0, file.bytes() as usize).unwrap())
+    });
+    let mut stripe = Stripe {
+        parts: written.each_ref().map(|it| it.0),
+        files: written.map(|it| it.1).into(),
+    };
+    for piece in (Pieces::ALL - Pieces::PARTS).iter() {
+        let file = stripe.derive(piece, Piece::PARTS);
+        stripe
+            .files
+            .push(file.read_at(0, file.bytes() as usize).unwrap());
+    }
+    let give = |files: &[Vec<u8>], piece| {
+        let files = files
+            .iter()
+            .map(|it| Box::new(Bytes::from(it.clone())) as Source);
+        let files = Vec::from_iter(Pieces::ALL.iter().zip(files));
+        let file = from_remnants(SHARD, id(piece), &stripe.parts, &files)?;
+        file.read_at(0, file.bytes() as usize)
+    };
+    let sound = || Vec::from_iter(stripe.files.iter().map(|it| it.to_vec()));
+
+    for _ in 0..200 {
+        let mut files = sound();
+        for (nth, number) in rand::seq::index::sample(&mut rng, 5, 3).iter().enumerate() {
+            // The header, the indexes and footer, or anywhere. Two bytes 32 apart make one symbol of the code.
+            let len = files[number].len();
+            let among = [0..150, len - 3000..len - 8, 0..len - 8][rng.random_range(0..3)].clone();
+            files[number][rng.random_range(among) / 4 * 4 + nth] ^= 1;
+        }
+        for piece in Pieces::ALL.iter() {
+            assert!(give(&files, piece).unwrap() == stripe.files[piece.index()]);
+        }
+    }
+
+    // Long stretches of damage to three pieces, all in one page.
+    let mut files = sound();
+    files[0][4000..].fill(0);
+    files[1][1000..3500].fill(0);
+    files[3][1200..3500].fill(0);
+    for piece in Pieces::ALL.iter() {
+        assert!(give(&files, piece).unwrap() == stripe.files[piece.index()]);
+    }
+
+    let mut files = sound();
+    files[..3].iter_mut().for_each(|it| it[1000..2000].fill(0));
+    for piece in Pieces::ALL.iter() {
+        assert!(matches!(give(&files, piece), Err(Error::Unavailable(_))));
     }
 }

@@ -291,7 +291,7 @@ fn read_checked(
         checksum,
     }: Extent,
 ) -> Result<Bytes, Error> {
-    let bytes = source.read_at(offset, len as usize)?;
+    let bytes = source.read_expecting(offset, len as usize, checksum)?;
     if xxh3_64(&bytes) != checksum {
         return Err(Error::damaged(
             id,

@@ -80,6 +80,13 @@ pub enum Request {
     Indexes { shard: ShardId, object: Object },
     /// What the peer's replicas are worth, and its directory if that has a version above `after`.
     DiskStates { after: u64 },
+    /// A range of whatever file the peer has of a piece, unchecked.
+    Remnant {
+        shard: ShardId,
+        id: PieceId,
+        offset: u64,
+        len: u32,
+    },
 }
 
 #[derive(Serialize, Deserialize)]
@@ -89,6 +96,7 @@ pub enum Reply {
     Nothing,
     Indexes(Bytes),
     DiskStates(BTreeMap<LogId, DiskState>, Option<Arc<Directory>>),
+    Remnant(Bytes),
 }
 
 #[derive(Debug, thiserror::Error)]

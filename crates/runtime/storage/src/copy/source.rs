@@ -63,6 +63,18 @@ fn answer(shared: &Shared, request: Request) -> Option<Reply> {
             read_range(shared, shard, id, offset, len)
                 .map(|(file, bytes)| Reply::Range(file, bytes))
         }
+        Request::Remnant {
+            shard,
+            id,
+            offset,
+            len,
+        } => {
+            let len = MAX_RANGE_BYTES.min(len as usize);
+            shared.copy_limits.outgoing.spend(len as u64);
+            let replica = shared.replica(LogId::Shard(shard))?;
+            let (_held, folder) = (replica.hold()?, replica.folder.as_ref()?);
+            folder.remnant(id, offset, len).map(Reply::Remnant)
+        }
         Request::DiskStates { after } => {
             let directory = shared.directory().filter(|it| it.version > after);
             Some(Reply::DiskStates(

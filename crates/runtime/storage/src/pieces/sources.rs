@@ -3,7 +3,7 @@
 use std::{collections::BTreeSet, ops::Range};
 
 use bytes::Bytes;
-use directory::{Description, LogId, PARTS, PieceId, Pieces, Segment, ServerId};
+use directory::{Description, LogId, PARTS, Piece, PieceId, Pieces, Segment, ServerId};
 use host::sync::Mutex;
 use segments::{Error, Folder, Part, ReadAhead, ReadAt, Source};
 use wire::ShardId;
@@ -28,6 +28,11 @@ pub trait PeerFiles: Sync {
         file: Description,
         range: Range<u64>,
     ) -> Result<Bytes, Error>;
+
+    /// At most [`MAX_RANGE_BYTES`] of whatever file the peer has of the piece, unchecked. Queries do without.
+    fn remnant(&self, _peer: ServerId, _id: PieceId, _range: Range<u64>) -> Option<Bytes> {
+        None
+    }
 
     /// Whether each call takes a round trip.
     fn waits(&self) -> bool;
@@ -154,6 +159,26 @@ impl<'a> Sources<'a> {
         }
     }
 
+    /// Every file of the segment of `id`, here and at peers, for [`segments::from_remnants`].
+    pub fn remnants(&self, id: PieceId, parts: &[Description; PARTS]) -> Vec<(Piece, Source<'_>)> {
+        let places = || {
+            [None]
+                .into_iter()
+                .chain(self.peers.iter().copied().map(Some))
+        };
+        let all = Pieces::ALL.iter().flat_map(|piece| {
+            places().map(move |peer| Remnant {
+                sources: self,
+                peer,
+                id: PieceId { piece, ..id },
+                bytes: piece.description(parts).bytes,
+            })
+        });
+        all.filter(|it| it.bytes > 0 && it.read(0..0).is_some())
+            .map(|it| (it.id.piece, ReadAhead::of(Box::new(it))))
+            .collect()
+    }
+
     /// It prefers the pieces that are here, and then parts, which need no decoding.
     fn derive(
         &self,
@@ -235,32 +260,32 @@ struct Copying<'a> {
 
 impl Copying<'_> {
     fn ask(&self, peer: ServerId, id: PieceId, range: Range<u64>) -> Option<(Description, Bytes)> {
-        let (shard, len) = (self.shard, range.end - range.start);
+        let len = range.end - range.start;
+        let request = Request::Range {
+            shard: self.shard,
+            id,
+            offset: range.start,
+            len: len as u32,
+        };
+        match self.send(peer, &request, len)? {
+            Reply::Range(description, bytes) if bytes.len() as u64 == len => {
+                Some((description, bytes))
+            }
+            _ => None,
+        }
+    }
+
+    fn send(&self, peer: ServerId, request: &Request, len: u64) -> Option<Reply> {
         if lock(&self.failed).contains(&peer) || self.shared.is_stopped() {
             return None;
         }
         self.shared.copy_limits.incoming.spend(len);
-        match self.shared.peers.ask(
-            peer,
-            &Request::Range {
-                shard,
-                id,
-                offset: range.start,
-                len: len as u32,
-            },
-        ) {
-            Ok(Reply::Range(description, bytes)) if bytes.len() as u64 == len => {
-                Some((description, bytes))
-            }
-            Ok(_) => None,
-            Err(error) => {
-                tracing::debug!(
-                    "cannot read the history of shard {shard} from server {peer}: {error}"
-                );
-                lock(&self.failed).insert(peer);
-                None
-            }
-        }
+        let reply = self.shared.peers.ask(peer, request).inspect_err(|error| {
+            let shard = self.shard;
+            tracing::debug!("cannot read the history of shard {shard} from server {peer}: {error}");
+            lock(&self.failed).insert(peer);
+        });
+        reply.ok()
     }
 }
 
@@ -282,8 +307,55 @@ impl PeerFiles for Copying<'_> {
         read.map(|(_, bytes)| bytes).ok_or(Error::Unavailable(id))
     }
 
+    fn remnant(&self, peer: ServerId, id: PieceId, range: Range<u64>) -> Option<Bytes> {
+        let len = range.end - range.start;
+        let request = Request::Remnant {
+            shard: self.shard,
+            id,
+            offset: range.start,
+            len: len as u32,
+        };
+        match self.send(peer, &request, len)? {
+            Reply::Remnant(bytes) if bytes.len() as u64 == len => Some(bytes),
+            _ => None,
+        }
+    }
+
     fn waits(&self) -> bool {
         true
+    }
+}
+
+/// A file in any state, here or at a peer.
+struct Remnant<'a> {
+    sources: &'a Sources<'a>,
+    peer: Option<ServerId>,
+    id: PieceId,
+    bytes: u64,
+}
+
+impl Remnant<'_> {
+    fn read(&self, range: Range<u64>) -> Option<Bytes> {
+        let len = (range.end - range.start) as usize;
+        match self.peer {
+            Some(peer) => self.sources.files.remnant(peer, self.id, range),
+            None => self.sources.folder.remnant(self.id, range.start, len),
+        }
+    }
+}
+
+impl ReadAt for Remnant<'_> {
+    fn bytes(&self) -> u64 {
+        self.bytes
+    }
+
+    fn read_at(&self, offset: u64, len: usize) -> Result<Bytes, Error> {
+        let end = offset + len as u64;
+        let ranges = (offset..end)
+            .step_by(MAX_RANGE_BYTES)
+            .map(|start| self.read(start..end.min(start + MAX_RANGE_BYTES as u64)));
+        let ranges = ranges.collect::<Option<Vec<_>>>();
+        Ok(ranges.ok_or(Error::Unavailable(self.id))?.concat().into())
     }
 }
 

@@ -6,7 +6,7 @@ use std::{collections::BTreeMap, convert::Infallible, ops::ControlFlow, time::Du
 
 use directory::{Description, LogId, Manifest, PARTS, PieceId, ServerId};
 use host::thread;
-use segments::{Error, FIRST_KEY, Folder, Pace, Writer, interleave};
+use segments::{Error, FIRST_KEY, Folder, Pace, ReadAt, Writer, interleave};
 use server::{Task, TaskKind};
 use wire::ShardId;
 
@@ -245,9 +245,29 @@ impl Work<'_> {
             .segment_of(id.segment.last)
             .filter(|segment| segment.id == id.segment);
         let segment = listed.copied().or(self.manifest.compaction_output());
-        let source = self
+        let is_marked = listed.is_some_and(|segment| segment.durable.is_some());
+        let copied = self
             .sources
-            .piece(&segment.ok_or(Error::Stopped)?, id, Some(parts))?;
+            .piece(&segment.ok_or(Error::Stopped)?, id, Some(parts))
+            .and_then(|source| self.copy(&*source, description, is_marked, pace));
+        match copied {
+            Err(Error::Unavailable(_)) if self.folder.salvageable().contains(&id) => {
+                let files = self.sources.remnants(id, &parts);
+                let source = segments::from_remnants(self.folder.shard(), id, &parts, &files)?;
+                self.copy(&*source, description, is_marked, pace)
+            }
+            copied => copied,
+        }
+    }
+
+    fn copy(
+        &self,
+        source: &dyn ReadAt,
+        description: Description,
+        is_marked: bool,
+        pace: Pace<'_>,
+    ) -> Result<(), Error> {
+        let id = self.task.piece;
         let (mut file, arrived_bytes) = self.folder.begin_copy(id, description)?;
         let range_bytes = self.shared.copy_limits.range_bytes;
         for offset in (arrived_bytes..description.bytes).step_by(range_bytes) {
@@ -268,7 +288,6 @@ impl Work<'_> {
                 .insert((self.folder.shard(), id), Some(progress));
             pace(bytes.len() as u64)?;
         }
-        let is_marked = listed.is_some_and(|segment| segment.durable.is_some());
         if let Some(displaced) = self.folder.description(id).filter(|_| !is_marked) {
             self.check_room(displaced.bytes)?;
             self.folder.keep_spare(id, pace)?;

@@ -549,3 +549,61 @@ fn a_time_is_found_in_a_large_part_whose_holder_is_gone_without_reading_all_of_i
         parts[0].bytes
     );
 }
+
+type Spoil = fn(&mut Vec<u8>);
+
+/// With the disks in `gone` stopped, the pieces in `damage` must come back as they were.
+fn assert_mended(gone: &[usize], damage: &[(usize, Spoil)]) {
+    let (mut disks, manifest) = coded();
+    gone.iter().for_each(|&number| disks[number].stop());
+    let sound = Vec::from_iter(damage.iter().map(|&(number, spoil)| {
+        let path = disks[number].file(PieceId {
+            piece: piece(number),
+            ..part(2, 2)
+        });
+        disks[number].stop();
+        let sound = fs::read(&path).unwrap();
+        let mut bytes = sound.clone();
+        spoil(&mut bytes);
+        fs::write(&path, bytes).unwrap();
+        (path, sound)
+    }));
+    for &(number, _) in damage {
+        disks[number].restart();
+        disks[number].show(&manifest);
+    }
+
+    for (path, sound) in sound {
+        eventually(|| fs::read(&path).is_ok_and(|it| it == sound).then_some(()));
+    }
+    assert!(disks[damage[0].0].can_read(FLUSHES));
+}
+
+#[test]
+fn three_parts_with_damaged_headers_are_mended() {
+    assert_mended(
+        &[],
+        &[
+            (0, |it| it[10] ^= 1),
+            (1, |it| it[20] ^= 1),
+            (2, |it| it[30] ^= 1),
+        ],
+    );
+}
+
+#[test]
+fn a_part_that_was_cut_short_and_one_with_a_damaged_header_mend_each_other() {
+    assert_mended(
+        &[4],
+        &[(0, |it| it.truncate(it.len() / 2)), (1, |it| it[20] ^= 1)],
+    );
+}
+
+#[test]
+fn parity_that_was_cut_short_and_parity_with_a_damaged_header_mend_each_other() {
+    let spoil_the_start: Spoil = |it| it[..5_000].fill(0);
+    assert_mended(
+        &[0],
+        &[(3, |it| it.truncate(it.len() / 2)), (4, spoil_the_start)],
+    );
+}
