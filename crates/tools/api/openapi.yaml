@@ -114,6 +114,7 @@ paths:
                     prefixItems: [{ $ref: "#/components/schemas/Time" }, { type: integer }]
                   connected: { type: boolean, description: Whether any packet of it has been accepted. }
                   revoked: { type: boolean }
+                  key_replacements: { type: integer, description: "How many times it has been given a new key, or its own again after a revocation. From 240 on, it means at least 240." }
                   supports: { type: integer, description: "The 16 bits that it declared with its latest ticket, or 0. Their meaning is the application's." }
                   last_refusal:
                     description: As far as its shard's present leader remembers.
@@ -718,6 +719,7 @@ components:
         last_heard_ms: { type: [integer, "null"], description: "When its last report came, to the second." }
         connected: { type: boolean }
         revoked: { type: boolean }
+        key_replacements: { type: integer, description: "How many times it has been given a new key, or its own again after a revocation. From 240 on, it means at least 240. Left out if it is 0." }
         latest: { $ref: "#/components/schemas/Report" }
         missing:
           description: Why `latest` was asked for and is not given, if it has any reports. Only `unavailable` is worth asking again.

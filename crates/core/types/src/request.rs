@@ -304,6 +304,14 @@ pub struct Summary {
     pub last_refusal: Option<Refused>,
     /// `None` if it has never been registered.
     pub name: Option<Name>,
+    /// How many times it has been given a new key, or its own again after a revocation.
+    #[serde(default)]
+    pub key_replacements: u8,
+}
+
+impl Summary {
+    /// From here on, [`key_replacements`](Self::key_replacements) says only that there have been at least this many.
+    pub const MANY_KEY_REPLACEMENTS: u8 = 240;
 }
 
 /// A packet or a hello that a shard turned down.

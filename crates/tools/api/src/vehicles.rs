@@ -47,6 +47,9 @@ pub struct ListedVehicle {
     pub connected: bool,
     /// An operator has revoked it, and has not given it a new key since.
     pub revoked: bool,
+    /// As [`Summary`](types::Summary) has it, if there have been any.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub key_replacements: Option<u8>,
     /// The last of its `reports`, if that was asked for.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub latest: Option<Report>,
@@ -79,6 +82,7 @@ impl From<types::ListedVehicle> for ListedVehicle {
             last_heard_ms: summary.last_heard.map(|(date, _)| date),
             connected: summary.connected,
             revoked: summary.revoked,
+            key_replacements: Some(summary.key_replacements).filter(|it| *it > 0),
             missing: latest.as_ref().and_then(|it| it.as_ref().err().copied()),
             latest: latest.and_then(Result::ok).map(|it| Report {
                 seq: summary.reports.saturating_sub(1),

@@ -70,18 +70,23 @@ impl Batch {
 
     /// Certifies a new key for a vehicle's session. `tell_group` runs first, so that credentials which
     /// work are never overwritten by some that do not.
+    /// `tell_group` returns how many replacements of this session's key the group has then counted.
     pub fn replace_key<E: From<Error>>(
         mut self,
         paths: &Paths,
         (name, session): (&Name, SessionId),
         public_key: Option<PublicKey>,
-        tell_group: impl FnOnce(PublicKey) -> Result<(), E>,
+        tell_group: impl FnOnce(PublicKey) -> Result<u8, E>,
     ) -> Result<(), E> {
         check_public_key(name, public_key)?;
         let enrolled = certify(&self.enroller, name, session, public_key);
-        tell_group(enrolled.registration.public_key)?;
-        self.ledger
-            .record_key(name, session, enrolled.registration.public_key);
+        let replacements = tell_group(enrolled.registration.public_key)?;
+        self.ledger.record_key(
+            name,
+            session,
+            enrolled.registration.public_key,
+            replacements,
+        );
         self.hand_out(paths, name, enrolled)?;
         Ok(())
     }

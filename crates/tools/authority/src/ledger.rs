@@ -1,4 +1,5 @@
 //! The record of every vehicle enrolled: one `name,session,public key` line each, only ever appended to.
+//! A line that replaces a key has a fourth field, which is the group's count of that session's replacements.
 //!
 //! A session id holds 48 bits of a name's hash, and one fleet of 2 million in 140 has two names that
 //! collide. A look-up by name could then find either, and in one shard they would fence each other's
@@ -40,9 +41,14 @@ pub fn read_ledger(path: &Path) -> Result<Vec<Registration>, Error> {
         HashSet::new(),
     );
     entries.reverse();
-    entries.retain(|entry| seen.insert(entry.session));
-    entries.reverse();
-    Ok(entries)
+    entries.retain(|(entry, _)| seen.insert(entry.session));
+    Ok(entries.into_iter().rev().map(|(entry, _)| entry).collect())
+}
+
+/// How many replacements of each session's key the group had counted when its last line was written.
+pub fn read_key_replacements(path: &Path) -> Result<HashMap<SessionId, u8>, Error> {
+    let entries = parse(path, whole_lines(&files::read(path)?))?.into_iter();
+    Ok(entries.map(|(it, count)| (it.session, count)).collect())
 }
 
 /// Stands for the first byte of some new lines until all of them are on the disk, so that a crash leaves all or none.
@@ -54,16 +60,18 @@ fn whole_lines(text: &str) -> &str {
     &text[..text.rfind('\n').map_or(0, |end| end + 1)]
 }
 
-fn parse(path: &Path, text: &str) -> Result<Vec<Registration>, Error> {
+fn parse(path: &Path, text: &str) -> Result<Vec<(Registration, u8)>, Error> {
     let entry = |line: &str| {
         let (name, rest) = line.split_once(',')?;
-        let (session, public_key) = rest.split_once(',')?;
+        let (session, rest) = rest.split_once(',')?;
+        let (public_key, replacements) = rest.split_once(',').unwrap_or((rest, "0"));
         let public_key = PublicKey(FromHex::from_hex(public_key).ok()?);
-        Some(Registration {
+        let vehicle = Registration {
             name: name.into(),
             session: session.parse().ok()?,
             public_key,
-        })
+        };
+        Some((vehicle, replacements.parse().ok()?))
     };
     let invalid = |number| {
         Error::invalid(
@@ -105,7 +113,7 @@ impl Ledger {
         };
         parse(path, whole_lines(&text))?
             .into_iter()
-            .for_each(|entry| ledger.index(entry.name, entry.session));
+            .for_each(|(entry, _)| ledger.index(entry.name, entry.session));
         Ok(ledger)
     }
 
@@ -149,13 +157,23 @@ impl Ledger {
         {
             return Err(Error::SessionTaken(name.clone(), session));
         }
-        self.record_key(name, session, key);
+        self.record_key(name, session, key, 0);
         Ok(())
     }
 
     /// Likewise, but the name may be here already.
-    pub(crate) fn record_key(&mut self, name: &Name, session: SessionId, key: PublicKey) {
-        self.unwritten += &format!("{name},{session},{}\n", hex::encode(key.0));
+    pub(crate) fn record_key(
+        &mut self,
+        name: &Name,
+        session: SessionId,
+        key: PublicKey,
+        replacements: u8,
+    ) {
+        self.unwritten += &format!("{name},{session},{}", hex::encode(key.0));
+        if replacements > 0 {
+            self.unwritten += &format!(",{replacements}");
+        }
+        self.unwritten.push('\n');
         self.index(name.to_string(), session);
     }
 

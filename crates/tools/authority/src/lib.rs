@@ -31,7 +31,7 @@ pub use credentials::read_credential_list;
 pub use delegate::Delegate;
 pub use enroller::Enroller;
 pub use error::Error;
-pub use ledger::read_ledger;
+pub use ledger::{read_key_replacements, read_ledger};
 pub use paths::Paths;
 pub use plan::{Plan, PlanError, RouterPlan, ServerPlan, routed};
 pub use prefixes::LostPrefix;

@@ -135,7 +135,11 @@ impl Enroll {
                     progress.is_done(),
                     "{silent} did not answer, so the old key may still work; run this again"
                 );
-                Ok(())
+                let summary = group.ask(|server| server.summary(session));
+                let summary = summary.context(
+                    "the old key has stopped, but the new one is not on record; run this again",
+                )?;
+                Ok(summary.map_or(0, |it| it.key_replacements))
             },
         )?;
         // A key that was given may be the one that it had.

@@ -6,7 +6,7 @@ use std::{
 };
 
 use anyhow::{Context, ensure};
-use api::{Client, Credentials, Identity, Refusal, Registration, vehicles::VehiclesQuery};
+use api::{Client, Credentials, Identity, Refusal, Registration, Summary, vehicles::VehiclesQuery};
 use authority::{Authority, Paths};
 use directory::LogId;
 use wire::SessionId;
@@ -68,7 +68,7 @@ struct Retire {
     /// An enroller's vehicles.csv. Give one for each enroller that there has been
     #[arg(long = "vehicles", value_name = "FILE")]
     lists: Vec<PathBuf>,
-    /// The old root was stolen, so revoke the vehicles that are in no list or have another key. It names them, and asks first
+    /// The old root was stolen, so revoke the vehicles that are in no list, or whose keys were replaced off the record. It names them, and asks first
     #[arg(long)]
     stolen: bool,
     #[command(flatten)]
@@ -234,8 +234,9 @@ impl Retire {
 
         // The authority's comes last, since only it has the keys that have been replaced.
         let own_list = Some(paths.ledger()).filter(|it| it.exists());
-        let mut ours = BTreeMap::new();
+        let (mut ours, mut replacements) = (BTreeMap::new(), BTreeMap::new());
         for list in self.lists.iter().chain(&own_list) {
+            replacements.extend(authority::read_key_replacements(list)?);
             ours.extend(
                 authority::read_ledger(list)?
                     .into_iter()
@@ -254,7 +255,7 @@ impl Retire {
             "copy root.pem and revoked.txt from any folder here to those that are kept elsewhere"
         );
         // Only now has a thief lost the means to add more.
-        self.end_strangers(&mut group, &ours)
+        self.end_strangers(&mut group, &ours, &replacements)
             .context("the root is retired, but the vehicles that are not on record may still report; run this again")
     }
 
@@ -262,6 +263,7 @@ impl Retire {
         &self,
         group: &mut Group,
         ours: &BTreeMap<SessionId, Registration>,
+        replacements: &BTreeMap<SessionId, u8>,
     ) -> anyhow::Result<()> {
         let taken = pin_keys(group, ours)?;
         let mut strangers = BTreeMap::new();
@@ -282,6 +284,7 @@ impl Retire {
                     vehicle.session,
                     vehicle.name.as_ref().map_or("-", |it| it.as_str()),
                 );
+                let replaced = vehicle.key_replacements.unwrap_or(0);
                 if taken.contains(&session) {
                     strangers.insert(
                         session,
@@ -292,6 +295,11 @@ impl Retire {
                     );
                 } else if !ours.contains_key(&session) {
                     strangers.insert(session, format!("{name} (session {session}) is in no list"));
+                } else if replacements.get(&session) != Some(&replaced)
+                    || replaced >= Summary::MANY_KEY_REPLACEMENTS
+                {
+                    // Any admin can revoke, so no list has the revocations. But only a replacement can undo one.
+                    strangers.insert(session, format!("{name} (session {session}) has had a replacement of its key that is not on record, which may have undone a revocation"));
                 }
             }
         }

@@ -268,24 +268,49 @@ fn retiring_a_stolen_root_ends_the_vehicles_that_its_thief_made_or_took_over_and
 }
 
 #[test]
-#[should_panic(expected = "nothing names the vehicle that the thief brought back")]
-fn known_issue_131_retiring_a_stolen_root_names_a_vehicle_whose_revocation_its_thief_undid() {
+fn retiring_a_stolen_root_revokes_again_a_vehicle_whose_revocation_its_thief_undid() {
     let group = Group::new();
-    group.run("enroll lost");
-    group.run("revoke lost");
+    let names = ["lost", "cycled", "found", "found-and-lost"];
+    for name in names {
+        group.run(&format!("enroll {name}"));
+    }
+    let listed = authority::read_ledger(&group.paths.ledger()).unwrap();
+    let bring_back = |dir: &str, name: &str| {
+        let key = listed.iter().find(|it| it.name == name).unwrap().public_key;
+        let key = hex::encode(key.0);
+        group.run(&format!("{dir}enroll {name} --replace --public-key {key}"));
+    };
+    for name in ["found", "found-and-lost"] {
+        group.run(&format!("revoke {name}"));
+        // The repeat adds a line to the list, and changes nothing in the group.
+        (0..2).for_each(|_| bring_back("", name));
+    }
     group.copy("wrenfield-group", "stolen");
-    let key = authority::read_ledger(&group.paths.ledger()).unwrap()[0].public_key;
-    let key = hex::encode(key.0);
-    group.run(&format!(
-        "--dir stolen enroll lost --replace --public-key {key}"
-    ));
+    for name in ["lost", "cycled", "found-and-lost"] {
+        group.run(&format!("revoke {name}"));
+        if name == "cycled" {
+            // Sixteen in all bring a ticket's count of keys round to where it was.
+            for _ in 0..15 {
+                group.run("--dir stolen enroll cycled --replace");
+            }
+        }
+        bring_back("--dir stolen ", name);
+    }
     group.run("root roll wrenfield-group/successor/root-1.key");
     let _servers = replace_certificates(&group);
 
     let said = group.run("root retire --stolen --yes");
 
-    assert!(
-        said.contains("lost (session") || group.run("vehicles").contains("revoked"),
-        "nothing names the vehicle that the thief brought back"
+    assert_mentions(&said, &["lost (session", "undone a revocation"]);
+    let vehicles = group.run("vehicles");
+    let revoked = vehicles.lines().filter(|it| it.contains("revoked"));
+    let mut revoked = Vec::from_iter(revoked.filter_map(|it| it.split(' ').next()));
+    revoked.sort();
+    assert_eq!(revoked, ["cycled", "found-and-lost", "lost"]);
+    group.run("enroll cycled --replace");
+    group.van("cycled").report(group.router());
+    assert_mentions(
+        &group.run("root retire --stolen"),
+        &["every vehicle in service"],
     );
 }

@@ -26,19 +26,28 @@ pub(crate) struct Session {
     pub heard_s: u32,
 }
 
-/// Its 52 bits, in seven bytes and not eight.
+/// Its 52 bits, in seven bytes and not eight. The other four count how often its key serial has gone round, and stop
+/// at 15, so that no number of new keys can pass for none.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
-pub(crate) struct PackedGeneration([u8; 7]);
+pub(crate) struct PackedGeneration(pub [u8; 7]);
 
 impl PackedGeneration {
-    pub fn new(generation: Generation) -> Self {
-        let [low @ .., _] = generation.0.to_le_bytes();
-        Self(low)
+    fn set(&mut self, generation: Generation) {
+        let mut rounds = self.key_replacements() & 0xf0;
+        if generation.key_serial() < self.get().key_serial() {
+            rounds = rounds.checked_add(0x10).unwrap_or(rounds);
+        }
+        let [a, b, c, d, e, f, g, _] = generation.0.to_le_bytes();
+        self.0 = [a, b, c, d, e, f, g | rounds];
+    }
+
+    fn key_replacements(self) -> u8 {
+        self.0[6]
     }
 
     pub fn get(self) -> Generation {
         let [a, b, c, d, e, f, g] = self.0;
-        Generation(u64::from_le_bytes([a, b, c, d, e, f, g, 0]))
+        Generation(u64::from_le_bytes([a, b, c, d, e, f, g & 0x0f, 0]))
     }
 }
 
@@ -95,7 +104,7 @@ impl Session {
     }
 
     pub fn open(&mut self, generation: Generation, supports: u16) {
-        self.generation = PackedGeneration::new(generation);
+        self.generation.set(generation);
         (self.opened_at, self.supports) = (self.position.next as u16, supports);
     }
 
@@ -141,6 +150,28 @@ impl Session {
             supports: self.supports,
             last_refusal: None,
             name: None,
+            key_replacements: self.generation.key_replacements(),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_count_of_replaced_keys_outlasts_handshakes_and_snapshots_and_never_comes_round() {
+        let (mut session, mut row) = (Session::default(), [0; size_of::<session_snapshot::Row>()]);
+        for count in 1..600_u32 {
+            session.open(session.generation.get().for_a_new_key(), 0);
+            session.open(session.generation.get().successor(count), 0);
+            session_snapshot::encode(wire::SessionId(1), &session, 0, &mut row);
+            session = session_snapshot::decode(&row);
+
+            assert_eq!(u32::from(session.generation.get().key_serial()), count % 16);
+            let limit = u32::from(Summary::MANY_KEY_REPLACEMENTS);
+            let counted = u32::from(session.generation.key_replacements());
+            assert_eq!(counted.min(limit), count.min(limit));
         }
     }
 }

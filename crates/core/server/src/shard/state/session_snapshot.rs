@@ -1,7 +1,7 @@
 //! The *session snapshot*: a shard's sessions as of a flush, in rows of one width, in order of id.
 
 use bytes::{Buf, BufMut};
-use wire::{Fingerprint, Generation, Position, SessionId};
+use wire::{Fingerprint, Position, SessionId};
 
 use super::{
     State,
@@ -38,7 +38,8 @@ pub(super) fn encode(id: SessionId, session: &Session, inherited: u64, row: &mut
     rest.put_u64_le(id.0);
     rest.put_u64_le(session.position.next);
     rest.put_slice(&{ session.position.hash });
-    rest.put_u64_le(session.generation.get().0);
+    rest.put_slice(&{ session.generation.0 });
+    rest.put_u8(0);
     rest.put_u16_le(session.opened_at);
     rest.put_u64_le(session.public_key.map_or(0, |key| key.0.get()));
     rest.put_u8(session.revoked.into());
@@ -60,11 +61,12 @@ pub(super) fn decode_fields(fields: &Fields) -> Session {
         next: rest.get_u64_le(),
         hash: rest.get_u128_le().to_le_bytes(),
     };
-    let (generation, opened_at) = (Generation(rest.get_u64_le()), rest.get_u16_le());
+    let [generation @ .., _] = rest.get_u64_le().to_le_bytes();
+    let opened_at = rest.get_u16_le();
     let public_key = rest.get_u64_le().try_into().ok().map(Fingerprint);
     Session {
         position,
-        generation: PackedGeneration::new(generation),
+        generation: PackedGeneration(generation),
         opened_at,
         public_key,
         revoked: rest.get_u8() != 0,
