@@ -44,6 +44,14 @@ impl Authority {
         let layout = Layout::found(sites, plan.members()?)?;
 
         Self::create_folder(&paths)?;
+        let first_series = Self::create_roots(&paths)?;
+        let founding = first_directory(&first_series, layout, plan.rekey_period_s);
+        let handshake_key = *founding.seeds.handshake_key();
+        Self::new(paths, founding, plan.clone(), handshake_key)?.write_group(&first_series)
+    }
+
+    /// Writes a first root, its successor and the secrets that go with them. Returns that root's first series.
+    pub(crate) fn create_roots(paths: &Paths) -> Result<SeriesSecret, Error> {
         let (root, successor) = (
             Root::create(0, &paths.root_key())?,
             Root::create(1, &paths.successor_key(1))?,
@@ -63,16 +71,13 @@ impl Authority {
             backup_secret: Secret::random(&mut rand::rng()),
         };
         files::write_secret_json(&paths.lineage(), &lineage)?;
-        let first_series = root.series_secret(
+        Ok(root.series_secret(
             KeyId {
                 series: 0,
                 date: today(),
             },
             successor.public(),
-        );
-        let founding = first_directory(&first_series, layout, plan.rekey_period_s);
-        let handshake_key = *founding.seeds.handshake_key();
-        Self::new(paths, founding, plan.clone(), handshake_key)?.write_group(&first_series)
+        ))
     }
 
     pub(crate) fn create_folder(paths: &Paths) -> Result<(), Error> {

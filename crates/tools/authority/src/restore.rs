@@ -147,23 +147,41 @@ impl OldAuthority {
 
     /// Writes into `paths` all that the new group needs, as [`Authority::found`] does. Its founding file comes last.
     pub fn found(&self, paths: &Paths, draft: Draft) -> Result<Authority, Error> {
-        let Draft {
-            founding,
-            plan,
-            series,
-            credentials,
-            reserved,
-        } = draft;
         Authority::create_folder(paths)?;
-        for file in [
-            Paths::root_key,
-            Paths::root_certificates,
-            Paths::rollovers,
-            Paths::lineage,
-            Paths::simulation_secret,
-            Paths::ledger,
-            prefixes::lost_file,
-        ] {
+        self.copy(
+            paths,
+            &[
+                Paths::root_key,
+                Paths::root_certificates,
+                Paths::rollovers,
+                Paths::lineage,
+                Paths::simulation_secret,
+            ],
+        )?;
+        self.write(paths, draft)
+    }
+
+    /// Likewise, but under a root of its own. The old one signs nothing that is kept, so no real vehicle trusts the group.
+    pub fn rehearse(&self, paths: &Paths, mut draft: Draft) -> Result<Authority, Error> {
+        Authority::create_folder(paths)?;
+        draft.series = Authority::create_roots(paths)?;
+        let founding = &mut draft.founding;
+        let own = first_directory(
+            &draft.series,
+            founding.layout.clone(),
+            draft.plan.rekey_period_s,
+        );
+        (founding.root, founding.successor) = (own.root, own.successor);
+        (founding.schedule, founding.seeds, founding.signed) =
+            (own.schedule, own.seeds, own.signed);
+        let epoch = Directory::first_version_of(founding.latest_series());
+        founding.archive.iter_mut().for_each(|it| it.epoch = epoch);
+        draft.credentials = CredentialList::default();
+        self.write(paths, draft)
+    }
+
+    fn copy(&self, paths: &Paths, files: &[fn(&Paths) -> PathBuf]) -> Result<(), Error> {
+        for file in files {
             let (from, to) = (file(&self.paths), file(paths));
             if from.exists() {
                 fs::copy(&from, &to)
@@ -171,6 +189,18 @@ impl OldAuthority {
                     .map_err(Error::io("copy", &from))?;
             }
         }
+        Ok(())
+    }
+
+    fn write(&self, paths: &Paths, draft: Draft) -> Result<Authority, Error> {
+        let Draft {
+            founding,
+            plan,
+            series,
+            credentials,
+            reserved,
+        } = draft;
+        self.copy(paths, &[Paths::ledger, prefixes::lost_file])?;
         let mut authority = Authority::new(paths.clone(), founding, plan, *series.handshake_key())?;
         // Their sites have yet to be added again, since an earlier restore in place.
         let layout = &authority.directory().layout;

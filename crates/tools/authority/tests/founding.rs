@@ -426,8 +426,7 @@ fn known_issue_128_a_fresh_rekey_ends_a_stolen_servers_key_to_backups() {
 }
 
 #[test]
-#[should_panic(expected = "a vehicle would take the rehearsal's key")]
-fn known_issue_129_the_running_groups_vehicles_refuse_a_rehearsals_handshake_key() {
+fn the_running_groups_vehicles_refuse_a_rehearsals_handshake_key() {
     let (dir, running) = found();
     let (founding, spare) = (running.directory(), tempfile::tempdir().unwrap());
     let old = OldAuthority::open(dir.path()).unwrap();
@@ -437,7 +436,7 @@ fn known_issue_129_the_running_groups_vehicles_refuse_a_rehearsals_handshake_key
         signed: &founding.signed,
     };
     let draft = old.draft(&backup, old.plan_after(ServerId(6), None).unwrap());
-    let rehearsal = old.found(&Paths::new(spare.path()), draft.unwrap());
+    let rehearsal = old.rehearse(&Paths::new(spare.path()), draft.unwrap());
 
     let (known, offered) = (running.handshake_key(), *rehearsal.unwrap().handshake_key());
     assert!(

@@ -3,6 +3,7 @@
 use std::{env, fs, path::PathBuf};
 
 use directory::ServerId;
+use vehicle::Outbox;
 
 use crate::rig::{Group, Route, Van, assert_mentions, skip, wait_until};
 
@@ -139,6 +140,61 @@ fn restore_beside_the_old_group(url: &str, credentials: &str) {
     assert_mentions(&new.refuse("enroll van"), &["already enrolled"]);
     new.run("rekey --fresh");
     van.report(new.router());
+}
+
+#[test]
+fn a_rehearsal_from_the_archive_has_the_reports_and_serves_only_its_own_vehicles() {
+    let old = Group::with("--vehicles 0 --archive lake --archive-after 1s");
+    let mut van = old.enroll("van");
+    old.run("root roll wrenfield-group/successor/root-1.key");
+    van.report(old.router());
+    wait_until_archived(&old);
+    let (lake, mut days) = (old.path("lake").display().to_string(), 1);
+    wait_for_backups(&old, || {
+        days += 1;
+        old.run(&format!("archive set {lake} --after {days}days"));
+    });
+
+    // It is founded only for its addresses.
+    let mut spare = Group::new();
+    spare.stop();
+    let plan = spare.path("wrenfield-group/authority/plan.toml");
+    fs::rename(plan, spare.path("plan.toml")).unwrap();
+    fs::remove_dir_all(spare.paths.dir()).unwrap();
+    spare.run(&format!(
+        "restore --from {lake} --old-dir {} --plan plan.toml --rehearse --yes",
+        old.paths.dir().display()
+    ));
+    spare.resume("--vehicles 0");
+    spare.wait_until_healthy();
+
+    assert_eq!(spare.query("van"), ["report 0"]);
+    spare.run("rekey --fresh");
+    spare.enroll("tester").report(spare.router());
+    assert_is_not_heard(&mut van, spare.router());
+    let [real, rehearsed] =
+        [old.api(1), spare.api(7)].map(|it| it.directory().unwrap().handshake_key);
+    assert!(rehearsed.verify(&real.root).is_err());
+    assert_eq!(van.vehicle.outbox().handshake_key(), Some(real));
+}
+
+#[test]
+#[should_panic(expected = "a vehicle would take the rehearsal's key")]
+fn known_issue_129_the_running_groups_vehicles_refuse_the_handshake_key_of_a_rehearsal_in_place() {
+    let mut group = Group::new();
+    let known = group.api(1).directory().unwrap().handshake_key;
+    group.take_cold_copy();
+    group.return_to_cold_copy();
+
+    group.run("restore --in-place --rehearse --revoked /dev/null --yes");
+
+    let offered = *authority::Authority::open(group.paths.dir())
+        .unwrap()
+        .handshake_key();
+    assert!(
+        !offered.id().is_after(known.id()) || offered.verify_after(&known).is_err(),
+        "a vehicle would take the rehearsal's key"
+    );
 }
 
 #[test]

@@ -90,7 +90,11 @@ pub(super) fn run(args: &Restore, old_dir: &Path, paths: &Paths) -> anyhow::Resu
         source.store.mark(new_id)?;
     }
     write_servers(paths, &draft, &shards, &stores)?;
-    old.found(paths, draft)?;
+    if args.rehearse {
+        old.rehearse(paths, draft)?;
+    } else {
+        old.found(paths, draft)?;
+    }
     fs::remove_file(paths.dir().join(UNFINISHED_FILE))?;
 
     let dir = paths.dir().display();
@@ -99,13 +103,20 @@ pub(super) fn run(args: &Restore, old_dir: &Path, paths: &Paths) -> anyhow::Resu
     println!(
         "Start each server from its folder in {dir}/servers, and run `wrenfield --dir {dir} bootstrap`."
     );
+    if args.rehearse {
+        println!(
+            "It has a root of its own, so no real vehicle trusts it; enrol some to try it. When the rehearsal is over, \
+             delete group-{new_id:016x}/ from the store. Until then the running group cannot finish an erasure."
+        );
+        return Ok(());
+    }
     println!(
         "Withdraw the old group's routes, and never use the root key on it again. Once it has stopped for good, delete \
          group-{old_id:016x}/ from the store, since no retention or erasure reaches that."
     );
     println!(
         "If this is a rehearsal, delete group-{new_id:016x}/ instead when it is over. Until then the running group \
-         cannot finish an erasure."
+         cannot finish an erasure. Without --rehearse, its vehicles trust these servers, so run `wrenfield rekey --fresh` there too."
     );
     advise_readers(restored_at);
     Ok(())

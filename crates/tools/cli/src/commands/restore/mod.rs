@@ -59,9 +59,9 @@ pub struct Restore {
     /// required if no archive says which they are. Give /dev/null if there are none
     #[arg(long, value_name = "FILE", requires = "in_place")]
     revoked: Option<PathBuf>,
-    /// With --in-place: these are spare machines, and the real group is still running. They will read its archive,
-    /// and change nothing there
-    #[arg(long, requires = "in_place")]
+    /// These are spare machines, and the real group is still running. The new group gets a root of its own, so it serves
+    /// only vehicles that are enrolled in it. With --in-place it keeps the root, reads the archive, and changes nothing there
+    #[arg(long)]
     rehearse: bool,
     /// With --in-place: take back these servers, which were removed after the copies were taken
     #[arg(long, value_name = "ID,...", value_parser = crate::survey::server_ids, requires = "in_place")]
