@@ -466,7 +466,7 @@ class Judge:
             )
 
     def on_found(self, e, h):
-        if e["answer"] != {"session": self.vans[e["v"]]["session"]} and not (
+        if e["answer"] != {"session": self.vans[e["v"]]["session"], "registered": True} and not (
             h == 1 and e["t0"] < self.restored
         ):
             self.fail("counts, names and revocations are right", e, "a name does not lead to its session")
