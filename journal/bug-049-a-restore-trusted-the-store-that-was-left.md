@@ -9,3 +9,6 @@ The copies name the old store, and nothing there said that it was out of date.
 `archive set` and `archive off` now leave a note, `group-ID/left`, in the store that they leave. Both kinds of restore refuse backups that are older than such a note, and say which store to give as `--from`. If the old store cannot be written to, the command says never to restore from it.
 
 `a_cold_copy_takes_its_revocations_from_the_store_that_the_group_had_moved_to` shows the refusal and the way forward, and `cold_copy_trusts_the_store_that_was_left.py` does so for an erasure.
+
+The first fix missed a store that was left before it had any backup. `restore` then offered `--revoked`, which would have undone the later erasures. It now names the next store
+there too, as the script's case `no-backups` shows.

@@ -156,8 +156,11 @@ fn check_none_was_left(
             "" => "turned its archive off".into(),
             to => format!("moved to {to}, which you should check and give as --from"),
         };
+        // A store that was left before its first backup must still send the operator to the next.
+        let is_beside_the_point =
+            taken.peek().is_none() && (!found.is_empty() || note.to.is_empty());
         ensure!(
-            taken.peek().is_none() || taken.any(|(backup, _)| note.is_before(backup)),
+            is_beside_the_point || taken.any(|(backup, _)| note.is_before(backup)),
             "the backups in {url} are out of date, since the group then {went}. If there are no later ones, delete \
              {} there, and afterwards repeat every later revocation and erasure",
             Farewell::path(group)
