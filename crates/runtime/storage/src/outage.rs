@@ -108,7 +108,7 @@ fn what_to_give_up(
     let directory = match checksummed::load(&data_dir.directory_file()) {
         Ok(Some(SavedDirectory { directory, .. })) => directory,
         Ok(None) => Arc::new(founding),
-        Err(_) if is_any_peer_intact(data_dir.server(), &founding, &dial_in(&founding)) => {
+        Err(_) if is_any_peer_intact(data_dir.server(), founding, &dial_in) => {
             return GiveUp::TheDirectory;
         }
         Err(_) => return GiveUp::Nothing,

@@ -52,11 +52,31 @@ pub fn log_that_needs(me: ServerId, mut directory: Arc<Directory>, dial: &Dial) 
 }
 
 /// Whether another server is in service with a disk that it has not lost, and so has the group's secrets.
-pub fn is_any_peer_intact(me: ServerId, founding: &Directory, dial: &Dial) -> bool {
-    let peers = founding.layout.servers().filter(|(id, _)| *id != me);
-    peers.take(MOST_ASKED).any(|(peer, _)| {
-        matches!(ask(peer, u64::MAX, dial), Some(Reply::DiskStates(all, _)) if all.values().any(DiskState::is_intact))
-    })
+///
+/// The servers of `founding` may all have been drained since, so it follows any later directory that they give.
+pub fn is_any_peer_intact(
+    me: ServerId,
+    founding: Directory,
+    dial_in: impl Fn(&Directory) -> Dial,
+) -> bool {
+    let (mut directory, mut asked) = (Arc::new(founding), BTreeSet::from([me]));
+    for _ in 0..MOST_ASKED {
+        let layout = &directory.layout;
+        let holders = layout.control.holders.iter().copied();
+        let peer = holders
+            .chain(layout.servers().map(|(id, _)| id))
+            .find(|it| !asked.contains(it) && !layout.removed.contains(it));
+        let Some(peer) = peer else { break };
+        asked.insert(peer);
+        match ask(peer, directory.version, &dial_in(&directory)) {
+            Some(Reply::DiskStates(all, _)) if all.values().any(DiskState::is_intact) => {
+                return true;
+            }
+            Some(Reply::DiskStates(_, Some(later))) => directory = later,
+            _ => {}
+        }
+    }
+    false
 }
 
 fn ask(peer: ServerId, after: u64, dial: &Dial) -> Option<Reply> {
