@@ -12,3 +12,7 @@ The copies name the old store, and nothing there said that it was out of date.
 
 The first fix missed a store that was left before it had any backup. `restore` then offered `--revoked`, which would have undone the later erasures. It now names the next store
 there too, as the script's case `no-backups` shows.
+
+Two more ways round it remained. `--revoked` turned the refusal into a warning, and the refusal itself suggested that option; an erased van's 10 reports then came back. And with several stores,
+one that was left with no backup was overlooked if any other had one. A move is now refused with or without `--revoked`, and a store that gave no backup is overlooked only if
+the next one was given too, or no root shard lacks a backup. If the next store is lost, give it as `--from` all the same, with `--revoked`. The Rust test above shows both refusals.

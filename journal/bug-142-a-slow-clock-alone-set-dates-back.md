@@ -12,3 +12,6 @@ After a pause, such a server tells nobody the time until it has read its wall cl
 A wall clock that is stepped gains only once, so it still moves no date by itself. Keys never go by the date.
 
 **The tests.** `a_server_that_is_alone_keeps_the_date_through_a_slow_pace_and_ignores_a_step` in `server/src/time/clock.rs`, and those seeds, which are among CI's.
+
+**The cost.** A wall clock that runs steadily 2% to 100% fast looks the same as a slow monotonic one. While the control group is down, and no check-in sets the date, that server's dates follow it.
+This was found by reading, and has not been tried.

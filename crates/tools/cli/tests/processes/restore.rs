@@ -343,6 +343,7 @@ fn a_cold_copy_takes_its_revocations_from_the_store_that_the_group_had_moved_to(
         let mut shards = group.api(1).status().unwrap().logs.into_iter().skip(1);
         shards.all(|(_, seen)| seen.is_some_and(|it| it.archive.backed_up.is_some()))
     });
+    let folder = format!("group-{:016x}", group.api(1).directory().unwrap().group);
     group.take_cold_copy();
     let next = group.path("next");
     fs::create_dir(&next).unwrap();
@@ -355,6 +356,21 @@ fn a_cold_copy_takes_its_revocations_from_the_store_that_the_group_had_moved_to(
         &group.refuse("restore --in-place --yes"),
         &["out of date", &next.display().to_string(), "--from"],
     );
+    // A list of revocations is no way round that, since it has no erasures.
+    let refuse = |options: &str| {
+        let said = group.refuse(&format!("restore --in-place --yes {options}"));
+        assert_mentions(&said, &[&next.display().to_string(), "--from"]);
+        assert!(!said.contains("--revoked"), "{said}");
+    };
+    // As with regions, of which one left its store before its first backup there.
+    group.copy("lake", "other");
+    fs::remove_dir_all(group.path(format!("other/{folder}/backups/0"))).unwrap();
+    fs::remove_file(group.path(format!("other/{folder}/left"))).unwrap();
+    let backups = group.path(format!("lake/{folder}/backups"));
+    fs::rename(&backups, group.path("aside")).unwrap();
+    refuse("--from lake --from other");
+    fs::rename(group.path("aside"), &backups).unwrap();
+    refuse("--revoked /dev/null");
     group.run(&format!(
         "restore --in-place --from {} --yes",
         next.display()

@@ -42,6 +42,8 @@ pub(super) fn run(args: &Restore, paths: &Paths) -> anyhow::Result<()> {
         Ok((latest, Vec::from_iter(earlier.into_values().flatten())))
     });
     let (backups, earlier) = match found {
+        // A list of revocations is no substitute for the next store, which has the erasures too.
+        Err(error) if error.is::<super::Moved>() => return Err(error),
         Err(error) if args.revoked.is_some() => {
             eprintln!("cannot read the archive's backups: {error:#}");
             Default::default()

@@ -7,14 +7,14 @@ mod lost_sites;
 
 use std::{
     collections::BTreeMap,
-    fs,
+    fmt, fs,
     path::{Path, PathBuf},
     sync::Mutex,
     thread,
     time::{SystemTime, UNIX_EPOCH},
 };
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail, ensure};
 use api::WallTime;
 use archive::{Location, Store};
 use authority::Paths;
@@ -138,12 +138,25 @@ fn read_backups(
     Ok(found)
 }
 
+/// Says that a store which has not been read may have later backups.
+#[derive(Debug)]
+struct Moved(String);
+
+impl fmt::Display for Moved {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(&self.0)
+    }
+}
+
 /// The backups in a store that the group has left lack every later revocation and erasure.
 fn check_none_was_left(
     sources: &[Source],
     group: u64,
     found: &BTreeMap<ShardId, (Backup, &Source)>,
 ) -> anyhow::Result<()> {
+    let backups = found.values().map(|(backup, _)| backup);
+    let is_complete =
+        !found.is_empty() && server::restore::roots_without_backup(backups).is_empty();
     for Source { url, store, .. } in sources {
         let Some(note) = Farewell::read(store, group).with_context(|| url.clone())? else {
             continue;
@@ -152,19 +165,25 @@ fn check_none_was_left(
             .values()
             .filter(|(_, source)| source.url == *url)
             .peekable();
-        let went = match note.to.as_str() {
-            "" => "turned its archive off".into(),
-            to => format!("moved to {to}, which you should check and give as --from"),
-        };
         // A store that was left before its first backup must still send the operator to the next.
-        let is_beside_the_point =
-            taken.peek().is_none() && (!found.is_empty() || note.to.is_empty());
-        ensure!(
-            is_beside_the_point || taken.any(|(backup, _)| note.is_before(backup)),
-            "the backups in {url} are out of date, since the group then {went}. If there are no later ones, delete \
-             {} there, and afterwards repeat every later revocation and erasure",
-            Farewell::path(group)
-        );
+        let is_beside_the_point = taken.peek().is_none()
+            && (note.to.is_empty() || is_complete || sources.iter().any(|it| it.url == note.to));
+        if is_beside_the_point || taken.any(|(backup, _)| note.is_before(backup)) {
+            continue;
+        }
+        let out_of_date = |went: &str| {
+            format!(
+                "the backups in {url} are out of date, since the group then {went}. If there are no later ones, delete \
+                 {} there, and afterwards repeat every later revocation and erasure",
+                Farewell::path(group)
+            )
+        };
+        match note.to.as_str() {
+            "" => bail!(out_of_date("turned its archive off")),
+            to => bail!(Moved(out_of_date(&format!(
+                "moved to {to}, which you should check and give as --from"
+            )))),
+        }
     }
     Ok(())
 }
