@@ -1,11 +1,14 @@
-# Bug 122: `recover` believes a thief about a provisioner's server
+# Bug 122: `recover` believed a thief about a provisioner's server
 
-Status: open.
+Status: fixed.
 
 A stolen server's directory put a provisioner's server in another site, and `recover` kept it there. Replicas are spread by site, so three copies could then be in one, or in another region.
 
-The root key's folder has no record of such a server. Its answer proves its id and the address of its API, but its site and its other addresses come from a directory. `--plan` is believed first, but nothing requires it.
+The root key's folder has no record of such a server, or one that it copied from a directory. Its answer proves its id and the address of its API, but its site and its other addresses came from a directory.
 
-The next step is to put the site and the addresses in the certificate that the provisioner signs.
+`recover` now believes only the plan with which a server was added, and that replaces a copied record. Without it, `recover` prints what the directory says, and stops, even with `--yes`.
+If the plan is lost, the operator checks that text and gives its hash as `--vouch`, so a thief cannot change it between the two commands. A server that is described wrongly must then be removed.
 
-`known_issue_122_recover_takes_a_thiefs_word_for_the_site_of_a_provisioners_server`, in `tests/processes/stale_folders.rs`, shows it.
+The cost is that every `recover` of a group with such servers needs `--plan` or `--vouch`.
+
+`recover_does_not_take_a_thiefs_word_for_the_site_of_a_provisioners_server`, in `tests/processes/stale_folders.rs`, shows it.

@@ -27,6 +27,7 @@ pub use api::{BadName, Name};
 pub use authority::Authority;
 pub use batch::{Applicant, Batch, Enrolled};
 pub use bootstrap::Bootstrap;
+pub use catch_up::fingerprint;
 pub use credentials::read_credential_list;
 pub use delegate::Delegate;
 pub use enroller::Enroller;

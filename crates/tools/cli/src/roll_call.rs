@@ -1,5 +1,6 @@
 //! Which servers the group has, for `recover`. The records beside the root key lack whatever a provisioner has added,
 //! and any directory may be a thief's. So a server that only a directory lists counts once it answers with its own key.
+//! That proves nothing of its site or its other addresses, for which a plan or the operator must vouch.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -7,7 +8,7 @@ use anyhow::{bail, ensure};
 use api::{Client, PublicDirectory};
 use authority::{Authority, Plan};
 use directory::{
-    Layout, LogId, Member, PrefixClaims, ReplicaReports, ReplicaStage, ServerId, Site,
+    Addresses, Layout, LogId, Member, PrefixClaims, ReplicaReports, ReplicaStage, ServerId, Site,
 };
 
 use crate::{group::Group, survey::ask_each, text};
@@ -23,6 +24,8 @@ pub struct RollCall {
     pub silent: BTreeSet<ServerId>,
     /// Those on record here whose id is another server's in some directory.
     disputed: BTreeMap<ServerId, String>,
+    /// What the plans say of the servers that were added with them. The rest of a plan was copied from a directory.
+    first_hand: Vec<(ServerId, Description)>,
 }
 
 /// What somebody says of a server.
@@ -50,6 +53,7 @@ impl RollCall {
             removed_elsewhere: BTreeSet::new(),
             silent: BTreeSet::new(),
             disputed: BTreeMap::new(),
+            first_hand: Vec::new(),
         };
         let recorded = plan.members_in_service()?;
         roll.seen
@@ -58,15 +62,24 @@ impl RollCall {
             // All of those may have been replaced, and --api may name one of the others.
             roll.seen.extend(group.ask(Client::directory));
         }
-        let mut vouched = Vec::new();
-        for plan in plans {
-            for (id, member) in plan.members()? {
-                let site = plan.sites[usize::from(member.site.0) - 1].clone();
-                vouched.push((id, (member, site)));
+        let mut copied = Vec::new();
+        for theirs in plans {
+            for (id, member) in theirs.members()? {
+                let site = theirs.sites[usize::from(member.site.0) - 1].clone();
+                let it = (member, site);
+                if !theirs.is_first_hand(id) {
+                    copied.push((id, it));
+                    continue;
+                }
+                if !plan.is_first_hand(id) && !roll.lists_as(id, &it) {
+                    roll.layout.members.remove(&id);
+                }
+                roll.first_hand.push((id, it));
             }
-            let removed = plan.retired().filter(|id| !reinstated.contains(id));
+            let removed = theirs.retired().filter(|id| !reinstated.contains(id));
             roll.layout.removed.extend(removed);
         }
+        let vouched = [roll.first_hand.clone(), copied].concat();
 
         // Each server that is found may know of more.
         let mut tried = BTreeSet::new();
@@ -123,6 +136,54 @@ impl RollCall {
             }
         }
         Ok(roll)
+    }
+
+    fn lists_as(&self, id: ServerId, (member, site): &Description) -> bool {
+        self.layout.members.get(&id).is_some_and(|it| {
+            (it.site, &it.addresses) == (member.site, &member.addresses)
+                && self.layout.sites.get(&it.site) == Some(site)
+        })
+    }
+
+    /// Fails if only a directory says where some server is, unless the operator has read that and `vouched` for it.
+    pub fn check_nothing_is_hearsay(
+        &self,
+        ours: &Plan,
+        vouched: Option<&str>,
+    ) -> anyhow::Result<()> {
+        let mut hearsay = String::new();
+        for (id, member) in self.layout.servers() {
+            let mut planned = self.first_hand.iter();
+            if ours.is_first_hand(id)
+                || planned.any(|(its, it)| *its == id && self.lists_as(id, it))
+            {
+                continue;
+            }
+            let Site {
+                name,
+                location: [x, y],
+                region,
+            } = &self.layout.sites[&member.site];
+            let Addresses {
+                vehicles,
+                peers,
+                api,
+            } = &member.addresses;
+            let line = format!(
+                "server {id} is in site {}, {name} (at {x},{y} in {region}), with addresses {vehicles},{peers},{api}",
+                member.site
+            );
+            hearsay += &format!("* {}\n", line.escape_debug());
+        }
+        // The thief may write again between the operator's two commands.
+        let code = authority::fingerprint(&hearsay);
+        ensure!(
+            hearsay.is_empty() || vouched == Some(&code),
+            "only a directory, which a thief may have written, says that:\n{hearsay}The group was not changed. Give the \
+             plan.toml of the provisioner or authority that added each as --plan. If that is lost, name as stolen any \
+             server that is described wrongly, and once all of this is true, repeat this with --vouch {code}"
+        );
+        Ok(())
     }
 
     fn is_removed(&self, id: ServerId) -> bool {

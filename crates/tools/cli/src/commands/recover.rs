@@ -33,9 +33,12 @@ pub struct Recover {
     /// Take back these servers, which the thief removed. With no ids, leave every removal as it is
     #[arg(long, value_name = "ID,...", value_parser = survey::server_ids, num_args = 0..=1, default_missing_value = "")]
     reinstate: Option<BTreeSet<ServerId>>,
-    /// A provisioner's plan.toml, for servers that it added and that the thief has hidden. It may be repeated
+    /// A provisioner's plan.toml, for servers that it added. It may be repeated
     #[arg(long, value_name = "FILE")]
     plan: Vec<PathBuf>,
+    /// If a plan is lost: the code that this printed under its servers' sites and addresses, once you have checked them
+    #[arg(long, value_name = "CODE")]
+    vouch: Option<String>,
     /// Replace these children even though some server holds a part of their logs. This may lose acknowledged reports
     #[arg(long, value_name = "SHARD,...", value_delimiter = ',')]
     abandon: Vec<u64>,
@@ -103,6 +106,7 @@ impl Recover {
             text::list(&in_doubt)
         );
         roll.check_nobody_is_missing(&replicas)?;
+        roll.check_nothing_is_hearsay(authority.plan(), self.vouch.as_deref())?;
         self.ask_before_giving_up(&roll, [&earlier, &replicas], &signed)?;
 
         let secret = authority.fresh_series(signed.key_id())?;

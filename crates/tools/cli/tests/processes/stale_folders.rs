@@ -185,8 +185,7 @@ fn a_server_makes_no_third_removal_for_a_fresh_rekey_that_was_checked_before_the
 }
 
 #[test]
-#[should_panic(expected = "it believed the thief")]
-fn known_issue_122_recover_takes_a_thiefs_word_for_the_site_of_a_provisioners_server() {
+fn recover_does_not_take_a_thiefs_word_for_the_site_of_a_provisioners_server() {
     let mut group = running();
     provision(&mut group, 6, "s1");
     let member = |group: &ManualGroup, at| {
@@ -210,8 +209,38 @@ fn known_issue_122_recover_takes_a_thiefs_word_for_the_site_of_a_provisioners_se
     });
     group.kill(&[1]);
 
-    group.shell.run("recover 1 --yes");
-    assert_eq!(member(&group, 5), Some(honest), "it believed the thief");
+    let refusal = group.shell.refuse("recover 1 --yes");
+    assert_mentions(&refusal, &["server 6 is in site 2", "--plan"]);
+    let code_of_the_lie = refusal.split_whitespace().last().unwrap();
+
+    // As any `add` from here would have copied the lie.
+    let mut authority = Authority::open(group.paths.dir()).unwrap();
+    authority
+        .servers()
+        .catch_up(&directory(&group).layout)
+        .unwrap();
+    assert_mentions(
+        &group.shell.refuse("recover --yes"),
+        &["server 6 is in site 2"],
+    );
+
+    group
+        .shell
+        .run(&format!("recover --plan {PROVISIONER}/plan.toml"));
+    assert_eq!(
+        member(&group, 5).as_ref(),
+        Some(&honest),
+        "it believed the thief"
+    );
+
+    // The plan is lost.
+    let refusal = group
+        .shell
+        .refuse(&format!("recover --vouch {code_of_the_lie}"));
+    assert_mentions(&refusal, &["server 6 is in site 1"]);
+    let code = refusal.split_whitespace().last().unwrap();
+    group.shell.run(&format!("recover --vouch {code}"));
+    assert_eq!(member(&group, 5), Some(honest));
 }
 
 #[test]
