@@ -1,6 +1,6 @@
 # Bug 42: a lost site's prefix passed to another site
 
-Status: open. It is fixed wherever the archive or the folder knows of the prefix.
+Status: fixed.
 
 Two sites were added again in another order after `restore --in-place`, and European reports were stored in America.
 
@@ -14,5 +14,8 @@ The message that asks for a root changed with that.
 A later restore from the archive still gave an empty root to a reserved prefix below the last in use, and a revoked vehicle's report was saved there. Such a prefix now gets no root, and the roots after it count as added ones, which the root key confirms.
 `add --resume` gives it back even to a site that the new group was founded with. `commands/archive_restore_fills_a_reserved_prefix.py` shows it.
 
-What is open is a restore with no archive, from a folder that is older than the site. Nothing then knows of the prefix, and `commands/in_place_forgets_a_prefix_that_nothing_knows.py` shows another site taking it.
-A vehicle's certificate does not name its site, so no server can tell. The next step is for a restore without backups to ask how many sites were added, and to reserve that many prefixes.
+That left a restore with no archive, from a folder that is older than the site. Nothing then knows of the prefix, and a vehicle's certificate does not name its site, so no server can tell.
+Prefixes are given out in order, so a restore without backups now reserves the next 64 for nobody. `commands/in_place_forgets_a_prefix_that_nothing_knows.py` shows it.
+
+That spends 64 prefixes, and the directory carries a signed reservation for each. The forgotten site's vehicles must be enrolled again.
+Only the operator can know that a folder has missed more than 64, as when it has also missed an earlier restore of this kind, and must then give `--skip-prefixes`.

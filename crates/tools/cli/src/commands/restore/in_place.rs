@@ -11,7 +11,7 @@ use std::{collections::BTreeMap, fs, path::Path};
 use anyhow::{Context, bail, ensure};
 use api::{FreshRekey, KeyRecord};
 use authority::{Authority, Name, Paths};
-use directory::{Archive, Restoration, Statements};
+use directory::{Archive, PrefixClaim, Restoration, Statements};
 use server::Backup;
 use storage::backups;
 use wire::{KeyId, ShardId};
@@ -100,6 +100,17 @@ pub(super) fn run(args: &Restore, paths: &Paths) -> anyhow::Result<()> {
         lost = authority
             .sign_again(std::slice::from_ref(&directory.signed), false)?
             .0;
+    }
+    if backups.is_empty() && args.skip_prefixes > 0 {
+        // The folder may be older than a site, and a vehicle's certificate does not say whose its prefix is.
+        for prefix in lost_sites.next_unknown(&directory.layout, args.skip_prefixes) {
+            lost.prefixes
+                .insert(authority.sign(PrefixClaim::reservation(prefix)));
+        }
+        println!(
+            "skipping {} prefixes, in case sites were added that this folder does not know of; enrol their vehicles again",
+            args.skip_prefixes
+        );
     }
     lost_sites.reserve(&mut authority, &mut lost.prefixes)?;
     // Vehicles take a key only if it is dated after the last that they saw.

@@ -50,6 +50,15 @@ impl LostSites {
         confirmed.map(|(prefix, _)| prefix.root())
     }
 
+    /// The next `count` prefixes after all that are known, which sites that nothing here knows of would have been given.
+    pub fn next_unknown(&self, layout: &Layout, count: u16) -> impl Iterator<Item = Prefix> {
+        let known = layout.last_serials.keys().chain(self.0.keys());
+        let next = known
+            .map(|it| it.0.saturating_add(1))
+            .fold(layout.founding_prefixes, u16::max);
+        (next..Prefix::LIMIT).take(count.into()).map(Prefix)
+    }
+
     /// Notes the revocation of each of `names` that may be of a lost site. Leaves those that the group must be told of.
     pub fn revoke(
         &mut self,

@@ -59,6 +59,10 @@ pub struct Restore {
     /// required if no archive says which they are. Give /dev/null if there are none
     #[arg(long, value_name = "FILE", requires = "in_place")]
     revoked: Option<PathBuf>,
+    /// With --in-place and no backups: how many prefixes never to give out, since sites that this folder does not know of
+    /// may have had them. Give 0 only if it knows of every site
+    #[arg(long, value_name = "N", default_value_t = 64, requires = "in_place")]
+    skip_prefixes: u16,
     /// These are spare machines, and the real group is still running. The new group gets a root of its own, so it serves
     /// only vehicles that are enrolled in it. With --in-place it keeps the root, reads the archive, and changes nothing there
     #[arg(long)]
