@@ -427,8 +427,7 @@ fn a_blackout_ends_by_itself_though_two_disks_are_copies_and_as_soon_as_the_stor
 }
 
 #[test]
-#[should_panic(expected = "the shard waits for its leader")]
-fn known_issue_139_after_a_blackout_a_leader_that_alone_cannot_reach_the_store_hands_over() {
+fn after_a_blackout_a_leader_that_alone_cannot_reach_the_store_hands_over() {
     let mut world = archiving(14);
     report_for(&mut world, seconds(8));
     for id in world.servers() {

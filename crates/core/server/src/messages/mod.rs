@@ -86,6 +86,14 @@ pub(crate) enum Message {
     Relayed(Relayed),
     /// From one disk to another.
     Read(crate::ReadMessage),
+
+    /// From a leader that is waiting for the store: to read the shard's backup if `endings`, or else only to find it.
+    TryStore {
+        shard: ShardId,
+        endings: bool,
+    },
+    /// The answer, if that worked.
+    ReachedStore(ShardId),
 }
 
 /// A Raft message on its way round a broken link.

@@ -117,6 +117,8 @@ impl RaftGroup {
         }
         if stopping {
             self.replica.transfer_leadership(None);
+        } else if let Some(voters) = self.shard().and_then(|it| it.stand_ins(&self.replica, cx)) {
+            self.transfer_to_any(voters);
         } else if self.is_left_behind(cx.me) {
             self.transfer_to_any(self.replica.status(cx.now).voters);
         } else if let Some(Remedy::TransferLeadership(quicker)) = slow.remedy(cx.me, self.log) {

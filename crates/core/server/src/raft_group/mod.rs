@@ -233,6 +233,13 @@ impl RaftGroup {
         }
     }
 
+    pub fn shard_mut(&mut self) -> Option<&mut Shard> {
+        match &mut self.machine {
+            StateMachine::Shard(shard) => Some(shard),
+            StateMachine::Control(_) => None,
+        }
+    }
+
     pub fn propose(&mut self, cx: &mut Context, rpc: &mut Rpc, load: &mut Load, out: &mut Outbox) {
         self.apply_committed(cx, rpc, load, out);
         if let StateMachine::Shard(shard) = &mut self.machine {

@@ -171,6 +171,21 @@ impl Server {
                 }
             }
             Message::CheckStore(check) => out.jobs.push(Job::CheckStore(check)),
+            Message::TryStore { shard, endings } => {
+                if let Some(raft_group) = self.raft_groups.get_mut(&LogId::Shard(shard))
+                    && raft_group.replica.leader() == Some(from)
+                    && let Some(shard) = raft_group.shard_mut()
+                {
+                    out.jobs.push(shard.try_store_for(from, endings));
+                }
+            }
+            Message::ReachedStore(shard) => {
+                if let Some(raft_group) = self.raft_groups.get_mut(&LogId::Shard(shard))
+                    && let Some(shard) = raft_group.shard_mut()
+                {
+                    shard.on_store_reached_by(from, self.cx.now);
+                }
+            }
             Message::Transfer(transfer) => out.jobs.push(Job::Transfer(transfer)),
             Message::Leader { log, leader, term } => {
                 if self.rpc.on_leader_hint(log, leader, term, self.cx.now) {

@@ -8,6 +8,7 @@
 //! | `backups` | The leader keeps the latest checkpoint in the archive |
 //! | `rollback` | After a blackout, the leader checks its log against that |
 //! | `endings` | After an unsafe recovery, the leader repeats the revocations and erasures in it |
+//! | `stand_in` | A leader that cannot reach the store for either hands over to a voter that can |
 //! | `read` | The leader answers queries and the feed |
 //! | `split` | A parent closes, and its two children take over its sessions |
 //!
@@ -22,6 +23,7 @@ mod read;
 mod requests;
 mod rollback;
 mod split;
+mod stand_in;
 pub(crate) mod state;
 mod status;
 mod tick;
@@ -68,6 +70,7 @@ pub(crate) struct Shard {
     backups: Backups,
     rollback: RollbackCheck,
     replay: endings::Replay,
+    stand_ins: stand_in::StandIns,
     pub history: History,
     pub reads: Reads,
     /// As of the last tick. Only a leader has any.
@@ -99,6 +102,7 @@ impl Shard {
             backups: Backups::new(cx.now),
             rollback: RollbackCheck::default(),
             replay: Default::default(),
+            stand_ins: Default::default(),
             history: History::new(id, cx.me),
             reads: Reads::new(id, rng),
             low_disk: LowDiskPolicy::default(),
@@ -212,6 +216,11 @@ impl Shard {
                 self.reads
                     .read_from_disk(id, found, &self.state, self.index.as_ref(), cx, rpc);
             }
+            Done::FoundBackup { found: Ok(_), .. } | Done::ReadEndings { .. }
+                if self.leader.is_none() =>
+            {
+                self.on_store_answered(rpc)
+            }
             Done::FoundBackup { found, .. } => self.rollback.on_found(found),
             Done::ReadEndings { endings, .. } => self.replay.on_read(endings),
             Done::BackedUp { rank, outcome, .. } => self.backups.on_done(rank, outcome, cx.now),
@@ -237,7 +246,7 @@ impl Shard {
                 leader.resign(self.log(), rpc);
             }
             self.reads.abandon();
-            (self.split, self.replay) = Default::default();
+            (self.split, self.replay, self.stand_ins) = Default::default();
             (self.backups, self.rollback) = (Backups::new(cx.now), RollbackCheck::default());
             self.leader = term.map(|term| Leader::new(term, &self.state, cx));
             let view = history_driver::history_view(&self.state, &self.memtable, replica, cx);

@@ -55,7 +55,7 @@ impl Shard {
                 Rollback::BehindBackup,
             ),
             (
-                self.rollback.is_unchecked(&self.state, replica, cx) || self.replay.is_late(cx.now),
+                self.is_kept_waiting_by_the_store(replica, cx),
                 Rollback::Unchecked,
             ),
         ];

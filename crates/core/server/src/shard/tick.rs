@@ -30,6 +30,7 @@ impl Shard {
         if self.leader.is_some() {
             out.jobs
                 .extend(self.rollback.tick(self.id, &self.state, replica, cx));
+            self.look_for_stand_ins(replica, cx, rpc);
         }
         self.tick_leader(replica, cx, load);
         self.repeat_endings(replica, cx, out);
