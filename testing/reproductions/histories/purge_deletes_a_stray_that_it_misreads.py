@@ -20,7 +20,7 @@ group.kill(*survivors)
 lake_of(group)
 await_archiving(group, sent)
 strays = glob.glob(f"{lake}/group-*/shard-0/*.parquet")
-abandon(group, [it for it in voters if it not in survivors], survivors)
+abandon(group, [it for it in voters if it not in survivors], survivors, without_backups_in=lake)
 strays += [shutil.copy(it, it[: -len("0123abcd.parquet")] + "0123abcd.parquet") for it in strays]
 
 

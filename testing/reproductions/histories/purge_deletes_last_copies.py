@@ -2,7 +2,7 @@
 acknowledged reports.
 
 Two voters are away while a segment is archived, and the other three are then lost. `unsafe-recover` gives
-the segment up, though the store has all of it. Those objects are spared as last copies, until somebody
+the segment up, since no backup lists it. Those objects are spared as last copies, until somebody
 erases any vehicle of that shard: here, one that was enrolled afterwards."""
 
 import time
@@ -23,7 +23,7 @@ group.kill(*survivors)
 lake_of(group)
 everything = sum(sent.values(), [])
 await_archiving(group, everything)
-abandon(group, lost, survivors)
+abandon(group, lost, survivors, without_backups_in=lake)
 
 in_store = lambda: sum(files_with(everything, lake).values())
 time.sleep(12)

@@ -4,6 +4,7 @@ the segment up, though the store has all of it. The objects are kept, but no que
 from erasure_rig import (
     abandon,
     await_archiving,
+    await_backups,
     files_with,
     lake_of,
     query,
@@ -28,6 +29,7 @@ group.kill(*survivors)
 lake_of(group)
 everything = sum(sent.values(), [])
 await_archiving(group, everything)
+await_backups(lake)
 abandon(group, lost, survivors)
 
 is_readable = until(lambda: query(group, vans[0]) == sent[vans[0]], 20)

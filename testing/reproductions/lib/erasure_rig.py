@@ -162,10 +162,13 @@ def voters_of(group, shard=0):
     return [it for it in sorted(group.servers) if os.path.isdir(f"{group.data(it)}/shards/{shard}")]
 
 
-def abandon(group, lost, survivors):
+def abandon(group, lost, survivors, without_backups_in=None):
     """The `lost` servers go for good, the `survivors` come back, and the operator makes an unsafe
-    recovery."""
+    recovery. With no backup of shard 0 in its lake, nothing tells them what has been archived."""
     group.kill(*lost)
+    if without_backups_in:
+        for path in glob.glob(f"{without_backups_in}/group-*/backups/0/*"):
+            os.remove(path)
     group.start(*survivors)
     time.sleep(5)
     attempts = []

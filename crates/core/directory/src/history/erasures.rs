@@ -245,6 +245,67 @@ mod tests {
         id.first
     }
 
+    /// Two flushes, which the survivors have given up, and a lost history that had `more` and archived them all as one.
+    fn survivors_and_backup(more: u64) -> (Manifest, Manifest) {
+        let mut ours = Manifest::default();
+        let ids = [(); 2].map(|()| flush(&mut ours));
+        let mut backup = ours.clone();
+        (0..more).for_each(|_| _ = flush(&mut backup));
+        let id = SegmentId {
+            last: 1 + more,
+            ..ids[0]
+        };
+        backup.apply(ManifestChange::Compact(id));
+        backup.apply(ManifestChange::MarkDurable(id, durable()));
+        archive(&mut backup, id);
+        for id in ids {
+            ours.apply(ManifestChange::Lose(id, crate::Pieces::PARTS));
+        }
+        (ours, backup)
+    }
+
+    fn archive(manifest: &mut Manifest, id: SegmentId) {
+        manifest.apply(ManifestChange::Archived {
+            id,
+            epoch: 0,
+            parts: Default::default(),
+            checksums: Default::default(),
+            uploads: Default::default(),
+        });
+    }
+
+    /// Returns whether it then has no losses.
+    fn adopt(mut ours: Manifest, backup: &Manifest) -> bool {
+        for change in Vec::from_iter(ours.adoptions_from(backup)) {
+            ours.apply(change);
+        }
+        assert_eq!(ours.adoptions_from(backup).count(), 0);
+        ours.segments_with_losses().count() == 0
+    }
+
+    #[test]
+    fn a_compaction_is_adopted_from_a_backup_and_its_purge_only_after_the_same_erasure() {
+        let (ours, mut backup) = survivors_and_backup(0);
+        assert!(adopt(ours.clone(), &backup));
+
+        erase(&mut backup, 1);
+        let (_, purged) = backup.next_to_purge(|_| true).unwrap();
+        archive(&mut backup, purged);
+        assert!(!adopt(ours.clone(), &backup));
+        for session in [1, 2] {
+            let mut ours = ours.clone();
+            erase(&mut ours, session);
+            assert_eq!(adopt(ours, &backup), session == 1);
+        }
+    }
+
+    #[test]
+    #[should_panic(expected = "the store has them")]
+    fn known_issue_114_flushes_that_were_archived_with_some_from_beyond_the_cut_are_kept() {
+        let (ours, backup) = survivors_and_backup(1);
+        assert!(adopt(ours, &backup), "the store has them");
+    }
+
     #[test]
     fn a_stream_of_later_purges_does_not_keep_the_first_from_finishing() {
         let mut manifest = Manifest::default();

@@ -115,6 +115,8 @@ pub enum ManifestChange {
     BadObject(Object, Option<ObjectFault>),
     /// No holder's disk, and no object, has a report of the first this many erasures.
     ErasuresFinished(u32),
+    /// Entries that an unsafe recovery lost had archived this segment. It replaces those within it, even if they were given up.
+    Adopt(Segment),
 }
 
 impl ManifestChange {
@@ -125,6 +127,7 @@ impl ManifestChange {
             Self::MarkDurable(id, _) | Self::Lose(id, _) | Self::Archived { id, .. } => {
                 id.flushes()
             }
+            Self::Adopt(segment) => segment.id.flushes(),
             Self::Redundancy(_)
             | Self::Degraded(_)
             | Self::Compact(_)
@@ -383,8 +386,49 @@ impl Manifest {
                 self.compacting = None;
             }
             ManifestChange::ErasuresFinished(count) => self.erasures.finish(count),
+            ManifestChange::Adopt(segment) if self.can_adopt(&segment) => {
+                self.segments
+                    .replace(self.places_of(segment.id.flushes()), segment);
+                self.compacting = self.compacting.filter(|id| self.inputs_of(*id).is_some());
+            }
+            ManifestChange::Adopt(_) => {}
         }
         self.note_purged();
+    }
+
+    /// Whether an archived segment has just the flushes that are next to be archived, and no less of them than we do.
+    fn can_adopt(&self, segment: &Segment) -> bool {
+        let (id, ours) = (segment.id, self.overlapping(segment.id.flushes()));
+        // Logs that share an entry share all before it.
+        let ends_alike = |it: &Segment| {
+            (it.id.last, it.id.term, it.last_index) == (id.last, id.term, segment.last_index)
+        };
+        let is_no_better =
+            |it: &Segment| it.id.purged <= id.purged && it.lost.contains(segment.lost);
+        id.first == self.first_local()
+            && id.purged <= self.erasures.count()
+            && ours.last().is_some_and(ends_alike)
+            && ours.iter().all(is_no_better)
+    }
+
+    /// The changes that list what a lost history's `backup` has archived of our local segments, oldest first.
+    pub fn adoptions_from(&self, backup: &Self) -> impl Iterator<Item = ManifestChange> {
+        // A segment's id counts the erasures that it is purged of, so ours must begin with the same.
+        let pairs = self.erasures.all().iter().zip(backup.erasures.all());
+        let shared = pairs
+            .take_while(|(ours, theirs)| {
+                ours.session == theirs.session && ours.below <= theirs.below
+            })
+            .count();
+        let mut manifest = self.clone();
+        std::iter::from_fn(move || {
+            let next = *backup.segment_of(manifest.first_local())?;
+            let fits = next.archived.is_some() && next.id.purged as usize <= shared;
+            (fits && manifest.can_adopt(&next)).then(|| {
+                manifest.apply(ManifestChange::Adopt(next));
+                ManifestChange::Adopt(next)
+            })
+        })
     }
 
     /// For a new group, which has the archive and none of the disks. Every other segment is lost, and so are the

@@ -13,6 +13,7 @@ pub struct Endings {
     pub(crate) recovery: u8,
     pub(crate) keys: Vec<KeyRecord>,
     pub(crate) erasures: Vec<(SessionId, u64)>,
+    pub(crate) manifest: std::sync::Arc<directory::Manifest>,
 }
 
 impl Endings {
@@ -25,6 +26,7 @@ impl Endings {
             recovery: state.ledger.unsafe_recoveries(),
             keys: key_records_at(&backup.checkpoint).collect(),
             erasures: erasures.map(|it| (it.session, it.below)).collect(),
+            manifest: state.manifest.clone(),
         }
     }
 }

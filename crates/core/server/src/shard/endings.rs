@@ -2,6 +2,8 @@
 //!
 //! The entries that were lost may have had some. Until they are back the shard serves no vehicle and no reader, so no
 //! sequence number that an erasure covers is given out again. It also makes no backup, which would replace that one.
+//!
+//! They may also have archived segments that this log still has as local, so it lists those as the backup does.
 
 use std::time::Duration;
 
@@ -11,6 +13,7 @@ use types::KeyRecord;
 use super::{Shard, state::Command};
 use crate::{Endings, Job, Outbox, context::Context};
 
+const MAX_ADOPTIONS_IN_AN_ENTRY: usize = 256;
 const RETRY_AFTER: Duration = Duration::from_secs(2);
 /// `status` says so once the store has kept a shard waiting for this long.
 const USUAL_ANSWER_TIME: Duration = Duration::from_secs(5);
@@ -54,6 +57,7 @@ impl Shard {
             replay.first_asked_at.get_or_insert(cx.now);
             out.jobs.push(Job::ReadEndings { shard });
         }
+        let mut adoptions = Vec::new();
         if let Some(found) = &mut replay.found
             && !self.is_importing()
             && let Some((leader, view)) = self.as_leader(replica, cx)
@@ -66,16 +70,39 @@ impl Shard {
                     || it.recovery < leader.ledger.endings_repeated
             });
             let mut is_done = true;
-            if let Some(Endings { keys, erasures, .. }) = found {
+            if let Some(Endings {
+                keys,
+                erasures,
+                manifest,
+                ..
+            }) = found
+            {
+                let ours = &view.state.manifest;
+                adoptions.extend(
+                    ours.adoptions_from(manifest)
+                        .take(MAX_ADOPTIONS_IN_AN_ENTRY),
+                );
+                // One that has been purged fits only once its erasures have been repeated and applied.
+                let next = manifest.segment_of(ours.first_local());
+                let may_fit_later = next
+                    .is_some_and(|it| it.archived.is_some() && it.id.purged > 0)
+                    && !(erasures.is_empty() && leader.has_applied_all());
                 for record in keys.drain(keys.len().saturating_sub(KeyRecord::MAX_IN_A_CALL)..) {
                     leader.reinstate(&record, &view);
                 }
-                for (session, below) in
-                    erasures.drain(erasures.len().saturating_sub(KeyRecord::MAX_IN_A_CALL)..)
-                {
+                // The others come first, or a purge of our copies could overtake them.
+                let count = if adoptions.is_empty() {
+                    KeyRecord::MAX_IN_A_CALL
+                } else {
+                    0
+                };
+                for (session, below) in erasures.drain(erasures.len().saturating_sub(count)..) {
                     leader.repeat_erasure(session, below, &view);
                 }
-                is_done = keys.is_empty() && erasures.is_empty();
+                is_done = keys.is_empty()
+                    && erasures.is_empty()
+                    && adoptions.is_empty()
+                    && !may_fit_later;
             }
             if is_done {
                 leader.command(Command::EndingsRepeated, &view);
@@ -83,5 +110,15 @@ impl Shard {
             }
         }
         self.replay = replay;
+        // With fewer than three voters, a commit does not mean three copies.
+        if !adoptions.is_empty()
+            && !replica.is_short()
+            && self.history.takes_on(&adoptions)
+            && let Some((leader, view)) = self.as_leader(replica, cx)
+        {
+            for change in adoptions {
+                leader.command(Command::Manifest(change), &view);
+            }
+        }
     }
 }

@@ -335,6 +335,13 @@ impl History {
         leader.sampler.on_read(id, found);
     }
 
+    /// Whether these may be proposed now. If so they must be, and nothing is given up until they have been applied.
+    pub fn takes_on(&mut self, changes: &[ManifestChange]) -> bool {
+        self.leader
+            .as_mut()
+            .is_some_and(|it| it.coordinator.take_if_idle(changes.into()).is_some())
+    }
+
     /// Carries out an operator's call to give up unreadable history. Returns whether there is none left.
     pub fn mark_lost(&mut self, view: &View<'_>, out: &mut Output) -> bool {
         let leader = self.leader.as_mut().filter(|_| view.may_propose);

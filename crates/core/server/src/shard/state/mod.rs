@@ -269,6 +269,7 @@ pub fn released_by(entry: &[u8]) -> Vec<SegmentId> {
         Command::Manifest(ManifestChange::Archived { id, .. } | ManifestChange::Lose(id, _)) => {
             Some(id)
         }
+        Command::Manifest(ManifestChange::Adopt(segment)) => Some(segment.id),
         _ => None,
     };
     Records::of(entry)
