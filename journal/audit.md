@@ -508,3 +508,30 @@ The 16 spot checks passed at 8556a15. So did the six reproductions that had brok
 
 **These runs found no new bug in the servers.** Readers of the code found several in the same hour, which are among the known issues, so a promise that held here may still have a case that breaks it.
 Two promises are no longer true as they were worded, because of what fixes cost: an ack is 29 bytes (P19), and after a blackout a shard waits for its store (P130). The recorder was not run with the Kafka sink.
+
+### The repeat after the later fixes
+
+The check was repeated with new seeds, on a development build of b8141af5, which has the fixes of bugs 117, 131 and 141. Load averages were 20 to 520. Each run was made once.
+
+| `--restore` | Seeds, with the seconds of the first spell of faults and the episodes | Result |
+|---|---|---|
+| `none` | 4201 (60, `wake stale`), 4204 (60, `unsafe`), 4213 (90, `move wake`) | Held |
+| `archive` | 4202 (60, `harry`), 4207 (45, `move`), 4208 (45, `unsafe`), 4212 (45, `stale`) | Held |
+| `in-place` | 4203 (60, `move`), 4206 (45, `harry`), 4209 (45, `stale wake`) | Held |
+| `both`, `in-place-twice` | 4210 (45) and 4211 (45), in that order | Held |
+
+The judge rejected all 18 doctored records in every run. The review's 24 cases of earlier bugs held too.
+
+The scenarios `lost_twice`, `lost_fresh` and `blackouts` passed with seed 2. They had 299,027 checks of nonces, through five blackouts and three unsafe recoveries, and no range was granted twice.
+The checker caught each of the 30 kinds of doctored record that these scenarios allow. One is a range that is granted twice, which had not met a real record before.
+
+Four reproductions that are too slow for CI were run, and held.
+
+| Bug | What its reproduction saw |
+|---|---|
+| 52 | None of 48 vehicles had a saved report called abandoned. The script depends on timing, so one pass says little |
+| 57 | After 11 minutes, all 20 reports were still in the damaged log |
+| 99 | An outage left 384,000 reports queued, and 8 s later there were 1,392. The wait for a core was the supplied reading, not that of `neighbours` |
+| 100 | The split finished and sent 43 MiB. One report waited 14 s, where the links need at most 22 s |
+
+**These runs found no new bug, and none failed for want of processors.** They did not make the cases of bugs 117, 131 and 141, or run the spot checks or the Kafka sink.
