@@ -535,3 +535,5 @@ Four reproductions that are too slow for CI were run, and held.
 | 100 | The split finished and sent 43 MiB. One report waited 14 s, where the links need at most 22 s |
 
 **These runs found no new bug, and none failed for want of processors.** They did not make the cases of bugs 117, 131 and 141, or run the spot checks or the Kafka sink.
+
+More fixes landed meanwhile, for bugs 42, 49, 114, 122, 133 and 139. On a build of 2c71689d, which has them, seeds 4214 (30, `unsafe`), 4215 (30, `in-place`) and 4216 (30, `archive`) held, as did the three reproductions of bug 42.
