@@ -1,11 +1,13 @@
-# Bug 126: a repeated erasure does not say which reports were meant
+# Bug 126: a repeated erasure did not say which reports were meant
 
-Status: open.
+Status: fixed.
 
-A vehicle is erased at 10 reports, and saves 20 more, which are archived. The group goes back to a copy from before the erasure. It repeats the erasure, and purges those 20 from the lost history's objects too, though nobody erased them. If the group then goes to a later copy, it cannot read them ([bug 138](bug-138-nothing-vouches-for-a-mended-object.md)).
+A vehicle was erased at 10 reports, and saved 20 more, which were archived. The group went back to a copy from before the erasure. It repeated the erasure, and purged those 20 from the lost history's objects too, though nobody had erased them. An erasure that was made between two restores was repeated by its number, and left 40 of the second copy's 50 reports. A third restore repeated a number that was too high, and erased 30 reports that were saved later.
 
-An erasure has only a sequence number, and each history gives those to other reports. So a purge takes all that a stray has of the vehicle, which is right for a new erasure and too much for a repeated one. Two more cases follow from the code, and have not been run. An erasure that is made between two restores is repeated by its number, which may be too low for the second copy. And a third restore, from a copy of a history that the second had left, may repeat a number that is too high.
+An erasure had only a sequence number, and each history gives those to other reports.
 
-No fix has been built. An erasure should carry the date on which it was first asked for, through every repetition, and take in any history the reports that were received before it. A new erasure must then count even if it has the same number as a repeated one. That changes the log's entries, checkpoints and the API.
+It now keeps how it was first asked for, through every repetition and split (`Asked`, in `directory/src/history/erasures.rs`). That names the *stretch*, which is the history and its count of unsafe recoveries. A restore compares that with the stretch of its copies. An earlier erasure is in them already. One of the same stretch goes by its number, and a later one takes all that they have. So no clock decides what a group erases. In a stray, a repeated erasure takes the reports that were saved before it, by their positions, and a new one takes them all. A restore also repeats the erasure of a vehicle that its copies never knew, since strays may have its reports.
 
-`repeated_erasure_goes_by_numbers.py` shows it, and is expected to fail.
+Each erasure takes about 20 more bytes in entries and checkpoints, and those formats and the frames' change. A restore may purge a closed shard once more, since a stray in its folder may have reports that it never counted. If a lost history's clocks were wrong, a repeated erasure may take too few or too many reports from another lost history's strays.
+
+`repeated_erasure_goes_by_numbers.py` and `erasure_between_restores.py` show it, with and without a split.

@@ -62,6 +62,14 @@ impl Directory {
         self.restoration().map_or(self.group, |it| it.history)
     }
 
+    /// While a restoration has the group shut, it is still that of the copies.
+    pub fn stretch(&self) -> crate::Stretch {
+        (
+            self.signed.history_rank(),
+            self.layout.unsafe_recoveries.count,
+        )
+    }
+
     /// Whether a restoration still keeps vehicles and readers out.
     pub fn is_shut(&self) -> bool {
         self.restoration()

@@ -6,7 +6,10 @@
 
 use std::collections::BTreeMap;
 
-use directory::{Bucket, Child, Layout, LayoutError, Milestone, Object, Phase, Shard, Site};
+use directory::{
+    Asked, Bucket, Child, Erasure, Layout, LayoutError, Milestone, Object, Phase, Shard, Site,
+    Stretch,
+};
 use keys::WallTime;
 use wire::{Prefix, SessionId, ShardId};
 
@@ -64,8 +67,30 @@ pub fn roots_without_backup<'a>(backups: impl Iterator<Item = &'a Backup> + Clon
     roots.into_iter().collect()
 }
 
-/// How many of each session's first reports some backup says are erased.
-pub fn erased_in<'a>(backups: impl IntoIterator<Item = &'a Backup>) -> BTreeMap<SessionId, u64> {
+/// The erasures in `backups` that copies of the disks from `stretch` may lack, the latest first. Each comes with how
+/// many of the copies' reports it means.
+pub fn erasures_since<'a>(
+    stretch: Stretch,
+    backups: impl IntoIterator<Item = &'a Backup>,
+) -> Vec<(SessionId, u64, Asked)> {
+    // A shard and each of its ancestors have their own records of one erasure.
+    let mut merged = BTreeMap::new();
+    for manifest in backups.into_iter().filter_map(Backup::manifest) {
+        for &Erasure { session, asked, .. } in manifest.erasures.all() {
+            let known = merged.entry((asked.stretch, session)).or_insert(asked);
+            known.below = known.below.max(asked.below);
+            known.at = known.at.max(asked.at);
+            known.all_before = known.all_before.max(asked.all_before);
+        }
+    }
+    let latest_first = merged.into_iter().rev();
+    latest_first
+        .filter_map(|((_, session), asked)| Some((session, asked.below_in(stretch)?, asked)))
+        .collect()
+}
+
+/// How many of each session's first reports some backup of one history says are erased.
+fn erased_in<'a>(backups: impl IntoIterator<Item = &'a Backup>) -> BTreeMap<SessionId, u64> {
     let mut erased = BTreeMap::new();
     for manifest in backups.into_iter().filter_map(Backup::manifest) {
         for erasure in manifest.erasures.all() {

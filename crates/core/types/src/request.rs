@@ -106,6 +106,8 @@ pub enum Request {
         session: SessionId,
         /// Those of its reports that have been saved, and have lower sequence numbers than this.
         below: u64,
+        /// What it means for the reports of a history that has been lost, or that the group goes back to.
+        scope: directory::ErasureScope,
     },
     /// Destroys a session's erased reports now, with all others that wait in its shards. Done once they are gone.
     Purge {

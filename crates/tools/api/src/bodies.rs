@@ -247,6 +247,13 @@ pub struct Compact {
 pub struct Erase {
     /// Those with lower sequence numbers go. To erase them all, give the count in the session's summary.
     pub below: u64,
+    /// Says that `below` was that count, though the vehicle may have saved more since. All that it saved in histories which
+    /// have been lost then goes too. If `below` is still the count, this is taken for granted.
+    #[serde(default)]
+    pub all: bool,
+    /// Only for `wrenfield restore`, which repeats an erasure from a backup.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub repeats: Option<directory::Asked>,
 }
 
 /// The body of a call to move every shard to a new key.

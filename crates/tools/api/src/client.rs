@@ -441,8 +441,21 @@ impl Client {
 
     /// Once this is done, no reader is given the session's reports before `below`. Their bytes go within 30 days.
     pub fn erase(&self, session: SessionId, below: u64) -> Result<Progress, Error> {
+        let (all, repeats) = (false, None);
+        self.erase_as(
+            session,
+            &Erase {
+                below,
+                all,
+                repeats,
+            },
+        )
+    }
+
+    /// Likewise, saying what it means for other histories.
+    pub fn erase_as(&self, session: SessionId, erase: &Erase) -> Result<Progress, Error> {
         let request = self.request(Method::POST, &format!("sessions/{session}/erase"));
-        self.call(request.json(&Erase { below }))
+        self.call(request.json(erase))
     }
 
     /// Destroys the bytes of a session's erased reports now. Repeat it until it is done.

@@ -7,7 +7,7 @@ use keys::GroupTime;
 use serde::{Deserialize, Serialize};
 use wire::SessionId;
 
-use super::{Manifest, Object, PieceId, Segment};
+use super::{Asked, Erasure, Manifest, Object, PieceId, Segment};
 use crate::Milestone;
 
 /// A mark takes the bits of a segment's term from this one up.
@@ -89,11 +89,12 @@ impl Manifest {
                 .all(was_archived)
     }
 
-    /// Whether to erase these reports would add anything. The first erasure of a session after a cut always does,
-    /// since the lost history's objects may have reports that this one never counted.
-    pub fn would_erase(&self, session: SessionId, below: u64) -> bool {
-        let latest = self.erasures.count_through(session).checked_sub(1);
-        let at = latest.map(|place| self.erasures.all()[place as usize].at);
-        below > self.erasures.below(session) || self.cuts.last().map(|it| it.at) > at
+    /// Whether to erase these reports would add anything. After a cut it may though `below` does not, since the lost
+    /// history's objects may have reports that this one never counted.
+    pub fn would_erase(&self, session: SessionId, below: u64, asked: &Asked) -> bool {
+        let known = &self.erasures.all()[..self.erasures.count_through(session) as usize];
+        let includes_it = |it: &Erasure| it.session == session && it.asked.includes(asked);
+        below > self.erasures.below(session)
+            || !self.cuts.is_empty() && !known.iter().rev().any(includes_it)
     }
 }

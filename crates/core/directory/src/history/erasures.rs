@@ -6,13 +6,14 @@
 //! The list only grows, so a count names a set of erasures. A segment's id [has one](SegmentId::purged), and so
 //! does each stage of the work: a disk that is "clean of 3" has no report of the first three.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{cmp::Ordering, collections::BTreeMap, sync::Arc, time::Duration};
 
 use keys::GroupTime;
 use serde::{Deserialize, Serialize};
 use wire::SessionId;
 
 use super::{Manifest, Object, Segment, SegmentId};
+use crate::HistoryRank;
 
 const DAY: Duration = Duration::from_secs(24 * 3600);
 
@@ -35,6 +36,68 @@ pub struct Erasure {
     /// They all lie in earlier flushes than this. It never falls along the list.
     pub flushes: u64,
     pub at: GroupTime,
+    pub asked: Asked,
+}
+
+/// A stretch of a group's life in which no log was taken back: its history, and its count of unsafe recoveries.
+/// Later ones compare greater, whatever the clocks said.
+pub type Stretch = (HistoryRank, u8);
+
+/// An erasure as it was first asked for. Every repetition keeps this, since a log that is taken back gives the same
+/// sequence numbers to other reports.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Asked {
+    /// When that was.
+    pub stretch: Stretch,
+    /// In the numbers of that stretch.
+    pub below: u64,
+    /// No report that it meant has a later position.
+    pub at: GroupTime,
+    /// If it was for all the vehicle's reports, this is the shard's last cut. Those of any history that came before it
+    /// are meant too, whatever their numbers. Otherwise it is 0.
+    pub all_before: GroupTime,
+}
+
+/// Which reports of other histories an erasure is for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ErasureScope {
+    /// Those that have the same numbers.
+    Numbered,
+    /// All that have been saved so far.
+    All,
+    /// Those that it was for when it was first asked for.
+    Repeated(Asked),
+}
+
+impl Asked {
+    /// Whether it meant a report that a lost history saved at `position`. If it was asked for since the `last_cut`, then
+    /// all such reports came before it, and that history's clocks do not matter.
+    pub fn means(&self, seq: u64, position: GroupTime, last_cut: Option<GroupTime>) -> bool {
+        last_cut == Some(self.all_before)
+            || position < self.all_before
+            || seq < self.below && position <= self.at
+    }
+
+    /// How many reports it means of copies of the disks that were taken in `stretch`. `None` if it came before that, so
+    /// that the copies have had it already, and have since given its numbers to other reports.
+    pub fn below_in(&self, stretch: Stretch) -> Option<u64> {
+        match self.stretch.cmp(&stretch) {
+            Ordering::Less => None,
+            Ordering::Greater if self.all_before > GroupTime(0) => Some(u64::MAX),
+            _ => Some(self.below),
+        }
+    }
+
+    /// Whether it means every report that `other` does.
+    pub(super) fn includes(&self, other: &Self) -> bool {
+        let [is_all, other_is_all] = [self, other].map(|it| it.all_before > GroupTime(0));
+        match self.stretch.cmp(&other.stretch) {
+            Ordering::Less => false,
+            Ordering::Equal => self.below >= other.below && (is_all || !other_is_all),
+            Ordering::Greater => is_all,
+        }
+    }
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -149,6 +212,16 @@ impl Erasures {
         (self.due, self.rewritten, self.finished) = (count, count, count);
     }
 
+    /// For a new group, which counts its stretches afresh, and has no lost history in its store.
+    pub(super) fn forget_stretches(&mut self) {
+        for erasure in &mut Arc::make_mut(&mut self.list).all {
+            erasure.asked = Asked {
+                below: erasure.below,
+                ..Asked::default()
+            };
+        }
+    }
+
     pub(super) fn finish(&mut self, count: u32) {
         self.finished = self.finished.max(count.min(self.rewritten));
     }
@@ -234,6 +307,7 @@ mod tests {
             below: 10,
             flushes: manifest.flushes(),
             at: GroupTime(0),
+            asked: Asked::default(),
         });
         manifest.begin_purge();
     }

@@ -447,6 +447,7 @@ impl Manifest {
         let holders = Holders::among(voters, redundancy.scheme, None);
         (self.redundancy, self.is_degraded, self.archive_epoch) = (redundancy, false, 0);
         self.bad_objects.clear();
+        self.erasures.forget_stretches();
         self.apply(ManifestChange::Target(holders));
         while let Some(&Segment { id, .. }) = self.next_to_archive() {
             self.change(id, |segment| {

@@ -11,7 +11,7 @@ mod objects;
 mod pieces;
 
 pub use cuts::Cut;
-pub use erasures::{Erasure, Erasures};
+pub use erasures::{Asked, Erasure, ErasureScope, Erasures, Stretch};
 pub use manifest::{Durable, FLUSHES_IN_A_SEGMENT, Manifest, ManifestChange, Segment, Segments};
 pub use objects::{Object, ObjectFault};
 pub use pieces::{

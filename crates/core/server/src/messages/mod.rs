@@ -218,6 +218,7 @@ pub(crate) enum Call {
     Erase {
         session: SessionId,
         below: u64,
+        scope: directory::ErasureScope,
     },
     /// Answered once it is done.
     Purge {

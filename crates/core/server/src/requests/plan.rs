@@ -182,9 +182,20 @@ fn plan_as_listed(
             },
         ),
         Request::Revoke { session } => to_shard(session, Call::Revoke { session }),
-        Request::Erase { session, below } => log_of(session).map(|_| {
+        Request::Erase {
+            session,
+            below,
+            scope,
+        } => log_of(session).map(|_| {
             let root = LogId::Shard(session.prefix().root());
-            (Call::Erase { session, below }, [root].into())
+            (
+                Call::Erase {
+                    session,
+                    below,
+                    scope,
+                },
+                [root].into(),
+            )
         }),
         Request::Purge { session } => log_of(session).map(|_| {
             let latest = layout.shard_of(session).unwrap_or(session.prefix().root());

@@ -96,8 +96,8 @@ impl Shard {
                 } else {
                     0
                 };
-                for (session, below) in erasures.drain(erasures.len().saturating_sub(count)..) {
-                    leader.repeat_erasure(session, below, &view);
+                for erasure in erasures.drain(erasures.len().saturating_sub(count)..) {
+                    leader.repeat_erasure(&erasure, &view);
                 }
                 is_done = keys.is_empty()
                     && erasures.is_empty()

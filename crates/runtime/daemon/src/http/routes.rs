@@ -471,22 +471,35 @@ async fn ensure_known(caller: &Caller, session: SessionId) -> Result<(), Failure
     }
 }
 
-async fn erase(api: Api, Session(session): Session, Json(Erase { below }): Json<Erase>) -> Reply {
-    let by_admin = api.is_admin();
+async fn erase(api: Api, Session(session): Session, Json(erase): Json<Erase>) -> Reply {
+    let (below, by_admin) = (erase.below, api.is_admin());
     let request = Request::Query(Query::Summary { session, by_admin });
     let look_up = |responder| Call::Ask(request, responder);
-    let Answer::Summary(Some(summary)) = api.call(look_up).await?? else {
-        return Err(Refusal::UnknownSession(session).into());
+    let saved = match api.call(look_up).await?? {
+        Answer::Summary(Some(summary)) => summary.reports,
+        // Only a lost history knew it, and that may have left its reports in the store.
+        _ if erase.repeats.is_some() => 0,
+        _ => return Err(Refusal::UnknownSession(session).into()),
     };
     // Otherwise a repeat, or a late copy of this call, would erase reports that were saved after it.
-    if below > summary.reports {
-        let why = format!(
-            "session {session} has saved only {} reports",
-            summary.reports
-        );
+    if below > saved {
+        let why = format!("session {session} has saved only {saved} reports");
         return Err(Failure::new(StatusCode::CONFLICT, why));
     }
-    ask(api, Request::Erase { session, below }).await
+    let scope = match erase.repeats {
+        Some(asked) => directory::ErasureScope::Repeated(asked),
+        None if erase.all || below == saved => directory::ErasureScope::All,
+        None => directory::ErasureScope::Numbered,
+    };
+    ask(
+        api,
+        Request::Erase {
+            session,
+            below,
+            scope,
+        },
+    )
+    .await
 }
 
 async fn reserve(api: Api, Json(request): Json<directory::Reserve>) -> Reply {

@@ -8,7 +8,7 @@ use std::{collections::BTreeMap, convert::Infallible, ops::ControlFlow};
 
 use archive::{Error, Listed};
 use directory::{Erasure, Object, Piece};
-use keys::WallTime;
+use keys::{GroupTime, WallTime};
 use segments::{CheckedPiece, FIRST_KEY, NewFile, Part, ReadAhead, ReadAt, Writer, interleave};
 use server::{Backup, Sweep};
 use wire::ShardId;
@@ -328,13 +328,13 @@ impl Stray {
         {
             return Ok(Left::Nothing);
         }
-        let mut found = BTreeMap::new();
+        let mut found = BTreeMap::<_, Vec<_>>::new();
         for &erasure in erasures {
             if part
                 .seqs_of(erasure.session)?
                 .is_some_and(|it| !self.is_own || it.start < erasure.below)
             {
-                found.insert(erasure.session, erasure);
+                found.entry(erasure.session).or_default().push(erasure);
             }
         }
         if found.is_empty() {
@@ -349,13 +349,18 @@ impl Stray {
         let (cut_at, mut has_erased, mut has_others) =
             (sweep.manifest.cuts.last().map(|it| it.at), false, false);
         let ControlFlow::Continue(()) = interleave(&[part], FIRST_KEY, |report| {
-            // A lost history's numbers and clocks are not ours. But all its reports came before any erasure since the cut.
-            let came_before =
-                |it: &Erasure| report.position_ms < it.at.0 || cut_at.is_some_and(|at| it.at >= at);
-            let erases = |it: &&Erasure| report.seq < it.below || !self.is_own && came_before(it);
+            let erases = |it: &&Erasure| match self.is_own {
+                true => report.seq < it.below,
+                false => it
+                    .asked
+                    .means(report.seq, GroupTime(report.position_ms), cut_at),
+            };
             if shared.is_stopped() {
                 return Err(segments::Error::Stopped);
-            } else if found.get(&report.session).is_some_and(erases) {
+            } else if found
+                .get(&report.session)
+                .is_some_and(|it| it.iter().any(erases))
+            {
                 has_erased = true;
             } else {
                 has_others = true;

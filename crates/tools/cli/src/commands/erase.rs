@@ -53,8 +53,13 @@ impl Erase {
                 "This destroys {reports} of {name} (session {session}), for good: all that it has saved, less any that have expired."
             ))?;
         }
+        let erase = api::Erase {
+            below: summary.reports,
+            all: true,
+            repeats: None,
+        };
         // Even if all are erased already, since the first attempt may have ended before that was safe to say.
-        group.finish(|server| server.erase(session, summary.reports))?;
+        group.finish(|server| server.erase_as(session, &erase))?;
         match count {
             0 => println!("{name} has no reports that are not erased already"),
             _ => println!("erased {reports} of {name}"),

@@ -136,6 +136,7 @@ pub(crate) enum Command {
     Erase {
         session: SessionId,
         below: u64,
+        asked: directory::Asked,
     },
     /// Has every erasure so far purged. It ends the present flush, and has every flush so far compacted.
     Purge,

@@ -27,7 +27,7 @@ use std::{ops::Range, sync::Arc};
 
 use bytes::Bytes;
 use directory::{
-    Cut, Erasure, Manifest, ManifestChange, Milestone, Piece, ReplicaStage, SegmentId,
+    Asked, Cut, Erasure, Manifest, ManifestChange, Milestone, Piece, ReplicaStage, SegmentId,
 };
 use keys::{GroupTime, WallTime};
 use serde::{Deserialize, Serialize};
@@ -56,7 +56,7 @@ pub(crate) use self::{
 use crate::{Gap, Summary, encoding};
 
 /// It covers the session snapshot too.
-const CHECKPOINT_VERSION: u8 = 19;
+const CHECKPOINT_VERSION: u8 = 20;
 
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct State {
@@ -131,7 +131,11 @@ impl State {
                     effects.flush = true
                 }
                 Command::Compact { .. } => (effects.flush, effects.compact) = (true, true),
-                Command::Erase { session, below } => self.erase(session, below),
+                Command::Erase {
+                    session,
+                    below,
+                    asked,
+                } => self.erase(session, below, asked),
                 Command::Purge => {
                     Arc::make_mut(&mut self.manifest).begin_purge();
                     (effects.flush, effects.compact) = (true, true);
@@ -171,8 +175,8 @@ impl State {
         Arc::make_mut(&mut self.manifest).cuts.push(cut);
     }
 
-    fn erase(&mut self, session: SessionId, below: u64) {
-        if !self.manifest.would_erase(session, below) {
+    fn erase(&mut self, session: SessionId, below: u64, asked: Asked) {
+        if !self.manifest.would_erase(session, below, &asked) {
             return;
         }
         let has_unflushed = self.timeline.end > self.timeline.last_flush_end();
@@ -182,6 +186,7 @@ impl State {
             below,
             flushes: manifest.flushes() + u64::from(has_unflushed),
             at: self.time,
+            asked,
         });
     }
 

@@ -85,7 +85,7 @@ impl Restored {
             if let Some(below) = erased.get(&session).map(|it| position.next.min(*it))
                 && below > self.state.manifest.erasures.below(session)
             {
-                self.state.erase(session, below);
+                self.state.erase(session, below, Default::default());
             }
         }
         if self.state.manifest.erasures.count() > known {

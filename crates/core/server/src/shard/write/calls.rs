@@ -3,6 +3,7 @@
 
 use std::mem;
 
+use directory::{Asked, Erasure, ErasureScope};
 use wire::{Fingerprint, Prefix, SessionId};
 
 use super::leader::{Leader, LeaderView};
@@ -41,8 +42,12 @@ impl Leader {
                 }
             }
             Call::Reinstate(ref records) => records.iter().for_each(|it| self.reinstate(it, view)),
-            Call::Erase { session, below } if self.stage.has_had(session) => {
-                return self.erase(session, below, view, cx);
+            Call::Erase {
+                session,
+                below,
+                scope,
+            } if self.stage.has_had(session) => {
+                return self.erase(session, below, scope, view, cx);
             }
             _ => return None,
         }
@@ -132,12 +137,32 @@ impl Leader {
         &mut self,
         session: SessionId,
         below: u64,
+        scope: ErasureScope,
         view: &LeaderView<'_>,
         cx: &Context,
     ) -> Option<Reply> {
+        let last_cut = view.state.manifest.cuts.last().map(|it| it.at);
+        let asked = match scope {
+            ErasureScope::Repeated(asked) => asked,
+            _ => Asked {
+                stretch: cx.directory().stretch(),
+                below,
+                at: view.time.max(view.state.time),
+                all_before: last_cut
+                    .filter(|_| scope == ErasureScope::All)
+                    .unwrap_or_default(),
+            },
+        };
         let below = below.min(self.session(session, view).position.next);
-        if view.state.manifest.would_erase(session, below) {
-            self.command(Command::Erase { session, below }, view);
+        if view.state.manifest.would_erase(session, below, &asked) {
+            self.command(
+                Command::Erase {
+                    session,
+                    below,
+                    asked,
+                },
+                view,
+            );
             // It is repeated from a lost history, which may have said that the bytes were gone.
             if cx.directory().is_shut() {
                 self.command(Command::Purge, view);
@@ -150,10 +175,18 @@ impl Leader {
     }
 
     /// The lost entries may have said that the bytes were gone, so it is purged at once.
-    pub fn repeat_erasure(&mut self, session: SessionId, below: u64, view: &LeaderView<'_>) {
-        if below > view.state.manifest.erasures.below(session) {
-            let below = below.min(self.session(session, view).position.next);
-            self.command(Command::Erase { session, below }, view);
+    pub fn repeat_erasure(&mut self, erasure: &Erasure, view: &LeaderView<'_>) {
+        let (session, asked) = (erasure.session, erasure.asked);
+        let below = erasure.below.min(self.session(session, view).position.next);
+        if view.state.manifest.would_erase(session, below, &asked) {
+            self.command(
+                Command::Erase {
+                    session,
+                    below,
+                    asked,
+                },
+                view,
+            );
             self.command(Command::Purge, view);
         }
     }
