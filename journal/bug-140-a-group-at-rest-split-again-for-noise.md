@@ -1,8 +1,6 @@
 # Bug 140: a group at rest split again for noise
 
-Status: open.
-
-Late splits are fixed. A late move is not.
+Status: fixed.
 
 `five_servers_grow_to_thirty_under_faults_and_come_to_rest_within_two_of_even` failed with "the planner began again" on about one draw in eight.
 
@@ -15,6 +13,8 @@ and that then sits at the higher bar, could still split late.
 
 `a_group_at_rest_splits_no_shard_that_is_only_just_hot`, in `directory/tests/layouts/loads.rs`, shows it.
 
-With that fix, 24 of 25 seeds of the growing group stayed at rest. In the other, one replica moved more than 16 s after the last change, so the test can still fail when its run is redrawn.
-We did not trace that move. The likely cause is that the bars at which a server stands out in its site, in `is_either_an_outlier`, have no margin at rest. The next step is to give them one.
-`known_issue_140_a_group_at_rest_moves_nothing_off_a_server_that_only_just_stands_out` shows that they have none.
+With that fix, 2 seeds of 37 still moved a replica, 20 and 22 s after the last change. In both, the gap between two servers had long been wide enough, and the move waited only for the busier
+to stand out in its site. The one that we followed rose from 1.15 to 1.26 times its site's mean, as the disturbed samples left the window, and the other reached 1.27. The bar was 1.25, with no margin at rest.
+
+Between two servers at rest, both bars of `is_either_an_outlier` are now an eighth further off. The cost is that such a server may keep up to 1.41 times its site's mean.
+`a_group_at_rest_moves_nothing_off_a_server_that_only_just_stands_out` shows it, and failed without the margin.

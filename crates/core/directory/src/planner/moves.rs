@@ -145,19 +145,22 @@ impl Planner<'_> {
             let gap = if is_unsettled { gap } else { 3 * gap / 4 };
             2 * gap >= 3 * self.weight(rate, slot).least
                 && 6 * gap >= busier
-                && self.is_either_an_outlier(from, to)
+                && self.is_either_an_outlier(from, to, is_unsettled)
         })
     }
 
     /// Whether `busy` has over 5/4 of its site's mean load, or `quiet` under 3/5. A move between two ordinary servers
     /// relieves nobody who needs it, and unsettles ten, so one late split could set off a chain of them.
-    fn is_either_an_outlier(&self, busy: ServerId, quiet: ServerId) -> bool {
+    ///
+    /// Balancing stops just short of these bars too, so at rest each is an eighth further off.
+    fn is_either_an_outlier(&self, busy: ServerId, quiet: ServerId, is_unsettled: bool) -> bool {
         let site = self.site(busy);
         let mean = self.sites[&site]
             .load
             .map(|it| it / self.takers_in(site).max(1));
-        4 * self.servers[&busy].load.least > 5 * mean.most
-            || 5 * self.servers[&quiet].load.most < 3 * mean.least
+        let with_margin = |load: u64| if is_unsettled { load } else { load + load / 8 };
+        4 * self.servers[&busy].load.least > 5 * with_margin(mean.most)
+            || 5 * with_margin(self.servers[&quiet].load.most) < 3 * mean.least
     }
 
     /// The best server for `slot` that is not in the target yet.

@@ -278,8 +278,7 @@ fn a_group_at_rest_splits_no_shard_that_is_only_just_hot() {
 }
 
 #[test]
-#[should_panic(expected = "no margin at rest")]
-fn known_issue_140_a_group_at_rest_moves_nothing_off_a_server_that_only_just_stands_out() {
+fn a_group_at_rest_moves_nothing_off_a_server_that_only_just_stands_out() {
     let mut group = usual();
     group.run(3 * MINUTE);
     let moves = |percent: u64, is_at_rest| {
@@ -302,6 +301,7 @@ fn known_issue_140_a_group_at_rest_moves_nothing_off_a_server_that_only_just_sta
     let least = (100..400).find(|it| moves(*it, false)).unwrap();
     assert!(least > 100);
     assert!(!moves(least, true), "there is no margin at rest");
+    assert!(moves(2 * least, true));
 }
 
 #[test]
