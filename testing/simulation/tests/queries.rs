@@ -6,7 +6,7 @@ use directory::{Archive, ServerId};
 use health::Reason;
 use server::{Query, Request};
 use wrenfield_simulation::{
-    Calls, DiskFault, Effect, Fault, OnDisk, Queries, Shape, SlowNet, World,
+    Calls, DiskFault, Effect, Fault, OnDisk, Queries, Shape, SlowNet, StoreFault, World,
 };
 
 const VEHICLES: usize = 30;
@@ -211,6 +211,46 @@ fn a_burst_of_queries_for_the_archive_leaves_none_either() {
         after.answered > 1900 && after.refused + after.timed_out == 0,
         "{after:?}"
     );
+}
+
+/// The hung reads are enough to fill each caller's window, and then to fill the archive's queues too.
+#[test]
+fn reads_that_hang_in_the_archive_keep_no_others_out() {
+    for hung_a_step in [2, 20] {
+        let shape = Shape {
+            flush_bytes: 32 << 20,
+            ..Shape::calm(5, 1, 1)
+        };
+        let mut world = World::new(1, shape);
+        world.is_reading = false;
+        world.run_until_whole(60 * SECOND);
+        world.push_reports(0, 100);
+        world.run_until_acked(60 * SECOND);
+        world.command(Request::Flush);
+        world.set_archive(Archive::new("store".into(), 3));
+        world.run_until(400 * SECOND, |world| {
+            let is_local = |id| !world.pieces_on(id).is_empty();
+            (world.reports_in_archive() < 100 || world.servers().into_iter().any(is_local))
+                .then(|| "some history is not archived".into())
+        });
+        world.inflict(Fault::Store(StoreFault::Hangs, 60 * SECOND));
+        world.push_reports(0, 500);
+        world.run_until_acked(60 * SECOND);
+
+        let (session, steps) = (world.session_of(0), 500);
+        world.take_queries();
+        for step in 0..steps {
+            world.query(session, server::Start::From(100));
+            if step >= steps / 2 {
+                (0..hung_a_step).for_each(|_| world.query_old_reports());
+            }
+            world.run_for(STEP);
+        }
+        world.run_for(5 * SECOND);
+
+        let queries = world.take_queries();
+        assert_eq!(queries.answered, steps, "{hung_a_step}: {queries:?}");
+    }
 }
 
 /// A lone reader is sent back to the start every six seconds or so, and this feed takes far longer to read.

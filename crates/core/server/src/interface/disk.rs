@@ -397,6 +397,14 @@ pub enum Found {
     ArchiveDamaged(Object),
     /// It waited too long behind other reads, and was not tried.
     Overloaded,
+    /// Likewise, behind other reads of the archive. That says nothing of the servers' own disks.
+    ArchiveOverloaded,
+}
+
+impl Found {
+    pub fn is_overloaded(&self) -> bool {
+        matches!(self, Self::Overloaded | Self::ArchiveOverloaded)
+    }
 }
 
 #[cfg(test)]

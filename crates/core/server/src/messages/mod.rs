@@ -373,6 +373,10 @@ pub(crate) enum Reply {
         parent: ShardId,
         onward: Onward,
     },
+    /// The read is waiting for a disk or for the archive, so no page of it is on a link. Another reply follows.
+    Delayed,
+    /// The read is refused, but the shard would take others that do not need the archive.
+    ArchiveOverloaded,
 }
 
 impl ResponseBody {

@@ -14,7 +14,7 @@ mod waitlist;
 
 pub(crate) use classifier::Class;
 pub use delay::QueueDelay;
-pub(crate) use query_gate::QueryGate;
+pub(crate) use query_gate::{Pass, QueryGate};
 pub(crate) use query_limit::{LoopReading, QueryLimits};
 pub use queue::Queue;
 pub(crate) use shedder::Shedder;

@@ -1,6 +1,6 @@
 //! Refuses a query at the server that was called, if its shard would refuse it or its page would crowd a link.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{collections::BTreeMap, mem, time::Duration};
 
 use directory::LogId;
 use types::{Answer, QueryKind, Refusal, Throttle};
@@ -30,19 +30,42 @@ struct Lane {
     page_bytes: usize,
 }
 
+/// A query that has been let through.
+#[derive(Clone, Copy)]
+pub(crate) struct Pass {
+    pub log: LogId,
+    kind: QueryKind,
+    is_in_window: bool,
+    /// If so, its refusal does not count against the shard.
+    pub was_refused_by_archive: bool,
+}
+
 impl QueryGate {
-    /// If so, [`close`](Self::close) must follow.
-    pub fn opens(&mut self, log: LogId, kind: QueryKind, now: Duration) -> bool {
+    /// If it does, [`close`](Self::close) must follow.
+    pub fn open(&mut self, log: LogId, kind: QueryKind, now: Duration) -> Option<Pass> {
         let lane = self.lanes.entry((log, kind)).or_default();
         let opens = lane.open * lane.page_bytes < WINDOW_BYTES && lane.throttle.admits(now);
         lane.open += usize::from(opens);
-        opens
+        opens.then_some(Pass {
+            log,
+            kind,
+            is_in_window: true,
+            was_refused_by_archive: false,
+        })
     }
 
-    pub fn close(&mut self, log: LogId, kind: QueryKind, answer: &Result<Answer, Refusal>) {
-        let lane = self.lanes.entry((log, kind)).or_default();
-        lane.open -= 1;
+    /// For a query that its shard says is delayed. That word comes behind the pages on the link, so a link that is
+    /// crowded still keeps the window shut.
+    pub fn leave_window(&mut self, pass: &mut Pass) {
+        let lane = self.lanes.entry((pass.log, pass.kind)).or_default();
+        lane.open -= usize::from(mem::take(&mut pass.is_in_window));
+    }
+
+    pub fn close(&mut self, mut pass: Pass, answer: &Result<Answer, Refusal>) {
+        self.leave_window(&mut pass);
+        let lane = self.lanes.entry((pass.log, pass.kind)).or_default();
         let bytes = match answer {
+            Err(_) if pass.was_refused_by_archive => return,
             Err(Refusal::Overloaded { .. }) => return lane.throttle.on_refused(),
             Err(Refusal::Unavailable(_)) => return,
             Ok(Answer::Reports(page)) => page
@@ -84,17 +107,6 @@ mod tests {
 
     use super::*;
 
-    /// The gate is not told which reads wait for the archive, and so put nothing on a link.
-    #[test]
-    #[should_panic(expected = "another read is refused")]
-    fn known_issue_107_reads_that_hang_in_the_archive_keep_no_others_out() {
-        let (mut gate, log, kind) = (QueryGate::default(), LogId::Control, QueryKind::Older);
-        gate.lanes.entry((log, kind)).or_default().page_bytes = 16 << 10;
-        (0..200).for_each(|_| _ = gate.opens(log, kind, Duration::ZERO));
-        let later = Duration::from_secs(1);
-        assert!(gate.opens(log, kind, later), "another read is refused");
-    }
-
     #[test]
     fn the_larger_the_pages_the_fewer_are_asked_for_at_once() {
         let open_at_once = |(reports, bytes)| {
@@ -112,11 +124,11 @@ mod tests {
                 erased: false,
             }));
             for _ in 0..100 {
-                assert!(gate.opens(log, kind, Duration::ZERO));
-                gate.close(log, kind, &page);
+                let pass = gate.open(log, kind, Duration::ZERO).unwrap();
+                gate.close(pass, &page);
             }
             (0..1000)
-                .filter(|_| gate.opens(log, kind, Duration::ZERO))
+                .filter_map(|_| gate.open(log, kind, Duration::ZERO))
                 .count()
         };
         let pages = [(1, 1 << 10), (256, 1 << 10), (4096, 1)];

@@ -29,7 +29,7 @@ use crate::{
     context::Context,
     control,
     messages::{Call, RegistrationStep, Reply, RequestBody},
-    overload::{QueryGate, QueryLimits, RetryBudget},
+    overload::{Pass, QueryGate, QueryLimits, RetryBudget},
     rpc::Rpc,
 };
 
@@ -66,8 +66,8 @@ pub(crate) struct Requests {
 struct Open {
     request: RequestId,
     call: Call,
-    /// For a query: the first log called, against whose share of the gate it counts.
-    lane: Option<(LogId, QueryKind)>,
+    /// For a query. It counts against the share of the gate of the first log called.
+    pass: Option<Pass>,
     /// See [`RequestBody::Call`].
     roots: Option<u16>,
     unanswered: BTreeSet<LogId>,
@@ -98,8 +98,8 @@ impl Requests {
         self.queries += u64::from(matches!(what, Request::Query(_)));
         let registration = Registration::of(&what).map(Box::new);
         let planned = plan(what, &mut cx.gossip, &cx.redirects)
-            .and_then(|(call, logs)| self.admit(&call, &logs, cx.now).map(|()| (call, logs)));
-        let (call, unanswered) = match planned {
+            .and_then(|(call, logs)| Ok((self.admit(&call, &logs, cx.now)?, call, logs)));
+        let (pass, call, unanswered) = match planned {
             Ok(planned) => planned,
             Err(refusal) => return self.answer(request, Err(refusal), cx, out),
         };
@@ -117,7 +117,7 @@ impl Requests {
         let (retry_at, give_up_at) = (cx.now, cx.now + timeout);
         let mut open = Open {
             request,
-            lane: unanswered.first().copied().zip(call.query_kind()),
+            pass,
             roots: call.roots_to_reach(cx),
             call,
             unanswered,
@@ -136,13 +136,18 @@ impl Requests {
         self.open.insert(self.last_call, open);
     }
 
-    fn admit(&mut self, call: &Call, logs: &BTreeSet<LogId>, now: Duration) -> Result<(), Refusal> {
+    fn admit(
+        &mut self,
+        call: &Call,
+        logs: &BTreeSet<LogId>,
+        now: Duration,
+    ) -> Result<Option<Pass>, Refusal> {
         let Some(&log) = logs.first() else {
-            return Ok(());
+            return Ok(None);
         };
         let Some(kind) = call.query_kind() else {
             return (self.open.len() < MAX_OPEN)
-                .then_some(())
+                .then_some(None)
                 .ok_or(Refusal::Unavailable(log));
         };
         let max_open = if kind == QueryKind::Admin {
@@ -150,15 +155,13 @@ impl Requests {
         } else {
             MAX_OPEN / 2
         };
-        if self.open.len() >= max_open
-            || !self.limits.from_callers.admits_for(kind.cost(), now)
-            || !self.gate.opens(log, kind, now)
-        {
+        if self.open.len() >= max_open || !self.limits.from_callers.admits_for(kind.cost(), now) {
             return Err(Refusal::OVERLOADED);
         }
+        let pass = self.gate.open(log, kind, now).ok_or(Refusal::OVERLOADED)?;
         logs.iter()
             .for_each(|log| self.retries.entry(*log).or_default().on_first_try());
-        Ok(())
+        Ok(Some(pass))
     }
 
     pub fn queue_for_status(&mut self, request: RequestId) {
@@ -204,6 +207,16 @@ impl Requests {
         let Some(open) = self.open.get_mut(&id) else {
             return;
         };
+        let reply = match (reply, &mut open.pass) {
+            (Reply::Delayed, Some(pass)) => return self.gate.leave_window(pass),
+            (Reply::ArchiveOverloaded, Some(pass)) => {
+                pass.was_refused_by_archive = true;
+                Reply::Answer(Err(Refusal::OVERLOADED))
+            }
+            // Neither may pass for the answer to a command.
+            (Reply::Delayed | Reply::ArchiveOverloaded, None) => return,
+            (reply, _) => reply,
+        };
         if !open.unanswered.remove(&log) {
             return;
         }
@@ -237,7 +250,7 @@ impl Requests {
                 };
                 return self.take_step(id, step, cx, rpc, out);
             }
-            Reply::Onward { parent, onward } if open.lane.is_some() => {
+            Reply::Onward { parent, onward } if open.pass.is_some() => {
                 return self.take_step(id, Step::Call(parent, Call::Onward(onward)), cx, rpc, out);
             }
             Reply::Reserved(reservation, new)
@@ -321,14 +334,14 @@ impl Requests {
         cx: &Context,
         out: &mut Outbox,
     ) {
-        let (request, lane) = (open.request, open.lane);
+        let (request, pass) = (open.request, open.pass);
         let sharers = mem::take(&mut open.sharers);
         self.status_rounds -= usize::from(matches!(open.call, Call::Status));
         let answer = answer.unwrap_or_else(|| open.conclude(cx));
         out.answers
             .extend(sharers.into_iter().map(|sharer| (sharer, answer.clone())));
-        if let Some((log, kind)) = lane {
-            self.gate.close(log, kind, &answer);
+        if let Some(pass) = pass {
+            self.gate.close(pass, &answer);
         }
         self.answer(request, answer, cx, out);
     }
@@ -423,7 +436,7 @@ impl Open {
         rpc: &mut Rpc,
     ) {
         self.send(id, cx, rpc, |log| logs.contains(&log));
-        if self.lane.is_some() {
+        if self.pass.is_some() {
             logs.iter()
                 .for_each(|log| retries.entry(*log).or_default().on_first_try());
         }
@@ -486,7 +499,7 @@ impl Open {
                 Ok(Answer::Roots(directory.layout.roots().collect()))
             }
             // Only a reply that no honest shard gives leaves a read with nobody to ask.
-            _ if let Some((log, _)) = self.lane => Err(Refusal::Unavailable(log)),
+            _ if let Some(pass) = self.pass => Err(Refusal::Unavailable(pass.log)),
             // Or a registration that had stopped half way would pass for one that is done.
             (_, None) if self.registration.is_some() => Err(Refusal::Unavailable(LogId::Control)),
             // A root may have been added just before, which this server has heard of only from the replies.

@@ -399,7 +399,11 @@ impl Dispatcher {
 
     fn give_out_slots(&mut self, kind: usize) {
         while let Some((mut pending, _)) = self.slots[kind].waiting.shed(self.started.elapsed()) {
-            let found = pending.gathered.take().unwrap_or(Found::Overloaded);
+            let refusal = match pending.is_in_archive {
+                true => Found::ArchiveOverloaded,
+                false => Found::Overloaded,
+            };
+            let found = pending.gathered.take().unwrap_or(refusal);
             self.finish(pending, Some(found));
         }
         while self.slots[kind].free > 0
@@ -501,7 +505,8 @@ impl Dispatcher {
             }),
             // The peer then tries the archive, and judges for itself what is wrong there.
             (Some(asker), found) if pending.is_beyond_request => {
-                let found = found.filter(|it| matches!(it, Found::Reports(_) | Found::Overloaded));
+                let found =
+                    found.filter(|it| matches!(it, Found::Reports(_)) || it.is_overloaded());
                 let found = found.unwrap_or(Found::ArchiveUnavailable);
                 self.reply(asker, ReadReply::Found(found))
             }

@@ -40,7 +40,7 @@ impl Sampler {
 
     /// Call with the outcome of every read of history, whoever asked for it.
     pub fn on_read(&mut self, id: u64, found: Option<&Found>) {
-        if matches!(found, Some(Found::Overloaded)) {
+        if found.is_some_and(Found::is_overloaded) {
             // That shows nothing either way. If it lasts, the last proof grows old.
             self.local_read
                 .under_way

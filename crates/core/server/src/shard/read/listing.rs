@@ -226,7 +226,7 @@ impl Search {
                 (stopped_after, None)
             }
             Some(Found::Lost { .. }) => (None, Some(Missing::Lost)),
-            Some(Found::Overloaded) => return self.cut_short(),
+            Some(Found::Overloaded | Found::ArchiveOverloaded) => return self.cut_short(),
             // It may only have lacked time, and the next page will begin with it.
             None if self.cut_short() => return true,
             None if segment.is_some_and(|it| it.archived.is_none()) => return false,

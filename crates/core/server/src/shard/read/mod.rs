@@ -50,6 +50,9 @@ const BYTES_A_LISTING: usize = 1 << 10;
 /// How long a read that has its index may wait for its turn during an overload, and during a burst.
 const TARGET_DELAY: Duration = Duration::from_millis(50);
 const MAX_DELAY: Duration = Duration::from_millis(500);
+/// The caller of a read that has been at the disk for this long is told so. It is about what a working archive takes,
+/// so one that hangs holds no more of a caller's window than that does.
+const DELAYED_AFTER: Duration = Duration::from_millis(100);
 /// A feed's reader that is further behind needs no ReadIndex, and so need not wait for the batch interval.
 /// What has committed is right whoever leads.
 const FAR_BEHIND: Duration = Duration::from_millis(100);
@@ -118,6 +121,8 @@ pub(crate) struct Reads {
     on_disk: BTreeMap<u64, (Read, OnDisk)>,
     /// The calls that those are for.
     calls_on_disk: BTreeSet<(Origin, u64)>,
+    /// The ids of those that have lately gone there, each with when it would count as delayed.
+    lately_on_disk: VecDeque<(Duration, u64)>,
     rng: ChaCha12Rng,
 }
 
@@ -138,6 +143,7 @@ impl Reads {
             read_index: (0, 0),
             on_disk: BTreeMap::new(),
             calls_on_disk: BTreeSet::new(),
+            lately_on_disk: VecDeque::new(),
             rng: ChaCha12Rng::from_rng(rng),
         }
     }
@@ -251,6 +257,7 @@ impl Reads {
         // Only a leader serves the queues to which their answers would add.
         self.on_disk.clear();
         self.calls_on_disk.clear();
+        self.lately_on_disk.clear();
     }
 
     pub fn serve(
@@ -271,6 +278,11 @@ impl Reads {
         }
         while let Some(read) = self.ready.shed(cx.now) {
             self.answer(read, Err(Refusal::OVERLOADED), rpc);
+        }
+        while let Some((_, id)) = self.lately_on_disk.pop_front_if(|(at, _)| cx.now >= *at) {
+            if let Some(&(read, _)) = self.on_disk.get(&id) {
+                self.reply(read, Reply::Delayed, rpc);
+            }
         }
         self.bytes_given = 0;
         // One a turn, so that they neither starve nor hold up the reads that are new.
@@ -604,6 +616,7 @@ impl Reads {
             };
             let (id, time_left) = (rand::Rng::random(&mut self.rng), due - cx.now);
             self.on_disk.insert(id, (read, on_disk));
+            self.lately_on_disk.push_back((cx.now + DELAYED_AFTER, id));
             let read = HistoryRead {
                 shard: self.shard,
                 lookup,
@@ -631,12 +644,13 @@ impl Reads {
         self.calls_on_disk
             .remove(&(read.requester.origin, read.call));
         if let OnDisk::Search(mut search, scan, _) = on_disk {
-            let is_overloaded = matches!(found, Some(Found::Overloaded));
-            return match search.on_scanned(&scan, found, state) {
-                true => self.searches.push_back((read, search)),
-                false if is_overloaded => self.answer(read, Err(Refusal::OVERLOADED), rpc),
-                false => {}
-            };
+            let refusal = found.as_ref().and_then(refusal_for_overload);
+            if search.on_scanned(&scan, found, state) {
+                self.searches.push_back((read, search));
+            } else if let Some(refusal) = refusal {
+                self.reply(read, refusal, rpc);
+            }
+            return;
         }
         let Some(found) = found.filter(|_| cx.now < read.deadline) else {
             return;
@@ -683,7 +697,9 @@ impl Reads {
                 let span = seek::span(seek, first_kept.unwrap_or(first_in_memory), state);
                 self.answer(read, Ok(Answer::Span(span)), rpc)
             }
-            (_, Found::Overloaded) => self.answer(read, Err(Refusal::OVERLOADED), rpc),
+            (_, found) if let Some(refusal) = refusal_for_overload(&found) => {
+                self.reply(read, refusal, rpc)
+            }
             (_, Found::ArchiveUnavailable) => {
                 self.answer(read, Err(Refusal::ArchiveUnavailable), rpc)
             }
@@ -775,5 +791,13 @@ impl Reads {
 
     fn reply(&self, read: Read, reply: Reply, rpc: &mut Rpc) {
         rpc.reply(LogId::Shard(self.shard), read.requester, read.call, reply);
+    }
+}
+
+fn refusal_for_overload(found: &Found) -> Option<Reply> {
+    match found {
+        Found::Overloaded => Some(Reply::Answer(Err(Refusal::OVERLOADED))),
+        Found::ArchiveOverloaded => Some(Reply::ArchiveOverloaded),
+        _ => None,
     }
 }
