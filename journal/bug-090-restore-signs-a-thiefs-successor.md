@@ -11,7 +11,6 @@ The first root and its successor are now kept in `authority/lineage.json`, and a
 Each backup also has a tag under a key that servers hold in the directory and the authority derives, and both forms of `restore` refuse one whose tag is wrong or whose layout makes no sense.
 That changes the formats of the directory and of backups, and a backup is encoded once more as it is made.
 
-The tag's key never changes, so a thief who has both a server's files and the store's credentials can still forge vehicles, erasures and settings, as that server could before it was removed.
-Replacing the store's credentials stops that only while the new ones stay secret, which is bug 128.
+That key never changed, so a server's thief could go on forging backups after the cure. [Bug 128](bug-128-stolen-backup-key-outlives-the-cure.md) replaced it with a key for each series.
 
 The tests are `a_restore_takes_neither_roots_nor_an_earlier_roots_credentials_from_a_backup`, `restore_signs_a_thiefs_successor.py` and `forged_erasure_purges_reports.py`.

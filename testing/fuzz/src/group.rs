@@ -89,7 +89,6 @@ pub static FOUNDING: LazyLock<Founding> = LazyLock::new(|| {
         quota: Default::default(),
         autosplit: Default::default(),
         blocked_names: Default::default(),
-        backup_key: Secret::new([5; 32]),
         archive: None,
         redundancy: Default::default(),
     };

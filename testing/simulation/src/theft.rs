@@ -54,7 +54,7 @@ impl World {
             ..self.founding.layout.clone()
         };
         layout.follow_claims(&self.directory().signed.prefixes);
-        let secret = self.fresh_series();
+        let secret = self.curing_series();
         let recovery = layout.place_as_found(rounds, &self.directory().signed, secret.series());
         let recovery = Signed::new(recovery, self.founding.group, &self.root);
         let request = Request::Recover {

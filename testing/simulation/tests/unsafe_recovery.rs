@@ -286,3 +286,57 @@ fn a_revocation_and_an_erasure_that_only_the_backup_has_are_repeated_before_anyb
     assert_eq!([0, 2].map(|it| world.acked(it)), [1, 2]);
     assert_eq!(world.readable(1), [0u64; 0]);
 }
+
+fn backed_up(seed: u64) -> World {
+    let mut world = running(seed);
+    world.set_archive(directory::Archive::new("lake".into(), 3600));
+    world.run_for(Duration::from_secs(10));
+    world
+}
+
+#[test]
+fn a_backup_under_a_key_that_a_fresh_rekey_has_ended_erases_nothing() {
+    // The same seed gives the same keys, so this is what a thief could make.
+    let mut thiefs = backed_up(8);
+    thiefs.erase(1);
+    thiefs.run_for(Duration::from_secs(20));
+    let mut world = backed_up(8);
+    world.inflict(Fault::FreshRekey);
+    world.run_for(Duration::from_secs(20));
+    lose_after(&mut world, |_| {});
+
+    let folder = format!("group-{:016x}/backups", world.directory().group);
+    let (theirs, ours) = (thiefs.store_at("lake"), world.store_at("lake"));
+    for it in ours.list(&folder).unwrap() {
+        ours.delete(&format!("{folder}/{}", it.name)).unwrap();
+    }
+    for it in theirs.list(&folder).unwrap() {
+        let path = format!("{folder}/{}", it.name);
+        let mut upload = ours.upload(&path);
+        upload.write(&theirs.read_whole(&path).unwrap()).unwrap();
+        upload.finish().unwrap();
+    }
+    world.inflict(Fault::UnsafeRecovery(LOST.into()));
+    add_three(&mut world);
+    world.run_for(TIMEOUT);
+
+    assert_eq!(world.readable(1), [0]);
+    report(&mut world);
+}
+
+#[test]
+fn a_shard_that_was_down_during_a_fresh_rekey_still_repeats_the_erasures_of_its_backup() {
+    let mut world = backed_up(8);
+    lose_after(&mut world, |world| {
+        world.erase(1);
+        world.run_for(Duration::from_secs(40));
+    });
+    world.inflict(Fault::FreshRekey);
+    world.run_for(Duration::from_secs(5));
+    world.inflict(Fault::UnsafeRecovery(LOST.into()));
+    add_three(&mut world);
+    world.run_for(TIMEOUT);
+
+    assert_ne!(world.directory().cure(), (0, 0));
+    assert_eq!(world.readable(1), [0u64; 0]);
+}

@@ -2,13 +2,13 @@
 
 use std::cmp::Ordering;
 
-use keys::{GroupTime, Schedule, Seeds};
+use keys::{GroupTime, Schedule, Seeds, SeriesRank, StoreTag};
 use serde::{Deserialize, Serialize};
-use wire::{Issuer, RootPublic, Secret, ShardId, SignedHandshakeKey};
+use wire::{Issuer, RootPublic, ShardId, SignedHandshakeKey};
 
 use crate::{
     Archive, Autosplit, BlockedNames, Layout, Quota, RedundancySetting, Retention, Roots,
-    Statements, validity::VERSION_BITS,
+    Statements, Trust, validity::VERSION_BITS,
 };
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -37,12 +37,10 @@ pub struct Directory {
     pub redundancy: RedundancySetting,
     /// `None` keeps all history on the servers' own disks.
     pub archive: Option<Archive>,
-    /// Backups are tagged under it, so that one who can only write to the store cannot forge them. It never changes.
-    pub backup_key: Secret,
 }
 
 impl Directory {
-    pub const FORMAT: u32 = 20;
+    pub const FORMAT: u32 = 21;
     /// A server holds about this much in memory for each of its replicas.
     pub const USUAL_FLUSH_BYTES: usize = 32 << 20;
 
@@ -55,6 +53,18 @@ impl Directory {
 
     pub fn roots(&self) -> Roots {
         Roots::new(self.root, self.successor, &self.signed.rollovers)
+    }
+
+    /// The last series that was begun to shut a thief out, or zeros.
+    pub fn cure(&self) -> SeriesRank {
+        self.seeds.handshake().store_certificate().terms.cure
+    }
+
+    /// How far `tag` vouches for something that was found in the store.
+    pub fn judge_tag(&self, tag: &StoreTag, kind: &str, bytes: &[u8]) -> Trust {
+        let is_genuine =
+            self.roots().have_certified(self.group, &tag.certificate) && tag.covers(kind, bytes);
+        Trust::of(is_genuine.then_some(&tag.certificate), self.cure())
     }
 
     /// Whether `issuer` is a root whose word alone is enough for a vehicle: one that has not been retired.

@@ -1,5 +1,6 @@
 //! The group's roots, each of which was named by the one before.
 
+use keys::{SeriesRank, StoreCertificate};
 use wire::{RootPublic, SignedHandshakeKey};
 
 /// By number: every root so far, and then the successor.
@@ -48,5 +49,33 @@ impl Roots {
     pub fn have_signed(&self, key: &SignedHandshakeKey) -> bool {
         let from_its_root = self.0.get(key.id().root_number().into()..);
         matches!(from_its_root, Some([root, successor, ..]) if key.successor == *successor && key.verify(root).is_ok())
+    }
+
+    /// Whether `certificate` is for `group`, and from the root whose number it bears.
+    pub fn have_certified(&self, group: u64, certificate: &StoreCertificate) -> bool {
+        let number = certificate.id().root_number();
+        let is_its_root = |(its, root)| its == number && certificate.is_from(&root);
+        certificate.terms.group == group && self.so_far().any(is_its_root)
+    }
+}
+
+/// What a [tag](keys::StoreTag) shows of something in the store.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Trust {
+    /// A server wrote it, under a key that no cure has ended.
+    Current,
+    /// It is under a key from before the last cure. So it is that old, or else a thief made it.
+    Ended,
+    Forged,
+}
+
+impl Trust {
+    /// `tagged_under` is `None` unless the tag and its certificate have both been checked.
+    pub fn of(tagged_under: Option<&StoreCertificate>, cure: SeriesRank) -> Self {
+        match tagged_under {
+            Some(key) if key.id().rank() >= cure => Self::Current,
+            Some(_) => Self::Ended,
+            None => Self::Forged,
+        }
     }
 }

@@ -54,7 +54,6 @@ impl Directory {
                 it.successor,
                 it.schedule,
                 it.flush_bytes,
-                it.backup_key.clone(),
                 it.layout.founding_prefixes,
             )
         };

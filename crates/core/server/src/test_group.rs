@@ -56,7 +56,6 @@ pub fn founding() -> Directory {
         blocked_names: Default::default(),
         redundancy: Default::default(),
         archive: None,
-        backup_key: Secret::new([5; 32]),
     }
 }
 

@@ -16,6 +16,7 @@ mod responder;
 mod schedule;
 mod seeds;
 mod series;
+mod store_key;
 mod wall_time;
 mod window;
 
@@ -23,8 +24,9 @@ pub use keyring::{Keyring, Opened, Unopened, steps_behind};
 pub use nonces::{AckSealer, NonceRange, NoncesSpent, UnsealedAck};
 pub use responder::{Refusal, Responder};
 pub use schedule::{GroupTime, Schedule};
-pub use seeds::{GroupSecret, HandshakeSeed, Seeds, tag};
+pub use seeds::{GroupSecret, HandshakeSeed, Seeds};
 pub use series::{SeriesSecret, WrappedSecret};
+pub use store_key::{SeriesRank, StoreCertificate, StoreKey, StoreTag, StoreTerms};
 pub use wall_time::{ClockOffset, WallTime};
 pub use window::{Sighting, Window};
 pub use wire::Greeted;

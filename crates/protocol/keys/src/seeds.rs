@@ -9,7 +9,7 @@ use rand::CryptoRng;
 use serde::{Deserialize, Serialize};
 use wire::{KeyId, PublicKey, RootKey, RootPublic, Secret, SignedHandshakeKey};
 
-use crate::{GroupTime, Schedule};
+use crate::{GroupTime, Schedule, StoreCertificate, StoreTerms};
 
 /// Seeds are minted this many ahead, so servers go on for a day with the control group down.
 const HORIZON_SEEDS: u32 = 24;
@@ -41,11 +41,10 @@ impl GroupSecret {
     pub(crate) fn handshake_key(&self, seed: &Secret) -> Secret {
         self.derive("handshake", seed, &[])
     }
-}
 
-/// What only a holder of `key` can work out from `bytes`.
-pub fn tag(key: &Secret, bytes: &[u8]) -> [u8; 32] {
-    blake3::keyed_hash(key.expose(), bytes).into()
+    pub(crate) fn store_key(&self, seed: &Secret) -> Secret {
+        self.derive("store", seed, &[])
+    }
 }
 
 /// The handshake key of one series. Making one takes the root key, so only an operator can.
@@ -54,10 +53,12 @@ pub fn tag(key: &Secret, bytes: &[u8]) -> [u8; 32] {
 pub struct HandshakeSeed {
     pub(crate) seed: Secret,
     handshake_key: SignedHandshakeKey,
+    store_certificate: StoreCertificate,
 }
 
 impl HandshakeSeed {
-    /// Makes the handshake key of the series that `id` names, and has `root` sign it.
+    /// Makes the handshake key of the series that `id` names, and has `root` sign it. Its store key is for no group
+    /// until it has been [given terms](Self::on_terms).
     pub fn new(
         id: KeyId,
         secret: &GroupSecret,
@@ -68,10 +69,25 @@ impl HandshakeSeed {
         let seed = Secret::random(rng);
         let handshake_key =
             root.sign_handshake_key(id, PublicKey::of(&secret.handshake_key(&seed)), successor);
+        let store_key = secret.store_key(&seed);
         Self {
             seed,
             handshake_key,
+            store_certificate: StoreCertificate::new(id, StoreTerms::default(), &store_key, root),
         }
+    }
+
+    /// Has `root` certify the series' store key on these terms.
+    #[must_use]
+    pub fn on_terms(mut self, terms: StoreTerms, secret: &GroupSecret, root: &RootKey) -> Self {
+        let (id, store_key) = (self.handshake_key.id(), secret.store_key(&self.seed));
+        self.store_certificate = StoreCertificate::new(id, terms, &store_key, root);
+        self
+    }
+
+    /// Of the series' [`StoreKey`](crate::StoreKey).
+    pub fn store_certificate(&self) -> &StoreCertificate {
+        &self.store_certificate
     }
 
     /// The series that it is the key of.

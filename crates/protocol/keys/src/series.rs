@@ -8,7 +8,7 @@ use aws_lc_rs::key_wrap::{AES_256, AesKek, KeyWrap};
 use serde::{Deserialize, Serialize};
 use wire::{PublicKey, Secret, SignedHandshakeKey};
 
-use crate::{GroupSecret, HandshakeSeed};
+use crate::{GroupSecret, HandshakeSeed, StoreKey};
 
 /// Only the holder of the root key can make one.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -39,9 +39,20 @@ impl SeriesSecret {
     }
 
     /// Whether its handshake key derives from its two secrets. The root's signature on that key then covers them.
+    /// That root must have certified its store key too.
     pub fn matches_its_key(&self) -> bool {
-        PublicKey::of(&self.secret.handshake_key(&self.handshake.seed))
-            == self.handshake_key().public
+        let (key, StoreKey { seed, certificate }) = (self.handshake_key(), self.store_key());
+        PublicKey::of(&self.secret.handshake_key(&self.handshake.seed)) == key.public
+            && certificate.is_of(&seed)
+            && certificate.is_from(&key.root)
+    }
+
+    /// What tags this series' writes to the archive's store.
+    pub fn store_key(&self) -> StoreKey {
+        StoreKey {
+            seed: self.secret.store_key(&self.handshake.seed),
+            certificate: *self.handshake.store_certificate(),
+        }
     }
 
     /// Encrypts it for a data disk, under a `key` that is kept elsewhere.

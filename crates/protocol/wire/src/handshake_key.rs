@@ -33,7 +33,12 @@ impl KeyId {
     /// Nothing that a root can sign outranks its successor. Within a root the date decides and not the count,
     /// because a group that is restored from a backup has forgotten how far it had counted.
     pub fn is_after(self, other: Self) -> bool {
-        (self.root_number(), self.date) > (other.root_number(), other.date)
+        self.rank() > other.rank()
+    }
+
+    /// What [`KeyId::is_after`] compares.
+    pub fn rank(self) -> (u8, u32) {
+        (self.root_number(), self.date)
     }
 
     /// The same root's next, if it has any left.

@@ -98,6 +98,7 @@ impl Jobs {
             Job::BackUp { epoch, backup } => archive::back_up(shared, epoch, *backup),
             Job::FindBackup { shard } => archive::find_backup(shared, shard),
             Job::ReadEndings { shard } => archive::read_endings(shared, shard),
+            Job::UseStoreKey(key) => shared.set_store_key(key),
             Job::ClaimDisk => self.queue(Lane::Origin, job),
             Job::SaveDirectory(_) => self.queue(Lane::Directory, job),
         }
@@ -252,6 +253,7 @@ fn carry_out(
         | Job::Transfer(_)
         | Job::CheckStore(_)
         | Job::Sweep(_)
+        | Job::UseStoreKey(_)
         | Job::BackUp { .. }
         | Job::FindBackup { .. }
         | Job::ReadEndings { .. }

@@ -11,6 +11,7 @@ use std::{
 
 use directory::{Description, Directory, LogId, Manifest, PieceId, ServerId};
 use host::sync::{Condvar, Mutex};
+use keys::StoreKey;
 use replication::DiskState;
 use segments::Folder;
 use server::Done;
@@ -51,6 +52,7 @@ pub struct Shared {
     opening: Mutex<()>,
     manifests: Mutex<BTreeMap<ShardId, Arc<Manifest>>>,
     directory: Mutex<Option<Arc<Directory>>>,
+    store_key: Mutex<Option<Arc<StoreKey>>>,
     stopped: AtomicBool,
     /// Counts the happenings that may have made work for the threads that do tasks.
     changes: Mutex<u64>,
@@ -80,6 +82,7 @@ impl Shared {
             opening: Mutex::default(),
             manifests: Mutex::default(),
             directory: Mutex::default(),
+            store_key: Mutex::default(),
             stopped: AtomicBool::new(false),
             changes: Mutex::new(0),
             changed: Condvar::default(),
@@ -222,6 +225,15 @@ impl Shared {
 
     pub fn set_directory(&self, directory: Arc<Directory>) {
         *lock(&self.directory) = Some(directory);
+    }
+
+    /// Of the latest series whose secret this server has.
+    pub fn store_key(&self) -> Option<Arc<StoreKey>> {
+        lock(&self.store_key).clone()
+    }
+
+    pub fn set_store_key(&self, key: Arc<StoreKey>) {
+        *lock(&self.store_key) = Some(key);
     }
 
     /// Whether every replica that belongs here has what its log has committed, or had before a restart.

@@ -195,6 +195,8 @@ pub struct PublicDirectory {
     pub series: u16,
     /// Of that series.
     pub handshake_key: SignedHandshakeKey,
+    /// Of the key that tags that series' backups.
+    pub store_certificate: keys::StoreCertificate,
     /// The root's latest statements, with their signatures.
     pub signed: Statements,
     /// `None` keeps reports for ever.
@@ -222,6 +224,7 @@ impl From<&Directory> for PublicDirectory {
             schedule: directory.schedule,
             series: directory.seeds.series(),
             handshake_key: *directory.seeds.handshake_key(),
+            store_certificate: *directory.seeds.handshake().store_certificate(),
             signed: directory.signed.clone(),
             retention: directory.retention,
             quota: directory.quota,

@@ -11,7 +11,7 @@ use api::{Identity, Registration, credentials::GROUP_SECRET_FILE};
 use directory::{
     Directory, Layout, LayoutError, PrefixClaim, Roots, Signed, SiteId, Statement, Statements,
 };
-use keys::{GroupTime, Schedule, Seeds, SeriesSecret};
+use keys::{GroupTime, Schedule, Seeds, SeriesSecret, StoreTerms};
 use rand::Rng;
 use wire::{Credentials, KeyId, PublicKey, Secret, SignedHandshakeKey};
 use zeroize::Zeroizing;
@@ -68,7 +68,6 @@ impl Authority {
         let lineage = Lineage {
             root: root.public(),
             successor: successor.public(),
-            backup_secret: Secret::random(&mut rand::rng()),
         };
         files::write_secret_json(&paths.lineage(), &lineage)?;
         Ok(root.series_secret(
@@ -96,8 +95,15 @@ impl Authority {
     pub(crate) fn write_group(mut self, first_series: &SeriesSecret) -> Result<Self, Error> {
         let (paths, plan) = (self.paths().clone(), self.plan().clone());
         let handshake_key = *first_series.handshake_key();
-        self.servers.founding.backup_key =
-            Lineage::read(&paths)?.backup_key(self.directory().group);
+        // Only now is the group's id settled.
+        let terms = StoreTerms {
+            group: self.directory().group,
+            ..StoreTerms::default()
+        };
+        let handshake = self.root.set_terms(first_series.clone(), terms).handshake;
+        let founding = &mut self.servers.founding;
+        let (schedule, rng) = (founding.schedule, &mut rand::rng());
+        founding.seeds = Seeds::new(handshake, &schedule, schedule.founded, rng);
         self.issue(Identity::Admin("operator".into()), &paths.admin())?;
         self.issue(Identity::Reader("analyst".into()), &paths.reader())?;
         self.servers.founding.signed.credentials = self.credentials()?;
@@ -240,6 +246,22 @@ impl Authority {
             .root
             .series_after(used, today(), self.roots().successor())?;
         files::write_secret_json(&file, &series.handshake_key().id())?;
+        let terms = StoreTerms {
+            group: self.directory().group,
+            cure: self.cure()?,
+        };
+        Ok(self.root.set_terms(series, terms))
+    }
+
+    /// Likewise, but it is a *cure*: a restore will not believe a backup that is tagged in any earlier series.
+    pub fn curing_series(&self, in_use: KeyId) -> Result<SeriesSecret, Error> {
+        let series = self.fresh_series(in_use)?;
+        let terms = StoreTerms {
+            group: self.directory().group,
+            cure: series.handshake_key().id().rank(),
+        };
+        let series = self.root.set_terms(series, terms);
+        self.note_cure(series.handshake.store_certificate())?;
         Ok(series)
     }
 
@@ -348,8 +370,6 @@ pub(crate) fn first_directory(
         quota: Default::default(),
         autosplit: Default::default(),
         blocked_names: Default::default(),
-        // Derived when the group is written, since a restore may yet change its id.
-        backup_key: Secret::new([0; 32]),
         archive: None,
         redundancy: Default::default(),
     }

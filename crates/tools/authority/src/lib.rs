@@ -9,6 +9,7 @@ mod bootstrap;
 mod catch_up;
 mod certifier;
 mod credentials;
+mod cure;
 mod delegate;
 mod enroller;
 mod error;

@@ -114,6 +114,10 @@ impl Paths {
         self.authority().join("credentials.json")
     }
 
+    pub(crate) fn cure(&self) -> PathBuf {
+        self.authority().join("cure.json")
+    }
+
     pub(crate) fn lineage(&self) -> PathBuf {
         self.authority().join("lineage.json")
     }

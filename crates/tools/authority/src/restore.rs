@@ -63,9 +63,14 @@ impl OldAuthority {
                 .are_from(group.id, &roots, &Statements::default())
     }
 
-    /// What the backups of `group` are tagged under.
-    pub fn backup_key(&self, group: u64) -> wire::Secret {
-        self.lineage.backup_key(group)
+    /// As far as the folder knows them.
+    pub fn roots(&self) -> Roots {
+        Roots::new(self.lineage.root, self.lineage.successor, &self.rollovers)
+    }
+
+    /// The last cure of `group` that the folder knows of.
+    pub fn cure(&self, group: u64) -> Result<keys::SeriesRank, Error> {
+        crate::cure::read(&self.paths, group)
     }
 
     fn roots_of(&self, group: &OldGroup<'_>) -> Roots {

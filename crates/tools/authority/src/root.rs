@@ -3,7 +3,7 @@
 use std::path::Path;
 
 use api::credentials::ROOT_FILE;
-use keys::{GroupSecret, HandshakeSeed, SeriesSecret};
+use keys::{GroupSecret, HandshakeSeed, SeriesSecret, StoreTerms};
 use wire::{KeyId, RootKey, RootPublic, Secret};
 
 use crate::{
@@ -80,6 +80,13 @@ impl Root {
         });
         let next = last.next(today).ok_or(Error::NoSeriesLeft)?;
         Ok(self.series_secret(next, successor))
+    }
+
+    /// Certifies the store key of `series`.
+    pub fn set_terms(&self, series: SeriesSecret, terms: StoreTerms) -> SeriesSecret {
+        let SeriesSecret { handshake, secret } = series;
+        let handshake = handshake.on_terms(terms, &secret, &self.for_handshakes());
+        SeriesSecret { handshake, secret }
     }
 
     /// It owes nothing to the root key or to `id`, so a group that is restored from a backup, and counts its

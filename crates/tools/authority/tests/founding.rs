@@ -5,7 +5,7 @@ use std::{
 };
 
 use config::server::Listen;
-use directory::{Bucket, Credential, LayoutError, Piece, ServerId, Site, SiteId};
+use directory::{Bucket, Credential, LayoutError, Piece, ServerId, Site, SiteId, Trust};
 use rustls::{ClientConnection, Connection, ServerConnection};
 use tempfile::TempDir;
 use wire::{Credentials, PublicKey, Secret};
@@ -408,21 +408,26 @@ fn no_directory_renames_a_server_that_was_described_here() {
 }
 
 #[test]
-#[should_panic(expected = "the stolen key still tags backups")]
-fn known_issue_128_a_fresh_rekey_ends_a_stolen_servers_key_to_backups() {
-    let (dir, mut authority) = found();
-    let stolen = authority.directory().clone();
-
-    let in_use = authority.handshake_key().id();
-    let series = authority.fresh_series(in_use).unwrap();
-    let key = *series.handshake_key();
-    authority.adopt_handshake_key(key).unwrap();
+fn a_fresh_rekey_ends_a_stolen_servers_key_to_backups() {
+    let (dir, authority) = found();
+    let (group, in_use) = (authority.directory().group, authority.handshake_key().id());
+    let stolen = authority.fresh_series(in_use).unwrap();
+    let cure = authority.curing_series(in_use).unwrap();
+    let later = authority.fresh_series(in_use).unwrap();
 
     let restoring = OldAuthority::open(dir.path()).unwrap();
-    assert!(
-        restoring.backup_key(stolen.group) != stolen.backup_key,
-        "the stolen key still tags backups"
+    let trust = |series: &keys::SeriesSecret, group| {
+        let key = *series.store_key().certificate();
+        let is_genuine = restoring.roots().have_certified(group, &key);
+        Trust::of(is_genuine.then_some(&key), restoring.cure(group).unwrap())
+    };
+    assert_eq!(
+        [&stolen, &cure, &later].map(|it| trust(it, group)),
+        [Trust::Ended, Trust::Current, Trust::Current]
     );
+    assert_eq!(trust(&later, !group), Trust::Forged);
+    let terms = |it: &keys::SeriesSecret| it.store_key().certificate().terms;
+    assert_eq!(terms(&later), terms(&cure));
 }
 
 #[test]

@@ -7,13 +7,15 @@ use std::{fmt, sync::Arc};
 
 use directory::{
     Archive, Autosplit, Directory, Layout, LogPosition, Manifest, Quota, RedundancySetting,
-    Retention, Statements,
+    Retention, Roots, Statements, Trust,
 };
-use keys::{GroupTime, Schedule, WallTime};
+use keys::{GroupTime, Schedule, StoreCertificate, StoreKey, StoreTag, WallTime};
 use serde::{Deserialize, Serialize};
-use wire::{KeyId, RootPublic, Secret, ShardId};
+use wire::{KeyId, RootPublic, ShardId};
 
 use crate::{Checkpoint, Flush, encoding, manifest_at};
+
+const TAG_KIND: &str = "backup";
 
 /// Until the disk has made it, its checkpoint is a [`Flush`].
 #[derive(Clone, Serialize, Deserialize)]
@@ -25,8 +27,8 @@ pub struct Backup<C = Checkpoint> {
     pub group: GroupRecord,
     /// Its sessions are as of that entry, though only the reports of archived segments are in the store.
     pub checkpoint: C,
-    /// Of all the rest, under the group's [`Directory::backup_key`]. Zeros until the backup is made.
-    pub tag: [u8; 32],
+    /// Of all the rest. `None` until the backup is made.
+    pub tag: Option<StoreTag>,
 }
 
 /// Orders a shard's backups, as [`LogPosition`] orders its logs. A log that is taken back, as by an unsafe recovery,
@@ -67,30 +69,43 @@ impl Backup {
         manifest_at(&self.checkpoint)
     }
 
-    /// Whether it is as a server that had `key` wrote it. A checksum stops nobody who can write to the store.
-    pub fn is_tagged_under(&self, key: &Secret) -> bool {
-        self.tag_under(key) == self.tag
+    /// The key under which it was written just as it is, if `roots` have certified that for `group`. A checksum stops
+    /// nobody who can write to the store.
+    pub fn tagged_under(&self, group: u64, roots: &Roots) -> Option<&StoreCertificate> {
+        let tag = self.tag.as_ref()?;
+        let key = tag.certificate.id();
+        // So one under an ended key cannot outrank those that have been made since.
+        let is_genuine = self.rank.series <= key.rank()
+            && self.group.key == key
+            && roots.have_certified(group, &tag.certificate)
+            && tag.covers(TAG_KIND, &self.untagged());
+        is_genuine.then_some(&tag.certificate)
+    }
+
+    /// As a server with this directory sees it.
+    pub fn trust(&self, directory: &Directory) -> Trust {
+        let key = self.tagged_under(directory.group, &directory.roots());
+        Trust::of(key, directory.cure())
     }
 
     /// Gives it the tag that its contents should have.
     #[must_use]
-    pub fn tagged(mut self, key: &Secret) -> Self {
-        self.tag = self.tag_under(key);
+    pub fn tagged(mut self, key: &StoreKey) -> Self {
+        self.tag = Some(key.tag(TAG_KIND, &self.untagged()));
         self
     }
 
-    fn tag_under(&self, key: &Secret) -> [u8; 32] {
-        let untagged = Self {
-            tag: [0; 32],
+    fn untagged(&self) -> bytes::Bytes {
+        encoding::to_bytes(&Self {
+            tag: None,
             ..self.clone()
-        };
-        keys::tag(key, &encoding::to_bytes(&untagged))
+        })
     }
 }
 
 impl Backup<Flush> {
     /// Brings every session up to date, which is a pass over the memtable. It is not for the loop.
-    pub fn make(self, key: &Secret) -> Backup {
+    pub fn make(self, key: &StoreKey) -> Backup {
         let Ok(checkpoint) = self
             .checkpoint
             .make(|_| Ok::<_, std::convert::Infallible>(()));

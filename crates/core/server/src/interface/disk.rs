@@ -151,6 +151,8 @@ pub enum Job {
     ClaimDisk,
     /// Replaces the saved directory. If several wait, only the last matters.
     SaveDirectory(SavedDirectory),
+    /// What later jobs tag their writes to the archive's store with. Nothing answers it.
+    UseStoreKey(Arc<keys::StoreKey>),
 }
 
 /// A piece of history that a server is to make.

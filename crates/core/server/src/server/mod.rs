@@ -237,6 +237,9 @@ impl Server {
         let Some(directory) = self.cx.gossip.take_change() else {
             return;
         };
+        if let Some(secret) = self.cx.gossip.secret_of(directory.latest_key()) {
+            out.jobs.push(Job::UseStoreKey(secret.store_key().into()));
+        }
         let secrets = self.cx.gossip.wrapped_secrets(&self.disk_key);
         out.jobs.push(Job::SaveDirectory(SavedDirectory {
             directory: directory.clone(),

@@ -6,7 +6,7 @@ use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use directory::{Archive, Directory, Manifest};
-use keys::WallTime;
+use keys::{SeriesRank, WallTime};
 use replication::Replica;
 use wire::ShardId;
 
@@ -44,6 +44,7 @@ struct Taken {
     rank: Rank,
     began: Duration,
     date: WallTime,
+    cure: SeriesRank,
     requests: u64,
     stage: Stage,
     manifest: Arc<Manifest>,
@@ -69,6 +70,11 @@ impl Backups {
     /// The date of the latest backup that this leader has made.
     pub fn date(&self) -> Option<WallTime> {
         self.last.as_ref().map(|it| it.date)
+    }
+
+    /// The last cure that the key of that backup knows of.
+    pub fn cure(&self) -> Option<SeriesRank> {
+        self.last.as_ref().map(|it| it.cure)
     }
 
     /// Whether the store has all that has been applied, apart from reports.
@@ -130,6 +136,11 @@ impl Backups {
             position: replica.position(),
             time: state.time,
         };
+        let secret = cx.gossip.secret_of(directory.latest_key());
+        let Some(secret) = secret.filter(|it| it.handshake_key().id().rank() >= rank.series) else {
+            self.obstacle = Some("its leader has yet to get the key that tags its backups".into());
+            return None;
+        };
         // A backup is never written over. The next probe brings a new rank.
         if self.last_tried.replace(rank) == Some(rank) {
             return None;
@@ -138,6 +149,7 @@ impl Backups {
             rank,
             began: cx.now,
             date: state.calendar.date_of(state.time),
+            cure: secret.handshake.store_certificate().terms.cure,
             requests: self.requests,
             stage: state.stage,
             manifest: state.manifest.clone(),
@@ -156,7 +168,7 @@ impl Backups {
             date: taken.date,
             group: GroupRecord::of(directory),
             checkpoint: checkpoint.with_state(state.clone()),
-            tag: [0; 32],
+            tag: None,
         });
         let epoch = archive.epoch;
         Some(Job::BackUp { epoch, backup })

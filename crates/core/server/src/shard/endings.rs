@@ -69,6 +69,9 @@ impl Shard {
                 it.history != cx.directory().signed.history_rank()
                     || it.recovery < leader.ledger.endings_repeated
             });
+            // A thief may have made one under an ended key. But a shard that was down during the cure has no other.
+            let cure = cx.directory().cure().min(leader.ledger.backed_up_since);
+            found.take_if(|it| it.series < cure);
             let mut is_done = true;
             if let Some(Endings {
                 keys,

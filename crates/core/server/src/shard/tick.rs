@@ -67,9 +67,13 @@ impl Shard {
         let extra_eighths = self
             .memtable
             .extra_eighths_for(self.index.as_ref().map_or(0, Index::sessions));
+        let backed_up_since = self.backups.cure();
         let Some((leader, view)) = self.as_leader(replica, cx) else {
             return;
         };
+        if let Some(cure) = backed_up_since.filter(|it| *it != leader.ledger.backed_up_since) {
+            leader.command(Command::BackedUpSince(cure), &view);
+        }
         leader.judge_overdue(&view, cx);
         leader.retire_tickets(&view);
         if extra_eighths != leader.ledger.flush_extra_eighths {

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use archive::Error;
+use directory::Trust;
 use server::{Backup, Done, Endings, Flush, Rank};
 use wire::ShardId;
 use xxhash_rust::xxh3::xxh3_64;
@@ -48,8 +49,10 @@ pub fn read_endings(shared: &Arc<Shared>, shard: ShardId) {
     spawn(shared, Work::FindBackup(shard), move |shared| {
         let read = connect(shared, None)
             .and_then(|it| it.call(|store| backups::read(store, it.group, shard)));
-        let key = shared.directory().map(|it| it.backup_key.clone());
-        let is_forged = |it: &Backup| key.as_ref().is_none_or(|key| !it.is_tagged_under(key));
+        // The shard decides whether one under an ended key counts.
+        let directory = shared.directory();
+        let is_forged =
+            |it: &Backup| (directory.as_ref()).is_none_or(|ours| it.trust(ours) == Trust::Forged);
         let read = read.and_then(|backup| match backup.as_ref().is_some_and(is_forged) {
             true => Err(Error::Invalid(
                 "someone else has written it; put an earlier version back, or delete it".into(),
@@ -69,6 +72,9 @@ fn carry_out(shared: &Shared, epoch: u64, backup: Backup<Flush>) -> Result<(), E
     let connection = connect(shared, Some(epoch))?;
     let (group, shard, rank) = (connection.group, backup.shard, backup.rank);
     let history = backup.group.signed.history_rank();
+    let key = (shared.store_key())
+        .filter(|it| it.certificate().id() == backup.group.key)
+        .ok_or_else(|| Error::Unavailable("a new series of keys has just begun".into()))?;
     // This comes first, so that a store which is down costs no pass over the memtable.
     let earlier = connection.call(|store| backups::ranks(store, group, shard))?;
     if earlier.last() == Some(&rank) {
@@ -83,7 +89,7 @@ fn carry_out(shared: &Shared, epoch: u64, backup: Backup<Flush>) -> Result<(), E
     }
     let (path, bytes) = (
         backups::path(group, shard, rank),
-        checksummed::encode(&backup.make(&connection.backup_key)),
+        checksummed::encode(&backup.make(&key)),
     );
     let checksum = connection.call(|store| {
         let mut upload = store.upload(&path);

@@ -63,7 +63,6 @@ type Opener = Box<dyn Fn(&str) -> Result<Store, Error> + Send>;
 pub struct Connection {
     url: String,
     group: u64,
-    backup_key: wire::Secret,
     store: Store,
     cache: Mutex<Cache>,
     /// Taken before `cache`.
@@ -201,7 +200,6 @@ fn connection_under(shared: &Shared, epoch: Option<u64>) -> Result<Arc<Connectio
         .insert(Arc::new(Connection {
             url: url.clone(),
             group: directory.group,
-            backup_key: directory.backup_key.clone(),
             store,
             cache: Mutex::new(Cache::new(CACHE_BYTES)),
             fetches: Mutex::default(),

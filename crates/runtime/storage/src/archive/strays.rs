@@ -7,7 +7,7 @@
 use std::{collections::BTreeMap, convert::Infallible, ops::ControlFlow};
 
 use archive::{Error, Listed};
-use directory::{Erasure, Object, Piece};
+use directory::{Erasure, Object, Piece, Trust};
 use keys::{GroupTime, WallTime};
 use segments::{CheckedPiece, FIRST_KEY, NewFile, Part, ReadAhead, ReadAt, Writer, interleave};
 use server::{Backup, Sweep};
@@ -112,20 +112,18 @@ fn finish_erasures_of(
     connection: &Connection,
     sweep: &Sweep,
 ) -> Result<Option<String>, Error> {
-    let is_genuine = |it: &Backup| {
-        shared
-            .directory()
-            .is_some_and(|directory| it.is_tagged_under(&directory.backup_key))
-    };
     let backup = match connection.call(|store| Ok(backups::read(store, connection.group, shard)))? {
-        Ok(backup) => backup.filter(is_genuine),
+        Ok(backup) => backup,
         Err(error) => {
             return Ok(Some(format!(
                 "the erasures of lost shard {shard} are unknown: {error}"
             )));
         }
     };
-    let Some(manifest) = backup.and_then(|it| it.manifest()) else {
+    let trust = (backup.as_ref().zip(shared.directory())).map(|(it, ours)| it.trust(&ours));
+    let (Some(manifest), Some(trust @ (Trust::Current | Trust::Ended))) =
+        (backup.and_then(|it| it.manifest()), trust)
+    else {
         return Ok(None);
     };
     let unfinished = &manifest.erasures.all()[manifest.erasures.finished() as usize..];
@@ -140,9 +138,15 @@ fn finish_erasures_of(
         is_own: manifest.is_own(object),
         is_spare: false,
     }));
-    Ok(tend_each(
-        &strays, shared, connection, sweep, unfinished, true,
-    ))
+    let may_change = trust == Trust::Current;
+    let obstacle = tend_each(&strays, shared, connection, sweep, unfinished, may_change);
+    Ok(obstacle.map(|why| match may_change {
+        true => why,
+        false => format!(
+            "{why}. Only a backup from before the last fresh rekey erases reports there, and a thief may have made that. \
+             Delete the object if the erasure was yours, and otherwise backups/{shard}/"
+        ),
+    }))
 }
 
 fn objects_in(listed: &[Listed]) -> impl Iterator<Item = (Object, u64)> {

@@ -672,7 +672,6 @@ pub fn directory(version: u64) -> Directory {
         quota: Default::default(),
         autosplit: Default::default(),
         blocked_names: Default::default(),
-        backup_key: wire::Secret::new([0; 32]),
         archive: None,
         redundancy: Default::default(),
     }

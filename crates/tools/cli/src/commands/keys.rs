@@ -6,7 +6,6 @@ use anyhow::{Context, anyhow, ensure};
 use api::{FreshRekey, Refusal, Registration};
 use authority::{Authority, Name, Paths};
 use directory::{Member, ServerId, Statements};
-use keys::SeriesSecret;
 use wire::{KeyId, Prefix, PublicKey, SessionId};
 
 use super::register::check_names_are_free;
@@ -68,9 +67,9 @@ pub fn rekey_fresh_at(
     signed: Statements,
     cut_off: &BTreeMap<ServerId, Member>,
 ) -> anyhow::Result<u16> {
-    let (secret, removed) = begin_series(authority, group, KeyId::default())?;
+    let (last, removed) = prepare_series(authority, group, KeyId::default())?;
     let rekey = FreshRekey {
-        secret,
+        secret: authority.curing_series(last)?,
         removed,
         signed,
     };
@@ -80,12 +79,12 @@ pub fn rekey_fresh_at(
     Ok(rekey.secret.series())
 }
 
-/// A series after the group's and after `also`, and the servers that must not be given it.
-pub fn begin_series(
+/// What the next series must follow, which is the group's and `also`, and the servers that must not be given it.
+pub fn prepare_series(
     authority: &Authority,
     group: &mut Group,
     also: KeyId,
-) -> anyhow::Result<(SeriesSecret, BTreeSet<ServerId>)> {
+) -> anyhow::Result<(KeyId, BTreeSet<ServerId>)> {
     let survey = Survey::take(authority, group)?;
     let in_use = survey.signed(authority).key_id();
     let removed = survey.removals(authority, "recover")?;
@@ -98,7 +97,7 @@ pub fn begin_series(
     } else {
         in_use
     };
-    Ok((authority.fresh_series(latest)?, removed))
+    Ok((latest, removed))
 }
 
 /// A server may have been removed from another machine, so `group` is kept away from any that most servers say is.

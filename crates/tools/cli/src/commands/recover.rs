@@ -109,7 +109,7 @@ impl Recover {
         roll.check_nothing_is_hearsay(authority.plan(), self.vouch.as_deref())?;
         self.ask_before_giving_up(&roll, [&earlier, &replicas], &signed)?;
 
-        let secret = authority.fresh_series(signed.key_id())?;
+        let secret = authority.curing_series(signed.key_id())?;
         let series = secret.series();
         let recovery = layout.place_as_found([&earlier, &replicas], &signed, series);
         let replaced = recovery

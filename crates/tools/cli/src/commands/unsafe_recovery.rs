@@ -93,6 +93,7 @@ impl UnsafeRecovery {
             note_removal(paths, *id, &layout)?;
         }
         let mut group = self.target.connect(paths)?;
+        authority.note_cure(&directory.store_certificate)?;
         let secret = authority.fresh_series(authority.verified(&directory.signed).key_id())?;
         let unsafe_recovery = api::UnsafeRecovery {
             unsafe_recoveries: authority.sign(layout.unsafe_recoveries.clone()),

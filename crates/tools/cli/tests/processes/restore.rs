@@ -247,6 +247,45 @@ fn a_cold_copy_waits_for_the_root_key_and_gets_its_revocations_back_from_the_arc
     group.wait_until_healthy();
 }
 
+/// A backup from before the rekey has just the tag that the stolen key would give any other.
+#[test]
+fn after_a_fresh_rekey_no_restore_believes_a_backup_under_a_stolen_servers_key() {
+    let mut group = Group::with("--vehicles 0 --archive lake --archive-after 1s");
+    let mut van = group.enroll("van");
+    van.report(group.router());
+    group.take_cold_copy();
+    wait_for_backups(&group, || {});
+    let id = group.api(1).directory().unwrap().group;
+    let backups = |lake: &str| format!("{lake}/group-{id:016x}/backups");
+    group.stop();
+    group.copy("lake", "stolen");
+    group.resume("--vehicles 0");
+    group.run("rekey --fresh");
+    wait_for_backups(&group, || {});
+    group.stop();
+    let from_the_archive = |group: &Group, old_dir: &str, lake: &str| {
+        let lake = group.path(lake).display().to_string();
+        format!("--dir new-{old_dir} restore --old-dir {old_dir} --from {lake} --yes")
+    };
+    let refusal = ["before the fresh rekey", "--trust-earlier-backups"];
+
+    // The thief has replaced every backup, and the folder knows better.
+    let command = from_the_archive(&group, "wrenfield-group", "stolen");
+    assert_mentions(&group.refuse(&command), &refusal);
+    group.run(&format!("{command} --trust-earlier-backups"));
+
+    // A folder from before the rekey takes the later backups, and learns of it from them.
+    group.run(&from_the_archive(&group, "backup", "lake"));
+    let shard = van.vehicle.session().prefix().root();
+    let [forged, genuine] = ["stolen", "lake"].map(|it| format!("{}/{shard}", backups(it)));
+    group.resume("--vehicles 0");
+    group.return_to_cold_copy();
+    group.copy(&forged, &genuine);
+    assert_mentions(&group.refuse("restore --in-place --yes"), &refusal);
+    group.run("restore --in-place --yes --trust-earlier-backups");
+    van.report(group.router());
+}
+
 #[test]
 fn with_no_archive_a_cold_copy_opens_only_once_the_operator_has_said_who_was_revoked() {
     let mut group = Group::new();

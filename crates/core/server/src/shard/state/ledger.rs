@@ -4,7 +4,7 @@
 use std::collections::VecDeque;
 
 use directory::{Child, ManifestChange, REPLICAS, ServerId};
-use keys::GroupTime;
+use keys::{GroupTime, SeriesRank};
 use serde::{Deserialize, Serialize};
 use wire::{MAX_STEPS_PER_TICKET, SessionId, SignedHandshakeKey};
 
@@ -58,6 +58,8 @@ pub(crate) struct Ledger {
     imported: Option<(u64, u32)>,
     /// The last unsafe recovery after which the backup's revocations and erasures have been repeated.
     pub endings_repeated: u8,
+    /// The store has had a backup since this [cure](directory::Directory::cure), so none from before it is the latest.
+    pub backed_up_since: SeriesRank,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -144,6 +146,8 @@ pub(crate) enum Command {
     NoOp,
     /// Ends the present flush even if it has no reports, for a replica that can learn only from checkpoints.
     Checkpoint,
+    /// Sets [`Ledger::backed_up_since`].
+    BackedUpSince(SeriesRank),
 }
 
 impl Ledger {
@@ -230,6 +234,7 @@ impl Ledger {
                 self.step = self.step.wrapping_add(MAX_STEPS_PER_TICKET + 1);
                 self.retirement = None;
             }
+            Command::BackedUpSince(cure) => self.backed_up_since = cure,
             Command::EnterEra(era) => self.era = era,
             Command::Retire { era, retirement } => {
                 (self.era, self.retirement) = (era, retirement);

@@ -14,7 +14,7 @@ use server::{
 use storage::backups;
 use wire::ShardId;
 
-use super::{Restore, Source, advise_readers, date, for_each_shard, now, read_backups};
+use super::{Restore, Source, advise_readers, date, for_each_shard, now, read_backups, tags::Tags};
 use crate::text;
 
 /// Holds the new group's id until that is founded, so that a second run finds the objects that the first has copied.
@@ -40,7 +40,20 @@ pub(super) fn run(args: &Restore, old_dir: &Path, paths: &Paths) -> anyhow::Resu
         old_dir.display()
     );
 
-    super::check_backups(backups(), &old.backup_key(old_id))?;
+    let mut tags = Tags {
+        group: old_id,
+        roots: old.roots(),
+        cure: old.cure(old_id)?,
+        trusts_earlier: args.trust_earlier_backups,
+    };
+    tags.check(backups())?;
+    // A lost history's are never replaced, and a thief's must have no say in which shards are lost.
+    found.retain(|shard, (it, _)| {
+        record.layout.shards.contains_key(shard)
+            || !tags.has_ended(it)
+            || record.key.rank() < tags.cure
+    });
+    tags.check_none_has_ended(found.values().map(|(backup, _)| backup))?;
     server::pedigree::retain_present(&mut found, |(backup, _)| backup);
     let backups = || found.values().map(|(backup, _)| backup);
 
@@ -70,10 +83,9 @@ pub(super) fn run(args: &Restore, old_dir: &Path, paths: &Paths) -> anyhow::Resu
     draft.founding.group = new_group_id(paths, draft.founding.group)?;
     let salvage = copy_objects(&found, draft.founding.group)?;
     // A backup may have been replaced meanwhile.
-    super::check_backups(
-        salvage.values().map(|it| &it.backup),
-        &old.backup_key(old_id),
-    )?;
+    let salvaged = || salvage.values().map(|it| &it.backup);
+    tags.check(salvaged())?;
+    tags.check_none_has_ended(salvaged())?;
     let missing = salvage.values().map(|it| it.missing.len()).sum::<usize>();
     if missing > 0 {
         args.consent.ask(&format!(

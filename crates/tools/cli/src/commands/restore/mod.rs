@@ -4,6 +4,7 @@ mod copies;
 mod from_archive;
 mod in_place;
 mod lost_sites;
+mod tags;
 
 use std::{
     collections::BTreeMap,
@@ -67,6 +68,10 @@ pub struct Restore {
     /// only vehicles that are enrolled in it. With --in-place it keeps the root, reads the archive, and changes nothing there
     #[arg(long)]
     rehearse: bool,
+    /// Believe backups from before the last `rekey --fresh` or `recover`, which a server that was stolen before then could
+    /// have forged
+    #[arg(long)]
+    trust_earlier_backups: bool,
     /// With --in-place: take back these servers, which were removed after the copies were taken
     #[arg(long, value_name = "ID,...", value_parser = crate::survey::server_ids, requires = "in_place")]
     reinstate: Option<std::collections::BTreeSet<directory::ServerId>>,
@@ -189,23 +194,6 @@ fn check_none_was_left(
             )))),
         }
     }
-    Ok(())
-}
-
-/// Others can write to the store, so nothing in a backup is acted on before this.
-fn check_backups<'a>(
-    backups: impl IntoIterator<Item = &'a Backup>,
-    key: &wire::Secret,
-) -> anyhow::Result<()> {
-    let is_sound = |it: &&Backup| it.is_tagged_under(key) && it.group.layout.is_well_formed();
-    let forged = backups.into_iter().filter(|it| !is_sound(it));
-    let forged = Vec::from_iter(forged.map(|it| it.shard));
-    ensure!(
-        forged.is_empty(),
-        "the backups of shards {} are not as the group's servers wrote them, so someone else has written to the store; \
-         replace its credentials, and put earlier versions of them back, or to go on without them move each one's folder out of backups/",
-        crate::text::list(&forged)
-    );
     Ok(())
 }
 
