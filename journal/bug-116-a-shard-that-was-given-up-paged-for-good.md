@@ -7,6 +7,6 @@ silences `WrenfieldShardUnreached` and `WrenfieldServerSilent`.
 
 The metrics knew nothing of shards that are given up, which came with the fix of bug 30.
 
-The counts of shards now leave them out, and `wrenfield_shards_given_up` raises a ticket instead. `status` still says `stalled`.
+Such a shard now has a leader again (bug 121), so the alert ends. `wrenfield_shards_given_up` raises a ticket instead.
 
 `commands/five_lost_blocks_every_recovery.py` checks the metrics, and a case in `deploy/alerts.test.yml` the ticket.

@@ -22,16 +22,16 @@ for named in (lost, [3, 4, 5]):
 works = group.report("van", ["c"], patience=15) and group.query("van")[0] == ["a", "b", "c"]
 rekey = group.run("rekey", timeout=15).returncode
 if works and "--four" not in sys.argv:
-    # Nothing else waits for the shards that were given up, and a read of them is refused for good.
+    # Nothing else waits for the shards that were given up, and a read of what they have lost is refused.
     for line in "enroll cab --home s9", "register", "revoke rogue --unregistered", "rekey --fresh", "compact":
         group.must(*line.split())
     assert group.report("cab", ["a"])
-    assert "given up" in group.run("export", f"{group.root}/all.parquet").stderr
-    assert "Given up" in group.run("status").stdout
-    # An alert that waited for those shards would page for good.
+    assert "--skip-lost" in group.run("export", f"{group.root}/all.parquet").stderr
+    group.must("status", "--wait")
+    # Those shards have leaders again, so an alert may wait for all ten.
     lines = call(group, 9, "admin", "GET", "/metrics", timeout=60)[1].splitlines()
     gauges = dict(line.rsplit(" ", 1) for line in lines if line.startswith("wrenfield_shards"))
-    assert int(gauges["wrenfield_shards"]) == 10 - int(gauges["wrenfield_shards_given_up"]) < 10, gauges
+    assert int(gauges["wrenfield_shards"]) == 10 and int(gauges["wrenfield_shards_given_up"]) == 3, gauges
     group.must("export", "--skip-lost", f"{group.root}/rest.parquet")
 verdict(
     not works or rekey != 0,

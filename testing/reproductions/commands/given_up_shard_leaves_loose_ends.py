@@ -1,7 +1,7 @@
 """Shards 0 to 2 lose all five replicas, and are given up.
 
 With no argument: `vehicles`, `recover` and `root retire` must go on for the other shards.
-With `status`, `name` or `archive`, it shows one of the things that are left undone."""
+With `status`, `name` or `archive`, it checks one of the things that need a leader of such a shard."""
 
 import glob
 import sys
@@ -24,11 +24,16 @@ if "status" in sys.argv:
 if "name" in sys.argv:
     status, said = call(group, 6, "admin", "GET", "/v1/vehicles/gone")
     assert status
-    verdict(status == 200 and said is None, f"the API says {status} {said}")
+    other = call(group, 6, "admin", "GET", "/v1/vehicles/in-no-backup")
+    verdict((200, None) in [(status, said), other], f"the API says {status} {said}, and of another {other}")
 if "archive" in sys.argv:
+    read = group.run("query", "gone", "--format", "text")
+    if read.stdout != "a\n" or not read.returncode:
+        verdict(True, f"a query must give the archived report, and then fail: {read}")
     done = group.run("erase", "gone", "--now", "--yes")
     left = glob.glob(f"{group.lake}/**/*.parquet", recursive=True)
-    verdict(done.returncode and left, f"{len(left)} objects are left: {done.stderr.strip()}")
+    read = group.run("query", "gone", "--format", "text")
+    verdict(done.returncode or read.stdout, f"{len(left)} objects are left: {done.stderr.strip()} {read}")
 
 listed = group.run("vehicles")
 if "van" not in listed.stdout or "all are listed but" not in listed.stderr:

@@ -1,8 +1,8 @@
 //! A thief who runs a stolen server with a directory of their own, and the operator who undoes it.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::time::Duration;
 
-use directory::{Directory, Layout, LogId, Phase, REPLICAS, ReplicaReports, ServerId, Signed};
+use directory::{Directory, Layout, ReplicaReports, ServerId, Signed};
 use server::Request;
 
 use crate::World;
@@ -28,23 +28,6 @@ impl World {
     pub fn replica_reports(&self) -> ReplicaReports {
         let replicas = |id| Some((id, self.machines[&id].running()?.server.replicas()));
         self.servers().into_iter().filter_map(replicas).collect()
-    }
-
-    /// As `wrenfield unsafe-recover` finds them.
-    pub(crate) fn shards_with_no_replica(&self, layout: &Layout) -> BTreeSet<wire::ShardId> {
-        let reports = self.replica_reports();
-        let is_held = |log| {
-            reports
-                .values()
-                .flatten()
-                .any(|it| it.log == log && it.applied.index > 0)
-        };
-        let emptied = layout.shards.iter().filter(|(id, it)| {
-            it.phase != Phase::Pending
-                && it.placement.holders.intersection(&self.gone).count() >= REPLICAS
-                && !is_held(LogId::Shard(**id))
-        });
-        emptied.map(|(&id, _)| id).collect()
     }
 
     /// The rest of `recover`, which got these two rounds of answers some time ago.

@@ -246,7 +246,7 @@ fn a_shard_that_has_lost_all_five_holds_up_no_other_and_no_rekey() {
     world.inflict(Fault::UnsafeRecovery(lost));
     finish_commands(&mut world);
     let given_up = &world.directory().layout.unsafe_recoveries.shards;
-    assert_eq!(Vec::from_iter(given_up.iter().map(|it| it.0)), [0, 1, 2]);
+    assert_eq!(Vec::from_iter(given_up.keys().map(|it| it.0)), [0, 1, 2]);
     for rekey in [Fault::Rekey, Fault::FreshRekey] {
         world.inflict(rekey);
         finish_commands(&mut world);
@@ -254,7 +254,8 @@ fn a_shard_that_has_lost_all_five_holds_up_no_other_and_no_rekey() {
 
     // Nor a name, though that concerns every prefix.
     let answer = world.answer_to(Request::Query(server::Query::find("van", true)));
-    assert!(matches!(answer, Ok(server::Answer::Found(it)) if it.is_empty()));
+    let given_up = directory::LayoutError::GivenUp(directory::LogId::Shard(wire::ShardId(0)));
+    assert_eq!(answer.err(), Some(given_up.into()));
     let session = wire::SessionId::of_name(wire::Prefix(9), "van");
     let key = wire::Fingerprint(std::num::NonZeroU64::MAX);
     let (vehicles, by_admin) = (vec![(session, key, "van".parse().unwrap())], false);

@@ -47,7 +47,8 @@ impl ReplicaState {
 }
 
 impl Layout {
-    /// What the replicas of each shard that has been given up would say, had any been left. Without that, a recovery
+    /// What the replicas of each shard that has been given up would say, had any been left. Its heir may have yet
+    /// to begin it again, or to learn that it had closed. Without this, a recovery
     /// would take such a child for a thief's, and would forget the children of such a parent.
     ///
     /// Only the layouts that have been `seen` know of those children, so they count only if `replicas` bear them out.
@@ -58,7 +59,8 @@ impl Layout {
     ) -> Vec<ReplicaState> {
         let is_real = |child: &Child| {
             let (log, mut states) = (LogId::Shard(child.id), replicas.values().flatten());
-            self.has_given_up(log) || states.any(|it| it.log == log && it.has_opened())
+            self.unsafe_recoveries.shards.contains_key(&child.id)
+                || states.any(|it| it.log == log && it.has_opened())
         };
         let state = |&shard: &ShardId| {
             let closed = seen
@@ -77,7 +79,7 @@ impl Layout {
                 stage: children.map_or(ReplicaStage::Open, ReplicaStage::Closed),
             }
         };
-        self.unsafe_recoveries.shards.iter().map(state).collect()
+        self.unsafe_recoveries.shards.keys().map(state).collect()
     }
 
     /// Takes a layout whose servers are right and whose placements are the founding ones or the claimed ones, and puts each log

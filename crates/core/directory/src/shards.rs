@@ -124,7 +124,7 @@ impl Layout {
     pub fn roots_near(&self, site: SiteId) -> Vec<ShardId> {
         let remoteness = |root: ShardId| {
             let home = self.shards[&root].placement.home;
-            let mut given_up = self.unsafe_recoveries.shards.iter();
+            let mut given_up = self.unsafe_recoveries.shards.keys();
             let is_lost = given_up.any(|it| it.prefix() == root.prefix());
             (
                 !self.may_hold(home, site),

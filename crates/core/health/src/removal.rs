@@ -86,7 +86,7 @@ pub fn objections(
     };
     let roles = Roles::of_group(status);
     let of_logs = status.logs.iter().filter_map(|(log, seen)| match seen {
-        _ if status.layout.has_given_up(*log) => None,
+        _ if status.layout.is_yet_to_begin_again(*log) => None,
         // Any server may hold those children.
         Some(seen) if has_listed_children(seen, &status.layout).is_err() => {
             Some(Objection::Unknown(*log))

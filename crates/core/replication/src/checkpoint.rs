@@ -38,4 +38,10 @@ impl Checkpointed {
             ..Self::default()
         }
     }
+
+    /// For one that takes the place of a log which never reached `generation`.
+    #[must_use]
+    pub fn in_generation(self, generation: u32) -> Self {
+        Self { generation, ..self }
+    }
 }

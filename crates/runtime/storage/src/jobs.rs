@@ -97,7 +97,14 @@ impl Jobs {
             Job::Sample(sample) => archive::sample(shared, sample),
             Job::BackUp { epoch, backup } => archive::back_up(shared, epoch, *backup),
             Job::FindBackup { shard } => archive::find_backup(shared, shard),
-            Job::ReadEndings { shard } => archive::read_endings(shared, shard),
+            Job::ReadEndings { shard } => archive::read_backup(shared, shard, move |backup| {
+                let endings = backup.as_ref().map(server::Endings::of);
+                Done::ReadEndings { shard, endings }
+            }),
+            Job::ReadBackup { shard } => archive::read_backup(shared, shard, move |backup| {
+                let backup = backup.map(Box::new);
+                Done::ReadBackup { shard, backup }
+            }),
             Job::UseStoreKey(key) => shared.set_store_key(key),
             Job::ClaimDisk => self.queue(Lane::Origin, job),
             Job::SaveDirectory(_) => self.queue(Lane::Directory, job),
@@ -257,6 +264,7 @@ fn carry_out(
         | Job::BackUp { .. }
         | Job::FindBackup { .. }
         | Job::ReadEndings { .. }
+        | Job::ReadBackup { .. }
         | Job::Sample(_) => {
             unreachable!("they are begun when they are submitted")
         }

@@ -394,6 +394,7 @@ impl Group {
                 eprintln!("note: {log} did not answer, so {word} is taken to be the vehicle that is listed here");
                 Ok(ours)
             }
+            answer if is_given_up(&answer) => Ok(None),
             answer => answer,
         })?;
         let Some(ours) = ours.filter(|&it| Some(it) != theirs) else {
@@ -403,7 +404,7 @@ impl Group {
                 _ => Ok(theirs),
             };
         };
-        match (self.ask(|server| server.summary(ours))?, theirs) {
+        match (self.summary_if_known(ours)?, theirs) {
             // The files here list an enrolment that the group refused, or that has been given up.
             (Some(it), _) if it.name.as_ref().is_some_and(|name| name != word) => Ok(theirs),
             (Some(it), Some(_)) if it.revoked => Ok(theirs),
@@ -412,18 +413,26 @@ impl Group {
         }
     }
 
-    /// Likewise, but an unknown vehicle is an error.
+    /// Takes a session that a shard which was given up may have had for one that the group does not know.
+    pub fn summary_if_known(&mut self, session: SessionId) -> anyhow::Result<Option<api::Summary>> {
+        self.ask(|server| match server.summary(session) {
+            answer if is_given_up(&answer) => Ok(None),
+            answer => answer,
+        })
+    }
+
+    /// The session of the vehicle that `word` names. An unknown vehicle is an error.
     pub fn find_session(&mut self, paths: &Paths, word: &Name) -> anyhow::Result<SessionId> {
         if let Some(session) = self.look_up_vehicle(paths, word)? {
             return Ok(session);
         }
         let given_up = self
             .ask(Client::directory)
-            .map(|it| it.layout.unsafe_recoveries.shards);
-        match Vec::from_iter(given_up.unwrap_or_default()) {
+            .map(|it| Vec::from_iter(it.layout.unsafe_recoveries.shards.into_keys()));
+        match given_up.unwrap_or_default() {
             shards if shards.is_empty() => bail!(unknown_vehicle(word)),
             shards => bail!(
-                "no shard that is left knows of {word}; it may have been in shards {}, which have been given up",
+                "no shard knows of {word}; it may have been in shards {}, which have been given up",
                 text::list(&shards)
             ),
         }
@@ -508,6 +517,15 @@ pub fn unknown_vehicle(word: &Name) -> String {
     format!(
         "no vehicle with the name or session id {word} has connected or been registered; check the spelling, \
          run `wrenfield enroll {word}`, or if it was enrolled away from the group run `wrenfield register`"
+    )
+}
+
+pub fn is_given_up<T>(answer: &Result<T, api::Error>) -> bool {
+    matches!(
+        answer,
+        Err(api::Error::Refused(Refusal::Layout(
+            directory::LayoutError::GivenUp(_)
+        )))
     )
 }
 

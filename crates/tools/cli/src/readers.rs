@@ -197,7 +197,7 @@ impl Reader {
                     log,
                 )))) if reader.skip_lost => {
                     eprintln!(
-                        "skipping {log}, which was given up; if it had split, name its children with --shards"
+                        "skipping {log}, which was given up and has no server; if it had split, name its children with --shards"
                     );
                 }
                 _ => drop(reader.pages.send(Err(error))),

@@ -29,7 +29,10 @@ fn recover(
     held: &[(ShardId, ReplicaStage)],
 ) -> (Vec<ShardId>, Vec<ShardId>) {
     let mut layout = found(&[1; 5]).unwrap();
-    layout.give_up(&given_up.iter().copied().collect()).unwrap();
+    layout.unsafe_recoveries.shards = given_up
+        .iter()
+        .map(|id| (*id, Default::default()))
+        .collect();
     let state = |&(shard, stage)| ReplicaState {
         log: LogId::Shard(shard),
         applied: LogPosition {

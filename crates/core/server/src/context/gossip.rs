@@ -119,7 +119,8 @@ impl Gossip {
         );
     }
 
-    fn is_confirmed(&self) -> bool {
+    /// Whether the control group has told this process of a version that it has.
+    pub fn is_confirmed(&self) -> bool {
         self.confirmed_version
             .is_some_and(|version| version <= self.directory.version)
     }

@@ -114,14 +114,18 @@ pub(crate) fn outstanding(change: &Change, committed: &Directory) -> Vec<LogId> 
         {
             Vec::new()
         }
-        Change::Remove(id) if layout.removed.contains(id) => layout.logs_held_by(*id).collect(),
+        Change::Remove(id) if layout.removed.contains(id) => {
+            let held = layout.logs_held_by(*id);
+            held.filter(|log| !layout.is_yet_to_begin_again(*log))
+                .collect()
+        }
         Change::UnsafeRecovery(servers)
             if servers.is_subset(&layout.unsafe_recoveries.servers)
                 && committed.seeds.series() == committed.latest_series() =>
         {
             let unrepaired = layout
-                .placements()
-                .filter(|(log, it)| !it.holders.is_disjoint(servers) && !layout.has_given_up(*log));
+                .lasting_placements()
+                .filter(|(_, it)| !it.holders.is_disjoint(servers));
             unrepaired.map(|(log, _)| log).collect()
         }
         Change::Split(shard)

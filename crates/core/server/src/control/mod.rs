@@ -201,6 +201,7 @@ impl Control {
             *draft = draft.merged(cx.directory());
         }
         draft.learn_without_quorum(cx.directory());
+        draft.layout.list_heirs();
         if replica.is_short() {
             // The lost entries may have raised the age, and what expires cannot be had back.
             draft.retention = None;

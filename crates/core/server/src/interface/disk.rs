@@ -147,6 +147,10 @@ pub enum Job {
     ReadEndings {
         shard: ShardId,
     },
+    /// Likewise, for the heir of a shard that has been given up.
+    ReadBackup {
+        shard: ShardId,
+    },
     /// Makes the data directory an original, whether or not it was [a copy](Saved::is_a_copy).
     ClaimDisk,
     /// Replaces the saved directory. If several wait, only the last matters.
@@ -360,6 +364,10 @@ pub enum Done {
         shard: ShardId,
         /// `None` if the shard has no backup.
         endings: Option<crate::Endings>,
+    },
+    ReadBackup {
+        shard: ShardId,
+        backup: Option<Box<Backup>>,
     },
     BackedUp {
         shard: ShardId,

@@ -97,6 +97,7 @@ impl RaftGroup {
                     Fetch::Arrived(Box::new(checkpoint))
                 });
             }
+            (Done::ReadBackup { backup, .. }, _) => self.begin_again_from(backup.as_deref(), cx),
             (Done::Checkpointed { checkpoint, .. }, _) => self.checkpointed(&checkpoint, cx, load),
             (Done::Transferred { id, outcome, .. }, _) => rpc.notify(
                 cx,

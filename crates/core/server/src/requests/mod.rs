@@ -397,6 +397,17 @@ impl Requests {
     }
 }
 
+/// A shard that has been given up cannot say that it never had a name.
+fn given_up_that_may_have_had(within_shard: u64, layout: &directory::Layout) -> Option<LogId> {
+    let sessions = layout
+        .roots()
+        .map(|root| wire::SessionId::new(root.prefix(), within_shard));
+    let mut logs = sessions
+        .filter_map(|it| layout.shard_of(it))
+        .map(LogId::Shard);
+    logs.find(|log| layout.has_given_up(*log))
+}
+
 impl Call {
     fn roots_to_reach(&self, cx: &Context) -> Option<u16> {
         self.is_for_every_prefix()
@@ -486,6 +497,13 @@ impl Open {
                     .map(|(log, _)| (log, self.logs.remove(&log)))
                     .collect(),
             }))),
+            (&Call::Query(Query::Find { within_shard, .. }), None)
+                if self.namesakes.is_empty()
+                    && let Some(log) =
+                        given_up_that_may_have_had(within_shard, &directory.layout) =>
+            {
+                Err(directory::LayoutError::GivenUp(log).into())
+            }
             (Call::Query(Query::Find { .. }), silent)
                 if silent.is_none() || self.namesakes.iter().any(Namesake::is_rightful) =>
             {
@@ -507,7 +525,7 @@ impl Open {
                 let is_covered = |shard: &ShardId| {
                     let mut line = directory.layout.ancestry(*shard);
                     line.any(|it| self.answered.contains(&LogId::Shard(it)))
-                        || directory.layout.has_given_up(LogId::Shard(*shard))
+                        || directory.layout.is_yet_to_begin_again(LogId::Shard(*shard))
                 };
                 let missed = directory.layout.open_shards().filter(|it| !is_covered(it));
                 Ok(Answer::WaitingFor(missed.map(LogId::Shard).collect()))

@@ -26,19 +26,25 @@ pub(super) fn plan(
     let planned = plan_as_listed(request, gossip, redirects);
     let planned = planned.and_then(|(call, mut logs)| {
         let layout = &gossip.directory().layout;
-        match &call {
-            Call::Status => {}
-            // A shard that has been given up has no vehicle to find, and lets none in.
+        let refused = match &call {
+            Call::Status => None,
+            // A shard that has been given up lets no vehicle in, so these need not wait for it.
             Call::Query(Query::Find { .. } | Query::Roots)
             | Call::Revoke { .. }
             | Call::Reinstate(_) => {
-                logs.retain(|log| !layout.has_given_up(*log));
+                logs.retain(|log| !layout.is_yet_to_begin_again(*log));
+                None
             }
-            _ => {
-                if let Some(&log) = logs.iter().find(|log| layout.has_given_up(**log)) {
-                    return Err(directory::LayoutError::GivenUp(log).into());
-                }
+            // Its list of vehicles may lack some.
+            Call::Register(RegistrationStep::Reserve(_))
+            | Call::ReplaceKey { .. }
+            | Call::Query(Query::Vehicles { .. }) => {
+                logs.iter().find(|log| layout.has_given_up(**log))
             }
+            _ => logs.iter().find(|log| layout.lacks_an_heir(**log)),
+        };
+        if let Some(&log) = refused {
+            return Err(directory::LayoutError::GivenUp(log).into());
         }
         Ok((call, logs))
     });
@@ -95,9 +101,7 @@ fn plan_as_listed(
             Query::Find { within_shard, .. } => {
                 let session_in = |root: ShardId| SessionId::new(root.prefix(), within_shard);
                 let logs = layout.roots().map(|root| log_of(session_in(root)));
-                let mut logs = logs.collect::<Result<BTreeSet<_>, _>>()?;
-                logs.retain(|log| !layout.has_given_up(*log));
-                Ok((Call::Query(query), logs))
+                Ok((Call::Query(query), logs.collect::<Result<_, _>>()?))
             }
             // The control group's word is enough. While it is down, that of all the roots together will do.
             Query::Roots => {
@@ -287,7 +291,10 @@ fn plan_as_listed(
                 || secret.series() > gossip.directory().latest_series()
             {
                 let mut trial = layout.clone();
-                trial.give_up(&unsafe_recoveries.value.shards)?;
+                trial
+                    .unsafe_recoveries
+                    .shards
+                    .clone_from(&unsafe_recoveries.value.shards);
                 trial.unsafe_recovery(&servers)?;
                 // It must count as a new one, or shards would not skip the nonces that it has lost.
                 if !servers.is_subset(&layout.unsafe_recoveries.servers)
@@ -305,10 +312,11 @@ fn plan_as_listed(
     }
 }
 
-/// Leaves out those that have been given up.
+/// Leaves out those that have been given up, until they have begun again.
 pub(super) fn serving(layout: &Layout, shards: impl Iterator<Item = ShardId>) -> BTreeSet<LogId> {
     let logs = shards.map(LogId::Shard);
-    logs.filter(|log| !layout.has_given_up(*log)).collect()
+    logs.filter(|log| !layout.is_yet_to_begin_again(*log))
+        .collect()
 }
 
 /// Those of a closed shard's `children` that `call` concerns. A shard refuses a session that is not its own, so

@@ -42,6 +42,7 @@ impl Server {
             | Done::BackedUp { shard, .. }
             | Done::FoundBackup { shard, .. }
             | Done::ReadEndings { shard, .. }
+            | Done::ReadBackup { shard, .. }
             | Done::Sampled { shard, .. } => LogId::Shard(shard),
             Done::Listed {
                 seconds_left,

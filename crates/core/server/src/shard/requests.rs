@@ -35,9 +35,8 @@ impl Shard {
             }
         );
         if self.is_unconfirmed(cx) && !is_about_history(&body) && !reinstates
-            // No rekey waits for it, so it must not serve even if a replica turns up.
-            || cx.layout().has_given_up(log)
-            || (cx.directory().is_shut() || self.state.ledger.owes_endings()) && is_for_vehicles_or_readers(&body)
+            || (cx.directory().is_shut() || self.state.ledger.owes_endings())
+                && is_for_vehicles_or_readers(&body)
         {
             return Err(body);
         }
@@ -119,8 +118,10 @@ impl Shard {
                 self.on_page_request(requester, request, replica, cx, rpc, &mut load.counters);
                 return Ok(());
             }
-            // The nonce has room only for a prefix.
-            Call::GrantNonces if !shard.is_root() => return Ok(()),
+            // The nonce has room only for a prefix. And an heir that loses its disk may begin its log again, until that has settled.
+            Call::GrantNonces if !shard.is_root() || cx.layout().is_yet_to_begin_again(log) => {
+                return Ok(());
+            }
             Call::Inventory(inventory) => {
                 self.history
                     .on_inventory(requester, *inventory, replica, cx.now);

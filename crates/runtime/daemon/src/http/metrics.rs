@@ -145,21 +145,19 @@ impl Page {
             "1 if it has the time, keys and nonces to answer a vehicle, even if routes should avoid it.",
             health::can_receive(status.health).into(),
         );
-        // One that has been given up never serves again. An alert that waited for it would hide every later outage.
         let layout = &directory.layout;
-        let serves = |shard: &wire::ShardId| !layout.has_given_up(LogId::Shard(*shard));
         self.gauge(
             "shards_given_up",
-            "That lost all five replicas, and never serve again. No other count of shards has them.",
+            "That lost all five replicas, and take no vehicle again.",
             layout.unsafe_recoveries.shards.len() as f64,
         );
         self.gauge(
             "shards",
             "That are to take reports, in the group, by this server's directory.",
-            layout.open_shards().filter(serves).count() as f64,
+            layout.open_shards().count() as f64,
         );
         let phases = [Phase::Pending, Phase::Ready, Phase::Open, Phase::Closed].map(|phase| {
-            let shards = layout.shards.iter().filter(|(id, _)| serves(id));
+            let shards = layout.shards.iter();
             (
                 word(&phase),
                 shards.filter(|(_, it)| it.phase == phase).count() as f64,
@@ -174,7 +172,7 @@ impl Page {
         self.gauge(
             "shards_unreached",
             "That have not answered this server for seconds, counting 8 at most.",
-            status.unreached.iter().copied().filter(serves).count() as f64,
+            status.unreached.len() as f64,
         );
     }
 

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use archive::Error;
 use directory::Trust;
-use server::{Backup, Done, Endings, Flush, Rank};
+use server::{Backup, Done, Flush, Rank};
 use wire::ShardId;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -45,7 +45,11 @@ pub fn find_backup(shared: &Arc<Shared>, shard: ShardId) {
     });
 }
 
-pub fn read_endings(shared: &Arc<Shared>, shard: ShardId) {
+pub fn read_backup(
+    shared: &Arc<Shared>,
+    shard: ShardId,
+    answer: impl FnOnce(Option<Backup>) -> Done + Send + 'static,
+) {
     spawn(shared, Work::FindBackup(shard), move |shared| {
         let read = connect(shared, None)
             .and_then(|it| it.call(|store| backups::read(store, it.group, shard)));
@@ -59,8 +63,8 @@ pub fn read_endings(shared: &Arc<Shared>, shard: ShardId) {
             )),
             false => Ok(backup),
         });
-        match read.map(|backup| backup.as_ref().map(Endings::of)) {
-            Ok(endings) => shared.done(Done::ReadEndings { shard, endings }),
+        match read {
+            Ok(backup) => shared.done(answer(backup)),
             Err(error) => {
                 tracing::warn!("shard {shard} cannot go on until its backup has been read: {error}")
             }

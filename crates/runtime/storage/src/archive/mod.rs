@@ -26,7 +26,7 @@ use types::ArchiveStatus;
 use wire::ShardId;
 
 pub use self::{
-    back_up::{back_up, find_backup, read_endings},
+    back_up::{back_up, find_backup, read_backup},
     check::check,
     inspect::{ArchiveInspection, ArchiveListing},
     probe::probe,

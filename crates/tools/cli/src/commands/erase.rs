@@ -12,7 +12,7 @@ use wire::SessionId;
 
 use crate::{
     consent::Consent,
-    group::{Group, Target, unknown_vehicle},
+    group::{Group, Target, is_given_up, unknown_vehicle},
     text,
 };
 
@@ -39,7 +39,13 @@ impl Erase {
     pub fn run(self, paths: &Paths) -> anyhow::Result<()> {
         let (mut group, name) = (self.target.connect(paths)?, &self.name);
         let session = group.find_session(paths, name)?;
-        let summary = group.ask(|server| server.summary(session))?;
+        let summary = group.ask(|server| match server.summary(session) {
+            answer if is_given_up(&answer) => Ok(None),
+            answer => answer.map(Some),
+        })?;
+        let Some(summary) = summary else {
+            return self.erase_uncounted(&mut group, session);
+        };
         let summary = summary.with_context(|| unknown_vehicle(name))?;
         // If its shard was silent just now, the look-up had only the files here to go by.
         ensure!(
@@ -80,6 +86,26 @@ impl Erase {
             println!(
                 "its later reports are still saved; to stop that, run `wrenfield revoke {name}`"
             );
+        }
+        Ok(())
+    }
+
+    /// A shard that was given up may have forgotten a vehicle whose reports are in its parent, or in the store.
+    fn erase_uncounted(&self, group: &mut Group, session: SessionId) -> anyhow::Result<()> {
+        let name = &self.name;
+        self.consent.ask(&format!(
+            "This destroys whatever is left of the reports of {name} (session {session}), whose shard was given up."
+        ))?;
+        let erase = api::Erase {
+            below: u64::MAX,
+            all: true,
+            repeats: None,
+        };
+        group.finish(|server| server.erase_as(session, &erase))?;
+        println!("erased whatever was left of the reports of {name}");
+        if self.now {
+            purge(group, session)?;
+            warn_of_absent_servers(group)?;
         }
         Ok(())
     }

@@ -294,7 +294,7 @@ impl Recover {
             ));
         }
         let is_orphan = |log: &LogId| {
-            let mut given_up = trial.unsafe_recoveries.shards.iter();
+            let mut given_up = trial.unsafe_recoveries.shards.keys();
             matches!(log, LogId::Shard(id) if given_up.any(|it| it.prefix() == id.prefix()))
                 && trial.placement(*log).is_none()
         };

@@ -2,25 +2,24 @@
 
 use std::collections::BTreeSet;
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail, ensure};
 use api::{Gap, HistoryStatus, Progress, PublicDirectory};
 use authority::{Authority, Paths};
-use directory::{Layout, LogId, REPLICAS, ServerId};
-use wire::ShardId;
+use directory::{Layout, LogId, ReplicaReports, ServerId};
 
 use super::membership::note_removal;
 use crate::{
     consent::Consent,
     group::{Group, PROBE_TIMEOUT, Target, find_server},
     overview::reports_in,
-    text,
+    survey, text,
 };
 
 /// Go on without three or more of a shard's five replicas. This may lose acknowledged reports
 ///
 /// It is for servers whose disks are gone for good, when `remove` refuses or `status` asks for it. Each
 /// such shard goes on from the best replica that is left, and has lost whatever that one had not been
-/// sent. One with no replica left is given up. The lost servers must have stopped, and every other one must answer.
+/// sent. One with no replica left is given up: it keeps what it had archived, and takes no vehicle again. The lost servers must have stopped, and every other one must answer.
 ///
 /// It is also a `rekey --fresh`, so it needs the root key, and makes every vehicle handshake again.
 #[derive(clap::Args)]
@@ -59,19 +58,29 @@ impl UnsafeRecovery {
                 lost.extend(holders);
             }
         }
+        let replicas = replicas_left(&group, &layout);
+        let emptied = layout.give_up_the_emptied(&replicas)?;
         ensure!(
-            !at_stake.is_empty(),
+            !at_stake.is_empty() || !emptied.is_empty(),
             "that loses no more than two of any five replicas; use `wrenfield remove`"
         );
-        let emptied = with_no_replica_left(&group, &layout, &at_stake)?;
-        layout.give_up(&emptied)?;
+        let emptied = Vec::from_iter(emptied.into_iter().map(LogId::Shard));
+        for log in Vec::from_iter(emptied.iter().filter(|it| !at_stake.contains(it))) {
+            at_stake.push(*log);
+            lost.extend(layout.lost_holders(*log).into_iter().flatten());
+        }
         layout.unsafe_recovery(&lost)?;
-        let given_up = match Vec::from_iter(emptied.into_iter().map(LogId::Shard)) {
-            logs if logs.is_empty() => String::new(),
-            logs => format!(
-                "\nNo other server has a replica of {}. Those are given up: none of their reports can be queried again, and \
-                 their vehicles must be enrolled again under new names.",
-                text::logs(&logs)
+        let given_up = match (&emptied[..], &directory.archive) {
+            ([], _) => String::new(),
+            (logs, archive) => format!(
+                "\nNo other server has a replica of {}. Those are given up: their vehicles must be enrolled again under \
+                 new names, and {}.",
+                text::logs(logs),
+                match archive {
+                    Some(_) => "only the reports that they had archived can be read",
+                    None =>
+                        "all their reports are lost. If the group had an archive, first run `wrenfield archive set`",
+                }
             ),
         };
         let check = || {
@@ -79,6 +88,9 @@ impl UnsafeRecovery {
                 .and_then(|()| check_for_fetches(&group, &layout, &at_stake))
         };
         check()?;
+        if let Some((id, _)) = layout.servers().find(|(id, _)| !replicas.contains_key(id)) {
+            bail!("server {id} must answer: start it, or name it as lost too");
+        }
         self.consent.ask(&format!(
             "Servers {} may have the only copies of some of {}. Abandoning them loses those reports for good, so \
              go on only if they cannot be brought back with their disks.{given_up}",
@@ -171,7 +183,7 @@ fn history_where(
     group.finish(|server| {
         let (status, mut waiting_for) = (server.status()?, Vec::new());
         let mut logs = Vec::from_iter(status.logs);
-        logs.retain(|(log, _)| !status.layout.has_given_up(*log));
+        logs.retain(|(log, _)| !status.layout.is_yet_to_begin_again(*log));
         lines.clear();
         for (log, seen) in logs.into_iter().filter(|(log, _)| *log != LogId::Control) {
             match seen.filter(|seen| seen.replica.leader == Some(seen.seen_by)) {
@@ -188,35 +200,13 @@ fn history_where(
     Ok(lines)
 }
 
-/// The shards that have lost five holders, and of which no other has anything. The planner may have named stand-ins.
-fn with_no_replica_left(
-    group: &Group,
-    layout: &Layout,
-    at_stake: &[LogId],
-) -> anyhow::Result<BTreeSet<ShardId>> {
-    let mut emptied = BTreeSet::new();
-    for &log in at_stake {
-        let lost = layout.lost_holders(log).unwrap_or_default();
-        let (LogId::Shard(shard), REPLICAS..) = (log, lost.len()) else {
-            continue;
-        };
-        let mut is_held = false;
-        for id in layout.shards[&shard].placement.holders.difference(&lost) {
-            let answer = group
-                .at(&layout.members[id])
-                .with_timeout(PROBE_TIMEOUT)
-                .replicas();
-            let answer = answer.with_context(|| {
-                format!("server {id} must answer: start it, or name it as lost too")
-            })?;
-            is_held |= answer
-                .replicas
-                .iter()
-                .any(|it| it.log == log && it.applied.index > 0);
-        }
-        emptied.extend((!is_held).then_some(shard));
-    }
-    Ok(emptied)
+fn replicas_left(group: &Group, layout: &Layout) -> ReplicaReports {
+    let servers = layout.servers().map(|(id, it)| (id, it.clone())).collect();
+    let answers = survey::ask_each(group, &servers, api::Client::replicas);
+    answers
+        .into_iter()
+        .map(|(id, it)| (id, it.replicas))
+        .collect()
 }
 
 /// A lost server that still ran could go on as a second copy of its shards. One that is kept but silent

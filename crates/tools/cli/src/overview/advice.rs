@@ -314,7 +314,9 @@ impl Overview {
             (
                 Loss::GivenUp,
                 "Given up, with all five replicas lost",
-                "Enrol the vehicles again under new names, with another site as --home. What was archived is still in the store.",
+                "They begin again once their backups can be read, if the group has an archive, and their region has five \
+                 servers. If it had none left, add some, and run `wrenfield unsafe-recover` again. Enrol their \
+                 vehicles again under new names, with another site as --home.",
             ),
         ];
         losses.into_iter().filter_map(about).collect()

@@ -139,7 +139,7 @@ enum Loss {
     Unaccepted,
     /// It is being rebuilt, and acknowledges nothing until three servers have it.
     Abandoned,
-    /// It had no replica left, and never serves again.
+    /// It had no replica left, and its heir has yet to begin it again.
     GivenUp,
 }
 
@@ -364,17 +364,17 @@ impl Log {
                 LogId::Shard(shard) => status.layout.ancestry(shard).nth(1),
                 LogId::Control => None,
             },
-            loss: status
+            loss: (status
                 .layout
-                .lost_holders(id)
-                .map(|lost| {
-                    if is_abandoned(lost) {
-                        Loss::Abandoned
-                    } else {
-                        Loss::Unaccepted
-                    }
-                })
-                .or(status.layout.has_given_up(id).then_some(Loss::GivenUp)),
+                .is_yet_to_begin_again(id)
+                .then_some(Loss::GivenUp))
+            .or(status.layout.lost_holders(id).map(|lost| {
+                if is_abandoned(lost) {
+                    Loss::Abandoned
+                } else {
+                    Loss::Unaccepted
+                }
+            })),
             home: placement
                 .map(|placement| site_name(status, placement.home))
                 .unwrap_or_default(),

@@ -353,7 +353,13 @@ impl Reads {
             }
             return;
         }
+        let log = directory::LogId::Shard(self.shard);
         match query {
+            Query::Summary { session, .. }
+                if cx.layout().has_given_up(log) && index.session(session).is_none() =>
+            {
+                self.answer(read, Err(directory::LayoutError::GivenUp(log).into()), rpc)
+            }
             Query::Between { since, until, .. }
                 if let Err(refusal) = feed.state.calendar.check_exact(since, until) =>
             {
@@ -403,8 +409,8 @@ impl Reads {
                 start,
                 limit,
             } => {
-                let end = index.session(session).unwrap_or_default().position.next;
-                let seqs = lineage::page_of(start, limit, end);
+                let count = index.session(session).unwrap_or_default().position.next;
+                let seqs = lineage::page_of(start, limit, self.end_after(count, cx));
                 self.serve_reports(read, (session, seqs), index, feed, cx, rpc, out);
             }
             Query::Summary { session: id, .. } => {
@@ -512,6 +518,16 @@ impl Reads {
         }
     }
 
+    /// Where a session with `count` reports is said to end. In a shard that has been given up it may have had more, so
+    /// a reader is led one further, and is there told of the loss.
+    fn end_after(&self, count: u64, cx: &Context) -> u64 {
+        count
+            + u64::from(
+                cx.layout()
+                    .has_given_up(directory::LogId::Shard(self.shard)),
+            )
+    }
+
     /// Answers at once if all of the page is in memory or in an ancestor. Otherwise it waits for the disk.
     #[expect(clippy::too_many_arguments)]
     fn serve_reports(
@@ -551,7 +567,7 @@ impl Reads {
                 Reply::AskParent {
                     parent,
                     wanted,
-                    end,
+                    end: self.end_after(end, cx),
                     erased: erased.then_some(seqs.start),
                 },
                 rpc,
@@ -566,7 +582,7 @@ impl Reads {
         let (rest, first_in_memory) = (
             Page {
                 reports,
-                end,
+                end: self.end_after(end, cx),
                 kept_from: read.kept_from,
                 erased: read.erased,
             },

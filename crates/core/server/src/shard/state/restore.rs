@@ -5,13 +5,14 @@
 
 use std::{collections::BTreeMap, ops::Range, sync::Arc};
 
-use directory::{Bucket, Child, Milestone, Object, REPLICAS, ServerId};
-use keys::{GroupTime, WallTime};
+use directory::{Bucket, Child, Directory, GivenUp, Milestone, Object, REPLICAS, ServerId};
+use keys::{ClockOffset, GroupTime, WallTime};
 use replication::Checkpointed;
 use types::KeyRecord;
 use wire::{SessionId, ShardId};
 
 use super::{Checkpoint, Ledger, Stage, State, session_snapshot};
+use crate::Backup;
 
 /// A shard that is being restored.
 pub(crate) struct Restored {
@@ -235,6 +236,74 @@ impl Restored {
             ..checkpoint
         };
         (checkpoint, at)
+    }
+}
+
+/// The checkpoint with which the heir of a shard that has been given up begins its log again, at this time and date.
+pub(crate) fn begin_again(
+    shard: ShardId,
+    given_up: &GivenUp,
+    backup: Option<&Backup>,
+    directory: &Directory,
+    (now, offset): (GroupTime, ClockOffset),
+) -> Checkpoint {
+    let (listed, voters) = (
+        &directory.layout.shards[&shard],
+        given_up.voters.expect("it has an heir"),
+    );
+    // Any other is of a history that a restore has lost.
+    let backup =
+        backup.filter(|it| it.group.signed.history_rank() == directory.signed.history_rank());
+    let (mut state, mut checkpoint) = match backup {
+        Some(it) => (State::at(&it.checkpoint), it.checkpoint.clone()),
+        None => {
+            let (mut state, bucket, parent) = (State::new(shard), listed.bucket, listed.parent);
+            state.stage = Stage::Open { bucket, parent };
+            state.calendar.add_entry(GroupTime(0), offset);
+            let is_numbered = !shard.is_root() || directory.layout.is_added_root(shard);
+            state.ledger.log_number = is_numbered.then_some(listed.log_number);
+            (state, Checkpoint::default())
+        }
+    };
+    let (last, settled_at) = (
+        backup.map(|it| it.rank.position).unwrap_or_default(),
+        listed.placement.settled_at,
+    );
+    let at = Milestone {
+        term: last.term.max(settled_at.term) + 1,
+        index: last.index.max(settled_at.index) + 1,
+    };
+    // A last flush, which is lost, stands for what it took after its backup. But the feed goes on in a child from the
+    // end of its parent's, so a child that has opened must speak for that loss itself.
+    if state.stage.children().is_none() && given_up.spared.is_empty() {
+        let until = now.max(GroupTime(state.time.0 + 1));
+        state.timeline.add_reports(GroupTime(until.0 - 1));
+        state.unknown.push(state.time..until);
+        state.time = until;
+        // So its summaries are true, and a group that is restored from its next backup refuses them too.
+        let rows = session_snapshot::rows(&checkpoint.session_snapshot).iter();
+        let rows = rows.map(|&(mut row)| {
+            let (id, inherited) = (
+                session_snapshot::id_in(&row),
+                session_snapshot::inherited_in(&row),
+            );
+            let mut session = session_snapshot::decode(&row);
+            session.revoked = true;
+            session_snapshot::encode(id, &session, inherited, &mut row);
+            row
+        });
+        checkpoint.session_snapshot = Vec::from_iter(rows).into_flattened().into();
+    }
+    if state.timeline.end > state.timeline.last_flush_end() {
+        state.flush(at);
+    }
+    Arc::make_mut(&mut state.manifest).keep_only_the_archive(voters, &[], &[]);
+    state.ledger.configuration = None;
+    Checkpoint {
+        at: Checkpointed::first(voters, at).in_generation(given_up.generation),
+        flushes: state.manifest.flushes(),
+        state: state.encode(),
+        ..checkpoint
     }
 }
 

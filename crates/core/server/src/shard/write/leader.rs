@@ -92,6 +92,8 @@ pub(crate) struct LeaderView<'a> {
     pub epochs: Epochs,
     pub headroom: Headroom,
     pub out_of_space: bool,
+    /// Then any vehicle may have been revoked, for all that the shard knows.
+    pub is_given_up: bool,
 }
 
 impl Leader {
@@ -215,6 +217,7 @@ impl Leader {
             let decided = match forwarded {
                 // Its receiver has a false directory.
                 _ if !self.stage.accepts(forwarded.session()) => Err(Verdict::NO_LEADER),
+                _ if view.is_given_up => Err(Verdict::Revoked),
                 _ if let Err(wait) =
                     self.admit(requester, &forwarded, &view.headroom, cx, &mut load.shedder) =>
                 {

@@ -249,6 +249,14 @@ fn describe_loss(
             text::list(stores.map(|(_, url)| url))
         );
     }
+    let given_up = &record.layout.unsafe_recoveries.shards;
+    if !given_up.is_empty() {
+        loss += &format!(
+            "\nShards {} had been given up. They would refuse the vehicles that they still knew of, but accept any other, \
+             even one that was revoked. Revoke those again.",
+            text::list(given_up.keys())
+        );
+    }
     loss
 }
 

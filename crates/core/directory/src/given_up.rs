@@ -1,0 +1,154 @@
+//! Shards that have lost all five replicas.
+//!
+//! Such a shard has an unsafe recovery whose one survivor is its backup. The root key names an *heir*, which begins the
+//! log again from that, or from nothing, as the only voter that is left. The usual repair then moves it to five servers.
+//!
+//! It keeps its history as any shard does. But a backup may be old, so nobody knows which of its vehicles were revoked
+//! or how many reports they had. It therefore never takes a report again.
+
+use std::collections::BTreeSet;
+
+use serde::{Deserialize, Serialize};
+use wire::ShardId;
+
+use crate::{Layout, LayoutError, LogId, Phase, REPLICAS, ReplicaReports, ServerId};
+
+/// More changes of membership than a log makes without the directory's hearing of them.
+const GENERATIONS_SKIPPED: u32 = 1 << 10;
+
+/// The root key's word on one such shard.
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct GivenUp {
+    /// Of the new log: its heir, and then four that are lost. `None` if its region had no server left.
+    pub voters: Option<[ServerId; REPLICAS]>,
+    /// At which the new log begins, so that it shuts out any replica of the old one.
+    pub generation: u32,
+    /// The children that had opened. They have their own sessions, whereas any other can only get them from the backup.
+    pub spared: BTreeSet<ShardId>,
+}
+
+impl Layout {
+    /// Gives up each shard that has lost five holders, and of which no other has anything. The planner may have named
+    /// stand-ins. `replicas` are the answers of the servers that are left. It counts as an unsafe recovery.
+    pub fn give_up_the_emptied(
+        &mut self,
+        replicas: &ReplicaReports,
+    ) -> Result<Vec<ShardId>, LayoutError> {
+        let emptied = self.shard_ids();
+        let emptied =
+            Vec::from_iter(emptied.filter_map(|id| Some((id, self.give_up(id, replicas)?))));
+        let so_far = &mut self.unsafe_recoveries;
+        if !emptied.is_empty() {
+            let count = so_far.count.checked_add(1);
+            so_far.count = count.ok_or(LayoutError::TooManyUnsafeRecoveries)?;
+        }
+        let ids = Vec::from_iter(emptied.iter().map(|(id, _)| *id));
+        so_far.shards.extend(emptied);
+        Ok(ids)
+    }
+
+    /// `None` if the shard has a replica, or an heir already.
+    fn give_up(&self, id: ShardId, replicas: &ReplicaReports) -> Option<GivenUp> {
+        let (log, shard) = (LogId::Shard(id), &self.shards[&id]);
+        let (placement, before) = (&shard.placement, self.unsafe_recoveries.shards.get(&id));
+        let lost = Vec::from_iter(placement.holders.intersection(&self.removed).copied());
+        let has_a_replica = |server: &ServerId| {
+            let mut states = replicas.get(server).into_iter().flatten();
+            states.any(|it| it.log == log && it.applied.index > 0)
+        };
+        if lost.len() < REPLICAS
+            || shard.phase == Phase::Pending
+            || placement
+                .holders
+                .difference(&self.removed)
+                .any(has_a_replica)
+            || self.heir_of(id).is_some_and(|it| self.has_server(it))
+        {
+            return None;
+        }
+        let heir = self
+            .servers()
+            .filter(|(server, it)| self.may_hold(placement.home, it.site) && !has_a_replica(server))
+            .min_by_key(|(server, it)| {
+                let is_stand_in = placement.target.contains(server);
+                let is_silent = !replicas.contains_key(server);
+                (
+                    is_silent,
+                    !is_stand_in,
+                    self.remoteness(placement.home, it.site),
+                )
+            });
+        if heir.is_none() && self.lacks_an_heir(log) {
+            return None;
+        }
+        // The directory may have lost a split, with the control group's last entries.
+        let may_be_a_child = |it: &ShardId| match self.shards.get(it) {
+            Some(listed) => listed.parent == Some(id),
+            None => it.prefix() == id.prefix() && *it > id,
+        };
+        let opened = replicas.values().flatten().filter_map(|it| match it.log {
+            LogId::Shard(shard) if it.has_opened() => Some(shard),
+            _ => None,
+        });
+        let listed = shard.children.into_iter().flatten();
+        let opened = opened.chain(listed.filter(|it| self.phase(*it) >= Some(Phase::Open)));
+        let generation = before.map_or(0, |it| it.generation);
+        Some(GivenUp {
+            voters: heir.map(|(heir, _)| [heir, lost[0], lost[1], lost[2], lost[3]]),
+            generation: (generation.max(placement.settled_at.generation))
+                .saturating_add(GENERATIONS_SKIPPED),
+            spared: opened
+                .filter(|it| may_be_a_child(it) && !self.has_given_up(log))
+                .chain(before.into_iter().flat_map(|it| it.spared.clone()))
+                .collect(),
+        })
+    }
+
+    /// Whether the shard takes no report, since it has been given up or has its sessions from one that has.
+    pub fn has_given_up(&self, log: LogId) -> bool {
+        let (LogId::Shard(id), all) = (log, &self.unsafe_recoveries.shards) else {
+            return false;
+        };
+        let mut child = None;
+        !all.is_empty()
+            && self.ancestry(id).any(|shard| {
+                let child = child.replace(shard);
+                (all.get(&shard))
+                    .is_some_and(|it| child.is_none_or(|child| !it.spared.contains(&child)))
+            })
+    }
+
+    /// Whether it has been given up, and its new log has yet to reach five servers. No rekey or enrolment waits for that.
+    pub fn is_yet_to_begin_again(&self, log: LogId) -> bool {
+        matches!(log, LogId::Shard(id) if self.new_log_of(id).is_some())
+    }
+
+    /// Whether it cannot begin again until its region has a server, and the root key has named that.
+    pub fn lacks_an_heir(&self, log: LogId) -> bool {
+        matches!(log, LogId::Shard(id) if self.new_log_of(id).is_some_and(|it| it.voters.is_none()))
+    }
+
+    /// How the shard's log is to begin again, until it has.
+    pub fn new_log_of(&self, id: ShardId) -> Option<&GivenUp> {
+        let given_up = self.unsafe_recoveries.shards.get(&id)?;
+        let settled_at = self.shards.get(&id)?.placement.settled_at;
+        (settled_at.generation < given_up.generation).then_some(given_up)
+    }
+
+    /// Likewise, the server that is to begin it.
+    pub fn heir_of(&self, id: ShardId) -> Option<ServerId> {
+        Some(self.new_log_of(id)?.voters?[0])
+    }
+
+    /// Lists each new log's voters as holders, until it has moved on from them.
+    pub fn list_heirs(&mut self) {
+        for id in Vec::from_iter(self.unsafe_recoveries.shards.keys().copied()) {
+            let voters = self.new_log_of(id).and_then(|it| it.voters);
+            let voters = voters.into_iter().flatten();
+            if let Some(shard) = self.shards.get_mut(&id) {
+                let known = voters.filter(|it| self.members.contains_key(it));
+                shard.placement.holders.extend(known);
+            }
+        }
+    }
+}

@@ -1,0 +1,51 @@
+//! The heir's part when a shard has been [given up](directory::GivenUp): it begins the log again from the backup.
+
+use std::time::Duration;
+
+use directory::{GivenUp, LogId};
+use keys::ClockOffset;
+use wire::ShardId;
+
+use super::{RaftGroup, checkpoints::Fetch};
+use crate::{Backup, Job, Outbox, context::Context, shard::state::restore};
+
+const RETRY_AFTER: Duration = Duration::from_secs(2);
+
+impl RaftGroup {
+    pub(super) fn inherit_if_named(&mut self, cx: &Context, out: &mut Outbox) {
+        let Some((shard, _)) = self.inheritance(cx) else {
+            return;
+        };
+        if cx.directory().store_of(cx.me).is_none() {
+            self.begin_again_from(None, cx);
+        } else if cx.now >= self.next_offer {
+            self.next_offer = cx.now + RETRY_AFTER;
+            out.jobs.push(Job::ReadBackup { shard });
+        }
+    }
+
+    pub(super) fn begin_again_from(&mut self, backup: Option<&Backup>, cx: &Context) {
+        if let Some((shard, given_up)) = self.inheritance(cx)
+            && let Some((stamp, date)) = cx.stamp().zip(cx.clock.date(cx.now))
+        {
+            let now = (stamp.time(), ClockOffset::between(stamp.time(), date));
+            let checkpoint = restore::begin_again(shard, given_up, backup, cx.directory(), now);
+            self.fetch = Fetch::Arrived(Box::new(checkpoint));
+        }
+    }
+
+    /// A disk that is wiped later must not begin the log a second time. So this takes the control group's word that the
+    /// log has yet to settle. Nor could such a log lead, since a short one needs the vote of every holder.
+    fn inheritance<'a>(&self, cx: &'a Context) -> Option<(ShardId, &'a GivenUp)> {
+        let LogId::Shard(shard) = self.log else {
+            return None;
+        };
+        let given_up = cx.layout().new_log_of(shard)?;
+        let is_due = cx.layout().heir_of(shard) == Some(cx.me)
+            && cx.gossip.is_confirmed()
+            && self.replica.position().generation < given_up.generation
+            && self.replica.leader().is_none()
+            && !self.is_fetching();
+        is_due.then_some((shard, given_up))
+    }
+}

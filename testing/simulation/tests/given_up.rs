@@ -1,0 +1,217 @@
+//! A shard loses all five replicas, and its heir begins it again.
+
+use std::time::Duration;
+
+use directory::{Archive, LayoutError, LogId, ServerId, SiteId};
+use server::{Answer, Cursor, Query, Refusal, Request, Start};
+use wire::ShardId;
+use wrenfield_simulation::{Fault, OnDisk, Shape, StoreFault, World};
+
+const TIMEOUT: Duration = Duration::from_secs(120);
+const VEHICLES: usize = 20;
+
+fn running(seed: u64, has_archive: bool) -> World {
+    let shape = Shape {
+        flush_bytes: 16 << 10,
+        ..Shape::calm(5, 2, VEHICLES)
+    };
+    let mut world = World::new(seed, shape);
+    world.run_until_whole(TIMEOUT);
+    if has_archive {
+        world.set_archive(Archive::new("lake".into(), 3));
+    }
+    report(&mut world, 0..VEHICLES);
+    if has_archive {
+        world.run_until(TIMEOUT, |world| {
+            (world.reports_in_archive() < VEHICLES).then(|| "some reports are not archived".into())
+        });
+        world.run_for(Duration::from_secs(10));
+    }
+    world
+}
+
+fn report(world: &mut World, vehicles: impl IntoIterator<Item = usize>) {
+    vehicles
+        .into_iter()
+        .for_each(|it| world.push_reports(it, 1));
+    world.run_until_acked(TIMEOUT);
+}
+
+fn finish_commands(world: &mut World) {
+    world.run_until(TIMEOUT, |world| {
+        (!world.has_done_all_commands()).then(|| "a command waits".into())
+    });
+}
+
+fn vehicles_of(world: &World, shard: ShardId) -> Vec<usize> {
+    Vec::from_iter((0..VEHICLES).filter(|it| world.shard_of(*it) == shard))
+}
+
+/// Ends all five, and returns them.
+fn lose(world: &mut World, shard: ShardId) -> Vec<ServerId> {
+    // The world's own readers take any loss for a broken promise.
+    world.is_reading = false;
+    let lost = world.directory().layout.shards[&shard].placement.target;
+    lost.iter()
+        .for_each(|&id| world.inflict(Fault::CutPower(id)));
+    lost.into()
+}
+
+fn give_up(world: &mut World, shard: ShardId) {
+    let lost = lose(world, shard);
+    world.inflict(Fault::UnsafeRecovery(lost));
+    finish_commands(world);
+    run_until_healthy(world);
+}
+
+fn run_until_healthy(world: &mut World) {
+    let until = world.now() + TIMEOUT;
+    while let [doubt, ..] = &world.verdict().doubts[..] {
+        assert!(world.now() < until, "status still says {doubt:?}");
+        world.run_for(Duration::from_secs(1));
+    }
+}
+
+fn read_from(world: &mut World, vehicle: usize, seq: u64) -> Result<Answer, Refusal> {
+    world.answer_to(Request::Query(Query::Reports {
+        session: world.session_of(vehicle),
+        start: Start::From(seq),
+        limit: 10,
+    }))
+}
+
+fn assert_is_refused(world: &mut World, vehicle: usize) {
+    let acked = world.acked(vehicle);
+    world.push_reports(vehicle, 1);
+    world.run_for(Duration::from_secs(20));
+    assert_eq!(world.acked(vehicle), acked);
+}
+
+#[test]
+fn what_it_had_archived_can_be_read_erased_and_expired_and_the_rest_is_said_to_be_lost() {
+    let mut world = running(1, true);
+    let shard = world.shard_of(0);
+    let [kept, erased, ..] = vehicles_of(&world, shard)[..] else {
+        panic!("it has two vehicles")
+    };
+    // Neither of these reaches a backup.
+    world.inflict(Fault::Store(StoreFault::Down, Duration::from_secs(20)));
+    report(&mut world, [kept]);
+    world.inflict(Fault::Revoke(erased));
+    finish_commands(&mut world);
+
+    give_up(&mut world, shard);
+
+    assert_eq!(world.readable(kept), [0]);
+    let first = read_from(&mut world, kept, 0);
+    assert!(matches!(first, Ok(Answer::Reports(page)) if page.end > 1));
+    let feed = Query::feed(Cursor::new(shard, Default::default()), u32::MAX);
+    let Ok(Answer::Feed(page)) = world.answer_to(Request::Query(feed)) else {
+        panic!("the feed begins with what was archived")
+    };
+    assert_eq!(world.feed_from(page.next).unwrap().1.len(), 1);
+    assert_is_refused(&mut world, erased);
+
+    world.erase_now(erased);
+    finish_commands(&mut world);
+    world.run_until_purged_everywhere(TIMEOUT);
+    assert_eq!([kept, erased].map(|it| world.archived_of(it)), [1, 0]);
+    world.command(Request::Retain { age_s: Some(60) });
+    world.run_until(30 * TIMEOUT, |world| {
+        (world.archived_of(kept) > 0).then(|| "its report has not expired".into())
+    });
+}
+
+#[test]
+fn with_no_backup_it_lets_no_vehicle_in_and_never_says_that_one_had_no_reports() {
+    let mut world = running(2, false);
+    let shard = world.shard_of(0);
+    world.inflict(Fault::Revoke(0));
+    finish_commands(&mut world);
+
+    give_up(&mut world, shard);
+
+    assert_is_refused(&mut world, 0);
+    let lost = |answer| matches!(answer, Err(Refusal::Lost { .. }));
+    assert!(lost(read_from(&mut world, 0, 0)));
+    let feed = Query::feed(Cursor::new(shard, Default::default()), u32::MAX);
+    assert!(lost(world.answer_to(Request::Query(feed))));
+    let name = world.answer_to(Request::Query(Query::find("anybody", true)));
+    assert!(matches!(
+        name,
+        Err(Refusal::Layout(LayoutError::GivenUp(_)))
+    ));
+}
+
+/// The parent's backup is from before it closed.
+#[test]
+fn a_child_that_had_opened_goes_on_and_the_feed_leads_to_all_its_reports() {
+    let mut world = running(3, true);
+    let parent = world.shard_of(0);
+    world.inflict(Fault::Store(StoreFault::Down, Duration::from_secs(40)));
+    report(&mut world, [0]);
+    world.split(parent);
+    finish_commands(&mut world);
+    report(&mut world, [0]);
+    let layout = &world.directory().layout;
+    let holders = |id: ShardId| &layout.shards[&id].placement.holders;
+    let child = world.shard_of(0);
+    let shared = Vec::from_iter(holders(parent) & holders(child));
+    assert!(shared.len() < 5, "the child has the same servers");
+
+    give_up(&mut world, parent);
+
+    let layout = &world.directory().layout;
+    assert!(!layout.has_given_up(LogId::Shard(child)));
+    report(&mut world, [0]);
+    assert_eq!(world.readable(0), [0, 2, 3]);
+    let session = world.session_of(0);
+    let (reports, _) = world
+        .feed_from(Cursor::new(parent, Default::default()))
+        .unwrap();
+    let seqs = reports.iter().filter(|it| it.0 == session).map(|it| it.1);
+    assert_eq!(Vec::from_iter(seqs), [0, 2, 3]);
+}
+
+#[test]
+fn a_child_that_opens_later_lets_no_vehicle_in_either() {
+    let mut world = running(4, false);
+    let parent = world.shard_of(0);
+    world.inflict(Fault::Revoke(0));
+    finish_commands(&mut world);
+    give_up(&mut world, parent);
+
+    world.split(parent);
+    finish_commands(&mut world);
+
+    assert_ne!(world.shard_of(0), parent);
+    assert_is_refused(&mut world, 0);
+}
+
+#[test]
+fn an_heir_may_restart_lose_its_disk_or_be_lost_itself() {
+    for (seed, fate) in (5..).zip([Some(OnDisk::Kept), Some(OnDisk::Empty), None]) {
+        let mut world = running(seed, true);
+        let shard = ShardId(0);
+        let vehicle = vehicles_of(&world, shard)[0];
+        world.inflict(Fault::Add(SiteId(1)));
+        finish_commands(&mut world);
+        world.inflict(Fault::Store(StoreFault::Down, Duration::from_secs(40)));
+        let lost = lose(&mut world, shard);
+        world.inflict(Fault::UnsafeRecovery(lost));
+        world.run_for(Duration::from_secs(20));
+        let heir = world.directory().layout.heir_of(shard).unwrap();
+
+        match fate {
+            Some(disk) => world.inflict(Fault::Restart(heir, disk)),
+            None => {
+                world.inflict(Fault::CutPower(heir));
+                world.inflict(Fault::UnsafeRecovery(vec![heir]));
+            }
+        }
+
+        finish_commands(&mut world);
+        run_until_healthy(&mut world);
+        assert_eq!(world.readable(vehicle), [0]);
+    }
+}
