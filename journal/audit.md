@@ -537,3 +537,15 @@ Four reproductions that are too slow for CI were run, and held.
 **These runs found no new bug, and none failed for want of processors.** They did not make the cases of bugs 117, 131 and 141, or run the spot checks or the Kafka sink.
 
 More fixes landed meanwhile, for bugs 42, 49, 114, 122, 133 and 139. On a build of 2c71689d, which has them, seeds 4214 (30, `unsafe`), 4215 (30, `in-place`) and 4216 (30, `archive`) held, as did the three reproductions of bug 42.
+
+### The rest of the list
+
+These runs were made by someone who wrote none of the servers' code, on development builds from f02a491e on, at load averages of 60 to 160. They tried 50 of the 53 promises that had not been checked,
+mostly by new [spot checks](../testing/audit/README.md#the-spot-checks). The recorder gained a second region, a store that is unmounted during a restore from the archive, a second sink on the same lanes,
+and erasures of vehicles that a cold copy lacks. Its judge now notices a range of nonces that is granted twice, which a salt would hide, and a welcome's key that is used twice.
+
+They found two bugs, both in `restore`: [148](bug-148-restore-took-an-unmounted-store-for-an-empty-one.md) and [151](bug-151-a-restore-killed-at-its-end-cannot-be-repeated.md). One page promised too much (P157), and has been mended.
+
+The scenarios `former`, `revived`, `revived_former`, `tickets`, `members`, `surge`, `saturated`, `flood`, `flood_archive`, `split_surge` and `split_failovers` passed with seed 21.
+**`autosplit` failed:** after its first automatic split, it waited 90 s in vain for a second. Some process was waiting for a core for over 80% of that time, and the vehicles made 5 to 7 reports a second, where most were meant to make 14.
+The record does not show that any shard was over the bar for a whole window, nor that none was, so that run says nothing either way.

@@ -12,7 +12,7 @@ info:
     Times are milliseconds since 1970. Status 503 means that the same call is worth making again, here or at another
     server, after the time in `Retry-After`. Reads that exceed the group's capacity get it too. A caller may say in a
     `Wrenfield-Timeout-Ms` header how long it will wait, and a read is then dropped after that.
-    Every command is safe to repeat, and is done when its `waiting_for` is empty.
+    Every command is safe to repeat with the same body, and is done when its `waiting_for` is empty.
   license: { name: Apache 2.0, identifier: Apache-2.0 }
 security: [{ certificate: [] }]
 
@@ -198,8 +198,8 @@ paths:
       operationId: readFeed
       summary: The page of one shard's reports that follows a cursor
       description: |
-        Following `next` gives every saved report once, and each session's in order. A page may be empty with more to
-        come. You have caught up when `end_ms` is not null and `read_until_ms` has reached it.
+        Following `next` gives every saved report that has not been erased, once, and each session's in order. A page may
+        be empty with more to come. You have caught up when `end_ms` is not null and `read_until_ms` has reached it.
 
         A shard that has split ends with an empty page that has `children` in place of `next`. Replace its cursor with
         those two, in one write, and follow both.
@@ -283,7 +283,9 @@ paths:
       summary: Whether routes should lead to this server, and if not, why
       responses:
         "200":
-          description: Only `healthy` means yes.
+          description: >-
+            Only `healthy` means yes. A server whose disk has failed answers 503 instead. One that waits for
+            `restore --in-place` says only what it lacks, and `/v1/status` says why.
           content:
             application/json:
               schema: { enum: [healthy, no_time, no_keys, no_nonces, cut_off, catching_up, stopping, removed, draining, slow_network, slow_disk, slow_cpu] }
@@ -441,7 +443,8 @@ paths:
       operationId: bootstrap
       summary: Let those replicas begin their logs
       description: >-
-        Done twice in a group's life, this would found a second group, so it needs the root's signature.
+        A repeat of one call is harmless. But a second bootstrap, of servers that have since been wiped, would found
+        a second group, so it needs the root's signature.
         `wrenfield bootstrap` asks every server first and keeps a record, and this call does not.
       requestBody:
         required: true
@@ -569,7 +572,9 @@ paths:
     post:
       operationId: purge
       summary: Destroy the bytes of a vehicle's erased reports now
-      description: It writes the history of the vehicle's shards again, and is done once they have left their holders' disks and the archive.
+      description: >-
+        It writes the history of the vehicle's shards again, and is done once they have left their holders' disks and the archive.
+        A server that a shard has left wipes its log about ten minutes after that move, and this does not wait for it.
       parameters:
         - $ref: "#/components/parameters/session"
       responses: *command
@@ -708,7 +713,7 @@ components:
     InitialVoters: { type: object, required: [incarnations], properties: { incarnations: { type: array, items: { type: integer, minimum: 0 } } } }
     Time: { type: integer, minimum: 0 }
     Cursor: { type: string, description: "Opaque, and safe in a URL. Good on any server while the reports after it are kept." }
-    KeptFrom: { type: integer, description: "Where the session's history now starts. Given only if the reports first asked for have expired." }
+    KeptFrom: { type: integer, description: "Where the session's history now starts. Given only if the reports first asked for have expired or been erased." }
     Vehicle:
       type: object
       required: [name, session, reports, last_heard_ms, connected, revoked]

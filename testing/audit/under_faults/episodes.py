@@ -32,7 +32,7 @@ def move_the_store(stage):
                     stage.store, stage.lake = store, lake
                     break
             time.sleep(0.1)
-        stage.insist("archive", "set", lake, "--after", f"{stage.after}s")
+        stage.set_archive()
 
 
 def use_a_stale_folder(stage):
@@ -41,7 +41,7 @@ def use_a_stale_folder(stage):
     stale.dir = f"{stage.root}/stale"
     for args in (["rekey", "--fresh"], ["recover", "--yes"]):
         stage.run(*args, through=stale, e="rekey" if args[0] == "rekey" else "command")
-        stage.insist("archive", "set", stage.lake, "--after", f"{stage.after}s")  # `recover` turns it off
+        stage.set_archive()  # `recover` turns it off
         stage.heal()
 
 

@@ -143,15 +143,18 @@ class Faults:
         elif kind in ("cut", "deaf"):
             self.cut(victims, length, both_ways=kind == "cut")
         elif kind == "store":
-            sp.run(["mount", "-t", "tmpfs", "-o", "ro", "none", self.lake], check=True)
-            time.sleep(length)
-            sp.run(["umount", "-l", self.lake], check=True)
+            self.unmount(dice.choice(self.lakes) if self.far_lake else self.lake, length)
             self.unmounted = False
         elif kind == "followers":
             self.run_followers(restart=True)
         self.world.set(flaps=self.world.value["flaps"] + (kind == "flap" or dice.random() < 0.3))
         with self.lock:
             self.busy -= set(victims)
+
+    def unmount(self, lake, length):
+        sp.run(["mount", "-t", "tmpfs", "-o", "ro", "none", lake], check=True)
+        time.sleep(length)
+        sp.run(["umount", "-l", lake], check=True)
 
     def cut(self, victims, length, both_ways=True, meanwhile=lambda: None):
         g = self.g

@@ -49,7 +49,9 @@ def forgeries(truth):
             [{**e, "rows": [[0, truth.dates.get((0, e["v"], 0), 0), 0]]}],
         )
     if e := last("ack", lambda e: e.get("outcome") == "SAVED" and e["saved"][0] < e["saved"][1]):
+        salted_anew = e["nonce"][:18] + f"{int(e['nonce'][18:], 16) ^ 1:06x}"
         yield "at most once", e, [e, {**e, "nonce": "00"}]
+        yield "no range of nonces is granted twice", e, [e, {**e, "nonce": salted_anew, "saved": [0, 0]}]
         yield "no nonce is used twice", e, [e, {**e, "crc": 0, "saved": [0, 0]}]
         yield (
             "a revoked vehicle saves nothing",
@@ -64,6 +66,10 @@ def forgeries(truth):
                 {**e, "epoch_known": e["sent"] - 13},
             ],
         )
+    if e := last("welcome", lambda e: True):
+        yield "no welcome's key is used twice", e, [e, {**e, "crc": 0}]
+    if e := last("border", lambda e: True):
+        yield "reports stay in their region", e, [{**e, "abroad": ["data1/shards/6/piece.parquet"]}]
     if e := last("list", lambda e: any(van["latest"] and van["latest"][0] for van in e["vans"])):
         yield "the list has each vehicle once", e, [{**e, "vans": [van for van in e["vans"] if van["v"]]}]
         yield (

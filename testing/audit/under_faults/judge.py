@@ -306,7 +306,7 @@ class Judge:
                     {"e": "date", "t1": sent},
                     f"van{v}'s number {seq} is dated {date / 1000 - sent:.1f} s after it was sent, and was acknowledged {acked - sent:.1f} s after",
                 )
-        self.nonces, self.accepted, self.feeds = {}, {}, {}
+        self.nonces, self.salts, self.accepted, self.feeds = {}, {}, {}, {}
         for e in answers:
             self.counts[
                 e["e"]
@@ -325,8 +325,13 @@ class Judge:
 
     def on_ack(self, e, h):
         v, (first, end) = e["v"], e.get("saved", (0, 0))
-        if self.nonces.setdefault((h, e["nonce"]), e["crc"]) != e["crc"]:
+        # Under any two keys and in any two histories, which is more than is promised.
+        if self.nonces.setdefault(e["nonce"], e["crc"]) != e["crc"]:
             self.fail("no nonce is used twice", e, "two different acks have it")
+        # A salt would hide a range that was granted twice, so that is judged by itself.
+        granted, salt = e["nonce"][:12], e["nonce"][18:]
+        if self.salts.setdefault((h, granted), salt) != salt:
+            self.fail("no range of nonces is granted twice", e, "it has had another salt")
         if e.get("longer"):
             self.fail("no reply is longer than its packet", e, "this one was")
         for seq in range(first, end):
@@ -367,6 +372,16 @@ class Judge:
             )
         ):
             self.fail("only a revoked vehicle is told so", e, "it was not")
+
+    def on_welcome(self, e, h):
+        """Its nonces are zeros, so its key must be new."""
+        if self.nonces.setdefault(e["ephemeral"], e["crc"]) != e["crc"]:
+            self.fail("no welcome's key is used twice", e, "two different welcomes have it")
+
+    def on_border(self, e, h):
+        self.counts["reports that were found in their own region"] += e["at_home"]
+        if e["abroad"]:
+            self.fail("reports stay in their region", e, "some are abroad")
 
     def on_query(self, e, h):
         v, ask, end, rows = e["v"], e["ask"], e["end"], [row for row in e["rows"] if isinstance(row, list)]

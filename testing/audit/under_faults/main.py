@@ -30,7 +30,9 @@ def main():
     parser.add_argument(
         "--restore", choices=["none", "archive", "in-place", "in-place-twice", "both"], default="none"
     )
-    parser.add_argument("--also", nargs="+", choices=["move", "stale", "wake", "unsafe", "harry"], default=[])
+    parser.add_argument(
+        "--also", nargs="+", choices=["move", "stale", "wake", "unsafe", "harry", "region"], default=[]
+    )
     parser.add_argument(
         "--patience", type=int, default=1, help="wait this many times as long for the group to recover"
     )
@@ -76,8 +78,8 @@ def main():
     try:
         stage.storm(
             options.seconds,
-            # Retention of seconds would overtake the readers of a busy machine.
-            retention=stage.dice.random() < 0.7 and options.patience == 1,
+            # Retention of seconds would overtake the readers of a busy machine, and sinks that stop each other.
+            retention=stage.dice.random() < 0.7 and options.patience == 1 and not options.sink,
             beside=[episodes.move_the_store] * ("move" in options.also),
         )
         for name, episode in (

@@ -206,9 +206,12 @@ class Reader:
 
     def table(self, **facts):
         """Reads the store directly, so no outage hides it."""
-        t0, folder, rows, vans = now(), self.world.get()["store"], [], self.world.vans()
+        t0, folders, rows, vans = now(), self.world.stores(), [], self.world.vans()
+        files = lambda table: [
+            path for it in folders for path in deltalake.DeltaTable(it + table).file_uris()
+        ]
         try:
-            for path in deltalake.DeltaTable(folder).file_uris():
+            for path in files(""):
                 part = parquet.read_table(
                     path.removeprefix("file://"), columns=["session", "seq", "received_ms", "payload"]
                 ).to_pydict()
@@ -218,7 +221,7 @@ class Reader:
                 ]
             listed = [
                 van
-                for path in deltalake.DeltaTable(folder + "/vehicles").file_uris()
+                for path in files("/vehicles")
                 for van in parquet.read_table(path.removeprefix("file://")).to_pylist()
             ]
         except Exception as error:  # its version may have been deleted meanwhile

@@ -11,6 +11,7 @@ from time import time as now
 
 from faults import PASSING_FAULTS
 from readers import Reader, Refused
+from stage import FAR_SITES
 from world import spawn
 
 
@@ -39,7 +40,7 @@ def lose_and_restore(stage, how):
     g, dice, old, is_abrupt = stage.g, stage.dice, sorted(stage.members), stage.options.seed % 4 >= 2
     if how != "archive":
         stage.storm(10) if is_abrupt else time.sleep(dice.uniform(2, 10))
-        stage.spared = 30  # Vehicles that the copy may lack are not erased, since docs/limits.md admits that fault. Nor are servers added or removed.
+        stage.servers_are_left_alone = True
         old = sorted(stage.members)
         stop_all_in_the_midst(stage) if is_abrupt else stage.kill(*old, reboot=True)
         stage.record("copied" if how != "both" else "copied_unseen")
@@ -65,10 +66,11 @@ def lose_and_restore(stage, how):
         live_unseen(stage, old)
     reader = Reader(stage.world, stage.record, dice)
     stage.calm_since = now()
-    stage.insist("table", stage.lake, "--once")
+    for lake in stage.lakes:
+        stage.insist("table", lake, "--once")
     reader.table(archived=True)
     time.sleep(7)  # no call spans both histories
-    stage.history, stage.spared = 1, None
+    stage.history, stage.servers_are_left_alone = 1, False
     if how.startswith("in-place"):
         put_back(stage, old)
         stage.record("restarted")
@@ -79,14 +81,20 @@ def lose_and_restore(stage, how):
         restore(stage, "--in-place")
     else:
         plan = "".join(f'[[site]]\nname = "s{n}"\nlocation = [{n}.0, 0.0]\n' for n in (1, 2, 3))
-        for n in range(dice.choice([5, 6, 7])):
+        sites = [f"s{n % 3 + 1}" for n in range(dice.choice([5, 6, 7]))]
+        for n, site in enumerate(FAR_SITES if stage.far_lake else []):
+            plan += f'[[site]]\nname = "{site}"\nlocation = [9.0, {n}.0]\nregion = "far"\n'
+            sites += [site] * 2
+        for n, site in enumerate(sites):
             vehicles, peers, api = g.addresses(101 + n)
-            plan += f'[[server]]\nsite = "s{n % 3 + 1}"\n'
+            plan += f'[[server]]\nsite = "{site}"\n'
             plan += f'listen = {{ vehicles = "{vehicles}", peers = "{peers}", api = "{api}" }}\n'
         open(f"{stage.root}/plan2.toml", "w").write(plan)
         old_dir, g.dir, stage.members = g.dir, f"{stage.root}/group2", set()
-        restore(stage, "--old-dir", old_dir, "--from", stage.lake, "--plan", f"{stage.root}/plan2.toml")
-        shutil.rmtree(stage.world.value["store"])  # as the page says to
+        stores = [word for lake in stage.lakes for word in ("--from", lake)]
+        restore(stage, "--old-dir", old_dir, *stores, "--plan", f"{stage.root}/plan2.toml")
+        for folder in stage.world.stores():
+            shutil.rmtree(folder)  # as the page says to
         stage.join(*map(int, os.listdir(f"{g.dir}/servers")))
         stage.record("restarted")
         signal_clients(stage, signal.SIGCONT)
@@ -113,7 +121,7 @@ def signal_clients(stage, how):
 
 
 def restore(stage, *flags):
-    """If it is harried, the command is killed twice, and servers fail while it runs."""
+    """If it is harried, the command is killed twice, and the store and any servers fail while it runs."""
     dice, ends = random.Random(stage.dice.random()), now() + 25
 
     def harry(n):
@@ -122,8 +130,15 @@ def restore(stage, *flags):
             stage.fault(dice, PASSING_FAULTS)
             time.sleep(dice.uniform(0, 3))
 
+    def flicker():
+        dice = random.Random(stage.options.seed)
+        while now() < ends - 15:
+            time.sleep(dice.uniform(0, 0.6))
+            stage.unmount(dice.choice(stage.lakes), dice.uniform(0.02, 0.3))
+
     is_harried, is_in_place = "harry" in stage.options.also, "--in-place" in flags
     threads = [spawn(stage.record, harry, n) for n in range(2 * (is_harried and is_in_place))]
+    threads += [spawn(stage.record, flicker) for _ in range(is_harried and not is_in_place)]
     stage.calm_since = ends + 12 if threads else now()
     for _ in range(2 * is_harried):
         if (

@@ -2,6 +2,7 @@
 
 import atexit
 import base64
+import contextlib
 import glob
 import json
 import os
@@ -21,9 +22,9 @@ import judge
 from faults import Faults
 from readers import Feed, Reader, Refused, persist
 from rig import Rig
-from world import Record, World, spawn
+from world import Record, World, payload, spawn
 
-BROKER = "localhost:9092"
+BROKER, FAR_SITES = "localhost:9092", ["f1", "f2", "f3"]
 
 
 class Stage(Faults):
@@ -38,6 +39,10 @@ class Stage(Faults):
             shim=True,
         )
         self.after, self.root, self.lake = dice.choice([3, 8, 20]), g.root, f"{g.root}/lake"
+        self.far_store, self.far_lake = (
+            f"{g.root}/store-far",
+            "region" in options.also and f"{g.root}/lake-far",
+        )
         self.store, self.patience, self.archiving = f"{g.root}/store", options.patience, threading.Lock()
         for folder in ("record", "store", "lake"):
             os.mkdir(f"{g.root}/{folder}")
@@ -57,20 +62,15 @@ class Stage(Faults):
             0,
         )
         self.copies, self.moves = {}, 0
-        self.clients, self.followers, self.purges, self.unmounted, self.next_host, self.spared = (
-            [],
-            {},
-            [],
-            False,
-            30,
-            None,
-        )
+        self.clients, self.followers, self.purges, self.unmounted, self.next_host = [], {}, [], False, 30
         atexit.register(self.close)
-        self.world.set(vans=[], flaps=0, loaded=True, began=now(), target=0, store="")
+        self.world.set(vans=[], flaps=0, loaded=True, began=now(), target=0, store="", far_store=None)
         self.join(*range(1, g.count + 1))
         g.found()
         self.calm_since = now()
-        self.insist("archive", "set", self.lake, "--after", f"{self.after}s")
+        if self.far_lake:
+            self.add_a_region()
+        self.set_archive()
         self.find_store()
         if options.sink:
             self.start_broker()
@@ -78,6 +78,49 @@ class Stage(Faults):
             self.enrol(dice)
         shutil.copytree(g.dir, f"{g.root}/stale")
         self.say(f"sites {self.sites}, archive after {self.after} s, {g.tuning}")
+
+    def add_a_region(self):
+        for folder in (self.far_lake, self.far_store):
+            os.mkdir(folder)
+        sp.run(["mount", "--bind", self.far_store, self.far_lake], check=True)
+        for n, site in enumerate(FAR_SITES * 2):
+            flags = ["--region", "far", "--location", f"9,{n}"] * (n < len(FAR_SITES))
+            self.insist("add", "--site", site, *flags, "--listen", ",".join(self.g.addresses(21 + n)))
+            self.join(server := self.g.count + 1 + n)
+            self.g.start(server)
+        self.insist("add", "--resume", self.g.count + 1)
+        self.g.await_health()
+
+    @property
+    def lakes(self):
+        return [lake for lake in (self.lake, self.far_lake) if lake]
+
+    def set_archive(self):
+        for lake, flags in zip(self.lakes, ([], ["--region", "far"]), strict=False):
+            self.insist("archive", "set", lake, "--after", f"{self.after}s", *flags)
+
+    def check_the_border(self):
+        """Searches every disk and store for some reports of each region."""
+        servers = [it for it in self.g.status().get("servers", []) if it["id"] in self.members]
+        folders = [(self.g.data(it["id"]), it["region"] is not None) for it in servers]
+        folders += [(self.store, False), (self.far_store, True)]
+        needles = {
+            is_far: [
+                payload(van["v"], n)[12:28]
+                for van in self.world.value["vans"]
+                for n in range(0, 1000, 100)
+                if van["far"] == is_far
+            ]
+            for is_far in (False, True)
+        }
+        at_home, abroad = set(), []
+        for folder, is_far in folders:
+            for path in glob.glob(f"{folder}/**", recursive=True):
+                with contextlib.suppress(OSError):  # a folder, or a file that has gone
+                    data = open(path, "rb").read().rstrip(b"\0")
+                    at_home |= {needle for needle in needles[is_far] if needle in data}
+                    abroad += [path] * any(needle in data for needle in needles[not is_far])
+        self.record("border", at_home=len(at_home), abroad=abroad)
 
     def start_broker(self):
         import noida_db
@@ -166,10 +209,8 @@ class Stage(Faults):
         self.world.set(hosts=[self.host(server) for server in sorted(members)], dir=self.g.dir)
 
     def find_store(self):
-        self.world.set(
-            store=f"{self.store}/"
-            + re.search(r"group-[0-9a-f]{16}", " ".join(os.listdir(self.g.data(min(self.members)))))[0]
-        )
+        group = re.search(r"group-[0-9a-f]{16}", " ".join(os.listdir(self.g.data(min(self.members)))))[0]
+        self.world.set(store=f"{self.store}/{group}", far_store=self.far_lake and f"{self.far_store}/{group}")
 
     def run(self, *args, timeout=40, e="command", through=None, **facts):
         t0, done = now(), (through or self.g).run(*args, timeout=timeout)
@@ -216,8 +257,10 @@ class Stage(Faults):
                 feed + ".jsonl",
             ),
         }
-        if self.options.sink:
-            commands["sink"] = (
+        if self.far_lake:
+            commands["far-table"] = ["table", self.far_lake, *commands["table"][0][2:]], os.devnull
+        for name in ["sink", "twin"][: self.options.sink + (self.options.sink and not self.calm_since)]:
+            commands[name] = (  # While there are faults, two have the same lanes.
                 ["sink", "kafka", "--brokers", BROKER, "--topic", f"reports{self.history}"]
                 + ["--skip-lost"] * self.skips_lost,
                 os.devnull,
@@ -247,11 +290,12 @@ class Stage(Faults):
 
     def enrol(self, dice, home=None):
         with self.enrolling:
-            v = len(self.world.value["vans"])
-            t0, done = (
-                now(),
-                self.insist("enroll", f"van{v}", "--home", home or dice.choice(["s1", "s1", "s1", "s2"])),
+            v, homes = (
+                len(self.world.value["vans"]),
+                ["s1", "s1", "s1", "s2"] + ["f1", "f1"] * bool(self.far_lake),
             )
+            home = home or dice.choice(homes)
+            t0, done = now(), self.insist("enroll", f"van{v}", "--home", home)
             if "register" in done.stdout + done.stderr:
                 self.insist("register", f"{self.g.dir}/authority/vehicles.csv")
             van = {
@@ -259,6 +303,7 @@ class Stage(Faults):
                 "name": f"van{v}",
                 "session": re.search(r"\b[0-9a-f]{16}\b", done.stdout)[0],
                 "key": 0,
+                "far": home in FAR_SITES,
                 "credentials": self.credentials(v),
             }
             self.record("enrolled", t0=t0, v=v, name=van["name"], session=van["session"])
@@ -281,7 +326,7 @@ class Stage(Faults):
 
     def erase(self, dice, purge):
         van = dice.choice(
-            [van for van in self.world.value["vans"][: self.spared] if van["v"] % 3]
+            [van for van in self.world.value["vans"] if van["v"] % 3]
         )  # a third are never erased
         self.world.set(target=van["v"])
         admin, t0 = Reader(self.world, self.record, dice, "admin"), now()
@@ -332,7 +377,7 @@ class Stage(Faults):
 
     def search(self, van, samples, below):
         needles, found = [base64.b64decode(report["payload"])[12:28] for report in samples], []
-        for server, folder in [(0, self.world.value["store"])] + [
+        for server, folder in [(0, self.world.value["far_store" if van["far"] else "store"])] + [
             (server, self.g.data(server)) for server in sorted(self.members)
         ]:
             for path in glob.glob(f"{folder}/**", recursive=True):
@@ -395,7 +440,7 @@ class Stage(Faults):
             with self.archiving:
                 self.run("archive", "pause")
                 time.sleep(dice.uniform(0, 5))
-                self.insist("archive", "set", self.lake, "--after", f"{self.after}s")
+                self.set_archive()
         elif kind == "compact":
             self.run("compact", timeout=5)
         elif kind == "redundancy" and dice.random() < 0.4:
@@ -404,7 +449,7 @@ class Stage(Faults):
     def tend_servers(self, dice):
         kind = dice.choice(
             ["split", "split", "add", "drain", "remove", "remove", "rest", "rest"]
-            if self.spared is None
+            if not self.servers_are_left_alone
             else ["split"]
         )
         self.moves += kind in ("add", "drain", "remove")
@@ -413,6 +458,7 @@ class Stage(Faults):
 
     def change_servers(self, dice, kind):
         g, status = self.g, self.g.status()
+        count = len(self.members) - 6 * bool(self.far_lake)
         if kind == "split" and self.splits < 7 + 3 * self.history:
             if shards := [
                 shard["id"]["shard"]
@@ -420,7 +466,7 @@ class Stage(Faults):
                 if shard["role"] == "open" and shard["sessions"] > 1
             ]:
                 self.splits += self.run("split", dice.choice(shards)).returncode == 0
-        elif kind == "add" and len(self.members) < 8 or kind == "remove" and len(self.members) < 7:
+        elif kind == "add" and count < 8 or kind == "remove" and count < 7:
             with self.enrolling:
                 self.next_host += 1
                 site, before = (
@@ -451,8 +497,12 @@ class Stage(Faults):
             self.insist("drain", server, "--cancel")
         elif kind == "remove":
             server = dice.choice(sorted(self.members))
+            regions = {other["id"]: other["region"] for other in status.get("servers", [])}
             sites = Counter(
-                other["site"] for other in status.get("servers", []) if other["id"] in self.members - {server}
+                other["site"]
+                for other in status.get("servers", [])
+                if other["id"] in self.members - {server}
+                and other["region"] == regions.get(server, "unknown")
             )
             with self.lock:
                 if self.lost >= 2 or sum(min(2, count) for count in sites.values()) < 5:
@@ -529,6 +579,9 @@ class Stage(Faults):
             thread.join()
         self.calm_since = now()
         self.say("the faults have ended")
+        with self.lock:
+            if twin := self.followers.pop("twin", None):
+                twin.kill()
         for thread in working:
             while thread.join(1) or thread.is_alive():
                 self.run_followers()
@@ -619,6 +672,8 @@ class Stage(Faults):
                     [(v := vans[report["session"]]["v"]), *Reader.row(v, report), report["name"] == f"van{v}"]
                 )
         self.record("feed_file", t0=t0, rows=rows, log=open(f"{self.root}/feed.log").read()[-3000:])
+        if self.far_lake:
+            self.check_the_border()
         self.world.set(loaded=True)
 
-    keys_are_left_alone = False
+    keys_are_left_alone = servers_are_left_alone = False

@@ -120,6 +120,7 @@ def fleet(root, seed):
                 nonce, opened = datagram[1 if kind == wire.Kind.SHORT_ACK else 3 :][:NONCE_BYTES], {}
                 for grant, packet, facts in [*reversed(self.recent), *self.replayed]:
                     if ack := grant.open_ack(datagram, [packet], at):
+                        assert ack.nonce == nonce, "what is recorded is not the nonce that the cipher took"
                         opened = dict(
                             facts,
                             outcome=ack.outcome.name,
@@ -128,6 +129,8 @@ def fleet(root, seed):
                         )
                         break
                 record("ack", v=self.v, nonce=nonce.hex(), crc=zlib.crc32(datagram), **opened)
+            elif kind == wire.Kind.WELCOME:
+                record("welcome", v=self.v, ephemeral=datagram[1:33].hex(), crc=zlib.crc32(datagram))
             before = logic.position, logic.mismatches
             if reply := logic.receive(datagram, at):
                 self.send(reply, [self.host])

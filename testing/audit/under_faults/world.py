@@ -49,6 +49,10 @@ class World:
             os.rename(self.path + ".new", self.path)
             self.read_at = float("inf")
 
+    def stores(self):
+        """The group's folder in each region's store."""
+        return [folder for folder in (self.get()["store"], self.get()["far_store"]) if folder]
+
     def vans(self):
         return {van["session"]: van for van in self.get()["vans"]}
 

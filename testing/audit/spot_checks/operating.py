@@ -1,65 +1,19 @@
-"""Tries, each once and on a group of its own, promises that no record of clients can show. See ../README.md."""
+"""Starting, stopping, commands and `status`."""
 
 import glob
-import http.client
 import json
 import os
 import pty
 import shutil
 import signal
 import socket
-import ssl
 import subprocess as sp
-import sys
 import tempfile
 import time
-import traceback
-from concurrent.futures import ThreadPoolExecutor
-from pathlib import Path
 
-sys.path.insert(1, str(Path(__file__).resolve().parents[2] / "reproductions/lib"))
-
-from group import BINARY, noise, verdict
+from group import BINARY, noise
+from kit import WAIT_S, archived, call, connect, eventually, says, session_of, with_a_van
 from rig import Rig
-
-WAIT_S = 120
-
-
-def eventually(what, is_so):
-    deadline = time.monotonic() + WAIT_S
-    while not is_so():
-        assert time.monotonic() < deadline, f"not within {WAIT_S} s: {what}"
-        time.sleep(0.5)
-
-
-def with_a_van(sites=(2, 2, 1), **options):
-    group = Rig(sites, **options).found()
-    group.must("enroll", "van", "--home", "s1")
-    assert group.send("van", noise(20), via=1, patience=WAIT_S)
-    return group
-
-
-def says(group, *words):
-    said = group.run("status").stdout
-    return all(word in said for word in words)
-
-
-def connect(group, role, server=1):
-    tls = ssl.create_default_context(cafile=f"{group.dir}/{role}/root.pem")
-    tls.check_hostname = False
-    tls.load_cert_chain(f"{group.dir}/{role}/cert.pem", f"{group.dir}/{role}/key.pem")
-    return http.client.HTTPSConnection(f"{group.net}.{server}", 27102, context=tls, timeout=WAIT_S)
-
-
-def call(connection, path, body=None):
-    headers = {} if body is None else {"Content-Type": "application/json"}
-    connection.request("GET" if body is None else "POST", f"/v1/{path}", body and json.dumps(body), headers)
-    response = connection.getresponse()
-    return response.status, response.read()
-
-
-def session_of(group):
-    return json.loads(call(connect(group, "reader"), "vehicles/van")[1])["session"]
 
 
 def nothing_is_acknowledged_before_bootstrap():
@@ -249,15 +203,6 @@ def up_starts_a_group_and_resumes_it():
             assert not any(os.path.exists(f"/proc/{it['pid']}") for it in status["servers"])
 
 
-def archived(group):
-    """Gives the store, once the van's reports are there and nowhere else."""
-    os.mkdir(lake := f"{group.root}/lake")
-    group.must("archive", "set", lake, "--after", "1s")
-    pieces = lambda folder: glob.glob(f"{folder}/**/*.parquet", recursive=True)
-    eventually("it is archived", lambda: pieces(lake) and not pieces(f"{group.root}/data*"))
-    return lake
-
-
 def a_missing_object_is_named():
     """P87, P132"""
     group = with_a_van()
@@ -297,25 +242,3 @@ def acks_do_not_wait_for_a_store_that_is_down():
     os.rename(f"{lake}.away", lake)
     assert group.send("van", [], via=1, patience=WAIT_S)
     eventually("every report is read", lambda: group.count_reports("van", via=1) == 22)
-
-
-CHECKS = [
-    it
-    for it in list(globals().values())
-    if callable(it) and (it.__doc__ or "").startswith("P") and it.__doc__[1].isdigit()
-]
-
-
-def holds(check):
-    try:
-        check()
-    except (Exception, SystemExit):
-        print(f"FAILED {check.__doc__}: {check.__name__}\n{traceback.format_exc()}", flush=True)
-        return False
-    print(f"ok {check.__doc__}: {check.__name__}", flush=True)
-    return True
-
-
-with ThreadPoolExecutor(3) as pool:
-    results = list(pool.map(holds, [it for it in CHECKS if it.__name__ in sys.argv[1:] or not sys.argv[1:]]))
-verdict(not all(results), f"{sum(results)} of {len(results)} checks passed")
