@@ -16,4 +16,4 @@ This can put off the recovery of a replica that was behind by a tick and a commi
 The model's scenarios "a replaced process wakes" and "more replaced processes wake" lose nothing with the rule, and lose entries without it. The code is held to it by
 `replication/tests/interleavings/replaced.rs`, by `nor_do_they_when_replaced_processes_wake` in the replication simulation, and by `testing/reproductions/saved/replaced_server_wakes_up.py`.
 Two processes that are both heard take the vote from each other, which costs no more than if their server were down. A replaced machine that reboots is bug 136.
-The storms of whole servers do not have this fault.
+One storm in three ends with a spell of replaced machines that wake or reboot (`simulation/src/storm/replaced.rs`).

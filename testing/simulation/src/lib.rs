@@ -17,6 +17,7 @@ mod erasures;
 mod event_queue;
 mod faults;
 mod fleet;
+mod frozen;
 mod growth;
 mod holdings;
 mod machine;

@@ -103,3 +103,42 @@ fn start_on_a_copy_and_two_empty_disks(after_the_copy: fn(&mut World)) {
         world.inflict(Fault::Restart(copied, OnDisk::Kept));
     }
 }
+
+#[test]
+fn a_replaced_machine_that_reboots_beside_two_empty_disks_stops_its_logs_until_an_unsafe_recovery()
+{
+    let mut world = World::new(1, Shape::calm(5, 1, 1));
+    world.run_until_whole(MINUTE);
+    let [a, b, replaced, d, e] = [1, 2, 3, 4, 5].map(ServerId);
+    world.inflict(Fault::Replace(replaced));
+    world.run_until_whole(MINUTE);
+
+    world.inflict(Fault::Wake(replaced));
+    world.inflict(Fault::Scrap(replaced));
+    for id in world.servers() {
+        world.inflict(Fault::CutPower(id));
+    }
+    for id in world.servers() {
+        let on = if [a, b].contains(&id) {
+            OnDisk::Empty
+        } else {
+            OnDisk::Kept
+        };
+        world.inflict(Fault::Restart(id, on));
+    }
+    world.run_for(MINUTE);
+    assert!(
+        world
+            .servers()
+            .into_iter()
+            .all(|id| world.logs_led_by(id) == 0)
+    );
+
+    for id in [a, b, replaced] {
+        world.inflict(Fault::CutPower(id));
+    }
+    world.inflict(Fault::UnsafeRecovery(vec![a, b, replaced]));
+    world.run_until(MINUTE, |world| {
+        (world.logs_led_by(d) + world.logs_led_by(e) == 0).then(|| "no log has a leader".into())
+    });
+}

@@ -25,6 +25,8 @@ pub struct Checkpointed {
     pub(crate) generation: u32,
     /// The log's last few marks for each member, newest first.
     pub(crate) marks: BTreeMap<ServerId, Vec<RecoveryMark>>,
+    /// The last mark for each member that was for a new disk.
+    pub(crate) joins: BTreeMap<ServerId, RecoveryMark>,
 }
 
 impl Checkpointed {

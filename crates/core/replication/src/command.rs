@@ -13,8 +13,16 @@ pub(crate) enum Command {
     Nothing,
     Application(Bytes),
     /// Whoever applies this has everything that was committed before that incarnation began.
-    MarkRecovered(ServerId, Incarnation),
+    MarkRecovered(ServerId, Incarnation, OnDisk),
     Reconfigure(Membership),
+}
+
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub(crate) enum OnDisk {
+    /// The one with which the server last joined.
+    Same,
+    /// The server joins with it, and its earlier disks count no more.
+    New,
 }
 
 /// Which command an entry holds. In the entry itself, its `context` says so.
@@ -31,8 +39,8 @@ impl Command {
         match self {
             Self::Nothing => Kind::Nothing.entry(Bytes::new()),
             Self::Application(data) => Kind::Application.entry(data),
-            Self::MarkRecovered(server, incarnation) => {
-                Kind::MarkRecovered.entry(encode(&(server, incarnation)))
+            Self::MarkRecovered(server, incarnation, disk) => {
+                Kind::MarkRecovered.entry(encode(&(server, incarnation, disk)))
             }
             Self::Reconfigure(membership) => Kind::Reconfigure.entry(encode(&membership)),
         }
@@ -43,8 +51,8 @@ impl Command {
             Kind::Nothing => Self::Nothing,
             Kind::Application => Self::Application(entry.data.clone()),
             Kind::MarkRecovered => {
-                let (server, incarnation) = postcard::from_bytes(&entry.data).ok()?;
-                Self::MarkRecovered(server, incarnation)
+                let (server, incarnation, disk) = postcard::from_bytes(&entry.data).ok()?;
+                Self::MarkRecovered(server, incarnation, disk)
             }
             Kind::Reconfigure => Self::Reconfigure(postcard::from_bytes(&entry.data).ok()?),
         })

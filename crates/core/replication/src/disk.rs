@@ -18,6 +18,8 @@ pub struct HardState {
     pub commit: Index,
     /// Whether this copy of the log has ever been marked recovered. Whoever finds it damaged must clear this.
     pub joined: bool,
+    /// The index of the mark with which it joined, or 0 if it bootstrapped the log.
+    pub joined_at: Index,
 }
 
 /// Entries that the disk no longer needs, because a durable checkpoint stands in for them.

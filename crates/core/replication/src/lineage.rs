@@ -6,6 +6,10 @@
 //! one of those three, and no candidate gets that one's vote without the entry. So the log can tell.
 //!
 //! It can tell in the same way that a process which never stopped has been replaced, as when a frozen machine wakes.
+//!
+//! A machine that reboots has no lineage, and its disk may lack its last mark for no worse reason than a blackout.
+//! So a mark says whether it is for a new disk. Such a mark is a *join*, and a disk remembers its own. It has been
+//! replaced if the log has a later one.
 
 use serde::{Deserialize, Serialize};
 

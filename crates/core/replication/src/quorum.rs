@@ -16,7 +16,7 @@ pub(crate) const MAJORITY: usize = 3;
 )]
 pub enum RecoveryState {
     /// It began with no log, a damaged one or a known copy, and has never been marked recovered since. Entries alone do
-    /// not change that, because a deposed leader may have sent them.
+    /// not change that, because a deposed leader may have sent them. A disk that another has replaced counts the same.
     #[default]
     Blank,
     /// Its log was once complete, but it has restarted, perhaps on an old copy.
@@ -45,6 +45,8 @@ pub struct Roster {
     pub holders: BTreeSet<ServerId>,
     /// Where the log last finished a move. No log that ends before this may lead.
     pub settled_at: LogPosition,
+    /// A restoration is under way, so the operator has accepted disks of any age.
+    pub accepts_former_disks: bool,
 }
 
 impl Roster {

@@ -53,6 +53,13 @@ impl Scenario {
                 }
                 continue;
             }
+            if self.start == Start::RunningOnMachinesThatReturn {
+                [Fault::Reboot(id), Fault::Wipe(id)]
+                    .into_iter()
+                    .chain(server.frozen.is_none().then_some(Fault::Replace(id)))
+                    .for_each(&mut offer);
+                continue;
+            }
             // A reboot only lowers a server's weight, so the larger scenarios lose nothing by leaving it out.
             if self.fives.len() == 1 {
                 offer(Fault::Reboot(id));
@@ -114,6 +121,7 @@ impl Scenario {
                     term: state.entry(last).term,
                     last,
                     joined: self.flaw == Some(Flaw::KnownCopiesCount),
+                    ..Disk::default()
                 };
                 self.restore(state, id, disk);
             }
@@ -130,6 +138,7 @@ impl Scenario {
                     term: state.entry(last).term,
                     last,
                     joined: true,
+                    ..Disk::default()
                 },
             ),
             Fault::Damage {
@@ -142,6 +151,7 @@ impl Scenario {
                     term: state.entries[usize::from(last)].term,
                     last,
                     joined: !is_noticed,
+                    ..Disk::default()
                 };
                 server.loss = Some(Loss::Destroyed);
                 self.restart(state, id);
@@ -194,7 +204,8 @@ impl Scenario {
             server.is_recovered,
             server.is_named,
         ) = (None, None, false, false);
-        server.incarnation += u8::from(self.has_proofs());
+        let other = server.frozen.map_or(0, |it| it.incarnation);
+        server.incarnation = server.incarnation.max(other) + u8::from(self.has_proofs());
     }
 
     /// The limit, as `docs/limits.md` states it. At most two of the log's voters are lost or removed.
@@ -203,7 +214,7 @@ impl Scenario {
     /// A process that has been replaced is not a loss. If every loss is known, any number may stop the log, but must
     /// not let it go on short.
     pub fn is_within_the_limit(&self, state: &State) -> bool {
-        if self.start == Start::RunningWithKnownCopies {
+        if let Start::RunningWithKnownCopies | Start::RunningOnMachinesThatReturn = self.start {
             return true;
         }
         let newest = state

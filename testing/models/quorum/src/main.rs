@@ -1,5 +1,5 @@
 //! Checks the quorum rule in every order of events, at small sizes: founding, elections, moves, removals,
-//! empty, old and damaged disks, restarts with and without a proof, and replaced processes that wake.
+//! empty, old and damaged disks, restarts with and without a proof, and replaced machines that wake or reboot.
 //! No committed entry may be lost.
 //!
 //! ```text
@@ -20,7 +20,7 @@ use std::{collections::BTreeSet, process::ExitCode, thread, time::Instant};
 
 use clap::Parser;
 use directory::ServerId;
-use stateright::{Checker, Model, Property};
+use stateright::{Checker, HasDiscoveries, Model, Property};
 
 use crate::{
     faults::Fault,
@@ -29,6 +29,7 @@ use crate::{
 };
 
 const NOTHING_IS_LOST: &str = "no committed entry is lost";
+const SOUND_DISKS_COUNT: &str = "no sound disk is taken for a former one";
 const EVERY_MOVE_IS_MADE: &str = "the log commits on its last five voters, and a disk is lost";
 
 #[derive(Parser)]
@@ -82,6 +83,8 @@ enum Start {
     RunningWithKnownCopies,
     /// As `RunningWithProofs`, but servers are wiped, or replaced by a second process while the first goes on.
     RunningOnMachinesThatFreeze,
+    /// The same, but any machine may also reboot, the replaced one too, and there is no limit on losses.
+    RunningOnMachinesThatReturn,
 }
 
 /// A safeguard taken out, or the limit overstepped.
@@ -101,6 +104,12 @@ enum Flaw {
     AnyMarkBringsAProcessBack,
     /// A disk that is known to be a copy is not blank.
     KnownCopiesCount,
+    /// A disk counts though its server has since joined on another.
+    FormerDisksCount,
+    /// It does so until the judge knows that this was committed.
+    OnlyCommittedJoinsCount,
+    /// A disk is taken for a former one if it lacks any mark.
+    EveryMarkIsForANewDisk,
     AnyCopyMayBeRestored,
     ThreeMayBeLost,
 }
@@ -223,6 +232,19 @@ fn scenarios() -> Vec<(Scenario, Vec<Flaw>)> {
         ),
         (
             scenario(
+                "a replaced machine reboots",
+                RunningOnMachinesThatReturn,
+                &[first],
+                bounds(3, 0, 0, Some(4)),
+            ),
+            vec![
+                FormerDisksCount,
+                OnlyCommittedJoinsCount,
+                EveryMarkIsForANewDisk,
+            ],
+        ),
+        (
+            scenario(
                 "known copies",
                 RunningWithKnownCopies,
                 &[first],
@@ -238,7 +260,12 @@ impl Scenario {
         matches!(
             self.start,
             Start::RunningWithProofs | Start::RunningOnMachinesThatFreeze
-        )
+        ) || self.has_joins()
+    }
+
+    /// Marks for new disks only lower a server's weight, so the other scenarios lose nothing by leaving them out.
+    fn has_joins(&self) -> bool {
+        self.start == Start::RunningOnMachinesThatReturn
     }
 }
 
@@ -325,6 +352,9 @@ impl Model for Scenario {
             Property::always(NOTHING_IS_LOST, |scenario: &Self, state: &State| {
                 !state.has_forked && !scenario.could_follow_a_stale_log(state)
             }),
+            Property::always(SOUND_DISKS_COUNT, |scenario: &Self, state: &State| {
+                !scenario.could_blank_a_sound_disk(state)
+            }),
             // So that a model in which nothing can happen does not pass.
             Property::sometimes(EVERY_MOVE_IS_MADE, |scenario: &Self, state: &State| {
                 let stage = usize::from(state.entry(state.committed).stage);
@@ -343,16 +373,18 @@ fn check(scenario: Scenario, options: &Options) -> bool {
         .checker()
         .threads(options.threads)
         .symmetry()
+        .finish_when(HasDiscoveries::AnyFailures)
         .spawn_dfs()
         .join();
-    let (loss, is_idle) = (
+    let (loss, stop, is_idle) = (
         checker.discovery(NOTHING_IS_LOST),
+        checker.discovery(SOUND_DISKS_COUNT),
         checker.discovery(EVERY_MOVE_IS_MADE).is_none(),
     );
-    let is_as_expected = if flaw.is_some() {
-        loss.is_some()
-    } else {
-        loss.is_none() && !is_idle
+    let is_as_expected = match flaw {
+        Some(Flaw::EveryMarkIsForANewDisk) => stop.is_some(),
+        Some(_) => loss.is_some(),
+        None => loss.is_none() && stop.is_none() && !is_idle,
     };
     println!(
         "{} {name}{}: {} in {} states, {:.1?}",
@@ -360,6 +392,8 @@ fn check(scenario: Scenario, options: &Options) -> bool {
         flaw.map_or_else(String::new, |flaw| format!(", if {flaw:?}")),
         if loss.is_some() {
             "loses entries"
+        } else if stop.is_some() {
+            "blanks a sound disk"
         } else if is_idle {
             "gets nowhere"
         } else {
@@ -368,7 +402,7 @@ fn check(scenario: Scenario, options: &Options) -> bool {
         checker.unique_state_count(),
         began.elapsed()
     );
-    if let Some(path) = loss.filter(|_| options.trace || !is_as_expected) {
+    if let Some(path) = loss.or(stop).filter(|_| options.trace || !is_as_expected) {
         path.into_actions()
             .iter()
             .for_each(|action| println!("         {action:?}"));

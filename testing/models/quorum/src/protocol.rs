@@ -3,7 +3,7 @@
 use directory::ServerId;
 use replication::{
     Incarnation, Roster,
-    lineage::Lineage,
+    lineage::{Lineage, RecoveryMark},
     quorum::{self, Claim, RecoveryState},
 };
 
@@ -94,6 +94,21 @@ impl Scenario {
             leads.is_some_and(|applied| self.is_quorum(state, stale, applied, loyal))
                 || self.campaigns(state, stale).next().is_some()
         })
+    }
+
+    /// Whether a server that has only one disk, and has joined on it, could be blank to a candidate that it would vote for.
+    pub fn could_blank_a_sound_disk(&self, state: &State) -> bool {
+        let mut sound = state
+            .servers
+            .iter()
+            .filter(|it| it.disk.joined && it.frozen.is_none());
+        self.has_joins()
+            && sound.any(|server| {
+                state.servers.iter().any(|judge| {
+                    state.recency(judge) >= state.recency(server)
+                        && self.weight_in(state, judge, server) == RecoveryState::Blank
+                })
+            })
     }
 
     pub fn take(&self, state: &mut State, step: Step) {
@@ -194,6 +209,13 @@ impl Scenario {
         let (disk, id) = (state.servers[leader].disk, state.entries.len());
         let stage = state.entry(disk.last).stage + u8::from(what == Proposal::Reconfigure);
         let replaced = set_of(state, |it| is_replaced(state, it, disk.last));
+        let on_new_disks = set_of(state, |it| {
+            let last = state.joins(it, disk.last).next();
+            last.is_none_or(|last| last.incarnation.0 != u64::from(it.incarnation))
+                && (!it.disk.joined
+                    || is_on_a_former_disk(state, it, disk.last)
+                    || self.flaw == Some(Flaw::EveryMarkIsForANewDisk))
+        });
         state.entries.push(Entry {
             parent: disk.last,
             term: disk.term,
@@ -219,6 +241,9 @@ impl Scenario {
                 }
                 _ => None,
             };
+            if self.has_joins() && server.marks[id].is_some() {
+                server.joins |= (on_new_disks >> other & 1) << id;
+            }
         }
         id as EntryId
     }
@@ -230,6 +255,10 @@ impl Scenario {
         let mark = state
             .marks(&server, server.disk.last)
             .find(|mark| mark.incarnation == ours);
+        let join = state.joins(&server, server.disk.last).next();
+        if let Some(join) = join.filter(|it| it.incarnation == ours) {
+            server.disk.joined_at = join.index as EntryId;
+        }
         if mark.is_some() || !self.has_proofs() {
             (server.is_recovered, server.is_named, server.disk.joined) = (true, false, true);
             (server.loss, server.lineage) = (None, mark.map(Lineage::of));
@@ -282,7 +311,14 @@ impl Scenario {
                 .is_some_and(|it| it.incarnation.0 == u64::from(server.incarnation)),
             _ => false,
         };
-        if is_replaced(state, server, judge.disk.last) && !is_believed {
+        let is_on_a_former_disk = match self.flaw {
+            Some(Flaw::FormerDisksCount) => false,
+            Some(Flaw::OnlyCommittedJoinsCount) => {
+                is_on_a_former_disk(state, server, state.entry(judge.disk.last).commit)
+            }
+            _ => is_on_a_former_disk(state, server, judge.disk.last),
+        };
+        if is_on_a_former_disk || is_replaced(state, server, judge.disk.last) && !is_believed {
             RecoveryState::Blank
         } else if server.is_recovered || server.lineage.is_some_and(is_unbroken) {
             RecoveryState::Recovered
@@ -298,6 +334,15 @@ impl Scenario {
 fn is_replaced(state: &State, server: &Server, last: EntryId) -> bool {
     let lineage = server.lineage.filter(|_| server.is_recovered);
     lineage.is_some_and(|it| it.root().is_replaced(state.marks(server, last)))
+}
+
+/// Whether that log shows that the server has joined on another disk since it joined on this one.
+fn is_on_a_former_disk(state: &State, server: &Server, last: EntryId) -> bool {
+    let joined = RecoveryMark {
+        index: server.disk.joined_at.into(),
+        incarnation: Incarnation(server.incarnation.into()),
+    };
+    joined.is_replaced(state.joins(server, last))
 }
 
 fn set_of(state: &State, is_in: impl Fn(&Server) -> bool) -> Set {

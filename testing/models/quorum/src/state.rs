@@ -55,6 +55,8 @@ pub struct Server {
     pub incarnation: u8,
     /// The incarnation that each entry marks.
     pub marks: [Option<u8>; MAX_ENTRIES],
+    /// A bit for each of those marks that is for a new disk.
+    pub joins: u8,
     /// What the proof in its machine's memory says.
     pub lineage: Option<Lineage>,
     /// The machine that it ran on before, which still has its disk and its proof.
@@ -71,6 +73,7 @@ pub struct Disk {
     pub term: u8,
     pub last: EntryId,
     pub joined: bool,
+    pub joined_at: EntryId,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -127,6 +130,12 @@ impl State {
                 incarnation,
             })
         })
+    }
+
+    /// Those of them that are for a new disk.
+    pub fn joins(&self, server: &Server, last: EntryId) -> impl Iterator<Item = RecoveryMark> {
+        self.marks(server, last)
+            .filter(|mark| server.joins >> mark.index & 1 == 1)
     }
 }
 

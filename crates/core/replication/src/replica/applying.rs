@@ -4,7 +4,7 @@ use bytes::Bytes;
 use directory::{Milestone, ServerId};
 
 use super::Replica;
-use crate::command::Command;
+use crate::command::{Command, OnDisk};
 use crate::lineage::{MARKS_KEPT, RecoveryMark};
 use crate::membership::Membership;
 use crate::{Checkpointed, Incarnation, Index};
@@ -27,15 +27,14 @@ impl Replica {
             match command {
                 Command::Nothing => {}
                 Command::Application(data) => return Some((self.applied.index, data)),
-                Command::MarkRecovered(server, incarnation) => {
+                Command::MarkRecovered(server, incarnation, disk) => {
+                    let index = self.applied.index;
+                    let mark = RecoveryMark { index, incarnation };
+                    if disk == OnDisk::New {
+                        self.applied.joins.insert(server, mark);
+                    }
                     let marks = self.applied.marks.entry(server).or_default();
-                    marks.insert(
-                        0,
-                        RecoveryMark {
-                            index: self.applied.index,
-                            incarnation,
-                        },
-                    );
+                    marks.insert(0, mark);
                     marks.truncate(MARKS_KEPT);
                     self.notice_mark();
                     self.count_acks();
@@ -92,6 +91,9 @@ impl Replica {
         self.raft.apply_membership(&self.applied.membership, &next);
         self.applied
             .marks
+            .retain(|&server, _| next.has_member(server));
+        self.applied
+            .joins
             .retain(|&server, _| next.has_member(server));
         self.applied.membership = next;
         self.applied.generation += 1;

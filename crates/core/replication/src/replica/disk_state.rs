@@ -43,7 +43,7 @@ impl DiskState {
 
 impl Replica {
     pub fn disk_state(&self) -> DiskState {
-        match self.recovery() {
+        match self.own_weight() {
             RecoveryState::Blank => DiskState::Blank,
             _ => DiskState::Intact {
                 generation: self.applied.generation,

@@ -26,6 +26,7 @@ pub(super) struct Durability {
     pub has_synced: bool,
     pub synced_term: u64,
     pub synced_joined: bool,
+    pub synced_joined_at: Index,
     /// One for each write that we wait for, so bounded by the limits on unsynced bytes.
     unsynced: VecDeque<Unsynced>,
     /// Waiting for our term to be synced. Only the newest of each kind to each peer.
@@ -49,7 +50,7 @@ struct OwedAck {
 }
 
 impl Durability {
-    pub fn new(log: &MemoryLog) -> Self {
+    pub fn new(log: &MemoryLog, joined_at: Index) -> Self {
         Self {
             written: log.last(),
             discard: Some(if log.last() > log.base() {
@@ -62,6 +63,7 @@ impl Durability {
             has_synced: false,
             synced_term: 0,
             synced_joined: false,
+            synced_joined_at: joined_at,
             unsynced: VecDeque::new(),
             held: Vec::new(),
             owed: None,
@@ -99,6 +101,7 @@ impl Replica {
         self.raft.set_persisted(self.persisted().max(write.last));
         let HardState { term, joined, .. } = write.hard_state;
         (self.durability.has_synced, self.durability.synced_joined) = (true, joined);
+        self.durability.synced_joined_at = write.hard_state.joined_at;
         if mem::replace(&mut self.durability.synced_term, term) < term {
             self.on_term_synced();
         }
@@ -126,14 +129,16 @@ impl Replica {
             term: self.raft.term(),
             commit: self.commit(),
             joined: self.has_joined(),
+            joined_at: self.joined_at,
         }
     }
 
     pub(super) fn take_write(&mut self, batch: u64) -> Option<LogWrite> {
         let hard_state = self.hard_state();
         let (log, disk) = (self.raft.log(), &mut self.durability);
-        let changes_recovery =
-            mem::take(&mut disk.is_restarting) || hard_state.joined != disk.hard_state.joined;
+        let changes_recovery = mem::take(&mut disk.is_restarting)
+            || hard_state.joined != disk.hard_state.joined
+            || hard_state.joined_at != disk.hard_state.joined_at;
         let new_promise = changes_recovery || hard_state.term != disk.hard_state.term;
         if !new_promise && disk.written == log.last() && disk.discard.is_none() {
             return None;

@@ -11,11 +11,11 @@ use super::Replica;
 use super::read_index::ReadIndex;
 use super::reconfiguration::Transfer;
 use super::stall::CommitProgress;
-use crate::Index;
 use crate::adapter::Resend;
-use crate::command::Command;
+use crate::command::{Command, OnDisk};
 use crate::message::{Body, Header};
 use crate::quorum::{self, Claim, RecoveryState};
+use crate::{Incarnation, Index};
 
 /// A follower that answers heartbeats but acks nothing for this long may have lost an append.
 const STALLED_TICKS: u32 = 2;
@@ -165,37 +165,78 @@ impl Replica {
         let last_mark = |server| self.marks_for(server).next();
         let mut newcomers = Vec::new();
         for (&server, follower) in leadership.followers.iter().filter(|it| !it.1.is_marked) {
-            let incarnation = self.peers[&server].incarnation;
+            let peer = &self.peers[&server];
+            let incarnation = peer.incarnation;
             // A mark takes the vote from the run that the last one names, which a late message from a dead
             // process must not bring about. Only one that has outlived the last mark can hold it.
             if last_mark(server)
                 .is_none_or(|last| last.incarnation == incarnation || last.index <= follower.acked)
             {
                 let is_recovered = follower.recovery == RecoveryState::Recovered;
-                newcomers.push((server, incarnation, is_recovered));
+                let disk = self.disk_of(server, incarnation, peer.recovery, peer.joined_at);
+                newcomers.push((server, incarnation, is_recovered, disk));
             }
         }
         if !leadership.is_marked {
             let me = self.setup.me;
             let is_recovered =
                 self.marked_at.is_some() && !self.latest_mark().is_replaced(self.marks_for(me));
-            newcomers.push((me, self.setup.incarnation, is_recovered));
+            let disk = self.disk_of(me, self.setup.incarnation, self.recovery(), self.joined_at);
+            newcomers.push((me, self.setup.incarnation, is_recovered, disk));
         }
-        for (server, incarnation, is_recovered) in newcomers {
+        // Servers that start without their disks by mistake must not cost those disks their quorum.
+        newcomers.retain(|&(.., disk)| disk == OnDisk::Same || self.knows_of_a_quorum(leadership));
+        for (server, incarnation, is_recovered, disk) in newcomers {
             let leadership = self.leadership.as_mut().expect("appending deposes nobody");
             match leadership.followers.get_mut(&server) {
                 Some(follower) => follower.is_marked = true,
                 None => leadership.is_marked = true,
             }
             if !is_recovered
+                || disk == OnDisk::New
                 || self
                     .marks_for(server)
                     .next()
                     .is_none_or(|last| last.incarnation != incarnation)
             {
-                self.append(Command::MarkRecovered(server, incarnation));
+                self.append(Command::MarkRecovered(server, incarnation, disk));
             }
         }
+    }
+
+    /// What a mark for this replica should say. An incarnation joins once, since it may stop before a second mark.
+    fn disk_of(
+        &self,
+        server: ServerId,
+        incarnation: Incarnation,
+        recovery: RecoveryState,
+        joined_at: Index,
+    ) -> OnDisk {
+        let is_joining = self
+            .joins_of(server)
+            .next()
+            .is_some_and(|it| it.incarnation == incarnation);
+        if !is_joining
+            && (recovery == RecoveryState::Blank
+                || self.is_on_a_former_disk(server, incarnation, joined_at))
+        {
+            OnDisk::New
+        } else {
+            OnDisk::Same
+        }
+    }
+
+    /// Whether we and the followers that have answered could commit an entry.
+    fn knows_of_a_quorum(&self, leadership: &Leadership) -> bool {
+        let claim_of = |server| {
+            let weight = leadership.followers.get(&server).map(|it| it.weight);
+            let weight = weight.or_else(|| (server == self.setup.me).then(|| self.own_weight()));
+            weight.map_or_else(Claim::default, |recovery| Claim {
+                reached: 1,
+                recovery,
+            })
+        };
+        quorum::reached(self.applied.membership.halves(), &self.roster, claim_of) > 0
     }
 
     pub(super) fn on_follower_reply(&mut self, from: ServerId, header: &Header) {

@@ -9,7 +9,7 @@ use directory::ServerId;
 use super::Replica;
 use crate::message::{Body, Header};
 use crate::quorum::{MAJORITY, RecoveryState};
-use crate::{Entry, Incarnation, Message, Roster};
+use crate::{Entry, Incarnation, Index, Message, Roster};
 
 /// A leader hears from each follower several times in this span.
 const LATELY: Duration = Duration::from_secs(1);
@@ -17,6 +17,7 @@ const LATELY: Duration = Duration::from_secs(1);
 pub(super) struct Peer {
     pub incarnation: Incarnation,
     pub recovery: RecoveryState,
+    pub joined_at: Index,
     pub heard_at: Duration,
 }
 
@@ -63,6 +64,7 @@ impl Replica {
             Peer {
                 incarnation: header.from,
                 recovery: header.recovery,
+                joined_at: header.joined_at,
                 heard_at: now,
             },
         );
@@ -99,6 +101,7 @@ impl Replica {
             to: self.peers.get(&to).map(|peer| peer.incarnation),
             recovery: self.recovery(),
             marked_at: self.latest_mark().index,
+            joined_at: self.durability.synced_joined_at,
             resumed: self.resumed_lineage(),
             generation: self.log().generation(),
             term,

@@ -13,6 +13,7 @@ use directory::ServerId;
 use serde::{Deserialize, Serialize};
 
 use super::Replica;
+use crate::Index;
 use crate::lineage::{Lineage, RecoveryMark};
 use crate::memory_log::EntryId;
 use crate::message::Header;
@@ -80,7 +81,13 @@ impl Replica {
             index: header.marked_at,
             incarnation: header.from,
         };
-        self.weigh_claim(server, header.recovery, mark, header.resumed)
+        self.weigh_claim(
+            server,
+            header.recovery,
+            mark,
+            header.joined_at,
+            header.resumed,
+        )
     }
 
     pub(super) fn own_weight(&self) -> RecoveryState {
@@ -91,6 +98,7 @@ impl Replica {
                 self.setup.me,
                 self.recovery(),
                 self.latest_mark(),
+                self.durability.synced_joined_at,
                 self.resumed_lineage(),
             ),
         }
@@ -101,10 +109,16 @@ impl Replica {
         server: ServerId,
         recovery: RecoveryState,
         mark: RecoveryMark,
+        joined_at: Index,
         resumed: Option<Lineage>,
     ) -> RecoveryState {
         let marks = || self.marks_for(server);
         match recovery {
+            _ if !self.roster.accepts_former_disks
+                && self.is_on_a_former_disk(server, mark.incarnation, joined_at) =>
+            {
+                RecoveryState::Blank
+            }
             // Its server has made promises since, of which it knows nothing.
             RecoveryState::Recovered if mark.is_replaced(marks()) => RecoveryState::Blank,
             _ if resumed.is_some_and(|it| it.is_unbroken(marks())) => RecoveryState::Recovered,

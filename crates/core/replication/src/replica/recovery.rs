@@ -3,10 +3,10 @@
 use directory::ServerId;
 
 use super::Replica;
-use crate::Incarnation;
-use crate::command::Command;
+use crate::command::{Command, OnDisk};
 use crate::lineage::{Lineage, RecoveryMark};
 use crate::quorum::RecoveryState;
+use crate::{Incarnation, Index};
 
 impl Replica {
     /// Our incarnation, if nothing that we hold or have heard shows that the log has begun.
@@ -55,6 +55,7 @@ impl Replica {
     fn has_saved_mark(&self) -> bool {
         self.marked_at
             .is_some_and(|index| index <= self.persisted())
+            && self.durability.synced_joined_at == self.joined_at
     }
 
     /// A copy may lack anything that its server has promised since, so it counts as blank. Say so before
@@ -93,6 +94,10 @@ impl Replica {
             return;
         };
         self.marked_at.get_or_insert(mark.index);
+        let join = self.applied.joins.get(&self.setup.me);
+        if let Some(join) = join.filter(|it| it.incarnation == self.setup.incarnation) {
+            self.joined_at = join.index;
+        }
         if self.is_recovered() && mark.index <= self.persisted() {
             self.lineage = Some(Lineage::of(mark));
         }
@@ -100,21 +105,40 @@ impl Replica {
 
     /// Our log's marks for `server`, newest first, committed or not.
     pub(super) fn marks_for(&self, server: ServerId) -> impl Iterator<Item = RecoveryMark> {
-        let unapplied = (self.applied.index + 1..=self.log().last())
+        let applied = self.applied.marks.get(&server).into_iter().flatten();
+        let unapplied = self.unapplied_marks(server).map(|(mark, _)| mark);
+        unapplied.chain(applied.copied())
+    }
+
+    /// Those of them that are for a new disk.
+    pub(super) fn joins_of(&self, server: ServerId) -> impl Iterator<Item = RecoveryMark> {
+        self.unapplied_marks(server)
+            .filter_map(|(mark, disk)| (disk == OnDisk::New).then_some(mark))
+            .chain(self.applied.joins.get(&server).copied())
+    }
+
+    /// Whether `server` has joined on another disk since it joined on the one that `incarnation` has.
+    pub(super) fn is_on_a_former_disk(
+        &self,
+        server: ServerId,
+        incarnation: Incarnation,
+        joined_at: Index,
+    ) -> bool {
+        let join = RecoveryMark {
+            index: joined_at,
+            incarnation,
+        };
+        join.is_replaced(self.joins_of(server))
+    }
+
+    fn unapplied_marks(&self, server: ServerId) -> impl Iterator<Item = (RecoveryMark, OnDisk)> {
+        (self.applied.index + 1..=self.log().last())
             .rev()
             .filter_map(move |index| match Command::parse(self.log().get(index)?)? {
-                Command::MarkRecovered(named, incarnation) if named == server => {
-                    Some(RecoveryMark { index, incarnation })
+                Command::MarkRecovered(named, incarnation, disk) if named == server => {
+                    Some((RecoveryMark { index, incarnation }, disk))
                 }
                 _ => None,
-            });
-        unapplied.chain(
-            self.applied
-                .marks
-                .get(&server)
-                .into_iter()
-                .flatten()
-                .copied(),
-        )
+            })
     }
 }

@@ -40,10 +40,11 @@ impl Replica {
         }
         let is_blank = |server: &ServerId| match self.peers.get(server) {
             Some(peer) => {
-                peer.recovery == RecoveryState::Blank
+                (peer.recovery == RecoveryState::Blank
+                    || self.is_on_a_former_disk(*server, peer.incarnation, peer.joined_at))
                     && now.saturating_sub(peer.heard_at) <= ABSENT_AFTER
             }
-            None => *server == self.setup.me && self.recovery() == RecoveryState::Blank,
+            None => *server == self.setup.me && self.own_weight() == RecoveryState::Blank,
         };
         RaftStatus {
             blank: membership

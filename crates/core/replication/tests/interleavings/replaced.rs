@@ -2,7 +2,8 @@
 
 use std::mem::swap;
 
-use wrenfield_replication::SavedLog;
+use directory::ServerId;
+use wrenfield_replication::{Roster, SavedLog};
 
 use crate::bench::{ALL, Bench, Server};
 
@@ -97,15 +98,92 @@ fn two_processes_that_take_the_vote_from_each_other_cost_only_that_vote() {
     }
 }
 
-#[test]
-#[should_panic(expected = "leads without an acknowledged entry")]
-fn known_issue_136_a_replaced_machine_that_reboots_is_not_the_third_disk_of_a_quorum() {
-    let (mut bench, frozen) = replaced();
-    assert!(commits(&mut bench, 1, &[2, 5], "acknowledged"));
+/// Only the three that saved "acknowledged" are lost, and the first machine of server 5 starts on `former`.
+fn lose_three(bench: &mut Bench, former: SavedLog) {
+    assert!(commits(bench, 1, &[2, 5], "acknowledged"));
     bench.start(1, SavedLog::default());
     bench.start(2, SavedLog::default());
-    bench.start(5, frozen.log);
+    bench.start(5, former);
     bench.forget_leader(&[4]);
     bench.elect(3, &ALL);
+}
+
+fn reboot(bench: &mut Bench, ids: &[u16]) {
+    for &id in ids {
+        let (log, _) = bench.machine(id);
+        bench.start(id, log);
+    }
+}
+
+#[test]
+fn a_replaced_machine_that_reboots_is_not_the_third_disk_of_a_quorum() {
+    let (mut bench, frozen) = replaced();
+    lose_three(&mut bench, frozen.log);
     assert!(!bench.leads(3), "it leads without an acknowledged entry");
+    assert_eq!(bench.status(3).blank, [1, 2, 5].map(ServerId));
+
+    bench.server(3).replica.set_roster(Roster {
+        accepts_former_disks: true,
+        ..Roster::default()
+    });
+    bench.elect(3, &ALL);
+    assert!(bench.leads(3));
+}
+
+#[test]
+fn nor_is_it_once_it_holds_the_marks_of_a_replacement_that_has_often_restarted() {
+    let (mut bench, mut other) = replaced();
+    for _ in 0..4 {
+        reboot(&mut bench, &[5]);
+        (0..3).for_each(|_| bench.work(1, &ALL));
+    }
+    swap(bench.server(5), &mut other);
+    reboot(&mut bench, &[5]);
+    bench.propose(1, "to prompt an append");
+    // The leader takes no tick, and so makes no mark.
+    (0..8).for_each(|_| bench.round_trip(1, &ALL));
+    assert_eq!(bench.machine(5).0.entries, bench.machine(1).0.entries);
+    swap(bench.server(5), &mut other);
+
+    lose_three(&mut bench, other.log);
+    assert!(!bench.leads(3), "it leads without an acknowledged entry");
+}
+
+#[test]
+fn a_former_disk_that_has_joined_again_counts_after_a_blackout() {
+    let (mut bench, frozen) = replaced();
+    bench.start(5, frozen.log);
+    while !bench.status(5).recovered {
+        bench.tick(1, 1);
+        bench.round_trip(1, &ALL);
+    }
+    reboot(&mut bench, &ALL);
+    bench.start(1, SavedLog::default());
+    bench.start(2, SavedLog::default());
+    bench.elect(3, &ALL);
+    assert!(bench.leads(3));
+}
+
+#[test]
+fn sound_disks_that_lack_their_last_marks_count_after_a_blackout() {
+    let mut bench = Bench::after_a_blackout();
+    bench.elect(1, &ALL);
+    (0..4).for_each(|_| bench.round_trip(1, &ALL));
+    bench.tick(1, 1);
+    bench.round_trip(1, &[2]);
+    assert!(bench.server(1).log.entries.len() >= bench.server(3).log.entries.len() + 5);
+    reboot(&mut bench, &ALL);
+    bench.elect(1, &ALL);
+    assert!(bench.leads(1));
+}
+
+#[test]
+fn three_servers_that_start_without_their_disks_count_once_they_have_them_back() {
+    let mut bench = Bench::founded();
+    let disks = [3, 4, 5].map(|id| (id, bench.replace(id).log));
+    (0..2).for_each(|_| bench.work(1, &ALL));
+    disks.into_iter().for_each(|(id, log)| bench.start(id, log));
+    reboot(&mut bench, &[1, 2]);
+    bench.elect(1, &ALL);
+    assert!(bench.leads(1));
 }

@@ -213,6 +213,7 @@ impl World {
                 abandoned,
                 holders: SERVERS.into(),
                 settled_at,
+                ..Roster::default()
             });
         }
         // The operator's command is repeated for ever.

@@ -258,7 +258,7 @@ impl Server {
         self.health_monitor
             .watch(self.cx.me, &directory.layout, self.cx.now);
         for raft_group in self.raft_groups.values_mut() {
-            raft_group.follow_layout(&directory.layout);
+            raft_group.follow_directory(&directory);
             if !self.cx.is_on_a_copy() {
                 raft_group.replica.set_is_a_copy(false);
             }

@@ -594,6 +594,7 @@ pub fn append(term: u64, indexes: Range<u64>, data: impl Fn(u64) -> Bytes) -> Lo
         term,
         commit: indexes.end - 1,
         joined: true,
+        joined_at: 0,
     });
     let entry = |index| Entry {
         term,

@@ -301,7 +301,7 @@ impl Overview {
                     "Three or more replicas are lost, counting the empty or damaged disks of {emptied}"
                 ),
                 &format!(
-                    "{UNSAFE_RECOVERY} A copied data directory counts as empty. If one is of its server's very last \
+                    "{UNSAFE_RECOVERY} A disk that was replaced counts as empty, and so does a copied data directory. If a copy is of its server's very last \
                      state, delete the file `origin` in it, and restart that server."
                 ),
             ),
