@@ -1,16 +1,17 @@
-# Bug 129: vehicles trust a rehearsal's handshake key
+# Bug 129: vehicles trusted a rehearsal's handshake key
 
-Status: open.
-
-It is fixed for a rehearsal from the archive, and open for one in place.
+Status: fixed.
 
 A rehearsed restore had the root sign a handshake key that is later than the running group's, just as a real one does. Someone with a spare machine's files, on a vehicle's path, could offer that key,
-read the vehicle's reports, and acknowledge them unsaved. `rekey --fresh` on the running group ends that for each vehicle that has handshaken since, as the guide says.
+read the vehicle's reports, and acknowledge them unsaved. A vehicle cannot tell the two apart, so the command must.
 
-A vehicle cannot tell the two apart, so the command must. `restore --from URL --rehearse` now founds the group under a new root, and copies none of the real authority's secrets. The cost is that such a rehearsal
-cannot be tried with a real vehicle's credentials. `the_running_groups_vehicles_refuse_a_rehearsals_handshake_key` and `a_rehearsal_from_the_archive_has_the_reports_and_serves_only_its_own_vehicles` show it.
+`restore --from URL --rehearse` founds the group under a new root, and copies none of the real authority's secrets.
+`the_running_groups_vehicles_refuse_a_rehearsals_handshake_key` and `a_rehearsal_from_the_archive_has_the_reports_and_serves_only_its_own_vehicles` show it.
 
-That does not carry over to `restore --in-place --rehearse`, for which nothing has been built. The copied servers take a new series only from the root that their disks name, so they would need a way to change roots
-that no thief could use on the running group. Even then, the copies hold the handshake key that was in use when they were taken, so the running group needs a `rekey --fresh` after that.
+Copied servers take a new series only from the root that their disks name. So for `restore --in-place --rehearse` that root signs the handshake key under another label, which servers accept and vehicles do not know.
+The series that shuts the group is always signed so, since it comes before the roll call that catches a forgotten `--rehearse`. A later `rekey --fresh`, `recover` or `unsafe-recover` does the same, if both the folder's key and the group's
+are of that kind. `restore --in-place` without the flag ends that. `the_running_groups_vehicles_refuse_the_handshake_key_of_a_rehearsal_in_place` shows it.
 
-`known_issue_129_the_running_groups_vehicles_refuse_the_handshake_key_of_a_rehearsal_in_place` shows what is left.
+The cost is that no rehearsal can be tried with a real vehicle's credentials. One that is enrolled from the rehearsal's folder starts with its key, and is served until that is replaced.
+
+The copies themselves hold the keys that the running group had when they were taken. No command on the spare machines can change that, so the guide treats them as any other copy of a server's files.

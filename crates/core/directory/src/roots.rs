@@ -45,10 +45,15 @@ impl Roots {
             .all(|(ours, theirs)| ours == theirs)
     }
 
-    /// Whether `key` is from the root whose number it bears, and names that root's true successor.
+    /// Whether `key` is from the root whose number it bears, and names that root's true successor. It may be for
+    /// servers only.
     pub fn have_signed(&self, key: &SignedHandshakeKey) -> bool {
         let from_its_root = self.0.get(key.id().root_number().into()..);
-        matches!(from_its_root, Some([root, successor, ..]) if key.successor == *successor && key.verify(root).is_ok())
+        let Some([root, successor, ..]) = from_its_root else {
+            return false;
+        };
+        (key.root, key.successor) == (*root, *successor)
+            && (key.verify(root).is_ok() || key.is_for_servers_only())
     }
 
     /// Whether `certificate` is for `group`, and from the root whose number it bears.

@@ -85,6 +85,13 @@ impl HandshakeSeed {
         self
     }
 
+    /// Has `root` sign its handshake key again, so that no vehicle will move to it.
+    #[must_use]
+    pub fn for_servers_only(mut self, root: &RootKey) -> Self {
+        self.handshake_key = root.sign_for_servers_only(self.handshake_key);
+        self
+    }
+
     /// Of the series' [`StoreKey`](crate::StoreKey).
     pub fn store_certificate(&self) -> &StoreCertificate {
         &self.store_certificate

@@ -109,14 +109,19 @@ impl SignedHandshakeKey {
 
     /// Whether it is signed by the root of `trusted`, and names the same successor, or by that successor.
     pub fn verify_after(&self, trusted: &Self) -> Result<(), Untrusted> {
+        self.verify(self.signer_after(trusted).ok_or(Untrusted)?)
+    }
+
+    /// The root that must have signed it, if it is to follow `trusted`.
+    pub(crate) fn signer_after<'a>(&self, trusted: &'a Self) -> Option<&'a RootPublic> {
         match self
             .id()
             .root_number()
             .checked_sub(trusted.id().root_number())
         {
-            Some(0) if self.successor == trusted.successor => self.verify(&trusted.root),
-            Some(1) => self.verify(&trusted.successor),
-            _ => Err(Untrusted),
+            Some(0) if self.successor == trusted.successor => Some(&trusted.root),
+            Some(1) => Some(&trusted.successor),
+            _ => None,
         }
     }
 

@@ -60,6 +60,14 @@ impl RootKey {
         }
     }
 
+    /// Signs `key` again, as a statement. Servers then begin a series with it, but no vehicle will move to it.
+    pub fn sign_for_servers_only(&self, key: SignedHandshakeKey) -> SignedHandshakeKey {
+        SignedHandshakeKey {
+            signature: self.sign_statement(&key.claim_to_servers()).0,
+            ..key
+        }
+    }
+
     /// Certifies `private_key`, and bundles it with all else that its vehicle needs.
     pub fn enroll(
         &self,
@@ -87,6 +95,28 @@ impl RootKey {
             .as_ref()
             .try_into()
             .expect("an Ed25519 signature is 64 bytes")
+    }
+}
+
+impl SignedHandshakeKey {
+    /// Whether its `root` has signed it [for servers only](RootKey::sign_for_servers_only).
+    pub fn is_for_servers_only(&self) -> bool {
+        let signature = Signature(self.signature);
+        (self
+            .root
+            .verify_statement(&self.claim_to_servers(), &signature))
+        .is_ok()
+    }
+
+    /// As [`Self::verify_after`], but as a server sees it.
+    pub fn may_begin_a_series_after(&self, trusted: &Self) -> bool {
+        self.verify_after(trusted).is_ok()
+            || self.signer_after(trusted) == Some(&self.root) && self.is_for_servers_only()
+    }
+
+    /// Other statements begin with the length of their kind, or with another label.
+    fn claim_to_servers(&self) -> Vec<u8> {
+        [&b"\0servers only"[..], &self.claim()].concat()
     }
 }
 

@@ -265,6 +265,13 @@ impl Authority {
         Ok(series)
     }
 
+    /// Vehicles cannot tell which servers have a key. So spare machines get none that a vehicle would move to.
+    pub fn for_servers_only(&self, series: SeriesSecret) -> SeriesSecret {
+        let SeriesSecret { handshake, secret } = series;
+        let handshake = handshake.for_servers_only(&self.root.for_handshakes());
+        SeriesSecret { handshake, secret }
+    }
+
     /// Call this once the group uses `key`. Vehicles enrolled from then on never trust an older one.
     pub fn adopt_handshake_key(&mut self, key: SignedHandshakeKey) -> Result<(), Error> {
         self.handshake_key = key;

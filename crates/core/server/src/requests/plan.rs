@@ -383,7 +383,7 @@ fn begin_series(
     if key != latest {
         // Servers go by the series, and vehicles by the date.
         let is_later = series > after && key.id().is_after(latest.id());
-        if !is_later || !secret.matches_its_key() || key.verify_after(&latest).is_err() {
+        if !is_later || !secret.matches_its_key() || !key.may_begin_a_series_after(&latest) {
             return Err(Refusal::WrongHandshakeKey { after });
         }
         change_by_gossip(gossip, Some(secret), |directory| {

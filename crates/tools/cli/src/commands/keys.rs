@@ -6,6 +6,7 @@ use anyhow::{Context, anyhow, ensure};
 use api::{FreshRekey, Refusal, Registration};
 use authority::{Authority, Name, Paths};
 use directory::{Member, ServerId, Statements};
+use keys::SeriesSecret;
 use wire::{KeyId, Prefix, PublicKey, SessionId};
 
 use super::register::check_names_are_free;
@@ -68,8 +69,9 @@ pub fn rekey_fresh_at(
     cut_off: &BTreeMap<ServerId, Member>,
 ) -> anyhow::Result<u16> {
     let (last, removed) = prepare_series(authority, group, KeyId::default())?;
+    let in_use = authority.verified(&group.ask(api::Client::directory)?.signed);
     let rekey = FreshRekey {
-        secret: authority.curing_series(last)?,
+        secret: keep_rehearsing(authority, &in_use, authority.curing_series(last)?),
         removed,
         signed,
     };
@@ -77,6 +79,25 @@ pub fn rekey_fresh_at(
     group.finish(|server| server.rekey_fresh(&rekey))?;
     authority.adopt_handshake_key(*rekey.secret.handshake_key())?;
     Ok(rekey.secret.series())
+}
+
+/// A rehearsal stays one. Both the folder and the group must say so, since a spare machine could give the running group
+/// its series, and an operator could use one folder for both.
+pub fn keep_rehearsing(
+    authority: &Authority,
+    in_use: &Statements,
+    series: SeriesSecret,
+) -> SeriesSecret {
+    if !(authority.handshake_key().is_for_servers_only()
+        && in_use.series.is_some_and(|it| it.is_for_servers_only()))
+    {
+        return series;
+    }
+    println!(
+        "this group is a rehearsal, or half restored, so no vehicle will move to its new key; to have it serve the real \
+         ones, run `wrenfield restore --in-place`"
+    );
+    authority.for_servers_only(series)
 }
 
 /// What the next series must follow, which is the group's and `also`, and the servers that must not be given it.

@@ -110,6 +110,7 @@ impl Recover {
         self.ask_before_giving_up(&roll, [&earlier, &replicas], &signed)?;
 
         let secret = authority.curing_series(signed.key_id())?;
+        let secret = super::keys::keep_rehearsing(&authority, &signed, secret);
         let series = secret.series();
         let recovery = layout.place_as_found([&earlier, &replicas], &signed, series);
         let replaced = recovery

@@ -106,7 +106,9 @@ impl UnsafeRecovery {
         }
         let mut group = self.target.connect(paths)?;
         authority.note_cure(&directory.store_certificate)?;
-        let secret = authority.fresh_series(authority.verified(&directory.signed).key_id())?;
+        let signed = authority.verified(&directory.signed);
+        let secret = authority.fresh_series(signed.key_id())?;
+        let secret = super::keys::keep_rehearsing(&authority, &signed, secret);
         let unsafe_recovery = api::UnsafeRecovery {
             unsafe_recoveries: authority.sign(layout.unsafe_recoveries.clone()),
             secret,

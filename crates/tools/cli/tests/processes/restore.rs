@@ -179,22 +179,35 @@ fn a_rehearsal_from_the_archive_has_the_reports_and_serves_only_its_own_vehicles
 }
 
 #[test]
-#[should_panic(expected = "a vehicle would take the rehearsal's key")]
-fn known_issue_129_the_running_groups_vehicles_refuse_the_handshake_key_of_a_rehearsal_in_place() {
+fn the_running_groups_vehicles_refuse_the_handshake_key_of_a_rehearsal_in_place() {
     let mut group = Group::new();
+    let mut van = group.enroll("van");
     let known = group.api(1).directory().unwrap().handshake_key;
     group.take_cold_copy();
     group.return_to_cold_copy();
 
-    group.run("restore --in-place --rehearse --revoked /dev/null --yes");
+    let rehearsal = "restore --in-place --rehearse --revoked /dev/null --yes";
+    for (nth, command) in [rehearsal, "rekey --fresh", "recover --yes"]
+        .iter()
+        .enumerate()
+    {
+        group.run(command);
 
-    let offered = *authority::Authority::open(group.paths.dir())
-        .unwrap()
-        .handshake_key();
-    assert!(
-        !offered.id().is_after(known.id()) || offered.verify_after(&known).is_err(),
-        "a vehicle would take the rehearsal's key"
-    );
+        let offered = *authority::Authority::open(group.paths.dir())
+            .unwrap()
+            .handshake_key();
+        assert!(
+            !offered.id().is_after(known.id()) || offered.verify_after(&known).is_err(),
+            "a vehicle would take the rehearsal's key"
+        );
+        group
+            .enroll(&format!("tester-{nth}"))
+            .report(group.router());
+    }
+    assert_is_not_heard(&mut van, group.router());
+
+    group.run("restore --in-place --revoked /dev/null --yes");
+    van.flush(group.router());
 }
 
 #[test]
@@ -356,10 +369,13 @@ fn a_rehearsal_cannot_take_the_running_groups_store_and_changes_nothing_in_it() 
     fs::create_dir_all(answers.join(format!("{token:016x}"))).unwrap();
     fs::write(answers.join(format!("{token:016x}/9")), "").unwrap();
     assert_mentions(&restore.fails(), &["still running", "--rehearse"]);
+    let shut_with = group.api(1).directory().unwrap().handshake_key;
+    assert!(shut_with.verify(&shut_with.root).is_err());
 
     group.run("restore --in-place --rehearse --yes");
-    van.report(group.router());
-    assert_eq!(group.query("van"), ["report 0", "report 1"]);
+    group.enroll("tester").report(group.router());
+    assert_eq!(group.query("van"), ["report 0"]);
+    assert_eq!(group.query("tester"), ["report 0"]);
     group.run("erase van --yes");
     group.run("retain 1s --yes");
     wait_until("status to say whose the store is", || {

@@ -170,7 +170,7 @@ impl Ledger {
             return key.series == 0;
         };
         // A signature is checked only in the moment before this leader's directory catches up.
-        ours == key || ours.series > key.series && ours.verify_after(key).is_ok()
+        ours == key || ours.series > key.series && ours.may_begin_a_series_after(key)
     }
 
     /// Whether it is in a later series than that of `key`.

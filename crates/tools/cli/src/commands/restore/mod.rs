@@ -64,8 +64,8 @@ pub struct Restore {
     /// may have had them. Give 0 only if it knows of every site
     #[arg(long, value_name = "N", default_value_t = 64, requires = "in_place")]
     skip_prefixes: u16,
-    /// These are spare machines, and the real group is still running. The new group gets a root of its own, so it serves
-    /// only vehicles that are enrolled in it. With --in-place it keeps the root, reads the archive, and changes nothing there
+    /// These are spare machines, and the real group is still running. They serve only vehicles that are enrolled in
+    /// the rehearsal, which gets a root of its own. With --in-place it keeps the root, reads the archive, and changes nothing there
     #[arg(long)]
     rehearse: bool,
     /// Believe backups from before the last `rekey --fresh` or `recover`, which a server that was stolen before then could
