@@ -25,5 +25,6 @@ fields = [
     handshake["root"],
     handshake["successor"],
     handshake["signature"],
+    given.get("pass", "00" * 8),
 ]
 sys.stdout.buffer.write(bytes.fromhex("".join(fields)))

@@ -10,6 +10,6 @@ Each crowded network now remembers up to 4,096 hellos by their tags. A hello's f
 of at most 256 crowded networks.
 
 An attacker who sends a different hello from each port still costs one handshake a port each minute, or three if they hold a vehicle's key. Before the curve work such a hello is just like a new vehicle's, so no rule
-at this point can tell them apart. The threat model lists that under raw volume, and it is bug 132.
+at this point can tell them apart. That was [bug 132](bug-132-different-hellos-crowd-an-address.md).
 
 `one_hello_replayed_from_most_of_an_addresss_ports_leaves_room_for_the_rest_and_for_its_sender` counts the copies that are let in. The first case was not run again with real processes.

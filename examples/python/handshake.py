@@ -57,6 +57,7 @@ class Credentials:
     issuer: bytes
     signature: bytes
     handshake_key: HandshakeKey
+    pass_: bytes = field(default=bytes(8), repr=False)
 
     @classmethod
     def from_json(cls, file):
@@ -75,6 +76,7 @@ class Credentials:
                 KeyId(key["series"], key["date"]),
                 *(bytes.fromhex(key[name]) for name in ("public", "root", "successor", "signature")),
             ),
+            pass_=bytes.fromhex(file.get("pass", "00" * 8)),
         )
 
     def adopt(self, offered):
@@ -90,7 +92,7 @@ class Handshake:
         self._static = X25519PrivateKey.from_private_bytes(credentials.private_key)
         self._ephemeral = X25519PrivateKey.from_private_bytes(ephemeral_key or os.urandom(32))
         self.key_id, server = credentials.handshake_key.id, credentials.handshake_key.public
-        self._cookie = bytes(16)
+        self._cookie, self._pass = bytes(16), credentials.pass_
 
         self._noise = noise = Noise()
         ephemeral_public = self._ephemeral.public_key().public_bytes_raw()
@@ -109,7 +111,9 @@ class Handshake:
 
     def take_cookie(self, datagram):
         if echoes := self._is_echoed(datagram, COOKIE_BYTES):
-            self._cookie = datagram[17:COOKIE_BYTES]
+            address = datagram[17:25]
+            proof = hashlib.sha256(b"wrenfield 4 pass" + self._pass + address + self._message[-16:]).digest()
+            self._cookie = address + self._pass[:1] + proof[:7]
         return echoes
 
     def offered_key(self, datagram):

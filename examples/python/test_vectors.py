@@ -23,6 +23,7 @@ def credentials_in(vectors):
         issuer=vectors["root public key"][:4],
         signature=vectors["certificate"],
         handshake_key=HandshakeKey.parse(vectors["handshake key"]),
+        pass_=vectors["pass"],
     )
 
 
@@ -42,6 +43,10 @@ class Vectors(unittest.TestCase):
             self.assertEqual(self.grant.ack_key(Epoch(258, step), nth), self.vectors[f"ack key {nth}"])
         self.assertEqual((self.grant.period_s, self.grant.position), (3600, Position()))
         self.assertEqual(self.grant.clock, (Epoch(258, 17), 0, 50 * 60))
+
+    def test_a_cookie_is_answered_with_the_pass(self):
+        self.assertTrue(self.handshake.take_cookie(self.vectors["cookie"]))
+        self.assertEqual(self.handshake.hello(), self.vectors["second hello"])
 
     def packets(self):
         start = Position()

@@ -33,6 +33,7 @@ typedef struct {
     uint8_t issuer[4];
     uint8_t signature[64];
     uint8_t handshake_key[166]; /* series 2, date 4, public key, root, successor, signature */
+    uint8_t pass[8];
 } wrenfield_credentials;
 
 /* A typed field that rides in a packet or an ack, and is neither saved nor acknowledged. */

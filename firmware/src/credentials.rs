@@ -1,8 +1,8 @@
 //! `wrenfield_credentials`: bytes alone, so that a factory can write it to flash as it is.
 
 use wire::{
-    BadCredentials, CredentialsVersion, Issuer, PublicKey, Secret, SessionId, SignedHandshakeKey,
-    VehicleCertificate,
+    BadCredentials, CredentialsVersion, Issuer, Pass, PublicKey, Secret, SessionId,
+    SignedHandshakeKey, VehicleCertificate,
 };
 
 use crate::{platform::Platform, private_key::Key};
@@ -15,6 +15,7 @@ pub struct Credentials {
     issuer: [u8; 4],
     signature: [u8; 64],
     handshake_key: [u8; SignedHandshakeKey::BYTES],
+    pass: [u8; 8],
 }
 
 impl Credentials {
@@ -34,6 +35,7 @@ impl Credentials {
             },
             private_key,
             handshake_key: SignedHandshakeKey::from_bytes(&self.handshake_key),
+            pass: Pass(self.pass),
         };
         credentials.check().map(|()| credentials)
     }

@@ -67,6 +67,7 @@ int main(int argc, char **argv) {
     look_up("root public key");
     memcpy(credentials.issuer, row, 4);
     memcpy(credentials.handshake_key, row, look_up("handshake key"));
+    memcpy(credentials.pass, row, look_up("pass"));
     wrenfield_platform platform = {.random = not_random, .flash_read = flash_read, .flash_write = flash_write,
                                    .flash_erase = flash_erase, .sector_bytes = SECTOR_BYTES, .sectors = 8,
                                    .write_bytes = 4, .on_extra = on_extra};
@@ -75,6 +76,8 @@ int main(int argc, char **argv) {
     wrenfield_declare(&vehicle, 5);
     push("north");
     sends("hello");
+    receives("cookie");
+    sends("second hello");
     assert(receives("welcome") == WRENFIELD_CONNECTED);
     sends("packet 0");
     receives("ack 0");

@@ -89,6 +89,7 @@ pub static FOUNDING: LazyLock<Founding> = LazyLock::new(|| {
         quota: Default::default(),
         autosplit: Default::default(),
         blocked_names: Default::default(),
+        pass_key: keys::PassKey(Secret::new([5; 32])),
         archive: None,
         redundancy: Default::default(),
     };

@@ -2,7 +2,7 @@
 
 use std::cmp::Ordering;
 
-use keys::{GroupTime, Schedule, Seeds, SeriesRank, StoreTag};
+use keys::{GroupTime, PassKey, Schedule, Seeds, SeriesRank, StoreTag};
 use serde::{Deserialize, Serialize};
 use wire::{Issuer, RootPublic, ShardId, SignedHandshakeKey};
 
@@ -37,6 +37,7 @@ pub struct Directory {
     pub redundancy: RedundancySetting,
     /// `None` keeps all history on the servers' own disks.
     pub archive: Option<Archive>,
+    pub pass_key: PassKey,
 }
 
 impl Directory {

@@ -54,6 +54,7 @@ impl Directory {
                 it.successor,
                 it.schedule,
                 it.flush_bytes,
+                it.pass_key.clone(),
                 it.layout.founding_prefixes,
             )
         };

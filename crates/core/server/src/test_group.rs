@@ -54,6 +54,7 @@ pub fn founding() -> Directory {
         quota: Default::default(),
         autosplit: Default::default(),
         blocked_names: Default::default(),
+        pass_key: keys::PassKey(Secret::new([5; 32])),
         redundancy: Default::default(),
         archive: None,
     }

@@ -12,6 +12,7 @@
 
 mod keyring;
 mod nonces;
+mod passes;
 mod responder;
 mod schedule;
 mod seeds;
@@ -22,6 +23,7 @@ mod window;
 
 pub use keyring::{Keyring, Opened, Unopened, steps_behind};
 pub use nonces::{AckSealer, NonceRange, NoncesSpent, UnsealedAck};
+pub use passes::PassKey;
 pub use responder::{Refusal, Responder};
 pub use schedule::{GroupTime, Schedule};
 pub use seeds::{GroupSecret, HandshakeSeed, Seeds};

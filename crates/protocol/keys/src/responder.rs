@@ -113,8 +113,8 @@ impl Responder {
             .into_iter()
             .any(|minute| {
                 constant_time::verify_slices_are_equal(
-                    &self.cookie(from, minute).0,
-                    &hello.cookie.0,
+                    &self.cookie(from, minute).0[..Cookie::ADDRESS_BYTES],
+                    &hello.cookie.0[..Cookie::ADDRESS_BYTES],
                 )
                 .is_ok()
             })

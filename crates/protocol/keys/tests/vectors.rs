@@ -70,6 +70,14 @@ fn the_documents_vectors_are_what_the_code_makes() {
     let responder = Responder::new(&secret, &seeds, root.public());
     let greeted = responder.greet(&hello, Secret::new([7; 32])).unwrap();
     let length = hello.write(&mut buffer);
+    let pass_key = PassKey(Secret::new([12; 32]));
+    let (pass, from) = (pass_key.pass_for(session), ([192, 0, 2, 1], 4000).into());
+    let (demand, mut second) = (responder.demand_cookie(&hello, from, now), hello);
+    second.cookie = pass.answer(Cookie(*demand.last_chunk().unwrap()), hello.tag());
+    assert!(responder.has_cookie(&second, from, now));
+    assert_eq!(pass_key.class_of(&second), Some(pass.0[0]));
+    let mut second_buffer = [0; MAX_DATAGRAM_BYTES];
+    second.write(&mut second_buffer);
     let mut rows = vec![
         row("root public key", &root.public().0),
         row("session", &session.0.to_be_bytes()),
@@ -84,6 +92,9 @@ fn the_documents_vectors_are_what_the_code_makes() {
             ),
         ),
         row("hello", &buffer[..length]),
+        row("pass", &pass.0),
+        row("cookie", &demand),
+        row("second hello", &second_buffer[..length]),
         row(
             "welcome",
             &greeted.welcome(&Welcome::Granted(grant.clone())),

@@ -5,7 +5,7 @@ use core::num::NonZeroU64;
 use arrayvec::ArrayVec;
 use sha2::{Digest, Sha256};
 
-use crate::{PrivateKey, Secret, SessionId, SignedHandshakeKey, crypto};
+use crate::{Pass, PrivateKey, Secret, SessionId, SignedHandshakeKey, crypto};
 
 /// The label keeps its signature from passing for one of another kind.
 pub(crate) fn vehicle_claim(session: SessionId, public: PublicKey) -> ArrayVec<u8, 64> {
@@ -130,6 +130,9 @@ pub struct Credentials<K = Secret> {
     pub certificate: VehicleCertificate,
     /// The group's handshake key at enrolment, which names its root. The vehicle learns later ones from the servers.
     pub handshake_key: SignedHandshakeKey,
+    /// Gets its hellos through a flood from its own address. Without the right one it waits its turn.
+    #[cfg_attr(feature = "std", serde(default))]
+    pub pass: Pass,
 }
 
 impl<K> Credentials<K> {
@@ -140,12 +143,14 @@ impl<K> Credentials<K> {
             private_key: _,
             certificate,
             handshake_key,
+            pass,
         } = self;
         Credentials {
             version,
             private_key,
             certificate,
             handshake_key,
+            pass,
         }
     }
 

@@ -20,6 +20,7 @@ mod hex_bytes;
 mod identity;
 mod noise;
 mod packet;
+mod pass;
 mod private_key;
 mod reader;
 #[cfg(feature = "std")]
@@ -45,6 +46,7 @@ pub use identity::{
 pub use packet::{
     Body, Header, PACKET_OVERHEAD_BYTES, PacketWriter, Reports, SealedPacket, ShortSeq,
 };
+pub use pass::Pass;
 pub use private_key::PrivateKey;
 #[cfg(feature = "std")]
 pub use root_key::{RootKey, Signature};

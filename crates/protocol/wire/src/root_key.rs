@@ -68,7 +68,7 @@ impl RootKey {
         }
     }
 
-    /// Certifies `private_key`, and bundles it with all else that its vehicle needs.
+    /// Certifies `private_key`, and bundles it with all else that its vehicle needs, except a pass.
     pub fn enroll(
         &self,
         session: SessionId,
@@ -81,6 +81,7 @@ impl RootKey {
             private_key,
             certificate,
             handshake_key,
+            pass: Default::default(),
         }
     }
 

@@ -11,7 +11,7 @@ use api::{Identity, Registration, credentials::GROUP_SECRET_FILE};
 use directory::{
     Directory, Layout, LayoutError, PrefixClaim, Roots, Signed, SiteId, Statement, Statements,
 };
-use keys::{GroupTime, Schedule, Seeds, SeriesSecret, StoreTerms};
+use keys::{GroupTime, PassKey, Schedule, Seeds, SeriesSecret, StoreTerms};
 use rand::Rng;
 use wire::{Credentials, KeyId, PublicKey, Secret, SignedHandshakeKey};
 use zeroize::Zeroizing;
@@ -68,6 +68,7 @@ impl Authority {
         let lineage = Lineage {
             root: root.public(),
             successor: successor.public(),
+            pass_key: PassKey(Secret::random(&mut rand::rng())),
         };
         files::write_secret_json(&paths.lineage(), &lineage)?;
         Ok(root.series_secret(
@@ -102,6 +103,7 @@ impl Authority {
         };
         let handshake = self.root.set_terms(first_series.clone(), terms).handshake;
         let founding = &mut self.servers.founding;
+        founding.pass_key = Lineage::read(&paths)?.pass_key;
         let (schedule, rng) = (founding.schedule, &mut rand::rng());
         founding.seeds = Seeds::new(handshake, &schedule, schedule.founded, rng);
         self.issue(Identity::Admin("operator".into()), &paths.admin())?;
@@ -283,6 +285,7 @@ impl Authority {
             &self.root,
             self.simulation_secret.clone(),
             self.handshake_key,
+            self.directory().pass_key.clone(),
             &self.layout(),
         )
     }
@@ -377,6 +380,8 @@ pub(crate) fn first_directory(
         quota: Default::default(),
         autosplit: Default::default(),
         blocked_names: Default::default(),
+        // It is taken from the lineage when the group is written.
+        pass_key: PassKey(Secret::new([0; 32])),
         archive: None,
         redundancy: Default::default(),
     }

@@ -93,6 +93,7 @@ impl Authority {
                 let delegation = Delegation {
                     root: self.root.public(),
                     record: record.clone(),
+                    pass_key: founding.pass_key.clone(),
                 };
                 files::write_secret_json(&folder.join(DELEGATION_FILE), &delegation)?;
             }

@@ -16,6 +16,7 @@ pub(crate) struct Delegation {
     pub root: RootPublic,
     /// Servers need it before they will look at what this key has signed.
     pub record: CredentialList,
+    pub pass_key: keys::PassKey,
 }
 
 pub struct Delegate {
@@ -56,7 +57,8 @@ impl Delegate {
     pub fn begin_batch(&self, group: &PublicDirectory) -> Result<Batch, Error> {
         self.check(group)?;
         let signer = certifier::vehicle_signer(&self.folder)?;
-        let enroller = Enroller::new(signer, group.handshake_key, &group.layout);
+        let pass_key = self.delegation.pass_key.clone();
+        let enroller = Enroller::new(signer, group.handshake_key, pass_key, &group.layout);
         Ok(Batch {
             enroller,
             ledger: Ledger::lock(&self.ledger())?,

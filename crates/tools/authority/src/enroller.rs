@@ -4,9 +4,10 @@ use std::collections::BTreeMap;
 
 use aws_lc_rs::agreement::{PrivateKey, UnparsedPublicKey, X25519, agree};
 use directory::{Bucket, Layout, SiteId};
+use keys::PassKey;
 use serde::{Deserialize, Serialize};
 use wire::{
-    Credentials, CredentialsVersion, Prefix, PublicKey, RootKey, Secret, SessionId,
+    Credentials, CredentialsVersion, Pass, Prefix, PublicKey, RootKey, Secret, SessionId,
     SignedHandshakeKey, VehicleCertificate,
 };
 
@@ -16,6 +17,7 @@ pub struct Enroller {
     /// The root's key, or a delegate's.
     signer: RootKey,
     handshake_key: SignedHandshakeKey,
+    pass_key: PassKey,
     prefixes_near: BTreeMap<SiteId, Vec<Prefix>>,
     /// What simulated vehicles' private keys are derived from.
     simulation_secret: Secret,
@@ -27,6 +29,8 @@ pub(crate) struct PublicCredentials {
     version: CredentialsVersion,
     pub(crate) certificate: VehicleCertificate,
     handshake_key: SignedHandshakeKey,
+    #[serde(default)]
+    pass: Pass,
 }
 
 impl Enroller {
@@ -34,18 +38,25 @@ impl Enroller {
         root: &Root,
         simulation_secret: Secret,
         handshake_key: SignedHandshakeKey,
+        pass_key: PassKey,
         layout: &Layout,
     ) -> Self {
         Self {
             simulation_secret,
-            ..Self::new(root.for_handshakes(), handshake_key, layout)
+            ..Self::new(root.for_handshakes(), handshake_key, pass_key, layout)
         }
     }
 
-    pub(crate) fn new(signer: RootKey, handshake_key: SignedHandshakeKey, layout: &Layout) -> Self {
+    pub(crate) fn new(
+        signer: RootKey,
+        handshake_key: SignedHandshakeKey,
+        pass_key: PassKey,
+        layout: &Layout,
+    ) -> Self {
         Self {
             signer,
             handshake_key,
+            pass_key,
             prefixes_near: layout
                 .sites
                 .keys()
@@ -97,11 +108,15 @@ impl Enroller {
             version: CredentialsVersion,
             certificate,
             handshake_key: self.handshake_key,
+            pass: self.pass_key.pass_for(session),
         }
     }
 
     pub(crate) fn credentials(&self, session: SessionId, private_key: Secret) -> Credentials {
-        self.signer.enroll(session, private_key, self.handshake_key)
+        Credentials {
+            pass: self.pass_key.pass_for(session),
+            ..self.signer.enroll(session, private_key, self.handshake_key)
+        }
     }
 }
 

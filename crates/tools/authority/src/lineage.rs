@@ -13,6 +13,8 @@ pub(crate) struct Lineage {
     /// The first root, and the one that it named to follow it.
     pub root: RootPublic,
     pub successor: RootPublic,
+    /// A restored group serves the same vehicles, which have the same passes.
+    pub pass_key: keys::PassKey,
 }
 
 impl Lineage {

@@ -449,3 +449,45 @@ fn the_running_groups_vehicles_refuse_a_rehearsals_handshake_key() {
         "a vehicle would take the rehearsal's key"
     );
 }
+
+#[test]
+fn the_root_an_enroller_and_a_restored_group_all_give_the_pass_that_servers_expect() {
+    let (dir, authority) = found();
+    let (founding, spare) = (authority.directory(), tempfile::tempdir().unwrap());
+    let folder = dir.path().join("factory");
+    (authority.issue(api::Identity::Enroller("factory".into()), &folder)).unwrap();
+    let delegate = wrenfield_authority::Delegate::open(&folder)
+        .unwrap()
+        .unwrap();
+    let old = OldAuthority::open(dir.path()).unwrap();
+    let backup = OldGroup {
+        id: founding.group,
+        roots: (founding.root, founding.successor),
+        signed: &founding.signed,
+    };
+    let draft = old.draft(&backup, old.plan_after(ServerId(6), None).unwrap());
+    let restored = old
+        .found(&Paths::new(spare.path()), draft.unwrap())
+        .unwrap();
+    assert_eq!(restored.directory().pass_key, founding.pass_key);
+    assert_ne!(found().1.directory().pass_key, founding.pass_key);
+
+    let batches = [
+        authority.begin_batch(),
+        delegate.begin_batch(&founding.into()),
+    ];
+    let public_keys = [None, Some(wire::PublicKey([9; 32]))];
+    for (nth, (batch, public_key)) in batches.into_iter().zip(public_keys).enumerate() {
+        let name: wrenfield_authority::Name = format!("van-{nth}").parse().unwrap();
+        let applicant = wrenfield_authority::Applicant {
+            name: name.clone(),
+            home: SiteId(1),
+            public_key,
+        };
+        let paths = authority.paths();
+        let session = batch.unwrap().enroll_one(paths, applicant).unwrap().session;
+        let file = std::fs::read(paths.vehicle_credentials(&name)).unwrap();
+        let given: wire::Credentials<Option<wire::Secret>> = serde_json::from_slice(&file).unwrap();
+        assert_eq!(given.pass, founding.pass_key.pass_for(session));
+    }
+}

@@ -4,10 +4,11 @@
 //! leaves senders who really are where they say, so each network gets only a small share. A whole fleet may be
 //! behind one carrier's address, though, with an attacker among it. So beyond that share there are places for
 //! the network's senders that have asked for little lately, which a flood soon stops being. Copies of one hello get
-//! few of those places, however many ports they come from.
+//! few of those places, however many ports they come from. Different hellos from thousands of ports can still fill
+//! them all, so a hello that shows a vehicle's [pass](wire::Pass) may take one more, which is kept for that pass's class.
 
 use std::{
-    collections::{BTreeMap, btree_map::Entry},
+    collections::{BTreeMap, BTreeSet, btree_map::Entry},
     net::{IpAddr, Ipv6Addr, SocketAddr},
     time::Duration,
 };
@@ -32,6 +33,8 @@ const ALLOWANCE_EVERY: Duration = Duration::from_secs(60);
 const HELLOS_REMEMBERED: usize = 4096;
 /// At 96 KiB each. If more than this are beyond their shares, there are no free places to give.
 const MAX_CROWDED_NETWORKS: usize = 256;
+/// So that whoever has stolen every pass leaves half the places to the rules for those who have none.
+const MAX_BY_PASS: usize = MAX_OUT / 2;
 /// Anyone can have a /48, so the addresses within one count as one network.
 const IPV6_NETWORK_MASK: u128 = !0 << 80;
 
@@ -42,6 +45,8 @@ pub(super) struct Admission {
     by_network: BTreeMap<IpAddr, usize>,
     /// The networks that have gone beyond their share.
     crowds: BTreeMap<IpAddr, Crowd>,
+    /// One for each class in each network, so a stolen vehicle holds up only one in 256 of those behind its address.
+    by_pass: BTreeSet<(IpAddr, u8)>,
     renews_at: Duration,
 }
 
@@ -61,12 +66,16 @@ struct Seen {
     copies: u8,
 }
 
-/// A place among the hellos being worked on, and the sender whose network's share it counts against.
+/// A place among the hellos being worked on, and the share that it counts against.
 #[derive(Debug, PartialEq)]
-pub(super) struct Place(Option<Sender>);
+pub(super) enum Place {
+    Unproven,
+    Of(Sender),
+    ByPass(IpAddr, u8),
+}
 
 #[derive(Clone, Copy, Debug, PartialEq)]
-struct Sender {
+pub(super) struct Sender {
     network: IpAddr,
     /// What tells a carrier's subscribers apart: the port, or in IPv6 the /64.
     within: u16,
@@ -84,7 +93,7 @@ impl Admission {
             (self.crowds, self.renews_at) = (BTreeMap::new(), now + ALLOWANCE_EVERY);
         }
         let place = if self.out < COOKIES_ABOVE {
-            Place(None)
+            Place::Unproven
         } else if !has_cookie() {
             return Err(Dropped::NeedsCookie);
         } else {
@@ -96,10 +105,21 @@ impl Admission {
                 return Err(Dropped::Busy);
             }
             *self.by_network.entry(sender.network).or_default() += 1;
-            Place(Some(sender))
+            Place::Of(sender)
         };
         self.out += 1;
         Ok(place)
+    }
+
+    /// For a hello with a good cookie and a pass of this class, which [`Self::admit`] has no room for.
+    pub fn admit_by_pass(&mut self, from: SocketAddr, class: u8) -> Result<Place, Dropped> {
+        let network = Sender::at(from).network;
+        let has_room = self.out < MAX_OUT && self.by_pass.len() < MAX_BY_PASS;
+        if !(has_room && self.by_pass.insert((network, class))) {
+            return Err(Dropped::Busy);
+        }
+        self.out += 1;
+        Ok(Place::ByPass(network, class))
     }
 
     fn use_allowance(&mut self, Sender { network, within }: Sender, tag: Tag) -> bool {
@@ -136,9 +156,12 @@ impl Admission {
     }
 
     /// A place may outlive the server that gave it out, if that was started afresh meanwhile.
-    pub fn release(&mut self, Place(sender): Place, was_junk: bool) {
+    pub fn release(&mut self, place: Place, was_junk: bool) {
         self.out = self.out.saturating_sub(1);
-        let Some(Sender { network, within }) = sender else {
+        if let Place::ByPass(network, class) = place {
+            self.by_pass.remove(&(network, class));
+        }
+        let Place::Of(Sender { network, within }) = place else {
             return;
         };
         if let Entry::Occupied(mut held) = self.by_network.entry(network) {
@@ -265,17 +288,23 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "a vehicle behind that address is kept out")]
-    fn known_issue_132_different_hellos_from_most_of_an_addresss_ports_leave_room_for_the_rest() {
+    fn stolen_passes_take_one_place_each_in_a_network_and_half_the_places_in_all() {
         let mut admission = Admission::default();
-        let _others = flood(&mut admission, |_| ([198, 51, 100, 1], 1).into(), false);
+        let mut take = |networks: u16, classes: u8| {
+            let tries = (0..networks).flat_map(|it| (0..=classes).map(move |class| (it, class)));
+            let from = |network, port| ([0x2001, 0xdb8, network, port, 0, 0, 0, 0], port).into();
+            let places =
+                (tries.flat_map(|it| [(it, 1), (it, 2)])).map(|((network, class), port)| {
+                    admission.admit_by_pass(from(network, port), class)
+                });
+            Vec::from_iter(places.flatten())
+        };
+        let (few, rest) = (take(1, 2), take(100, u8::MAX));
+        assert_eq!((few.len(), few.len() + rest.len()), (3, MAX_OUT / 2));
+        assert!(lets_in(&mut admission, 1));
 
-        let _attackers = flood(&mut admission, |nth| (CARRIER, 2048 + nth).into(), true);
-
-        assert!(
-            lets_in(&mut admission, 1),
-            "a vehicle behind that address is kept out"
-        );
+        (few.into_iter().chain(rest)).for_each(|place| admission.release(place, true));
+        assert_eq!((admission.out, admission.by_pass.len()), (1, 0));
     }
 
     #[test]

@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeSet, net::SocketAddr};
 
-use keys::{Refusal, Responder};
+use keys::{PassKey, Refusal, Responder};
 use rand_chacha::ChaCha12Rng;
 use wire::{Greeted, Hello, Secret, Tag, Unwelcome};
 
@@ -56,7 +56,7 @@ impl Greeter {
         now: Now,
         hello: Hello,
         path: ReturnPath,
-        responder: &Responder,
+        (responder, pass_key): (&Responder, &PassKey),
         rng: &mut ChaCha12Rng,
         replies: &mut Replies,
     ) -> Result<Handshake, Dropped> {
@@ -79,7 +79,13 @@ impl Greeter {
         if admitted == Err(Dropped::NeedsCookie) {
             replies.push(path, &responder.demand_cookie(&hello, path.vehicle, time));
         }
-        let place = admitted?;
+        let place = match admitted {
+            Err(Dropped::Busy) => {
+                let class = pass_key.class_of(&hello).ok_or(Dropped::Busy)?;
+                self.admission.admit_by_pass(path.vehicle, class)?
+            }
+            admitted => admitted?,
+        };
         self.working_on.insert(name);
         let (responder, ephemeral) = (responder.clone(), Secret::random(rng));
         Ok(Handshake {
@@ -108,5 +114,92 @@ fn reason(refusal: Refusal) -> Dropped {
         Refusal::NewerSeries => Dropped::UnknownKey,
         Refusal::Unwelcome(Unwelcome::Forged) => Dropped::Forged,
         Refusal::Unwelcome(Unwelcome::Stranger) => Dropped::Stranger,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use keys::GroupSecret;
+    use wire::{Credentials, Datagram, Initiator, Pass, RootKey, SessionId};
+
+    use super::*;
+    use crate::test_group;
+
+    #[test]
+    fn different_hellos_from_most_of_an_addresss_ports_leave_room_for_the_vehicles_behind_it() {
+        let (directory, mut rng) = (test_group::founding(), test_group::rng());
+        let (seeds, pass_key) = (&directory.seeds, &directory.pass_key);
+        let secret = GroupSecret(Secret::new([2; 32]));
+        let responder = Responder::new(&secret, seeds, directory.root);
+        let (time, mut greeter) = (directory.schedule.founded, Greeter::default());
+        let now = Now {
+            monotonic: Duration::ZERO,
+            group: Some(time),
+        };
+        let from = |port| SocketAddr::from(([192, 0, 2, 1], port));
+        let mut offer = |hello, port| {
+            let path = ReturnPath {
+                vehicle: from(port),
+                to: from(0),
+                router: None,
+            };
+            let (keys, replies) = ((&responder, pass_key), &mut Replies::default());
+            greeter.on_hello(now, hello, path, keys, &mut rng, replies)
+        };
+        let answered = |hello: Hello, pass: Pass, port| {
+            let demand = responder.demand_cookie(&hello, from(port), time);
+            let Ok(Datagram::Cookie { echo, cookie }) = Datagram::parse(&demand) else {
+                panic!("not a cookie")
+            };
+            let mut hello = hello;
+            hello.cookie = pass.answer(cookie, echo);
+            hello
+        };
+        let vehicle = |nth: u16| {
+            let (session, key) = (SessionId(nth.into()), seeds.handshake_key());
+            let root = RootKey::from_seed(&[1; 32]);
+            let credentials: Credentials = root.enroll(session, Secret::new([3; 32]), *key);
+            let initiator = Initiator::new(&credentials, key, Secret::new([4; 32]));
+            (initiator.unwrap().hello, pass_key.pass_for(session))
+        };
+        let mut datagram = [0; _];
+        let ((template, stolen), length) = (vehicle(0), wire::HELLO_BYTES);
+        template.write(&mut datagram);
+        let mut junk = |port: u16| {
+            datagram[length - 2..length].copy_from_slice(&port.to_be_bytes());
+            match Datagram::parse(&datagram[..length]) {
+                Ok(Datagram::Hello(hello)) => hello,
+                _ => panic!("not a hello"),
+            }
+        };
+
+        // The attacker has one vehicle's pass, and guesses at the other classes.
+        for port in 2048..12_048 {
+            let pass =
+                [stolen, Pass([port as u8 / 2; 8]), Pass([port as u8; 8])][usize::from(port % 3)];
+            offer(answered(junk(port), pass, port), port).ok();
+        }
+
+        let mut classes = BTreeSet::from([stolen.0[0]]);
+        for port in 1..64 {
+            let (hello, pass) = vehicle(port);
+            assert!(offer(answered(hello, Pass::default(), port), port).is_err());
+            // An answer that is overheard is good for no other port or hello.
+            let hello = answered(hello, pass, port);
+            let (mut moved, mut other) = (answered(hello, pass, 99), junk(port));
+            moved.cookie.0[8..].copy_from_slice(&hello.cookie.0[8..]);
+            other.cookie = hello.cookie;
+            assert!(offer(moved, 99).is_err() && offer(other, port).is_err());
+
+            let greeted = offer(hello, port).is_ok_and(|it| it.work().greeted.is_ok());
+            assert_eq!(
+                greeted,
+                classes.insert(pass.0[0]),
+                "a vehicle behind that address is kept out"
+            );
+        }
+        assert!(classes.len() > 50);
     }
 }

@@ -87,6 +87,21 @@ fn a_flood_of_forged_cookies_draws_one_more_hello() {
 }
 
 #[test]
+fn a_cookie_is_answered_with_the_vehicles_pass() {
+    let mut world = World::new(1, HOUR);
+    world.push(100);
+    world.transmit();
+    world.deliver(&Reply::cookie(last_tag(&world), Cookie([1; 16])));
+    world.transmit();
+
+    let Ok(Datagram::Hello(hello)) = Datagram::parse(&world.sent.last().unwrap().bytes) else {
+        panic!("not a hello")
+    };
+    let expected = wire::Pass::default().answer(Cookie([1; 16]), hello.tag());
+    assert_eq!(hello.cookie, expected);
+}
+
+#[test]
 fn an_ack_with_any_bit_flipped_erases_nothing() {
     let mut world = World::connected(1, HOUR);
     world.push(100);

@@ -673,6 +673,7 @@ pub fn directory(version: u64) -> Directory {
         quota: Default::default(),
         autosplit: Default::default(),
         blocked_names: Default::default(),
+        pass_key: keys::PassKey(wire::Secret::new([5; 32])),
         archive: None,
         redundancy: Default::default(),
     }
