@@ -1,26 +1,25 @@
 # Bug 62: unfinished and late uploads outlasted a purge
 
-Status: open.
-
-Unfinished uploads, and those that are under 30 s late, are fixed. A later one is not.
+Status: fixed.
 
 `erase --now` said that the bytes were gone while a folder had them in `NAME.parquet#1`, or just before a slow PUT brought them back. S3 also kept the
 parts of a dead server's multipart upload.
 
 A sweep deleted unfinished files only when they were an hour old, did not count them against the purge, and knew nothing of requests that were still
-on their way.
+on their way. A first fix made a purge wait 30 s for such a request, but nothing bounds how late one may be.
 
-A sweep now deletes a purged object's unfinished files at any age. A multipart upload leaves its id in the store, and a sweep aborts it. Before the
-request that makes an object appear, its sender leaves a dated receipt and checks that no purge has overtaken it. A purge waits 30 s for an object
-that has only a receipt, which is as long as its sender would. So a purge soon after a crash takes that much longer.
+No request can be called back, but a multipart upload that has been aborted can never be completed, and a file that has been deleted cannot be renamed. So
+every part is now sent that way, and there is a fence (`storage/src/archive/fence.rs`). A sender begins its upload where a sweep can find it, reads the
+fence, and sends reports only if its own manifest has reached that. A purge raises the fence, aborts the uploads that it finds, and only then lists the
+objects. Whichever comes first, one sees the other. The shard's other holders confirm that the fence is there. The same goes for a stray that is written again.
 
-No request can be called back, and nothing bounds how late one may be. One that takes longer than those 30 s can still arrive after "gone" was said.
-For an hour the shard sweeps again at least every five minutes, and deletes it.
+An upload costs one more listing, and one of under 8 MiB two more requests besides. A purge costs two empty objects and a listing, and no longer waits 30 s
+after a crash. The first purge's sweep at each height aborts every upload of a shard that has ever been cut, and those are sent again.
 
-`unfinished_upload_outlasts_purge.py` and `late_upload_spoils_archived_object.py erased` show it. So do the simulation's
-`an_upload_that_arrives_after_a_purge_is_deleted_without_waiting_for_a_routine_sweep` and the end of
-`a_group_that_is_killed_in_the_middle_of_an_upload_loses_nothing_and_finishes_it`.
+A store that answers 501 to a multipart upload keeps the first fix. It cannot take a part of over 8 MiB either, and without conditional writes it has no
+request that could be made to fail. S3 also says that a part which is on its way may outlast an abort. Nothing can read that, and the bucket's lifecycle rule removes it.
 
-`known_issue_062_an_upload_that_is_minutes_late_brings_back_what_was_said_to_be_gone` shows what is left. A longer wait would only move the limit. The
-next thing to try is a fence: send even a small object as a multipart upload, since one that a sweep has aborted can never be completed. Its sender
-must then look for the erasure in the store's backup, and not in its own manifest, which is stale if it has been cut off.
+`late_upload_outlasts_purge.py` shows it on S3 and in a folder, and so does the simulation's
+`an_upload_that_is_minutes_late_does_not_bring_back_what_was_said_to_be_gone`.
+`a_server_that_has_not_heard_of_a_purge_sends_nothing_once_that_has_swept_the_store` shows the fence. `unfinished_upload_outlasts_purge.py` shows the unfinished file, and
+`late_upload_spoils_archived_object.py erased` a store with no multipart uploads.

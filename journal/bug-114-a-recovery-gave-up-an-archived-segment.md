@@ -1,15 +1,17 @@
-# Bug 114: an unsafe recovery gives up a segment that the store has
+# Bug 114: an unsafe recovery gave up a segment that the store had
 
-Status: open.
+Status: fixed.
 
-Two voters are away while a segment is archived, and the other three are then lost. The two that are left have only parity, so the segment is given up, and queries that need it are refused with 410. The store has all of it.
+Two voters were away while a segment was archived, and the other three were then lost. The two that were left had only parity, so the segment was given up, and queries that needed it were refused with 410. The store had all of it.
 
-Their manifest never heard of the upload, and nothing looks in the store before a local segment is given up.
+Their manifest never heard of the upload, and nothing looked in the store for a local segment that was given up.
 
-**Segments that lie wholly before the cut are fixed.** The leader already reads its backup after a recovery. It now lists the segments that are archived there in place of its own, even if those have been given up (`Manifest::adoptions_from`). They may be compactions of several, or purges, if the shard's erasures begin with the same ones. That costs a new change to the manifest, `Adopt`, and such a shard repeats its erasures only once it has three voters.
+The leader now *adopts* the archived segments that its backup lists, if they lie wholly before the cut (`Manifest::adoptions_from`). They may be purges, if the shard's erasures begin with the same ones. Such a shard repeats its erasures only once it has three voters.
 
-`recovery_gives_up_an_archived_segment.py` shows that, and `a_compaction_is_adopted_from_a_backup_and_its_purge_only_after_the_same_erasure` shows the rule. No test runs the adoption of a purge through servers.
+Whatever is still lost is *salvaged*. Each sweep looks for objects that cover a lost part's flushes (`Manifest::salvageable_from`). A holder writes the part again from one, with only the reports whose positions lie in those flushes, and without any that the shard has purged. It is read back and listed like any other. So it needs no backup, and takes nothing from beyond the cut.
 
-**What is open** is a segment that was compacted with flushes from beyond the cut, one whose upload no backup has yet, and any that follows a segment which cannot be adopted. Their objects are not deleted ([bug 44](bug-044-a-purge-deleted-last-copies.md)), and any Parquet reader can read them. The first kind has reports whose sequence numbers are given out again, so it would have to be written again without them, as a purge does. That has not been tried.
+The survivors may have had flushes that were never committed, and the lost history gave those numbers to other reports. A cut therefore records how many are known to be shared, and a lost history's object serves only for those.
 
-`known_issue_114_flushes_that_were_archived_with_some_from_beyond_the_cut_are_kept` shows the first kind, and is expected to fail.
+It costs a field in checkpoints and a step in frames. A shard archives its history up to the lost part at once, whatever its age. The part is refused as lost until the salvage has ended, and the object that it came from stays beside it.
+
+The simulation's `salvage.rs` shows a segment that was compacted across the cut, one that no backup has, an erasure in the lost history, and the adoption of a purge. `recovery_gives_up_an_archived_segment.py` shows adoption, and with `no-backup` a salvage. `a_lost_historys_object_is_salvaged_only_for_the_flushes_that_it_surely_shares` shows the rule.

@@ -1,5 +1,8 @@
 """Two voters are away while a segment is archived, and the other three are then lost. `unsafe-recover` gives
-the segment up, though the store has all of it. The objects are kept, but no query reads them."""
+the segment up, though the store has all of it. The objects are kept, but no query reads them.
+With the argument `no-backup`, no backup says that they were uploaded."""
+
+import sys
 
 from erasure_rig import (
     abandon,
@@ -30,9 +33,9 @@ lake_of(group)
 everything = sum(sent.values(), [])
 await_archiving(group, everything)
 await_backups(lake)
-abandon(group, lost, survivors)
+abandon(group, lost, survivors, without_backups_in="no-backup" in sys.argv and lake)
 
-is_readable = until(lambda: query(group, vans[0]) == sent[vans[0]], 20)
+is_readable = until(lambda: query(group, vans[0]) == sent[vans[0]], 60 if "no-backup" in sys.argv else 20)
 in_store = sum(files_with(everything, lake).values())
 verdict(
     not is_readable, f"the store has {in_store} reports, and a query gives: {told(query(group, vans[0]))}"

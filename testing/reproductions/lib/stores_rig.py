@@ -95,16 +95,18 @@ class Bucket:
                 body += f"<NextContinuationToken>{escape(found[self.page - 1][0])}</NextContinuationToken>"
             return 200, f"<ListBucketResult>{body}</ListBucketResult>".encode(), {}
         if "uploads" in query:
+            self.parts[upload := str(random.getrandbits(60))] = {}
             return (
                 200,
-                f"<InitiateMultipartUploadResult><UploadId>{random.getrandbits(60)}</UploadId></InitiateMultipartUploadResult>".encode(),
+                f"<InitiateMultipartUploadResult><UploadId>{upload}</UploadId></InitiateMultipartUploadResult>".encode(),
                 {},
             )
         if upload := query.get("uploadId"):
+            if (parts := (self.parts.get if method == "PUT" else self.parts.pop)(upload, None)) is None:
+                return 404, b"<Error><Code>NoSuchUpload</Code></Error>", {}
             if method == "PUT":
-                self.parts.setdefault(upload, {})[int(query["partNumber"])] = sent
+                parts[int(query["partNumber"])] = sent
                 return 200, b"", {}
-            parts = self.parts.pop(upload, {})
             if method == "POST":
                 objects[key] = b"".join(parts[it] for it in sorted(parts))
             return 200, b'<CompleteMultipartUploadResult><ETag>"x"</ETag></CompleteMultipartUploadResult>', {}

@@ -40,7 +40,8 @@ impl From<object_store::Error> for Error {
             PermissionDenied { .. } | Unauthenticated { .. } => Self::Denied(cause),
             // The object ends before the range begins, so what was wanted of it is missing.
             _ if cause.contains("416 Range Not Satisfiable")
-                || cause.starts_with("Wanted range") =>
+                || cause.starts_with("Wanted range")
+                || cause.contains("Upload not found") =>
             {
                 Self::Missing(cause)
             }

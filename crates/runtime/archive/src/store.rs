@@ -75,7 +75,7 @@ struct Handles {
     objects: Arc<dyn ObjectStore>,
     /// It never repeats a request. A write that seemed to fail could arrive after its repeat had been checked.
     sent_once: Arc<dyn ObjectStore>,
-    /// `None` but for S3.
+    /// `None` for a folder.
     bucket: Option<Arc<dyn MultipartStore>>,
     /// `None` if requests are not signed.
     keys: Option<AwsCredentialProvider>,
@@ -445,7 +445,7 @@ impl Store {
     }
 
     /// For calls on a folder, which block for as long as its mount hangs. A task may use this too.
-    fn in_background<T: Send + 'static>(
+    pub(crate) fn in_background<T: Send + 'static>(
         &self,
         timeout: Duration,
         work: impl FnOnce() -> T + Send + 'static,
@@ -575,7 +575,13 @@ impl Store {
                 ..
             } => (location, credentials_file),
             Backend::InMemory { .. } if *self.is_closed.borrow() => return Err(stopping()),
-            Backend::InMemory { reach, .. } => return Ok(Handles::local(reach()?)),
+            Backend::InMemory { reach, .. } => {
+                let objects = reach()?;
+                return Ok(Handles {
+                    bucket: Some(objects.clone()),
+                    ..Handles::local(objects)
+                });
+            }
         };
         let mut client = self.client.lock().expect(POISONED);
         if let Some(client) = client.as_ref().filter(|client| !client.has_failed) {

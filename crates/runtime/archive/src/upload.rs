@@ -1,16 +1,9 @@
 //! Writes one object of any size, holding one part of it in memory.
 
-use std::{
-    mem,
-    sync::{Arc, atomic::Ordering::Relaxed},
-    time::Duration,
-};
+use std::{mem, sync::atomic::Ordering::Relaxed, time::Duration};
 
-use object_store::{
-    MultipartUpload, ObjectStoreExt,
-    multipart::{MultipartStore, PartId},
-    path::Path as Key,
-};
+use futures_util::FutureExt;
+use object_store::{MultipartUpload, ObjectStoreExt, multipart::PartId, path::Path as Key};
 
 use crate::{Error, Store, store::TRANSFER_TIMEOUT};
 
@@ -18,6 +11,7 @@ use crate::{Error, Store, store::TRANSFER_TIMEOUT};
 const PART_BYTES: usize = 8 << 20;
 /// An upload is abandoned mostly because the store is down, so it is not worth a long wait.
 const ABORT_TIMEOUT: Duration = Duration::from_secs(2);
+const IS_S3: &str = "a bucket began the upload";
 
 /// Dropped before it is finished, it leaves no object.
 pub struct Upload<'a> {
@@ -32,12 +26,8 @@ pub struct Upload<'a> {
 
 enum Multipart {
     /// S3 keeps these parts, unlisted, until somebody who knows the `id` aborts the upload.
-    Hidden {
-        bucket: Arc<dyn MultipartStore>,
-        id: String,
-        parts: Vec<PartId>,
-    },
-    /// In a folder or in memory.
+    Hidden { id: String, parts: Vec<PartId> },
+    /// In a folder. Its last step renames a file, and fails if somebody has deleted that.
     Local(Box<dyn MultipartUpload>),
 }
 
@@ -52,10 +42,22 @@ impl<'a> Upload<'a> {
         }
     }
 
-    /// If it goes to S3 in parts, first writes their id to the object `note`, for [`Store::abort_noted_upload`].
-    pub fn noted_in(mut self, note: String) -> Self {
+    /// Begins it at once, and in such a way that anybody can keep it from ever being finished. On S3 that is by
+    /// [`Store::abort_noted_upload`], for which this writes the object `note`. In a folder it is by
+    /// [`Store::delete_unfinished_uploads`].
+    pub fn abortable(mut self, note: String) -> Result<Self, Error> {
         self.note = Some(note);
-        self
+        match self.begin() {
+            Err(Error::Unavailable(why))
+                if self.multipart.is_none() && why.contains("501 Not Implemented") => {}
+            begun => begun?,
+        }
+        Ok(self)
+    }
+
+    /// False if it was not made [abortable](Self::abortable), or if the store has no multipart uploads.
+    pub fn can_be_aborted(&self) -> bool {
+        self.multipart.is_some()
     }
 
     pub fn write(&mut self, mut bytes: &[u8]) -> Result<(), Error> {
@@ -80,10 +82,12 @@ impl<'a> Upload<'a> {
         }
         self.send_part()?;
         let multipart = self.multipart.as_mut().expect("it was checked above");
+        let bucket = self.store.bucket()?;
         self.store.request(TRANSFER_TIMEOUT, async {
             match multipart {
-                Multipart::Hidden { bucket, id, parts } => {
+                Multipart::Hidden { id, parts } => {
                     bucket
+                        .expect(IS_S3)
                         .complete_multipart(&self.name, id, mem::take(parts))
                         .await
                 }
@@ -98,11 +102,12 @@ impl<'a> Upload<'a> {
         if self.multipart.is_none() {
             self.begin()?;
         }
-        let part = self.take_buffer().into();
+        let (part, bucket) = (self.take_buffer().into(), self.store.bucket()?);
         // Inside the future, because a folder's store looks for the runtime as soon as it is called.
         self.store.request(TRANSFER_TIMEOUT, async {
             match self.multipart.as_mut().expect("it has begun") {
-                Multipart::Hidden { bucket, id, parts } => {
+                Multipart::Hidden { id, parts } => {
+                    let bucket = bucket.expect(IS_S3);
                     let sent = bucket.put_part(&self.name, id, parts.len(), part).await;
                     sent.map(|it| parts.push(it))
                 }
@@ -114,14 +119,17 @@ impl<'a> Upload<'a> {
     fn begin(&mut self) -> Result<(), Error> {
         let store = self.store;
         let Some(bucket) = store.bucket()? else {
+            // The library makes the file on its caller's thread, where no timeout could end that.
+            let (objects, name) = (store.objects()?, self.name.clone());
+            let begin = move || objects.put_multipart(&name).now_or_never();
+            let begun = store.in_background(TRANSFER_TIMEOUT, begin)?;
             let upload =
-                store.request(TRANSFER_TIMEOUT, store.objects()?.put_multipart(&self.name))?;
+                store.request(TRANSFER_TIMEOUT, async { begun.expect("it never waits") })?;
             self.multipart = Some(Multipart::Local(upload));
             return Ok(());
         };
         let id = store.request(TRANSFER_TIMEOUT, bucket.create_multipart(&self.name))?;
         self.multipart = Some(Multipart::Hidden {
-            bucket,
             id: id.clone(),
             parts: Vec::new(),
         });
@@ -149,11 +157,13 @@ impl<'a> Upload<'a> {
 
 impl Drop for Upload<'_> {
     fn drop(&mut self) {
-        if let Some(multipart) = &mut self.multipart {
+        if let Some(multipart) = &mut self.multipart
+            && let Ok(bucket) = self.store.bucket()
+        {
             let aborted = self.store.request(ABORT_TIMEOUT, async {
                 match multipart {
-                    Multipart::Hidden { bucket, id, .. } => {
-                        bucket.abort_multipart(&self.name, id).await
+                    Multipart::Hidden { id, .. } => {
+                        bucket.expect(IS_S3).abort_multipart(&self.name, id).await
                     }
                     Multipart::Local(upload) => upload.abort().await,
                 }

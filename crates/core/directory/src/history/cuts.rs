@@ -7,7 +7,7 @@ use keys::GroupTime;
 use serde::{Deserialize, Serialize};
 use wire::SessionId;
 
-use super::{Asked, Erasure, Manifest, Object, PieceId, Segment};
+use super::{Asked, Erasure, Manifest, Object, Piece, PieceId, Segment};
 use crate::Milestone;
 
 /// A mark takes the bits of a segment's term from this one up.
@@ -15,9 +15,12 @@ const MARK_SHIFT: u32 = 32;
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Cut {
-    /// The first flush that the two histories do not share.
+    /// The first flush that was made after the cut.
     pub flush: u64,
-    /// The end of the last report that they do.
+    /// The flushes before this are known to have been committed. A later one may have been in no log but the one that
+    /// was kept, and the lost history may then have given its number to other reports.
+    pub settled: u64,
+    /// The end of the last report before the cut.
     pub end: GroupTime,
     /// When the log went on.
     pub at: GroupTime,
@@ -27,6 +30,19 @@ pub struct Cut {
     pub recovery: u8,
     /// It was made in a group from whose archive this one was restored, so no cursor has to do with it.
     pub is_inherited: bool,
+}
+
+impl Cut {
+    fn mark(&self) -> u64 {
+        (self.history << 8 | u64::from(self.recovery)) << MARK_SHIFT
+    }
+}
+
+impl Segment {
+    fn was_archived_with(&self, part: Piece) -> bool {
+        let durable = self.archived.and(self.durable);
+        durable.is_some_and(|it| it.parts[part.index()].bytes > 0)
+    }
 }
 
 impl Object {
@@ -44,9 +60,7 @@ impl Manifest {
     /// What is mixed into the term of a segment that ends with `flush`.
     pub(super) fn mark_at(&self, flush: u64) -> u64 {
         let cut = self.cuts.iter().rfind(|it| it.flush <= flush);
-        cut.map_or(0, |it| {
-            (it.history << 8 | u64::from(it.recovery)) << MARK_SHIFT
-        })
+        cut.map_or(0, Cut::mark)
     }
 
     /// The log entry that ended a segment's last flush.
@@ -75,18 +89,37 @@ impl Manifest {
     /// that was lost from the disks counts as empty, and nobody has then looked at the store.
     pub fn has_given_up(&self, object: Object) -> bool {
         let PieceId { segment, piece } = object.id;
-        let was_archived = |it: &Segment| {
-            let description = it
-                .archived
-                .and(it.durable)
-                .map(|it| it.parts[piece.index()]);
-            description.is_some_and(|it| it.bytes > 0)
-        };
         let segments = self.overlapping(segment.flushes()).iter();
         self.is_own(object)
             && segments
                 .filter(|it| it.lost.contains(piece))
-                .all(was_archived)
+                .all(|it| it.was_archived_with(piece))
+    }
+
+    /// For a [cut](Cut::settled) that is made now. A leader marks or gives up only what has been committed.
+    pub fn settled_flushes(&self) -> u64 {
+        let is_settled = |it: &&Segment| it.durable.is_some() || !it.lost.is_empty();
+        let last = self.segments().iter().rfind(is_settled);
+        last.map_or(self.first_kept(), |it| it.id.flushes().end)
+    }
+
+    /// The segments whose part was lost from the disks, and can be *salvaged* from `object`, which has all its reports.
+    /// It may have others too, even from beyond a cut.
+    pub fn salvageable_from(&self, object: Object) -> impl Iterator<Item = &Segment> {
+        let PieceId { segment: id, piece } = object.id;
+        // Those who wrote it agree with us up to the cut that ended their stretch of the log.
+        let marks = std::iter::once(0).chain(self.cuts.iter().map(Cut::mark));
+        let ends = self.cuts.iter().map(|it| it.settled).chain([u64::MAX]);
+        let stretch = marks
+            .zip(ends)
+            .find(|(mark, _)| (id.term ^ mark) >> MARK_SHIFT == 0);
+        let end = stretch.map_or(0, |(_, end)| end.min(id.flushes().end));
+        self.overlapping(id.flushes()).iter().filter(move |it| {
+            id.first <= it.id.first
+                && it.id.last < end
+                && it.lost.contains(piece)
+                && !it.was_archived_with(piece)
+        })
     }
 
     /// Whether to erase these reports would add anything. After a cut it may though `below` does not, since the lost

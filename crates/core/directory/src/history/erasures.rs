@@ -373,11 +373,69 @@ mod tests {
         }
     }
 
+    fn cut(manifest: &mut Manifest, recovery: u8) {
+        manifest.cuts.push(crate::Cut {
+            flush: manifest.flushes(),
+            settled: manifest.settled_flushes(),
+            end: GroupTime(0),
+            at: GroupTime(0),
+            history: 0,
+            recovery,
+            is_inherited: false,
+        });
+    }
+
     #[test]
-    #[should_panic(expected = "the store has them")]
-    fn known_issue_114_flushes_that_were_archived_with_some_from_beyond_the_cut_are_kept() {
-        let (ours, backup) = survivors_and_backup(1);
-        assert!(adopt(ours, &backup), "the store has them");
+    fn a_lost_historys_object_is_salvaged_only_for_the_flushes_that_it_surely_shares() {
+        let (mut ours, backup) = survivors_and_backup(3);
+        let (object, _) = backup.objects().next().unwrap();
+        // Only the survivors had this one, so the lost history's third flush is another.
+        let uncommitted = ours.flush(Milestone { term: 1, index: 1 });
+        cut(&mut ours, 1);
+        ours.apply(ManifestChange::MarkDurable(uncommitted, durable()));
+        let later = flush(&mut ours);
+        cut(&mut ours, 2);
+        for id in [uncommitted, later] {
+            ours.apply(ManifestChange::Lose(id, crate::Pieces::PARTS));
+        }
+        assert!(!adopt(ours.clone(), &backup));
+
+        let flushes = |term| {
+            let mut object = object;
+            object.id.segment.term = term;
+            Vec::from_iter(ours.salvageable_from(object).map(|it| it.id.last))
+        };
+        assert_eq!(flushes(object.id.segment.term), [0, 1]);
+        assert_eq!(flushes(later.term), [0, 1, 2, 3]);
+        assert_eq!(flushes(later.term << 8), [0u64; 0]);
+    }
+
+    #[test]
+    fn a_salvage_that_a_purge_has_overtaken_is_not_listed() {
+        let (mut ours, _) = survivors_and_backup(0);
+        let id = ours.segment_of(0).unwrap().id;
+        ours.apply(ManifestChange::MarkDurable(id, durable()));
+        archive(&mut ours, id);
+        ours.erasures.add(Erasure {
+            session: SessionId(1),
+            below: 10,
+            flushes: 1,
+            at: GroupTime(0),
+            asked: Asked::default(),
+        });
+        ours.begin_purge();
+        assert_eq!(ours.erasures.rewritten(), 1);
+
+        for purged in [0, 1] {
+            ours.apply(ManifestChange::Archived {
+                id: SegmentId { purged, ..id },
+                epoch: 0,
+                parts: Default::default(),
+                checksums: Default::default(),
+                uploads: [7, 0, 7],
+            });
+            assert_eq!(ours.objects().count(), 2 * purged as usize);
+        }
     }
 
     #[test]

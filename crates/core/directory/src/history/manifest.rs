@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, ops::Range};
 use serde::{Deserialize, Serialize};
 
 use super::{
-    Cut, Description, Erasures, Holders, Object, ObjectFault, PARTS, PieceId, Pieces,
+    Cut, Description, Erasures, Holders, Object, ObjectFault, PARTS, Piece, PieceId, Pieces,
     RedundancySetting, SegmentId,
 };
 use crate::{ChunkedVec, Milestone, ServerId, Slice};
@@ -103,7 +103,8 @@ pub enum ManifestChange {
     Lose(SegmentId, Pieces),
     ArchiveEpoch(u64),
     /// These `parts` were uploaded under the settings of `epoch`, and read back. That marks a segment durable too.
-    /// If `id` is an archived segment that has been mended, or a purge of one, it takes that one's place.
+    /// If `id` is an archived segment that has been mended, or a purge of one, it takes that one's place. A lost part that
+    /// has an upload has been salvaged.
     Archived {
         id: SegmentId,
         epoch: u64,
@@ -334,8 +335,18 @@ impl Manifest {
             } if let Some(&listed) = self.segment_of(id.last)
                 && listed.archived.is_some() =>
             {
-                if epoch == self.archive_epoch && (id == listed.id || id.is_purge_of(listed.id)) {
+                let sent = Piece::PARTS
+                    .into_iter()
+                    .filter(|it| uploads[it.index()] != 0);
+                let lost = listed.lost - sent.collect();
+                // A purge does not wait for a segment that has no objects, and so may have overtaken its salvage.
+                let is_purged = self.erasures.absent_from(id) >= self.erasures.rewritten();
+                if epoch == self.archive_epoch
+                    && (id == listed.id || id.is_purge_of(listed.id))
+                    && (lost == listed.lost || is_purged)
+                {
                     self.change(listed.id, |segment| {
+                        segment.lost = lost;
                         (segment.id, segment.archived) = (id, Some(checksums));
                         segment.uploads = uploads;
                         segment.durable = listed.durable.map(|it| Durable { parts, ..it });
@@ -380,6 +391,13 @@ impl Manifest {
                 self.change(id, |segment| segment.lost = segment.lost | parts)
             }
             ManifestChange::Lose(id, parts) => {
+                // It was in none of the logs that were kept, so it came in a checkpoint.
+                let is_unmarked = |it: &Segment| it.id == id && it.durable.is_none();
+                if self.segment_of(id.last).is_some_and(is_unmarked)
+                    && let Some(cut) = self.cuts.last_mut().filter(|it| id.last < it.flush)
+                {
+                    cut.settled = cut.settled.max(id.flushes().end);
+                }
                 self.change(id, |segment| {
                     (segment.durable, segment.lost) = (None, segment.lost | parts)
                 });

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use directory::{Description, Manifest, Object};
+use keys::GroupTime;
 use serde::{Deserialize, Serialize};
 use wire::ShardId;
 
@@ -29,6 +30,12 @@ pub enum TransferStep {
     /// Reads an archived object, and uploads what is left of it without the first `erasures`.
     Purge {
         erasures: u32,
+    },
+    /// Makes a lost part again out of any object that [has its reports](Manifest::salvageable_from), which are those of
+    /// this span of the log's time.
+    Salvage {
+        from: GroupTime,
+        until: GroupTime,
     },
 }
 
@@ -62,7 +69,7 @@ pub enum Transferred {
     Checksum(u64),
     /// There was no object to read back.
     Missing,
-    /// The object that was to be purged fails its checksums.
+    /// The object that was to be purged fails its checksums. For a salvage, no object that has the part can be read.
     Damaged(Object),
     Failed(String),
     /// Answers [`Question::Unreadable`].
@@ -84,19 +91,20 @@ pub struct Sweep {
     pub expired_until: Option<keys::WallTime>,
 }
 
-/// The archive's epoch, the first flush that had not expired, the generation, and how many erasures had been purged
-/// from the segments. Any change calls for a sweep.
-pub type SweptAsOf = (u64, u64, u32, u32);
+/// The archive's epoch, the first flush that had not expired, the generation, how many parts were lost, and how many
+/// erasures had been purged from the segments. Any change calls for a sweep.
+pub type SweptAsOf = (u64, u64, u32, usize, u32);
+
+pub(crate) fn swept_as_of(epoch: u64, manifest: &Manifest, generation: u32) -> SweptAsOf {
+    let losses = manifest.segments_with_losses();
+    let lost = losses.map(|it| it.lost.iter().count()).sum();
+    let (first_kept, rewritten) = (manifest.first_kept(), manifest.erasures.rewritten());
+    (epoch, first_kept, generation, lost, rewritten)
+}
 
 impl Sweep {
     pub fn as_of(&self) -> SweptAsOf {
-        let (first_kept, erasures) = (self.manifest.first_kept(), &self.manifest.erasures);
-        (
-            self.epoch,
-            first_kept,
-            self.generation,
-            erasures.rewritten(),
-        )
+        swept_as_of(self.epoch, &self.manifest, self.generation)
     }
 }
 

@@ -340,6 +340,8 @@ pub enum Done {
     Swept {
         shard: ShardId,
         as_of: SweptAsOf,
+        /// The lost parts that an object which is not listed has, each by its segment's last flush.
+        salvageable: Vec<(u64, directory::Piece)>,
         damaged: Vec<Object>,
         /// Those of them that are missing, and can be made again from [another version](Object::is_version_of).
         replaced: Vec<Object>,

@@ -7,6 +7,7 @@ mod endings;
 mod reads;
 mod replies;
 
+pub(crate) use archive::swept_as_of;
 pub use archive::{
     Question, Sample, StoreCheck, Sweep, SweptAsOf, Transfer, TransferStep, Transferred,
 };

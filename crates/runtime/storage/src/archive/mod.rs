@@ -6,6 +6,7 @@
 mod back_up;
 mod check;
 pub mod copies;
+mod fence;
 pub mod indexes;
 mod inspect;
 mod object;

@@ -1,6 +1,6 @@
 //! Looks after *strays*: objects that no manifest lists, and that may have the last copies of acknowledged reports.
 //!
-//! They are a lost history's, or of a part that has been given up. Nothing reads them, and their flushes' numbers may
+//! They are a lost history's, or of a part that has been given up. No query reads them, and their flushes' numbers may
 //! mean nothing to us. So they are judged by what is in them: a purge writes each again without the erased reports, and
 //! one is deleted when all its reports have expired.
 
@@ -14,7 +14,7 @@ use server::{Backup, Sweep};
 use wire::ShardId;
 use xxhash_rust::xxh3::Xxh3;
 
-use super::{Connection, connect, object::Remote, purge::is_whole, transfer::READ_BYTES};
+use super::{Connection, connect, fence, object::Remote, purge::is_whole, transfer::READ_BYTES};
 use crate::{backups, shared::Shared};
 
 #[derive(Clone, Copy)]
@@ -149,7 +149,7 @@ fn finish_erasures_of(
     }))
 }
 
-fn objects_in(listed: &[Listed]) -> impl Iterator<Item = (Object, u64)> {
+pub(super) fn objects_in(listed: &[Listed]) -> impl Iterator<Item = (Object, u64)> {
     listed
         .iter()
         .filter_map(|it| Some((Object::from_name(&it.name)?, it.bytes)))
@@ -157,7 +157,7 @@ fn objects_in(listed: &[Listed]) -> impl Iterator<Item = (Object, u64)> {
 
 /// The shards that began after the copies that the group went back to, and that `root` looks after. Those are its own
 /// prefix's. The first root of a region also takes the prefixes that have none.
-fn lost_shards(
+pub(super) fn lost_shards(
     shared: &Shared,
     connection: &Connection,
     root: ShardId,
@@ -218,7 +218,9 @@ impl Stray {
                 .iter()
                 .filter(|it| Piece::of(it.session) == self.object.id.piece),
         );
-        let expired_until = sweep.expired_until.filter(|_| may_change && !self.is_spare);
+        // One that a salvage has just made may be listed by now. It expires with its segment.
+        let is_dated = !self.is_spare && !self.may_be_salvaged(sweep);
+        let expired_until = sweep.expired_until.filter(|_| may_change && is_dated);
         if unfinished.is_empty() && expired_until.is_none() {
             return Ok(());
         }
@@ -251,9 +253,19 @@ impl Stray {
         // The archive may have been paused since, to be copied.
         connect(shared, Some(sweep.epoch))?;
         if let Left::Some(file) = left {
-            self.upload(shared, connection, &file)?;
+            self.upload(shared, connection, sweep, &file)?;
         }
         Ok(store.delete(&self.object.path(*group, self.shard))?)
+    }
+
+    /// Whether it has a part that the shard has lost.
+    fn may_be_salvaged(&self, sweep: &Sweep) -> bool {
+        self.shard == sweep.shard
+            && sweep
+                .manifest
+                .salvageable_from(self.object)
+                .next()
+                .is_some()
     }
 
     /// Whether it was garbled on its way and sent again. The fault may instead be in our reading, so the other upload
@@ -276,6 +288,7 @@ impl Stray {
         &self,
         shared: &Shared,
         connection: &Connection,
+        sweep: &Sweep,
         file: &NewFile,
     ) -> Result<(), Box<dyn std::error::Error>> {
         let piece = CheckedPiece::open(file.source(self.object.id)?, self.shard, self.object.id)?;
@@ -286,7 +299,9 @@ impl Stray {
             ..self.object
         }
         .path(connection.group, self.shard);
-        let (mut upload, mut checksum) = (store.upload(&path), Xxh3::new());
+        let (sender, cleared_by) = ((sweep.shard, sweep.epoch), || Some(sweep.manifest.clone()));
+        let mut upload = fence::begin(shared, connection, sender, &path, cleared_by)?;
+        let mut checksum = Xxh3::new();
         for offset in (0..piece.bytes()).step_by(READ_BYTES as usize) {
             let bytes = piece.read_at(offset, READ_BYTES.min(piece.bytes() - offset) as usize)?;
             checksum.update(&bytes);
@@ -374,10 +389,13 @@ impl Stray {
             }
             Ok(ControlFlow::<Infallible>::Continue(()))
         })?;
-        Ok(match (has_erased, has_others) {
-            (false, _) => Left::All,
-            (true, true) => Left::Some(writer.finish_file(shard, id)?.0),
-            (true, false) => Left::Nothing,
-        })
+        // Even an empty one shows that nothing else was in a lost part.
+        Ok(
+            match (has_erased, has_others || self.may_be_salvaged(sweep)) {
+                (false, _) => Left::All,
+                (true, true) => Left::Some(writer.finish_file(shard, id)?.0),
+                (true, false) => Left::Nothing,
+            },
+        )
     }
 }

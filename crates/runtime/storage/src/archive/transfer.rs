@@ -1,10 +1,12 @@
 //! Uploads a part, or a purged copy of an archived one, or reads back one that another server has uploaded.
 //!
-//! A request cannot be called back, so an upload whose server has died or given up may still arrive. Before the one
-//! request that makes its object appear, it therefore leaves a *receipt*, by which a sweep knows to expect it.
+//! A request cannot be called back, so an upload whose server has died or given up may still arrive. A purge stops that
+//! with a [fence]. In a store that has no multipart uploads it cannot, so there the one request that makes an object
+//! appear follows a dated *receipt*, by which a sweep knows to expect it.
 
 use std::{
     collections::BTreeMap,
+    ops::Range,
     sync::Arc,
     time::{Duration, SystemTime},
 };
@@ -15,12 +17,10 @@ use server::{Done, Transfer, TransferStep, Transferred};
 use wire::ShardId;
 use xxhash_rust::xxh3::{Xxh3, xxh3_64_with_seed};
 
-use super::{Connection, Work, connect, indexes, purge, spawn};
+use super::{Connection, Work, connect, fence, indexes, purge, spawn};
 use crate::{lock, pieces::sources::Sources, shared::Shared};
 
 pub(super) const RECEIPT_SUFFIX: &str = ".receipt";
-/// Such a receipt holds the id under which S3 keeps the parts of an upload that is unfinished.
-pub(super) const PARTS_SUFFIX: &str = ".parts.receipt";
 pub(super) const READ_BYTES: u64 = 1 << 20;
 /// How many purges of one of a shard's parts this server may have under way.
 const PURGE_LANES: u64 = 8;
@@ -33,7 +33,9 @@ pub fn transfer(shared: &Arc<Shared>, transfer: Transfer) {
         id, shard, object, ..
     } = transfer;
     let key = match transfer.step {
-        TransferStep::Purge { .. } => Work::Purge(shard, object.id.piece, id % PURGE_LANES),
+        TransferStep::Purge { .. } | TransferStep::Salvage { .. } => {
+            Work::Purge(shard, object.id.piece, id % PURGE_LANES)
+        }
         _ => Work::Transfer(shard, object.id.piece),
     };
     answer_once(shared, key, (shard, id), move |shared| {
@@ -84,6 +86,10 @@ fn carry_out(shared: &Shared, transfer: Transfer) -> Result<Transferred, String>
         }
         TransferStep::Purge { erasures } => {
             return upload_purged(shared, &connection, transfer, erasures)
+                .map_err(|error| error.to_string());
+        }
+        TransferStep::Salvage { from, until } => {
+            return upload_salvaged(shared, &connection, transfer, from.0..until.0)
                 .map_err(|error| error.to_string());
         }
     }
@@ -138,6 +144,23 @@ fn upload_purged(
     let (file, _) = match purge::write(shared, connection, folder, (object, id)) {
         Err(segments::Error::Damaged { .. }) => return Ok(Transferred::Damaged(object)),
         written => written?,
+    };
+    let piece = CheckedPiece::open(file.source(id)?, shard, id)?;
+    upload(shared, connection, &piece, transfer, id)
+}
+
+fn upload_salvaged(
+    shared: &Shared,
+    connection: &Connection,
+    transfer: Transfer,
+    positions_ms: Range<u64>,
+) -> Result<Transferred, Failed> {
+    let (shard, id) = (transfer.shard, transfer.object.id);
+    let replica = shared.replica(LogId::Shard(shard));
+    let folder = replica.as_ref().and_then(|it| it.folder.as_ref());
+    let folder = folder.ok_or(segments::Error::Unavailable(id))?;
+    let Some(file) = purge::salvage(shared, connection, folder, id, positions_ms)? else {
+        return Ok(Transferred::Damaged(transfer.object));
     };
     let piece = CheckedPiece::open(file.source(id)?, shard, id)?;
     upload(shared, connection, &piece, transfer, id)
@@ -223,10 +246,9 @@ fn upload(
     let path = object.path(connection.group, transfer.shard);
     // So that no part is sent into an outage.
     connection.call(|_| Ok(()))?;
-    // A refused write is not noted as the store's failure, since reads may well still work.
-    let mut upload = store
-        .upload(&path)
-        .noted_in(format!("{path}{PARTS_SUFFIX}"));
+    let cleared_by = || (shared.manifest(transfer.shard)).filter(|it| !it.has_purged(object));
+    let sender = (transfer.shard, transfer.epoch);
+    let mut upload = fence::begin(shared, connection, sender, &path, cleared_by)?;
     let mut checksum = Xxh3::new();
     for offset in (0..piece.bytes()).step_by(READ_BYTES as usize) {
         if shared.is_stopped() {
@@ -237,18 +259,20 @@ fn upload(
         checksum.update(&bytes);
         upload.write(&bytes)?;
     }
-    let receipt = format!("{path}.{:016x}{RECEIPT_SUFFIX}", since_1970().as_secs());
-    store.put(&receipt, &[])?;
-    // A purge may have overtaken a slow upload, and swept the store before that receipt was there.
-    let manifest = shared.manifest(transfer.shard);
-    if manifest.is_some_and(|it| it.has_purged(object)) {
-        let _ = store.delete(&receipt);
-        return Err(segments::Error::Unavailable(id).into());
+    let receipt = (!upload.can_be_aborted())
+        .then(|| format!("{path}.{:016x}{RECEIPT_SUFFIX}", since_1970().as_secs()));
+    if let Some(receipt) = &receipt {
+        store.put(receipt, &[])?;
+        // A purge may have overtaken a slow upload, and swept the store before that receipt was there.
+        if cleared_by().is_none() {
+            let _ = store.delete(receipt);
+            return Err(segments::Error::Unavailable(id).into());
+        }
     }
     // It may have arrived even so, and the leader will never hear its name.
     upload.finish().inspect_err(|_| drop(store.delete(&path)))?;
     // If this fails, a sweep does it.
-    let _ = store.delete(&receipt);
+    let _ = receipt.map(|it| store.delete(&it));
     Ok(Transferred::Uploaded {
         object,
         description,

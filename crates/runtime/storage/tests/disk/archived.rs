@@ -317,6 +317,64 @@ fn whoever_uploads_a_part_has_the_copy_of_its_indexes_before_it_is_archived() {
 }
 
 #[test]
+fn a_server_that_has_not_heard_of_a_purge_sends_nothing_once_that_has_swept_the_store() {
+    let ((_, [stale, leader]), lake) = (group(), TempDir::new().unwrap());
+    let mut manifest = durable_manifest(&[&stale], 1);
+    for disk in [&stale, &leader] {
+        disk.use_archive(lake.path());
+    }
+    stale.show(&manifest);
+    let id = part(0, 0);
+    let (object, _) = manifest.segments()[0].object(id.piece).unwrap();
+    let upload = |attempt| {
+        eventually(|| {
+            stale.storage().submit(Job::Transfer(server::Transfer {
+                id: attempt,
+                shard: SHARD,
+                object,
+                epoch: 0,
+                step: server::TransferStep::Upload,
+                abandoned: None,
+            }));
+            match stale.done_soon()? {
+                Done::Transferred { id, outcome, .. } if id == attempt => Some(outcome),
+                _ => None,
+            }
+        })
+    };
+    assert!(matches!(upload(1), server::Transferred::Uploaded { .. }));
+
+    manifest.erasures.add(directory::Erasure {
+        session: BULK,
+        below: 1,
+        flushes: 1,
+        at: GroupTime(0),
+        asked: Default::default(),
+    });
+    manifest.begin_purge();
+    manifest.expire(1);
+    eventually(|| {
+        leader.storage().submit(Job::Sweep(Sweep {
+            shard: SHARD,
+            epoch: 0,
+            manifest: Arc::new(manifest.clone()),
+            generation: 0,
+            to_read: Vec::new(),
+            expired_until: None,
+        }));
+        (leader.done_soon()).filter(|it| matches!(it, Done::Swept { .. }))
+    });
+
+    let outcome = upload(2);
+    assert!(
+        format!("{outcome:?}").contains("yet to hear of a purge"),
+        "{outcome:?}"
+    );
+    let folder = lake.path().join(directory::Object::folder(1, SHARD));
+    assert_eq!(fs::read_dir(folder).unwrap().count(), 0);
+}
+
+#[test]
 fn a_bad_copy_of_an_index_changes_no_answer_and_is_replaced() {
     let mut archived = Archived::new(12);
     let copies = archived.copies();

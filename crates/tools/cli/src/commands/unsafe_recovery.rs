@@ -169,7 +169,8 @@ fn list_lost_history(group: &mut Group) -> anyhow::Result<()> {
     match &history_where(group, |history| &history.lost)?[..] {
         [] => println!("all the history that the remaining servers knew of can be read"),
         lost => println!(
-            "this history is gone, and queries that need it are refused:\n{}",
+            "this history is gone, and queries that need it are refused:\n{}\n\
+             whatever of it the lost servers had archived is salvaged from the store, and then leaves `wrenfield status`",
             lost.join("\n")
         ),
     }

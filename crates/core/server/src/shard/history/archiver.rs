@@ -6,9 +6,11 @@
 //!
 //! Nothing waits for any of these steps. While one cannot be taken, history simply stays where it is.
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
-use directory::{Archive, Manifest, ManifestChange, Object, ObjectFault, Segment, SegmentId};
+use directory::{
+    Archive, Manifest, ManifestChange, Object, ObjectFault, Piece, Segment, SegmentId,
+};
 use keys::GroupTime;
 use rand::Rng;
 use wire::ShardId;
@@ -18,7 +20,8 @@ use super::{
     sampler::any_object, store_checks::PurgeCheck, upload::Upload,
 };
 use crate::{
-    Job, Sweep, SweptAsOf, Transferred,
+    Job, Sweep, SweptAsOf, TransferStep, Transferred,
+    interface::swept_as_of,
     shard::state::{Command, State},
 };
 
@@ -56,6 +59,8 @@ pub(super) struct Archiver {
     flush_asked_at: Option<u64>,
     compaction_wait: compaction::Wait,
     pub bad_objects: BadObjects,
+    /// The lost parts that the last sweep found in the store, each by its segment's last flush.
+    pub salvageable: BTreeSet<(u64, Piece)>,
     last_sweep: Option<LastSweep>,
 }
 
@@ -79,6 +84,7 @@ impl Archiver {
             flush_asked_at: None,
             compaction_wait: compaction::Wait::default(),
             bad_objects: BadObjects::in_manifest(manifest),
+            salvageable: BTreeSet::new(),
             last_sweep: None,
         }
     }
@@ -116,6 +122,9 @@ impl Archiver {
             out.commands.push(Command::Flush);
         }
         self.sweep_if_due(archive, view, rng, out);
+        self.salvageable.retain(|&(last, part)| {
+            (manifest.segment_of(last)).is_some_and(|it| it.lost.contains(part))
+        });
         let holders = (self.shard, &coordinator.present(view.layout())[..]);
         let swept = self.swept(manifest);
         self.purge_check.tick(holders, swept, view, rng, out);
@@ -124,7 +133,7 @@ impl Archiver {
         archived.into_iter().chain(purged).collect()
     }
 
-    /// Likewise for the archived segments that are being purged.
+    /// Likewise for the archived segments that are being purged, mended or salvaged.
     fn advance_purge(
         &mut self,
         archive: &Archive,
@@ -138,6 +147,14 @@ impl Archiver {
         replaced.retain(|it| manifest.checksum_of(*it).is_some());
         self.purges.retain(|(purge, _)| {
             let listed = manifest.segment_of(purge.segment().last);
+            if purge.is_in_vain() {
+                // Until the next sweep, since the fault may have been in the reading.
+                self.salvageable
+                    .retain(|(last, _)| *last != purge.segment().last);
+                return false;
+            } else if purge.is_salvage() && is_overtaken(manifest, purge.output()) {
+                return false;
+            }
             // A segment is mended before it is purged, since another of its objects may be gone for good.
             let needs_mending =
                 |it: &Segment| it.objects().any(|(object, _)| replaced.contains(&object));
@@ -175,6 +192,10 @@ impl Archiver {
                 self.purges.push((mending, None));
                 continue;
             }
+            if let Some(salvage) = self.next_salvage(is_waiting, archive, view) {
+                self.purges.push((salvage, None));
+                continue;
+            }
             let sound = manifest.next_to_purge(|it| is_waiting(it) && !is_damaged(it.id));
             let Some((segment, id)) = sound.or_else(|| manifest.next_to_purge(is_waiting)) else {
                 break;
@@ -188,6 +209,45 @@ impl Archiver {
             purge.commit()
         };
         self.purges.iter_mut().filter_map(advance).collect()
+    }
+
+    /// The oldest segment that `is_waiting`, and has lost parts that are in the store.
+    fn next_salvage(
+        &self,
+        is_waiting: impl Fn(&Segment) -> bool,
+        archive: &Archive,
+        view: &View<'_>,
+    ) -> Option<Upload> {
+        let (manifest, timeline) = (view.manifest(), &view.state.timeline);
+        let mut segments = (self.salvageable.iter()).filter_map(|it| manifest.segment_of(it.0));
+        let is_to_be_mended = |it: &Segment| {
+            (it.objects()).any(|(object, _)| self.bad_objects.replaced.contains(&object))
+        };
+        let segment = *segments.find(|it| is_waiting(it) && !is_to_be_mended(it))?;
+        // Only one that has no objects can have been left out of a purge.
+        let purged = match is_overtaken(manifest, segment.id) {
+            true => manifest.erasures.due(),
+            false => segment.id.purged,
+        };
+        let (id, last) = (
+            SegmentId {
+                purged,
+                ..segment.id
+            },
+            segment.id.last,
+        );
+        let parts = (segment.lost.iter()).filter(|it| self.salvageable.contains(&(last, *it)));
+        let step = TransferStep::Salvage {
+            from: timeline.start_of(id.first),
+            until: timeline.end_of(last),
+        };
+        Some(Upload::of_salvage(
+            self.shard,
+            (segment, id),
+            parts,
+            step,
+            archive.epoch,
+        ))
     }
 
     /// How many erasures the store is known to be clean of, in two sites.
@@ -218,9 +278,11 @@ impl Archiver {
         out: &mut Output,
     ) -> Option<ManifestChange> {
         let (manifest, time) = (view.manifest(), view.time?);
-        let due = manifest
-            .next_to_archive()
-            .filter(|segment| due_at(segment, archive, view.state) <= time);
+        // Only an archived segment can be salvaged, and they are archived in order.
+        let to_salvage = self.salvageable.last().map(|(last, _)| *last);
+        let due = manifest.next_to_archive().filter(|segment| {
+            due_at(segment, archive, view.state) <= time || Some(segment.id.last) <= to_salvage
+        });
         let max_wait = archive
             .after()
             .clamp(MIN_COMPACTION_WAIT, MAX_COMPACTION_WAIT);
@@ -265,6 +327,11 @@ impl Archiver {
                     true => format!(
                         "segment {segment} cannot be made again from what a lost purge left: {why}"
                     ),
+                    false if purge.is_salvage() => {
+                        format!(
+                            "segment {segment} was given up, and cannot yet be salvaged from the store: {why}"
+                        )
+                    }
                     false => {
                         format!("erased reports cannot be purged from segment {segment}: {why}")
                     }
@@ -308,12 +375,7 @@ impl Archiver {
         out: &mut Output,
     ) {
         let (manifest, generation) = (&view.state.manifest, view.generation());
-        let as_of = (
-            archive.epoch,
-            manifest.first_kept(),
-            generation,
-            manifest.erasures.rewritten(),
-        );
+        let as_of = swept_as_of(archive.epoch, manifest, generation);
         let usual = archive
             .after()
             .clamp(MIN_SWEEP_INTERVAL, MAX_SWEEP_INTERVAL);
@@ -399,6 +461,11 @@ impl Archiver {
             .for_each(|last| last.unanswered = 0);
         self.undeleted = undeleted;
     }
+}
+
+/// Whether every listed object has been purged of an erasure that this segment's would not be.
+fn is_overtaken(manifest: &Manifest, id: SegmentId) -> bool {
+    manifest.erasures.absent_from(id) < manifest.erasures.rewritten()
 }
 
 /// When its newest report will be old enough.

@@ -126,10 +126,12 @@ impl History {
                     held,
                     purged,
                     replaced,
+                    salvageable,
                     ..
                 },
                 Some(leader),
             ) => {
+                leader.archiver.salvageable = salvageable.into_iter().collect();
                 leader.archiver.bad_objects.replaced = replaced.into_iter().collect();
                 leader
                     .archiver

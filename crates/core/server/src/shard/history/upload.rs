@@ -5,13 +5,15 @@
 //! because on full disks the repair is waiting for the room that the upload will make.
 //!
 //! A purge of an archived segment goes the same way, but that each part is made from the object that it replaces.
+//! So does a *salvage*, which makes a lost part from an object that entries which were lost had archived.
 //!
 //! None of this is in the log. A new leader starts again, and sweeps delete what the last one had sent.
 
 use std::{collections::BTreeMap, time::Duration};
 
 use directory::{
-    Description, Holders, ManifestChange, Object, PARTS, Piece, Segment, SegmentId, ServerId,
+    Description, Holders, ManifestChange, Object, PARTS, Piece, PieceId, Segment, SegmentId,
+    ServerId,
 };
 use rand::{Rng, seq::IteratorRandom};
 use wire::ShardId;
@@ -40,6 +42,8 @@ struct PartUpload {
     stage: Stage,
     /// Of what goes to the store. For a purge, that is known only once it has gone.
     description: Description,
+    /// The step that makes it, if it is lost.
+    salvage: Option<TransferStep>,
     /// The transfer that is under way, and who was asked to do it.
     attempt: Option<(u64, ServerId)>,
     send_at: Duration,
@@ -112,8 +116,39 @@ impl Upload {
         upload
     }
 
+    /// Makes these lost `parts` of an archived segment again by `step`. If it has others, `id` must be its own.
+    pub fn of_salvage(
+        shard: ShardId,
+        (segment, id): (Segment, SegmentId),
+        parts: impl Iterator<Item = Piece>,
+        step: TransferStep,
+        epoch: u64,
+    ) -> Self {
+        let mut upload = Self::of_mending(shard, segment, |_| false, epoch);
+        for part in parts {
+            let part = &mut upload.parts[part.index()];
+            (part.stage, part.salvage) = (Stage::Unsent, Some(step));
+        }
+        Self { id, ..upload }
+    }
+
     pub fn is_mending(&self) -> bool {
-        self.id == self.segment.id
+        self.id == self.segment.id && !self.is_salvage()
+    }
+
+    pub fn is_salvage(&self) -> bool {
+        self.parts.iter().any(|it| it.salvage.is_some())
+    }
+
+    /// Whether it is a salvage that has found nothing that can be read.
+    pub fn is_in_vain(&self) -> bool {
+        let mut wanted = self.parts.iter().filter(|it| it.salvage.is_some());
+        self.is_salvage() && wanted.all(|it| matches!(it.stage, Stage::Verified { upload: 0, .. }))
+    }
+
+    /// What the segment will be.
+    pub fn output(&self) -> SegmentId {
+        self.id
     }
 
     pub fn segment(&self) -> SegmentId {
@@ -149,14 +184,20 @@ impl Upload {
                 .filter(|(server, _)| !silent.contains(server) && !layout.removed.contains(server))
         };
         for (part, upload) in Piece::PARTS.into_iter().zip(&mut self.parts) {
-            let Some((listed, _)) = self
-                .segment
-                .object(part)
-                .filter(|_| view.now >= upload.send_at)
-            else {
+            let lost = upload.salvage.map(|_| Object {
+                id: PieceId {
+                    segment: self.id,
+                    piece: part,
+                },
+                fingerprint: 0,
+                upload: 0,
+            });
+            let listed = lost.or(self.segment.object(part).map(|(object, _)| object));
+            let Some(listed) = listed.filter(|_| view.now >= upload.send_at) else {
                 continue;
             };
             let (step, object, uploader) = match upload.stage {
+                Stage::Unsent if let Some(step) = upload.salvage => (step, listed, None),
                 Stage::Unsent if self.segment.archived.is_some() => {
                     let erasures = self.id.purged;
                     (TransferStep::Purge { erasures }, listed, None)
@@ -207,6 +248,15 @@ impl Upload {
         upload.send_at = now;
         let (why, max_backoff) = match (upload.stage, outcome) {
             (_, Transferred::Failed(why)) => (format!("server {server} says: {why}"), MAX_BACKOFF),
+            // It stays lost, and the other parts go on without it.
+            (_, Transferred::Damaged(_)) if upload.salvage.is_some() => {
+                upload.description = Description::default();
+                upload.stage = Stage::Verified {
+                    upload: 0,
+                    checksum: 0,
+                };
+                return None;
+            }
             (_, Transferred::Damaged(object)) => {
                 (format!("{object} is damaged"), MAX_BACKOFF_AFTER_MISMATCH)
             }
@@ -279,7 +329,7 @@ impl Upload {
             _ => None,
         });
         let verified = [first?, second?, third?];
-        Some(ManifestChange::Archived {
+        (!self.is_in_vain()).then(|| ManifestChange::Archived {
             id: self.id,
             epoch: self.epoch,
             parts: self.parts.each_ref().map(|it| it.description),

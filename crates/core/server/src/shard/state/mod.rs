@@ -166,6 +166,7 @@ impl State {
     fn cut(&mut self, history: u64, recovery: u8) {
         let cut = Cut {
             flush: self.manifest.flushes(),
+            settled: self.manifest.settled_flushes(),
             end: self.reports_end(),
             at: self.time,
             history,

@@ -1,0 +1,210 @@
+//! The servers that outlive an unsafe recovery are far behind. What they have only parity of, the others had archived.
+
+use std::time::Duration;
+
+use directory::{Archive, LogId, ServerId, SiteId};
+use keys::GroupTime;
+use server::{Cursor, Request};
+use wrenfield_simulation::{ColdCopy, Fault, Shape, StoreFault, World};
+
+const VEHICLES: usize = 12;
+const ERASED: usize = 2;
+const LOST: [ServerId; 3] = [ServerId(1), ServerId(2), ServerId(3)];
+const TIMEOUT: Duration = Duration::from_secs(180);
+
+const fn seconds(seconds: u64) -> Duration {
+    Duration::from_secs(seconds)
+}
+
+fn report_for(world: &mut World, span: Duration) {
+    world.is_reporting = true;
+    world.run_for(span);
+    world.is_reporting = false;
+    world.run_until_acked(TIMEOUT);
+}
+
+fn finish_commands(world: &mut World) {
+    world.run_until(TIMEOUT, |world| {
+        (!world.has_done_all_commands()).then(|| "a command is unfinished".into())
+    });
+}
+
+fn compact(world: &mut World) {
+    let id = world.now().as_millis() as u64;
+    world.command(Request::Compact { id });
+    finish_commands(world);
+}
+
+/// A group whose history is all on its disks, and what the two that will be left know of it.
+fn with_local_history(seed: u64, is_compacted: bool) -> (World, ColdCopy) {
+    let shape = Shape {
+        flush_bytes: 4 << 10,
+        periods_ms: &[300, 1000],
+        ..Shape::calm(5, 1, VEHICLES)
+    };
+    let mut world = World::new(seed, shape);
+    world.run_until_whole(TIMEOUT);
+    world.set_archive(Archive::new("lake".into(), 86_400));
+    report_for(&mut world, seconds(15));
+    if is_compacted {
+        compact(&mut world);
+    }
+    world.run_for(seconds(10));
+    let copy = world.take_cold_copy();
+    world.run_until_whole(TIMEOUT);
+    (world, copy)
+}
+
+fn archive_all(world: &mut World) {
+    compact(world);
+    world.set_archive(Archive::new("lake".into(), 1));
+    world.run_until(TIMEOUT, |world| {
+        let has_pieces = |it: &_| !world.pieces_on(*it).is_empty();
+        (world.servers().iter().any(has_pieces)).then(|| "some history is local".into())
+    });
+    world.run_for(seconds(30));
+}
+
+fn delete_backups(world: &mut World) {
+    let store = world.store_at("lake");
+    let folder = format!("group-{:016x}/backups", world.directory().group);
+    for backup in store.list(&folder).unwrap() {
+        store.delete(&format!("{folder}/{}", backup.name)).unwrap();
+    }
+}
+
+fn recover_from(world: &mut World, copy: &ColdCopy) {
+    world.return_to(copy, false);
+    for id in LOST {
+        world.inflict(Fault::CutPower(id));
+    }
+    world.run_for(seconds(5));
+    world.inflict(Fault::UnsafeRecovery(LOST.into()));
+    (1..=3).for_each(|site| world.inflict(Fault::Add(SiteId(site))));
+}
+
+fn gaps(world: &World) -> usize {
+    let roots = world.directory().layout.roots();
+    let lost = roots.map(|it| world.status_of(LogId::Shard(it)).history.lost.len());
+    lost.sum()
+}
+
+/// Queries and the feed give each report from before the cut, and each later one, once. None is from beyond the cut.
+fn assert_nothing_is_lost(world: &mut World, erased: u64) {
+    world.run_until_whole(TIMEOUT);
+    world.run_for(seconds(10));
+    world.run_until(TIMEOUT, |world| {
+        (gaps(world) > 0).then(|| "history that the store has is given up".into())
+    });
+    for _ in 0..2 {
+        let mut wanted = Vec::new();
+        for vehicle in 0..VEHICLES {
+            let first = if vehicle == ERASED { erased } else { 0 };
+            let seqs = Vec::from_iter(first..world.acked(vehicle));
+            assert_eq!(world.readable(vehicle), seqs, "vehicle {vehicle}");
+            wanted.extend(seqs.into_iter().map(|it| (world.session_of(vehicle), it)));
+        }
+        let mut fed = Vec::new();
+        for root in Vec::from_iter(world.directory().layout.roots()) {
+            fed.extend(world.feed_from(Cursor::new(root, GroupTime(0))).unwrap().0);
+        }
+        fed.sort();
+        wanted.sort();
+        assert_eq!(fed, wanted);
+        report_for(world, seconds(5));
+    }
+}
+
+#[test]
+fn flushes_that_were_archived_with_some_from_beyond_the_cut_are_salvaged_without_those() {
+    let (mut world, copy) = with_local_history(1, false);
+    report_for(&mut world, seconds(15));
+    archive_all(&mut world);
+    let in_store = |world: &World| Vec::from_iter((0..VEHICLES).map(|it| world.archived_of(it)));
+    let before = in_store(&world);
+
+    recover_from(&mut world, &copy);
+
+    assert_nothing_is_lost(&mut world, 0);
+    // The lost history's own reports are still the last copies.
+    world.erase_now(ERASED);
+    finish_commands(&mut world);
+    let (mut wanted, erased) = (before, world.acked(ERASED));
+    wanted[ERASED] = 0;
+    assert_eq!(in_store(&world), wanted);
+    assert_nothing_is_lost(&mut world, erased);
+}
+
+#[test]
+fn a_segment_whose_upload_is_in_no_backup_is_salvaged_even_if_the_store_garbles_the_first_tries() {
+    let (mut world, copy) = with_local_history(2, true);
+    archive_all(&mut world);
+    delete_backups(&mut world);
+
+    world.inflict(Fault::Store(StoreFault::Garbles, seconds(40)));
+    recover_from(&mut world, &copy);
+
+    assert_nothing_is_lost(&mut world, 0);
+}
+
+#[test]
+fn a_salvage_brings_back_no_report_that_the_lost_history_had_erased() {
+    for is_purged in [false, true] {
+        let (mut world, copy) = with_local_history(3, false);
+        report_for(&mut world, seconds(15));
+        archive_all(&mut world);
+        match is_purged {
+            true => world.erase_now(ERASED),
+            false => world.erase(ERASED),
+        }
+        finish_commands(&mut world);
+        world.run_for(seconds(20));
+
+        recover_from(&mut world, &copy);
+
+        let erased = world.acked(ERASED);
+        assert_nothing_is_lost(&mut world, erased);
+        world.run_until(TIMEOUT, |world| world.trace_of(ERASED, erased));
+    }
+}
+
+/// Nothing need be written again, so a segment is never given up.
+#[test]
+fn a_purged_segment_from_before_the_cut_is_adopted_as_it_is() {
+    let (mut world, copy) = with_local_history(4, true);
+    archive_all(&mut world);
+    world.erase_now(ERASED);
+    finish_commands(&mut world);
+    world.run_for(seconds(20));
+    let shard = world.shard_of(ERASED);
+    let objects = |world: &World| {
+        let manifest = world.backups()[&shard].manifest().unwrap();
+        (manifest.cuts.len(), Vec::from_iter(manifest.objects()))
+    };
+    // The later segments are from beyond the cut.
+    let (_, mut before) = objects(&world);
+    before.retain(|(it, _)| it.id.segment.first == 0);
+    assert!(!before.is_empty() && before.iter().all(|(it, _)| it.id.segment.purged == 1));
+
+    recover_from(&mut world, &copy);
+
+    let erased = world.acked(ERASED);
+    assert_nothing_is_lost(&mut world, erased);
+    assert_eq!(objects(&world), (1, before));
+}
+
+#[test]
+fn after_an_unsafe_recovery_a_leader_that_alone_cannot_reach_the_store_hands_over() {
+    let (mut world, copy) = with_local_history(5, true);
+    // For long enough that every leader is where it will stay.
+    world.inflict(Fault::Store(StoreFault::Down, seconds(205)));
+    recover_from(&mut world, &copy);
+    world.run_for(seconds(200));
+    let leader = world.leader_of(LogId::Shard(world.shard_of(0))).unwrap();
+    world.inflict(Fault::Store(StoreFault::Denies(leader), seconds(200)));
+
+    let before = world.acked(0);
+    world.push_reports(0, 1);
+    world.run_for(seconds(90));
+    assert!(world.acked(0) > before, "the shard waits for its leader");
+}
