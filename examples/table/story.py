@@ -92,20 +92,29 @@ def beside(work):
 def kill_keepers(stop, keep=f"{KEEP_S}s"):
     """Most die in their first round, which has the most to do. Two are often alive at once.
 
-    Some steps need one to finish a round. So that a slow machine can manage that, they live longer
-    after many kills.
+    Some steps need one to finish a round. So that a slow machine can manage that, others that live longer
+    and longer join them after many kills.
     """
     command = [WRENFIELD, "table", STORE, "--every", "50ms", "--keep", keep]
     kills = 0
-    with open("keeper.log", "a") as log:
+
+    def kill(count, mean_s, stop):
+        for keeper in [subprocess.Popen(command, stdout=log, stderr=log) for _ in range(count)]:
+            stop.wait(random.expovariate(1 / mean_s))
+            keeper.kill()
+            assert keeper.wait() == -9, "a keeper stopped by itself"
+        return count
+
+    def kill_later(stop):
+        mean_s = 0.1
+        while not stop.wait(0.01):
+            if kills > 150:
+                mean_s = min(mean_s * 1.05, 3)
+                kill(1, mean_s, stop)
+
+    with open("keeper.log", "a") as log, beside(kill_later):
         while not stop.is_set():
-            keepers = [subprocess.Popen(command, stdout=log, stderr=log) for _ in range(1 + kills % 2)]
-            for keeper in keepers:
-                mean_s = min(0.1 * 1.05 ** min(max(kills - 150, 0), 100), 3)
-                time.sleep(random.expovariate(1 / mean_s))
-                keeper.kill()
-                assert keeper.wait() == -9, "a keeper stopped by itself"
-                kills += 1
+            kills += kill(1 + kills % 2, 0.1, stop)
     print(f"killed {kills} keepers")
 
 

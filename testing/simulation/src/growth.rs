@@ -41,7 +41,7 @@ pub fn grow(seed: u64, servers_a_site: usize, steps: usize, trace: Trace) -> Gro
     let mut world = World::new(seed, shape);
     world.is_reading = false;
     if servers > LARGE_GROUP {
-        world.keep_two_readers_a_root();
+        world.add_two_followers_a_root();
     }
     world.keep_vehicles_at_home();
     world.follow_load_within(WINDOW);

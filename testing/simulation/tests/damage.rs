@@ -317,10 +317,9 @@ fn the_file_that_names_a_disks_owner_is_made_again_if_it_is_deleted() {
     assert!(world.files_on(victim).contains(&mark));
 }
 
-/// The server refuses such a directory. The world should say so, or keep it, and not hand over an empty one.
+/// The server refuses such a directory, and the world does what its error says.
 #[test]
-#[should_panic(expected = "was replaced in silence")]
-fn known_issue_110_a_disk_that_loses_its_owners_file_while_stopped_is_not_replaced_in_silence() {
+fn a_disk_that_loses_its_owners_file_while_stopped_keeps_its_history() {
     let (mut world, victim) = with_history(8);
     world.inflict(Fault::Kill(victim));
     let files = world.files_on(victim);
@@ -341,6 +340,10 @@ fn known_issue_110_a_disk_that_loses_its_owners_file_while_stopped_is_not_replac
     world.run_for(5 * SECOND);
 
     assert!(has_history(&world), "its disk was replaced in silence");
+    for id in world.servers() {
+        world.inflict(Fault::Restart(id, OnDisk::Kept));
+    }
+    assert_heals(&mut world);
 }
 
 /// A new log has such a file, and a start that misses it gives up all the others.

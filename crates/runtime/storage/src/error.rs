@@ -59,6 +59,10 @@ pub enum OpenError {
         "{0} has no file named wrenfield-v*, so it is not a server's data directory; check the path"
     )]
     NotADataDir(PathBuf),
+    #[error(
+        "there is a log beside {0}, but that file is missing; check the path, and if this is the server's own data directory, make the file again with `touch`"
+    )]
+    Unmarked(PathBuf),
     /// The only one that may pass by itself.
     #[error(transparent)]
     Failed(#[from] Failure),

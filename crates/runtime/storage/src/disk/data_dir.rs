@@ -59,7 +59,7 @@ impl DataDir {
                     expected,
                 });
             }
-            None if !was_empty => return Err(OpenError::NotADataDir(path.to_owned())),
+            None if !was_empty => return Err(OpenError::Unmarked(mark)),
             None => NewFile::create(path)?.commit(&mark)?,
         }
         Ok(Self {

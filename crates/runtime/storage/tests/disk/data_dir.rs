@@ -50,7 +50,10 @@ fn another_servers_or_groups_or_formats_directory_is_refused() {
         refusal("wrenfield-v2.group-0000000000000002.server-1"),
         Some(OpenError::NotOurs { .. })
     ));
-    assert!(matches!(refusal("log"), Some(OpenError::NotADataDir(_))));
+    assert!(matches!(
+        refusal("log"),
+        Some(OpenError::Unmarked(mark)) if mark.ends_with("wrenfield-v2.group-0000000000000001.server-1")
+    ));
     assert!(matches!(
         refusal("wrenfield-v3.group-0000000000000001.server-1"),
         Some(OpenError::Failed(Failure::UnknownFormat { version: 3, .. }))

@@ -106,8 +106,13 @@ impl Roll {
             .target
             .connect(paths)
             .and_then(|mut it| it.ask(Client::status));
-        let mut logs = status.into_iter().flat_map(|it| it.logs);
-        if logs.any(|(_, seen)| seen.is_some_and(|it| it.rolled_back.is_some())) {
+        let logs = status.into_iter().flat_map(|it| it.logs);
+        if let Some(sign) = logs.filter_map(|(_, seen)| seen?.rolled_back).max() {
+            ensure!(
+                sign != api::Rollback::Unchecked,
+                "the group has yet to follow, since it is waiting for its archive. Do what `wrenfield status` says, and \
+                 then run this again"
+            );
             println!("the group is waiting for `wrenfield restore --in-place`, which will tell it");
             return Ok(());
         }
