@@ -23,6 +23,7 @@ use crate::{
 
 /// The pauses before each try at one object, in milliseconds. They outlast a store's request to slow down.
 const COPY_PAUSES_MS: [u64; 5] = [0, 10, 100, 500, 2000];
+pub const PING_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// Copies the objects that `backup` names to the group `to`, unless they are there, and reads every copy back.
 ///
@@ -36,6 +37,7 @@ pub fn salvage(
 ) -> Result<Salvage, Error> {
     let (from, shard) = (backup.group.id, backup.shard);
     let mut copier = Copier::new(store, (from, to), shard)?;
+    let mut has_looked_again = false;
     loop {
         let manifest = backup.manifest().expect("it was read");
         let (mut copies, mut missing) = (Vec::new(), Vec::new());
@@ -54,6 +56,8 @@ pub fn salvage(
                 missing,
             });
         }
+        // A store that is not mounted lacks everything, and may be back by now.
+        store.ping(from, PING_TIMEOUT)?;
         // An object that both backups name has not been swept, but lost.
         let explains = |later: &Backup| {
             let manifest = later.manifest().expect("it was read");
@@ -61,8 +65,10 @@ pub fn salvage(
         };
         match backups::read(store, from, shard)?.filter(explains) {
             Some(later) => backup = later,
+            None if !has_looked_again => has_looked_again = true,
             None => {
                 let missing = copier.copy_other_versions(missing)?;
+                store.ping(from, PING_TIMEOUT)?;
                 return Ok(Salvage {
                     backup,
                     copies,

@@ -251,7 +251,7 @@ impl Paths {
         self.authority().join("last-series.json")
     }
 
-    pub(crate) fn authority(&self) -> PathBuf {
+    pub fn authority(&self) -> PathBuf {
         self.dir.join("authority")
     }
 

@@ -21,8 +21,11 @@ use crate::text;
 const UNFINISHED_FILE: &str = "restoring";
 
 pub(super) fn run(args: &Restore, old_dir: &Path, paths: &Paths) -> anyhow::Result<()> {
+    let is_new = matches!(paths.read_founding_file(), Err(authority::Error::NoGroup(_)));
+    // That file is written first, so with it an authority's folder is an earlier run's.
+    let is_ours = !paths.authority().exists() || paths.dir().join(UNFINISHED_FILE).exists();
     ensure!(
-        !paths.founding_file().exists(),
+        is_new && is_ours,
         "{} already holds a group; give --dir a new directory for the restored one",
         paths.dir().display()
     );
@@ -102,6 +105,9 @@ pub(super) fn run(args: &Restore, old_dir: &Path, paths: &Paths) -> anyhow::Resu
         source.store.mark(new_id)?;
     }
     write_servers(paths, &draft, &shards, &stores)?;
+    if paths.authority().exists() {
+        fs::remove_dir_all(paths.authority()).context("cannot clear what an earlier run left")?;
+    }
     if args.rehearse {
         old.rehearse(paths, draft)?;
     } else {

@@ -122,14 +122,30 @@ struct Source {
     credentials: Option<String>,
 }
 
+impl Source {
+    /// A folder that is not mounted, or the wrong bucket, looks like a store that has nothing.
+    fn check_is_there(&self, group: u64) -> anyhow::Result<()> {
+        let found = self.store.ping(group, storage::restore::PING_TIMEOUT);
+        found.with_context(|| {
+            format!(
+                "cannot use {}. Run this again once it is back. If it is lost for good, give --from only for the others, \
+                 and if it is a whole copy that lacks only its marker, make an empty file of that name",
+                self.url
+            )
+        })
+    }
+}
+
 /// Each shard's latest backup, and the source that has it.
 fn read_backups(
     sources: &[Source],
     group: u64,
 ) -> anyhow::Result<BTreeMap<ShardId, (Backup, &Source)>> {
     let mut listed = Vec::new();
-    for source in sources {
+    // Twice, since a store may be away for a listing, and back when it is checked.
+    for source in sources.iter().chain(sources) {
         let latest = backups::latest(&source.store, group).with_context(|| source.url.clone())?;
+        source.check_is_there(group)?;
         listed.extend(
             latest
                 .into_iter()
@@ -144,6 +160,7 @@ fn read_backups(
         Ok((backup.context("its backup has just been deleted")?, source))
     })?;
     check_none_was_left(sources, group, &found)?;
+    sources.iter().try_for_each(|it| it.check_is_there(group))?;
     Ok(found)
 }
 
