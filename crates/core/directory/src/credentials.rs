@@ -67,6 +67,11 @@ impl CredentialList {
         self.0.values().map(|record| &record.value)
     }
 
+    /// The record that counts for each name.
+    pub fn in_force(&self) -> impl Iterator<Item = &Credential> {
+        self.iter().filter(|it| self.get(&it.holder) == Some(it))
+    }
+
     /// The keys of all that there have been.
     pub fn enrollers(&self) -> impl Iterator<Item = VerifyingKey> {
         self.iter()

@@ -5,9 +5,9 @@ use std::collections::BTreeMap;
 use directory::{Milestone, ServerId};
 use serde::{Deserialize, Serialize};
 
-use crate::Index;
 use crate::lineage::RecoveryMark;
 use crate::membership::Membership;
+use crate::{COUNT_LIMIT, Index};
 
 /// All that a replica needs in place of the log up to `index`.
 ///
@@ -30,6 +30,14 @@ pub struct Checkpointed {
 }
 
 impl Checkpointed {
+    /// Whether a replica can start from it. A peer's may still be false.
+    pub fn is_well_formed(&self) -> bool {
+        self.membership.is_well_formed()
+            && self.entry_term > 0
+            && self.index.max(self.entry_term).max(self.replica_term) < COUNT_LIMIT
+            && self.generation < u32::MAX / 2
+    }
+
     /// For a log that begins with a state, and not empty. Its first entry comes after `at`.
     pub fn first(initial_voters: [ServerId; 5], at: Milestone) -> Self {
         Self {

@@ -79,6 +79,27 @@ impl Membership {
         })
     }
 
+    /// Whether some steps could lead to it.
+    pub fn is_well_formed(&self) -> bool {
+        self.halves().all(|half| half.len() == 5)
+            && !self.voters.is_empty()
+            && self.learners.len() <= if self.is_joint() { 0 } else { 5 }
+            && self.learners.is_disjoint(&self.voters)
+            && self.members().all(ServerId::is_valid)
+    }
+
+    /// Whether [`Self::towards`] could give `next`.
+    pub fn may_become(&self, next: &Self) -> bool {
+        let voters = Vec::from_iter(next.voters.iter().copied());
+        let is_step = match voters.try_into() {
+            Ok(target) if self.is_joint() || next.is_joint() => {
+                self.towards(target, |_| true).as_ref() == Some(next)
+            }
+            _ => next.voters == self.voters,
+        };
+        is_step && next.is_well_formed()
+    }
+
     /// What to tell `raft`, in order, to take it to `next`, which is one step from here.
     pub fn changes_to(&self, next: &Self) -> Vec<ConfChangeV2> {
         use ConfChangeType::{AddLearnerNode, AddNode, RemoveNode};

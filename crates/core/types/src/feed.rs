@@ -85,6 +85,14 @@ impl Cursor {
             ..Self::new(shard, GroupTime(0))
         }
     }
+
+    /// Whether it stands for the oldest report that is kept, whichever that is by then.
+    pub fn wants_oldest(&self) -> bool {
+        match self.since {
+            Some(date) => date == WallTime(0),
+            None => self.from == GroupTime(0) && self.partly_read.is_none(),
+        }
+    }
 }
 
 const CURSOR_VERSION: &str = "v1";

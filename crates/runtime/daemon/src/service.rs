@@ -338,15 +338,13 @@ impl<'p> Service<'p> {
             // The list may have come while the request was under way, as it does just after a start.
             match answer {
                 Ok(
-                    Answer::Reports(_)
+                    data @ (Answer::Reports(_)
                     | Answer::Feed(_)
                     | Answer::Summary(_)
                     | Answer::Found(_)
                     | Answer::Vehicles(_)
-                    | Answer::Span(_),
-                ) => {
-                    responder.answer_unless_revoked(answer, &self.access);
-                }
+                    | Answer::Span(_)),
+                ) => responder.answer_with_data(data, &self.access),
                 _ => responder.answer(answer),
             }
         }

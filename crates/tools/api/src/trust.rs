@@ -173,7 +173,7 @@ impl From<&CredentialList> for Revoked {
             }
         };
         Self(
-            list.iter()
+            list.in_force()
                 .map(|it| (it.holder.clone(), ended(it)))
                 .collect(),
         )

@@ -1,6 +1,7 @@
 //! An output file that appears whole or not at all, and that only its owner can read.
 
 use std::{
+    fs::File,
     io::{self, BufWriter, Write},
     path::{Path, PathBuf},
 };
@@ -35,9 +36,10 @@ impl AtomicFile {
     pub fn commit(mut self) -> anyhow::Result<()> {
         self.sync()?;
         let persisted = self.file.into_parts().0.persist(&self.path);
-        persisted
-            .map(drop)
-            .with_context(|| format!("cannot replace {}", self.path.display()))
+        persisted.with_context(|| format!("cannot replace {}", self.path.display()))?;
+        // Or a power cut could take the only copy of a fleet's keys, and leave their names enrolled.
+        let synced = File::open(self.path.with_file_name(".")).and_then(|it| it.sync_all());
+        synced.with_context(|| format!("cannot sync the folder of {}", self.path.display()))
     }
 }
 

@@ -4,7 +4,10 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    sync::mpsc::{self, Receiver, RecvTimeoutError, Sender, SyncSender},
+    sync::{
+        Arc, Once,
+        mpsc::{self, Receiver, RecvTimeoutError, Sender, SyncSender},
+    },
     thread,
     time::Duration,
 };
@@ -37,6 +40,9 @@ pub struct Selection {
     /// Read only the roots of this lane, now and as sites are added.
     #[arg(skip)]
     lane: Option<Lane>,
+    /// Whether that lane has committed. If it had no roots then, it has no cursors to show that.
+    #[arg(skip)]
+    has_run: bool,
 }
 
 pub fn ensure_in_order(since: Option<WallTime>, until: Option<WallTime>) -> anyhow::Result<()> {
@@ -82,12 +88,13 @@ fn roots_in(lane: Option<Lane>, layout: &Layout) -> impl Iterator<Item = ShardId
 }
 
 impl Selection {
-    pub fn of_lane(lane: Lane, since: Option<WallTime>, skip_lost: bool) -> Self {
+    pub fn of_lane(lane: Lane, since: Option<WallTime>, skip_lost: bool, has_run: bool) -> Self {
         Self {
             since,
             shards: Vec::new(),
             skip_lost,
             lane: Some(lane),
+            has_run,
         }
     }
 
@@ -107,11 +114,12 @@ impl Selection {
     ) -> anyhow::Result<Vec<Cursor>> {
         let mut chosen = BTreeSet::from_iter(self.shards.iter().copied().map(ShardId));
         let mut since = self.since.unwrap_or_default();
+        let goes_on = chosen.is_empty() && (self.has_run || !saved.is_empty());
         if chosen.is_empty() {
             let saved_roots = saved.keys().map(|shard| shard.prefix().root());
             chosen.extend(roots_in(self.lane, layout).chain(saved_roots));
             // A root that has come since the last run must not start at a later run's `--since 15min`.
-            since = if saved.is_empty() { since } else { WallTime(0) };
+            since = if goes_on { WallTime(0) } else { since };
         }
         let mut cursors = Vec::new();
         for &shard in &chosen {
@@ -140,7 +148,11 @@ impl Selection {
             if let Some(unplaced) = saved.keys().find(is_unplaced) {
                 bail!("the server that answered has not heard of shard {unplaced}; try again");
             }
-            cursors.push(Cursor::since(shard, since));
+            // Nor with the oldest that it has kept, which would pass over whatever has expired since that run.
+            cursors.push(match goes_on && layout.is_added_root(shard) {
+                true => Cursor::new(shard, GroupTime(1)),
+                false => Cursor::since(shard, since),
+            });
         }
         Ok(cursors)
     }
@@ -155,6 +167,7 @@ impl Selection {
             until,
             skip_lost: self.skip_lost,
             pages: sender,
+            note_of_expiry: Arc::new(Once::new()),
         };
         cursors.iter().for_each(|&it| reader.start(it, layout));
         if until == Until::Stopped && self.shards.is_empty() {
@@ -181,6 +194,7 @@ struct Reader {
     until: Until,
     skip_lost: bool,
     pages: SyncSender<anyhow::Result<FeedPage>>,
+    note_of_expiry: Arc<Once>,
 }
 
 impl Reader {
@@ -269,6 +283,11 @@ impl Reader {
                     continue;
                 }
             };
+            if cursor.wants_oldest() && page.history_starts > WallTime(0) {
+                self.note_of_expiry.call_once(|| {
+                    eprintln!("note: some reports have expired, so this begins with the oldest that are kept")
+                });
+            }
             let has_caught_up = page.end.is_some() && page.reports.0.is_empty();
             let children = page.children.clone();
             cursor = page.next;

@@ -88,6 +88,12 @@ impl Replica {
     }
 
     fn apply_membership(&mut self, next: Membership) {
+        // It counts even if it is passed over, since the log counted it on arrival.
+        self.applied.generation += 1;
+        // Only a stolen leader proposes such a change, and every replica passes over it alike.
+        if !self.applied.membership.may_become(&next) {
+            return;
+        }
         self.raft.apply_membership(&self.applied.membership, &next);
         self.applied
             .marks
@@ -96,7 +102,6 @@ impl Replica {
             .joins
             .retain(|&server, _| next.has_member(server));
         self.applied.membership = next;
-        self.applied.generation += 1;
         self.collect();
         if let Some(leadership) = &mut self.leadership {
             leadership

@@ -9,7 +9,7 @@ use directory::ServerId;
 use super::Replica;
 use crate::message::{Body, Header};
 use crate::quorum::{MAJORITY, RecoveryState};
-use crate::{Entry, Incarnation, Index, Message, Roster};
+use crate::{COUNT_LIMIT, Entry, Incarnation, Index, Message, Roster};
 
 /// A leader hears from each follower several times in this span.
 const LATELY: Duration = Duration::from_secs(1);
@@ -90,6 +90,24 @@ impl Replica {
                 false
             }
         }
+    }
+
+    /// Whether an honest peer could have said this. `raft` takes that on trust, and panics if it is not so.
+    pub(super) fn is_possible(&self, header: &Header, entries: &[Entry]) -> bool {
+        let (term, last) = (header.term, self.log().last());
+        let fits = match header.body {
+            // To `raft`, an entry that it lacks has term 0.
+            Body::Append { after, .. } | Body::Offer { base: after } => {
+                after.index < COUNT_LIMIT
+                    && (after.index == 0) == (after.term == 0)
+                    && entries.iter().all(|it| (1..=term).contains(&it.term))
+            }
+            Body::Heartbeat { commit, .. } => term < self.term() || commit <= last,
+            Body::Appended { through } => term != self.term() || through <= last,
+            Body::Refused { hint, .. } => hint.index < COUNT_LIMIT,
+            _ => true,
+        };
+        fits && term < COUNT_LIMIT
     }
 
     pub(super) fn send(&mut self, to: ServerId, term: u64, body: Body, entries: Vec<Entry>) {

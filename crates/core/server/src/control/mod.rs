@@ -64,11 +64,15 @@ impl Control {
         control
     }
 
+    /// Whether an entry, or a checkpoint's state, is of our format.
+    pub fn is_readable(encoded: &Bytes) -> bool {
+        encoding::take(&mut encoded.clone()) == Some(Directory::FORMAT)
+    }
+
     /// An entry that is not valid is passed over, since only a stolen leader can have written it.
     fn learn(&mut self, mut encoded: Bytes, gossip: &mut Gossip, counters: &mut Counters) {
-        let format = encoding::take::<u32>(&mut encoded.clone());
         assert!(
-            format == Some(Directory::FORMAT),
+            Self::is_readable(&encoded),
             "the directory is of an unknown format; upgrade this server"
         );
         match encoding::take(&mut encoded).filter(|read| gossip.learn(read, Vec::new()).is_ok()) {

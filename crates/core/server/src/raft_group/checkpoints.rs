@@ -7,8 +7,13 @@ use replication::Index;
 
 use super::{RaftGroup, StateMachine};
 use crate::{
-    Checkpoint, Done, Job, Outbox, context::Context, load::Load, messages::Call, rpc::Rpc,
-    shard::History,
+    Checkpoint, Done, Job, Outbox,
+    context::Context,
+    control::Control,
+    load::Load,
+    messages::Call,
+    rpc::Rpc,
+    shard::{History, state::is_readable_checkpoint},
 };
 
 /// How often a replica that has been left behind for want of space asks for a checkpoint.
@@ -93,6 +98,7 @@ impl RaftGroup {
         }
         match (done, &mut self.machine) {
             (Done::Fetched { checkpoint, .. }, _) if matches!(self.fetch, Fetch::Asking) => {
+                let checkpoint = checkpoint.filter(|it| self.can_start_from(it));
                 self.fetch = checkpoint.map_or(Fetch::Idle, |checkpoint| {
                     Fetch::Arrived(Box::new(checkpoint))
                 });
@@ -110,6 +116,15 @@ impl RaftGroup {
             (done, StateMachine::Shard(shard)) => shard.on_done(done, cx, rpc),
             _ => {}
         }
+    }
+
+    /// Once it is saved, a peer's checkpoint that we could not use would stop this server at every start.
+    fn can_start_from(&self, fetched: &Checkpoint) -> bool {
+        fetched.at.is_well_formed()
+            && match self.machine {
+                StateMachine::Shard(_) => is_readable_checkpoint(fetched),
+                StateMachine::Control(_) => Control::is_readable(&fetched.state),
+            }
     }
 
     fn checkpointed(&mut self, checkpoint: &Checkpoint, cx: &mut Context, load: &mut Load) {

@@ -8,6 +8,8 @@
 
 mod bootstrap;
 mod disk;
+#[cfg(test)]
+mod forgeries;
 mod messages;
 mod replicas;
 mod status;

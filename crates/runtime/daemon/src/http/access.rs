@@ -21,7 +21,7 @@ pub struct Access {
 
 impl Access {
     pub fn new(me: Holder, directory: Arc<Directory>) -> Self {
-        let ended = directory.signed.credentials.iter().map(|it| {
+        let ended = directory.signed.credentials.in_force().map(|it| {
             let ended = match it.holder {
                 Identity::Provisioner(_) | Identity::Root(_) if it.revoked => Ended::All,
                 _ => Ended::Before(it.serial.saturating_add(it.revoked.into())),
@@ -102,6 +102,32 @@ mod tests {
         };
         assert_eq!(opens(access_to(&live, 1)), [true, true, false, false]);
         assert_eq!(opens(access_to(&rehearsal, 7)), [true, false, true, true]);
+    }
+
+    #[test]
+    fn revoking_either_key_of_an_enrollers_name_ends_both() {
+        let group = TestGroup::found();
+        let factory = Identity::Enroller("factory".into());
+        let list = group.paths.credential_list();
+        let (before, mut records) = (std::fs::read(&list).unwrap(), Vec::new());
+        // The second is issued from a backup.
+        let holders = [(); 2].map(|()| {
+            std::fs::write(&list, &before).unwrap();
+            let holder = issue(&group, factory.clone());
+            let read = |file: &std::path::Path| authority::read_credential_list(file).unwrap();
+            records.push((read(&list), read(&group.paths.revocations())));
+            holder
+        });
+
+        for (_, revocations) in &records {
+            let mut directory = group.paths.read_founding_file().unwrap();
+            let issued = records.iter().flat_map(|it| &it.0);
+            let revoked = revocations.iter().filter(|it| it.value.holder == factory);
+            directory.signed.credentials = Vec::from_iter(issued.chain(revoked).cloned()).into();
+            let access = Access::new(group.server(1).holder().clone(), directory.into());
+
+            assert!(holders.iter().all(|it| access.has_ended(it)));
+        }
     }
 
     #[test]

@@ -23,7 +23,7 @@ use super::{
 /// For the whole of a request's body, which is a mebibyte at most.
 const BODY_TIMEOUT: Duration = Duration::from_secs(30);
 /// An answer this short costs no more than its connection does, and a caller with no room left must be told so.
-const FREE_ANSWER_BYTES: u64 = 8 << 10;
+pub const FREE_ANSWER_BYTES: u64 = 8 << 10;
 
 struct Held {
     bytes: Bytes,
@@ -56,7 +56,8 @@ pub async fn bound(Extension(caller): Extension<Caller>, request: Request, next:
                 let part = part.map_err(|late| Failure::new(StatusCode::REQUEST_TIMEOUT, late))?;
                 let part = part
                     .map_err(broken)?
-                    .map(|it| hold(it, &share))
+                    // Or a single byte would keep the whole of the buffer that it was read into.
+                    .map(|it| hold(Bytes::copy_from_slice(&it), &share))
                     .transpose()?;
                 Ok::<_, Failure>(part.map(|it| (it, (parts, share))))
             },

@@ -11,7 +11,11 @@ use tokio::{
     time,
 };
 
-use super::{Access, shares::Share};
+use super::{
+    Access,
+    bodies::FREE_ANSWER_BYTES,
+    shares::{Share, Taken},
+};
 use crate::{
     clock,
     inbox::{self, Input},
@@ -38,8 +42,10 @@ pub struct Snapshot {
 }
 
 pub struct Responder<T> {
-    answer: oneshot::Sender<Result<T, Unavailable>>,
+    /// With the room that it takes until the caller's thread gets to it.
+    answer: oneshot::Sender<Result<(T, Option<Taken>), Unavailable>>,
     holder: Arc<Holder>,
+    share: Share,
     /// When the call was made, by the loop's clock, and how long its caller will wait.
     pub made_at: Duration,
     pub timeout: Duration,
@@ -117,13 +123,36 @@ impl<T> Responder<T> {
 
     pub fn answer(self, answer: T) {
         // The caller may have hung up.
-        self.answer.send(Ok(answer)).ok();
+        self.answer.send(Ok((answer, None))).ok();
     }
+}
 
-    pub fn answer_unless_revoked(self, answer: T, access: &Access) {
-        self.answer
-            .send(access.check(&self.holder).map(|()| answer))
-            .ok();
+impl Responder<Result<Answer, Refusal>> {
+    /// The loop makes pages faster than they can be encoded, so those that wait for that count against the share too.
+    pub fn answer_with_data(self, answer: Answer, access: &Access) {
+        let room = match bytes_in(&answer) {
+            bytes if bytes as u64 <= FREE_ANSWER_BYTES => Ok(None),
+            bytes => (self.share.take_memory(bytes).map(Some)).ok_or(Unavailable::NoRoom),
+        };
+        let room = access.check(&self.holder).and(room);
+        self.answer.send(room.map(|it| (Ok(answer), it))).ok();
+    }
+}
+
+fn bytes_in(answer: &Answer) -> usize {
+    match answer {
+        Answer::Reports(page) => (page.reports.iter())
+            .map(|it| size_of_val(it) + it.payload.len())
+            .sum(),
+        Answer::Vehicles(page) => (page.vehicles.iter())
+            .map(|it| size_of_val(it) + it.payload_bytes())
+            .sum(),
+        Answer::Feed(page) => {
+            let names = page.names.iter().flat_map(|it| it.iter());
+            let names = names.map(|(id, name)| size_of_val(&id) + name.len());
+            page.reports.0.len() + names.sum::<usize>()
+        }
+        _ => 0,
     }
 }
 
@@ -162,13 +191,64 @@ impl Caller {
         self.inbox.send(Input::Call(Box::new(make(Responder {
             answer,
             holder: self.holder.clone(),
+            share: self.share.clone(),
             made_at: clock::now(),
             timeout: self.timeout,
             _permit,
         }))));
         match time::timeout(TIMEOUT, answered).await {
-            Ok(Ok(answer)) => answer,
+            Ok(Ok(answer)) => answer.map(|(answer, _room)| answer),
             _ => Err(Unavailable::NotRunning),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use server::{Page, Report};
+
+    use super::*;
+    use crate::{http::shares::Shares, test_group::TestGroup};
+
+    #[test]
+    fn pages_that_wait_to_be_encoded_count_against_their_callers_share() {
+        let group = TestGroup::found();
+        let (me, reader) = (group.server(1).holder().clone(), group.reader());
+        let share = Shares::new(me.clone()).of(reader.holder());
+        let access = Access::new(me, group.paths.read_founding_file().unwrap().into());
+        let report = Report {
+            seq: 0,
+            position: GroupTime(0),
+            received: WallTime(0),
+            payload: vec![0; 16 << 20].into(),
+        };
+        let answer_a_call = || {
+            let (answer, mut answered) = oneshot::channel();
+            let responder = Responder {
+                answer,
+                holder: reader.holder().clone().into(),
+                share: share.clone(),
+                made_at: Duration::ZERO,
+                timeout: TIMEOUT,
+                _permit: share.calls.clone().try_acquire_owned().unwrap(),
+            };
+            let page = Page {
+                reports: vec![report.clone()],
+                end: 1,
+                kept_from: None,
+                erased: false,
+            };
+            responder.answer_with_data(Answer::Reports(page), &access);
+            answered.try_recv().unwrap()
+        };
+
+        let waiting = [(); 4].map(|()| answer_a_call());
+
+        assert!(matches!(
+            waiting,
+            [Ok(_), Ok(_), Ok(_), Err(Unavailable::NoRoom)]
+        ));
+        drop(waiting);
+        assert!(answer_a_call().is_ok());
     }
 }

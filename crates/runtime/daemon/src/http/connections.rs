@@ -44,7 +44,7 @@ const ENDED_KEY_TIMEOUT: Duration = Duration::from_secs(10);
 /// With no call, or with nothing read of an answer.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
 /// Bounds a request's head.
-const BUFFER_BYTES: usize = 64 << 10;
+const BUFFER_BYTES: usize = 16 << 10;
 /// The kernel would otherwise keep megabytes for each caller that has stopped reading.
 const UNSENT_BYTES: u32 = 64 << 10;
 

@@ -14,15 +14,13 @@ use futures_util::{StreamExt, stream, stream::FuturesUnordered};
 use server::{Answer, Query};
 
 use super::{
-    call::{Call, Caller, Unavailable},
+    call::{Call, Caller},
     reports::{MAX_WAITS, STREAM, accepts, ask},
     routes::{Api, Failure, Reply},
 };
 
 /// Enough to hide the round trips to far shards.
 const MAX_PAGES_AWAITED: usize = 16;
-/// The most that their pages come to.
-const BYTES_AWAITED: usize = 4 << 20;
 
 pub async fn list(
     Extension(caller): Api,
@@ -36,13 +34,9 @@ pub async fn list(
     if !accepts(&headers, STREAM) {
         return Ok(Json(first).into_response());
     }
-    let room = caller
-        .share
-        .take_memory(BYTES_AWAITED)
-        .ok_or(Unavailable::NoRoom)?;
     let start = (Some(first), Vec::new(), FuturesUnordered::new());
     let lines = stream::try_unfold(start, move |(first, mut cursors, mut awaited)| {
-        let (caller, _held_until_the_end) = (caller.clone(), &room);
+        let caller = caller.clone();
         async move {
             while awaited.len() < MAX_PAGES_AWAITED
                 && let Some(cursor) = cursors.pop()

@@ -259,7 +259,11 @@ impl List {
             let is_unpublished = published
                 .as_ref()
                 .is_some_and(|list| list.rival_of(it) != Some(it));
-            let state = if it.revoked { "revoked" } else { "valid" };
+            let state = match all.get(&it.holder) {
+                Some(in_force) if in_force.revoked => "revoked",
+                Some(in_force) if in_force != it => "displaced",
+                _ => "valid",
+            };
             let state = if is_unpublished {
                 format!("{state}, not published")
             } else {

@@ -14,7 +14,7 @@ use std::{
 };
 
 use anyhow::{Context, anyhow, bail};
-use api::{Cursor, FeedPage, GroupTime, WallTime, feed::FeedReport};
+use api::{Cursor, FeedPage, WallTime, feed::FeedReport};
 use authority::Paths;
 use signal_hook::consts::{SIGINT, SIGTERM};
 use wire::ShardId;
@@ -173,10 +173,7 @@ impl Progress {
         let moves = cursor_moves(page);
         // "The oldest kept" moves on by itself, so a rerun from there would not be told what had expired.
         let is_first = match self.confirmed.get(&shard) {
-            Some(cursor) => match cursor.since {
-                Some(date) => date == WallTime(0),
-                None => cursor.from == GroupTime(0) && cursor.partly_read.is_none(),
-            },
+            Some(cursor) => cursor.wants_oldest(),
             None => shard.is_root(),
         };
         if is_first && page.children.is_some() {

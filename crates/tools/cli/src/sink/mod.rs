@@ -60,9 +60,8 @@ impl Sink {
     /// For as long as one helper lasts.
     fn deliver(&mut self, stop: &AtomicBool) -> anyhow::Result<()> {
         let (mut helper, committed) = Helper::start(&mut self.helper)?;
-        // A lane that had no roots has no cursors, but one that has come since must still be read from its start.
-        let since = self.since.filter(|_| committed.is_none());
-        let selection = Selection::of_lane(self.lane, since, self.skip_lost);
+        let selection =
+            Selection::of_lane(self.lane, self.since, self.skip_lost, committed.is_some());
         let layout = self.group.insist(api::Client::directory)?.layout;
         let starts = selection.cursors(&layout, &by_shard(committed.unwrap_or_default()))?;
         let pages = selection.read(&self.group, &layout, &starts, Until::Stopped);

@@ -77,7 +77,7 @@ impl Feed<'_> {
         let (timeline, children) = (&state.timeline, state.stage.children());
         let history_starts = self.history_starts();
         let is_new = cursor.from == GroupTime(0) && cursor.partly_read.is_none();
-        let wants_oldest = cursor.since.map_or(is_new, |date| date == WallTime(0));
+        let wants_oldest = cursor.wants_oldest();
         // The first position that the reader would miss.
         let wanted = match cursor.since {
             _ if wants_oldest => cursor.from.max(timeline.starts),

@@ -283,6 +283,23 @@ pub fn released_by(entry: &[u8]) -> Vec<SegmentId> {
         .unwrap_or_default()
 }
 
+/// Whether an entry that a peer has sent can be read to its end, and has its records in order.
+pub(crate) fn is_readable(entry: &Bytes) -> bool {
+    let entry = decompress(entry).unwrap_or_default();
+    Records::of(&entry).is_some_and(|mut records| {
+        // Commands have no session, so they come first.
+        records.by_ref().map(|it| it.session()).is_sorted() && records.rest.is_empty()
+    })
+}
+
+/// Whether a shard can start from a checkpoint that a peer has sent.
+pub(crate) fn is_readable_checkpoint(checkpoint: &Checkpoint) -> bool {
+    let rows = session_snapshot::rows(&checkpoint.session_snapshot);
+    let ids = rows.iter().map(session_snapshot::id_in);
+    manifest_at(checkpoint).is_some_and(|it| it.flushes() == checkpoint.flushes)
+        && ids.is_sorted_by(|a, b| a < b)
+}
+
 /// Whether an entry that comes straight from a log has a child's `Open`.
 pub(crate) fn opens(entry: &Bytes) -> bool {
     commands_in(entry)

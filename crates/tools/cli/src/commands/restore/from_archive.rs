@@ -21,7 +21,10 @@ use crate::text;
 const UNFINISHED_FILE: &str = "restoring";
 
 pub(super) fn run(args: &Restore, old_dir: &Path, paths: &Paths) -> anyhow::Result<()> {
-    let is_new = matches!(paths.read_founding_file(), Err(authority::Error::NoGroup(_)));
+    let is_new = matches!(
+        paths.read_founding_file(),
+        Err(authority::Error::NoGroup(_))
+    );
     // That file is written first, so with it an authority's folder is an earlier run's.
     let is_ours = !paths.authority().exists() || paths.dir().join(UNFINISHED_FILE).exists();
     ensure!(

@@ -1,0 +1,251 @@
+//! What a stolen leader puts in a log or a checkpoint, followed through to its use by one honest server.
+
+use std::{collections::BTreeMap, convert::Infallible, mem, time::Duration};
+
+use bytes::Bytes;
+use directory::{LogId, ServerId};
+use keys::GroupTime;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use replication::{Incarnation, Output, Replica, SavedLog, TICK};
+use wire::{Secret, SessionId, ShardId};
+
+use super::{Server, Setup};
+use crate::{
+    Checkpoint, Done, Job, Outbox, Saved,
+    rpc::Frame,
+    shard::state::{
+        Command, Run, State,
+        entry::{Draft, Record},
+    },
+    test_group,
+};
+
+const SHARD: LogId = LogId::Shard(ShardId(0));
+
+/// The other four voters are bare replicas, so that they can commit anything.
+struct Bench {
+    log: LogId,
+    victim: Server,
+    thief: ServerId,
+    others: BTreeMap<ServerId, Replica>,
+    /// Entries are lost on their way to the victim.
+    is_cut_off: bool,
+    /// What the victim is given if it fetches.
+    checkpoint: Option<Checkpoint>,
+    now: Duration,
+    batch: u64,
+}
+
+impl Bench {
+    fn of(log: LogId) -> Self {
+        let founding = test_group::founding();
+        let initial_voters = founding.layout.placement(log).unwrap().initial_voters;
+        let [others @ .., me] = initial_voters;
+        let bare = |me: ServerId| {
+            let (seed, incarnation) = (me.0.into(), Incarnation(me.0.into()));
+            let setup = replication::Setup {
+                me,
+                incarnation,
+                initial_voters,
+                seed,
+            };
+            let mut replica = Replica::new(setup, None, SavedLog::default());
+            replica.bootstrap(&[incarnation]);
+            (me, replica)
+        };
+        let setup = Setup {
+            me,
+            secret: None,
+            disk_key: Secret::new([1; 32]),
+            founding,
+            seed: [0; 32],
+            replace_after: Duration::MAX,
+        };
+        let mut bench = Self {
+            log,
+            victim: Server::start(setup, Saved::default(), Duration::ZERO),
+            thief: others[0],
+            others: others.map(bare).into(),
+            is_cut_off: false,
+            checkpoint: None,
+            now: Duration::ZERO,
+            batch: 0,
+        };
+        (0..12).for_each(|_| bench.tick());
+        assert!(bench.is_in_step() && bench.thief().leading().is_some());
+        bench
+    }
+
+    fn thief(&mut self) -> &mut Replica {
+        self.others.get_mut(&self.thief).unwrap()
+    }
+
+    fn is_in_step(&mut self) -> bool {
+        self.victim.raft_groups[&self.log].replica.applied() == self.thief().applied()
+    }
+
+    /// Whether the victim has applied it.
+    fn commit(&mut self, entry: Bytes) -> bool {
+        self.thief().propose(entry).unwrap();
+        (0..2).for_each(|_| self.tick());
+        self.is_in_step()
+    }
+
+    /// Whether the victim has installed it.
+    fn offer(&mut self, state: Bytes, flushes: u64) -> bool {
+        self.is_cut_off = true;
+        self.commit(Bytes::new());
+        let at = self.thief().checkpoint();
+        self.thief().compact(&at);
+        self.checkpoint = Some(Checkpoint {
+            at,
+            state,
+            flushes,
+            ..Checkpoint::default()
+        });
+        (0..12).for_each(|_| self.tick());
+        self.is_cut_off = false;
+        (0..12).for_each(|_| self.tick());
+        self.is_in_step()
+    }
+
+    fn tick(&mut self) {
+        self.now += TICK;
+        self.others.values_mut().for_each(|it| it.tick(self.now));
+        for _ in 0..4 {
+            let mut mail = self.victims_turn();
+            self.batch += 1;
+            for (&from, replica) in &mut self.others {
+                while replica.next_committed().is_some() {}
+                let mut out = Output::default();
+                replica.drain(self.now, self.batch, &mut out);
+                replica.synced(self.batch);
+                mail.extend(out.messages.into_iter().map(|(to, it)| (from, to, it)));
+            }
+            for (from, to, message) in mail {
+                match self.others.get_mut(&to) {
+                    Some(replica) => replica.step(from, message, self.now),
+                    None if self.is_cut_off => {}
+                    None => {
+                        let raft_group = self.victim.raft_groups.get_mut(&self.log).unwrap();
+                        raft_group.step(from, message, &self.victim.cx);
+                    }
+                }
+            }
+        }
+    }
+
+    fn victims_turn(&mut self) -> Vec<(ServerId, ServerId, replication::Message)> {
+        let (now, mut out) = (self.now, Outbox::default());
+        self.victim.end_turn(now, now, &mut out);
+        if let Some(batch) = out.log.take() {
+            self.victim.on_done(now, Done::Synced(batch.number));
+        }
+        for job in mem::take(&mut out.jobs) {
+            let done = match job {
+                Job::Flush { shard, flush, .. } => {
+                    let Ok(checkpoint) = flush.make(|_| Ok::<_, Infallible>(()));
+                    Done::Flushed { shard, checkpoint }
+                }
+                Job::SaveCheckpoint { log, checkpoint } => Done::Checkpointed { log, checkpoint },
+                Job::Fetch { log, .. } => {
+                    let checkpoint = self.checkpoint.clone();
+                    Done::Fetched { log, checkpoint }
+                }
+                _ => continue,
+            };
+            self.victim.on_done(now, done);
+        }
+        let mut mail = Vec::new();
+        for (to, frame) in out.frames {
+            let all = Frame::decode(frame.into()).unwrap().raft.into_iter();
+            let ours = all.filter(|(log, _)| *log == self.log);
+            mail.extend(ours.map(|(_, it)| (self.victim.cx.me, to, it)));
+        }
+        mail
+    }
+}
+
+fn entry_of<'a>(records: impl IntoIterator<Item = Record<'a>>) -> Bytes {
+    let mut draft = Draft::after(GroupTime(0), Default::default());
+    records.into_iter().for_each(|it| draft.push(&it));
+    draft.finish()
+}
+
+fn reports(session: u64, first_seq: u64) -> Record<'static> {
+    Record::Reports {
+        session: SessionId(session),
+        first_seq,
+        via: ServerId(1),
+        reports: Run(b"\x02hi"),
+    }
+}
+
+fn flush() -> Record<'static> {
+    Record::Command(Command::Flush)
+}
+
+#[test]
+fn an_entry_that_cannot_be_read_is_never_taken_into_a_log() {
+    let whole = entry_of([flush(), reports(1, 0)]);
+    assert!(Bench::of(SHARD).commit(whole.clone()));
+    let header = entry_of([]).len();
+    let last_record = |record| entry_of([record]).slice(header..);
+    let with = |record| Bytes::from([whole.clone(), last_record(record)].concat());
+    let session = SessionId(u64::MAX);
+    for entry in [
+        Bytes::new(),
+        Bytes::from_static(b"\x28\xb5\x2f\xfd is no frame"),
+        whole.slice(..whole.len() - 1),
+        with(flush()),
+        // Sessions are given by their differences, so this one comes before the last.
+        with(Record::Revoke { session }),
+    ] {
+        assert!(!Bench::of(SHARD).commit(entry));
+    }
+    assert!(!Bench::of(LogId::Control).commit(whole));
+}
+
+#[test]
+fn a_checkpoint_that_cannot_be_read_is_never_saved() {
+    let state = State::new(ShardId(0)).encode();
+    assert!(Bench::of(SHARD).offer(state.clone(), 0));
+    assert!(!Bench::of(SHARD).offer(state.clone(), u64::MAX));
+    assert!(!Bench::of(SHARD).offer(state.slice(1..), 0));
+    assert!(!Bench::of(LogId::Control).offer(Bytes::new(), 0));
+}
+
+#[test]
+fn no_run_of_commands_crashes_a_follower() {
+    let run = |seed| {
+        let (mut bench, mut rng) = (Bench::of(SHARD), ChaCha8Rng::seed_from_u64(seed));
+        for next in 0..40 {
+            let command = loop {
+                let mut bytes = vec![rng.random_range(0..32), rng.random_range(0..16)];
+                while bytes.len() < 200 {
+                    let number = match rng.random_range(0..12) {
+                        0 => u64::MAX >> rng.random_range(0..64),
+                        1 => u64::MAX,
+                        _ => rng.random_range(0..3),
+                    };
+                    crate::encoding::put_varint(number, &mut bytes);
+                }
+                if let Ok(command) = postcard::from_bytes(&bytes) {
+                    break command;
+                }
+            };
+            bench.commit(entry_of([Record::Command(command), reports(1, next)]));
+        }
+    };
+    let seeds = std::env::var("SEEDS").map_or(200, |it| it.parse().unwrap());
+    let crashes = |seed: &u64| std::panic::catch_unwind(|| run(*seed)).is_err();
+    let crashed = Vec::from_iter((0..seeds).filter(crashes));
+    assert!(crashed.is_empty(), "{} seeds: {crashed:?}", crashed.len());
+}
+
+#[test]
+#[should_panic(expected = "would have a gap or a repeat")]
+fn known_issue_145_reports_that_do_not_follow_on_stop_no_server() {
+    Bench::of(SHARD).commit(entry_of([flush(), reports(1, 7)]));
+}
