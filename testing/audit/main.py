@@ -31,6 +31,8 @@ def main():
     parser.add_argument("scenarios", nargs="*", help=f"some of {', '.join(SCENARIOS)} (default: all)")
     parser.add_argument("--seed", type=int, default=1, help="chooses the faults; timing still varies")
     parser.add_argument("--at-once", type=int, default=len(SCENARIOS), help="scenarios (default: all)")
+    # It keeps the evidence of a pass. The gain was not measured. Off by default, since records are
+    # large. Turn it on to study a run that passed. See journal/audit.md.
     parser.add_argument(
         "--keep", action="store_true", help="keep the logs and records of those that pass too"
     )

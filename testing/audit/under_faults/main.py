@@ -36,6 +36,9 @@ def main():
     parser.add_argument(
         "--patience", type=int, default=1, help="wait this many times as long for the group to recover"
     )
+    # It checks the sink's promises too. The gain was not measured. Off by default, since the sink
+    # is built apart. Turn it on after a change to the sink or the feed. See
+    # journal/the-kafka-sink.md.
     parser.add_argument(
         "--sink",
         action="store_true",

@@ -30,12 +30,18 @@ pub struct Directory {
     /// replicas must flush at the same entries.
     pub flush_bytes: usize,
     /// `None` keeps every report for ever.
+    // It bounds the room that history takes. The gain was not measured. Off by default, since it deletes acknowledged
+    // reports. Turn it on with `wrenfield retain`, once you know how long reports must be kept. See
+    // journal/feed-cursor.md.
     pub retention: Option<Retention>,
     pub quota: Quota,
     pub autosplit: Autosplit,
     pub blocked_names: BlockedNames,
     pub redundancy: RedundancySetting,
     /// `None` keeps all history on the servers' own disks.
+    // It bounds what servers' disks hold and the time to rebuild one, and keeps the backups that `restore` needs. The
+    // gain was not measured. Off by default, since it needs a store that only the operator can provide. Turn it on with
+    // `wrenfield archive set`, before the disks fill or a disaster comes. See journal/the-archive.md.
     pub archive: Option<Archive>,
     pub pass_key: PassKey,
 }

@@ -16,6 +16,9 @@ pub struct Config {
     /// Where commands are taken, over TCP.
     pub control: SocketAddr,
     /// Commands carry no credential, so `control` must be a loopback address unless this is set.
+    // It lets another machine steer the router. The gain was not measured. Off by default, since whoever reaches that
+    // port can steer the whole fleet. Turn it on only for a drill across machines, on a network that you trust. See
+    // journal/router.md.
     #[serde(default)]
     pub allow_remote_control: bool,
     /// Forwarding threads. Allow one for every 25,000 reports a second: one can carry 80,000, but

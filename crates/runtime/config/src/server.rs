@@ -24,10 +24,16 @@ pub struct Config {
     /// The directory to start from until a newer one is learnt.
     pub founding_file: PathBuf,
     /// The source address of connections to peers. Left out, the kernel picks one.
+    // It gives peers and firewalls a known source address. The gain was not measured. Off by default, since the
+    // kernel's choice is right for a machine with one address. Turn it on where a machine has several, such as the
+    // anycast one. No journal entry covers it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub dial_from: Option<IpAddr>,
     pub listen: Listen,
     /// Left out, vehicles reach this server directly, as they do on a real anycast address.
+    // It lets a group share one address where there is no anycast. The gain was not measured. Off by default, since the
+    // router is one more hop, and the server then hears nobody else. Turn it on when `wrenfield router` stands in
+    // front. See journal/router.md.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub behind_router: Option<Routers>,
     #[serde(default)]
@@ -65,6 +71,8 @@ pub struct Tuning {
     /// How long a server may stay away before its replicas are rebuilt elsewhere.
     pub replace_after_s: u64,
     /// The most that the data directory may hold, for a disk that is shared. Left out, it is the whole disk.
+    // It leaves the rest of the disk to others. The gain was not measured. Off by default, since a server usually has a
+    // disk to itself. Turn it on when the disk is shared. See journal/running-out-of-disk.md.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub capacity_mib: Option<u64>,
 }

@@ -18,13 +18,24 @@ pub struct Options {
     /// `wmem_max`. Memory is taken only as it fills.
     pub buffer_bytes: usize,
     /// Learn which address each datagram was sent to, so that its reply can leave from the same one.
+    // It lets one socket answer from many addresses. The gain was not measured. Off by default, since a socket on one
+    // address has no use for it. Turn it on when binding to every address. See journal/load-driver.md.
     pub packet_info: bool,
     /// Hear only the loopback interface, even when bound to every address.
+    // It keeps other machines from a socket that is bound to every address. The gain was not measured. Off by default,
+    // since real vehicles could then not reach it. Turn it on for a demonstration or a benchmark. No journal entry
+    // covers it.
     pub loopback_only: bool,
     /// Hand the kernel datagrams of one size and destination as one buffer (GSO, `UDP_SEGMENT`). They are
     /// still separate on the wire. Worth it towards a few peers, such as routers.
+    // With padding, it took a busy router from 5.5 µs to between 4.4 and 5.0. Off by default, since datagrams to
+    // different vehicles cannot share a buffer. Turn it on between a router and its servers or fronts. See
+    // journal/cpu-a-report.md.
     pub gso: bool,
     /// Take such buffers from the kernel whole (`UDP_GRO`), into an [`Incoming::for_gro`]. Not with `packet_info`.
+    // With GSO and fronts, it took the router from 4.4 cores to 3.3 at 400,000 acks a second. It was not measured
+    // alone. Off by default, since datagrams from real vehicles never arrive together. Turn it on for a socket whose
+    // peers send with GSO. See journal/load-driver.md.
     pub gro: bool,
 }
 

@@ -19,6 +19,8 @@ pub struct Plan {
     #[serde(default = "Plan::hourly")]
     pub rekey_period_s: f64,
     /// Left out, servers answer vehicles directly, as they do on a real anycast address.
+    // It lets a group share one address where there is no anycast. The gain was not measured. Off by default, since the
+    // router is one more hop. Turn it on for a trial or a drill. See journal/router.md.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub router: Option<RouterPlan>,
     #[serde(rename = "site")]
@@ -49,6 +51,9 @@ pub struct ServerPlan {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub advertise: Option<Addresses>,
     /// The source address of its connections to peers.
+    // It gives peers and firewalls a known source address. The gain was not measured. Off by default, since the
+    // kernel's choice is right for a machine with one address. Turn it on where a machine has several, such as the
+    // anycast one. No journal entry covers it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub dial_from: Option<IpAddr>,
     /// A relative path starts from the server's folder.

@@ -9,6 +9,8 @@ use anyhow::ensure;
 #[derive(Default, clap::Args)]
 pub struct Consent {
     /// Go on without asking, even if this would stop the group or destroy data
+    // It lets a script do what would need an answer. The gain was not measured. Off by default, since it would agree to
+    // the one run that does harm. Turn it on only for a run whose question you have read. See journal/asking-first.md.
     #[arg(long, aliases = ["accept-data-loss", "delete-older"])]
     yes: bool,
 }

@@ -35,6 +35,9 @@ pub struct Selection {
     #[arg(long, value_name = "N,...", value_delimiter = ',')]
     shards: Vec<u64>,
     /// Pass over history that was abandoned, and say so, instead of stopping at it
+    // It lets a reader go on past reports that are lost. The gain was not measured. Off by default, since the answer
+    // then has a gap. Turn it on once you have accepted that loss. See
+    // journal/bug-047-the-feed-skipped-after-an-unsafe-recovery.md.
     #[arg(long)]
     pub skip_lost: bool,
     /// Read only the roots of this lane, now and as sites are added.

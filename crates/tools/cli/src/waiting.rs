@@ -15,6 +15,8 @@ const PROGRESS_INTERVAL: Duration = Duration::from_secs(10);
 #[derive(Default, clap::Args)]
 pub struct Waiting {
     /// Wait until the answer is yes, even through times when no server answers
+    // It saves a script from polling. The gain was not measured. Off by default, since the command may then never end.
+    // Turn it on in a rolling restart or other automation. See journal/operators-tools.md.
     #[arg(long)]
     pub wait: bool,
     /// Stop waiting after this long, such as 10min, and give the answer as it is

@@ -16,6 +16,8 @@ pub struct Age {
     #[arg(long, default_value_t = 30 * 24, value_parser = clap::value_parser!(u64).range(2..))]
     hours: u64,
     /// Move all but the last day to an S3-compatible server, which is started for the run
+    // It ages a group as one with an archive would. The gain was not measured. Off by default, since the run then needs
+    // an S3-compatible server. Turn it on to measure reads of archived history. See journal/a-shard-of-five-years.md.
     #[arg(long)]
     archive: bool,
     #[command(flatten)]

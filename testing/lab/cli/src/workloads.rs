@@ -23,6 +23,8 @@ pub struct Drill {
     #[arg(long, value_name = "DIR")]
     out: PathBuf,
     /// Delete the record once it is judged; a large run's is gigabytes
+    // It frees the record's room. The gain was not measured. Off by default, since a failure cannot be studied without
+    // the record. Turn it on when only the figures are wanted. See journal/the-first-version-measured.md.
     #[arg(long)]
     drop_record: bool,
     #[command(flatten)]

@@ -25,6 +25,8 @@ pub struct Cluster {
     pub converge: Duration,
     pub rekey_period: Duration,
     /// Whether the driver gives the group an archive, in an S3-compatible server of its own.
+    // It puts uploads and archived reads under the load. The gain was not measured. Off by default, since its S3 server
+    // takes cores from the group. Turn it on for a workload about the archive. See journal/the-archive.md.
     pub archive: bool,
     /// `None` leaves it to the product.
     pub archive_after: Option<Duration>,

@@ -41,6 +41,8 @@ struct Options {
     #[arg(long, default_value_t = 0)]
     more_entries: usize,
     /// Print the steps that lead to each loss.
+    // It shows how a loss comes about. The gain was not measured. Off by default, since the steps are long. Turn it on
+    // when a result surprises you. See journal/doubtful-replicas.md.
     #[arg(long)]
     trace: bool,
     #[arg(long, default_value_t = thread::available_parallelism().map_or(1, usize::from))]

@@ -48,6 +48,8 @@ struct Options {
     #[arg(long, default_value_t = 0, value_parser = clap::value_parser!(u8).range(..=4))]
     more_reports: u8,
     /// Print the steps that lead to each broken promise.
+    // It shows how a failure comes about. The gain was not measured. Off by default, since the steps are long. Turn it
+    // on when a result surprises you. See journal/the-model-of-splits.md.
     #[arg(long)]
     trace: bool,
     #[arg(long, default_value_t = thread::available_parallelism().map_or(1, usize::from))]

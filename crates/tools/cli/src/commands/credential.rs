@@ -49,6 +49,8 @@ struct Issue {
     #[arg(long, value_name = "DIR")]
     out: Option<PathBuf>,
     /// Give a name that is in use a new key, and end its old one
+    // It renews a credential under its own name. The gain was not measured. Off by default, since it ends a key that
+    // may be in use. Turn it on when that key is lost, stolen or due to be changed. See journal/credentials.md.
     #[arg(long)]
     replace: bool,
     #[command(flatten)]
@@ -76,6 +78,8 @@ enum Role {
 /// Show every credential on record, here or in the group
 #[derive(clap::Args)]
 struct List {
+    // It gives output that a program can parse. The gain was not measured. Off by default, since people read the plain
+    // form more easily. Turn it on in scripts. See journal/operators-tools.md.
     #[arg(long)]
     json: bool,
     #[command(flatten)]

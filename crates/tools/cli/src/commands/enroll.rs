@@ -47,6 +47,9 @@ pub struct Enroll {
     public_key: Option<PublicKey>,
     /// Give an enrolled vehicle's session and history to a new device. The old key stops at once, and any
     /// revocation ends. This needs the root key and the group
+    // It keeps a vehicle's history across a change of device. The gain was not measured. Off by default, since a
+    // repeated name would otherwise silence a working device. Turn it on when the device is replaced or its key is
+    // lost. See journal/bug-077-replace-left-a-vehicle-revoked.md.
     #[arg(long, conflicts_with_all = ["csv", "home"])]
     replace: bool,
     /// Enrol every vehicle in this file, or none. Its header is `name`, and if you like `home` and `public_key`

@@ -27,6 +27,9 @@ pub struct Erase {
     /// The name that it was enrolled under, or its session id
     name: Name,
     /// Destroy the bytes now, and wait until they are gone. That writes the history of its shard again
+    // It destroys the bytes without the wait of up to 30 days. The gain was not measured. Off by default, since each
+    // purge writes all of a shard's history again, so erasures are batched. Turn it on when a deadline is nearer than
+    // that. See journal/erasure.md.
     #[arg(long)]
     now: bool,
     #[command(flatten)]

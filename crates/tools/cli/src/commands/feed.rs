@@ -43,6 +43,8 @@ pub struct Feed {
     #[arg(long, value_name = "COMMAND")]
     exec: Option<String>,
     /// Wait for new reports until interrupted, through any outage or change of servers after it has connected
+    // It delivers reports as they are saved. The gain was not measured. Off by default, since the command then never
+    // ends. Turn it on for a consumer that runs all the time. See journal/feed-delivery.md.
     #[arg(long, short)]
     follow: bool,
     #[command(flatten)]

@@ -24,9 +24,13 @@ pub struct Flap {
     #[arg(long = "for", value_name = "SECONDS", value_parser = seconds)]
     hold: Option<Duration>,
     /// Send each of their datagrams to a server drawn anew
+    // It tries the worst routing that anycast could give. The gain was not measured. Off by default, since a real flap
+    // moves a vehicle to one other server. Turn it on to test that any server takes any packet. See journal/router.md.
     #[arg(long)]
     per_packet: bool,
     /// Undo every flap
+    // It sends every vehicle home again. The gain was not measured. Off by default, since it undoes what the command is
+    // for. Turn it on when a trial of flaps is over. See journal/router.md.
     #[arg(long, conflicts_with_all = ["share", "to", "hold", "per_packet"])]
     restore: bool,
     /// The router's control address [default: the one in the group's router.toml]

@@ -13,6 +13,8 @@ pub struct Init {
     #[arg(required_unless_present = "example")]
     plan: Option<PathBuf>,
     /// Print a plan to start from, and do nothing else
+    // It saves writing a plan from nothing. The gain was not measured. Off by default, since it founds no group. Turn
+    // it on before your first `init`. No journal entry covers it.
     #[arg(long, conflicts_with = "plan")]
     example: bool,
 }

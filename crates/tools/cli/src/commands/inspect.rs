@@ -17,6 +17,8 @@ use crate::text::{count, number};
 pub struct Inspect {
     data_dir: PathBuf,
     /// Print one JSON object a session: {shard, session, first, next, hash}
+    // It gives output that a program can parse. The gain was not measured. Off by default, since people read the plain
+    // form more easily. Turn it on in scripts. See journal/operators-tools.md.
     #[arg(long)]
     json: bool,
 }

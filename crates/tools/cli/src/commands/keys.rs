@@ -23,6 +23,8 @@ use crate::{
 pub struct Rekey {
     /// Replace the group secret and every seed, after removing a stolen server. This needs the root key, and makes every
     /// vehicle handshake again
+    // It shuts out whoever has the present secrets. The gain was not measured. Off by default, since every vehicle must
+    // then handshake again. Turn it on after a server or its disk is stolen. See journal/curing-a-theft.md.
     #[arg(long)]
     fresh: bool,
     #[command(flatten)]
@@ -153,6 +155,9 @@ pub struct Revoke {
     /// The name that it was enrolled under, or its session id
     name: Name,
     /// Block this name even if the group has never heard of it. Nothing can check the spelling
+    // It stops a vehicle that has not yet been heard from. The gain was not measured. Off by default, since a misspelt
+    // name would seem to have been revoked. Turn it on for a device that was stolen before it first reported. See
+    // journal/names-and-ids.md.
     #[arg(long)]
     unregistered: bool,
     #[command(flatten)]

@@ -50,6 +50,9 @@ pub struct Add {
     #[arg(long, value_name = "SERVER", conflicts_with_all = ["site", "location", "region", "listen", "advertise"])]
     resume: Option<String>,
     /// Add nothing, but take the group's word for each server or site whose number means another in the records here
+    // It mends a folder that disagrees with the group. The gain was not measured. Off by default, since it overwrites
+    // the folder's records. Turn it on when `add` names a conflict and the group is right. See
+    // journal/bug-027-a-server-joined-the-wrong-region.md.
     #[arg(long, conflicts_with_all = ["site", "resume"])]
     reconcile: bool,
     /// Certify it with this delegated key, from `wrenfield credential issue provisioner`, and not the root's
@@ -394,6 +397,8 @@ pub struct Drain {
     #[command(flatten)]
     servers: Servers,
     /// Put it back in service instead. Any `drain` or `remove` that is waiting for it then fails
+    // It returns a drained server to service. The gain was not measured. Off by default, since it undoes what the
+    // command is for. Turn it on when the maintenance is over or called off. See journal/operators-tools.md.
     #[arg(long)]
     cancel: bool,
     #[command(flatten)]
@@ -464,6 +469,9 @@ pub struct Remove {
     #[command(flatten)]
     servers: Servers,
     /// Do not drain it first, even if it answers: for a stolen server. Follow with `rekey --fresh`
+    // It cuts a server off without waiting for its replicas to move. The gain was not measured. Off by default, since
+    // its shards are a replica short until they are rebuilt. Turn it on for a stolen server. See
+    // journal/asking-first.md.
     #[arg(long)]
     now: bool,
     #[command(flatten)]

@@ -43,6 +43,9 @@ pub struct Recover {
     #[arg(long, value_name = "SHARD,...", value_delimiter = ',')]
     abandon: Vec<u64>,
     /// Forget the names that `revoke --unregistered` has blocked, if the thief has added to them
+    // It undoes a thief's blocking of names. The gain was not measured. Off by default, since it also forgets the names
+    // that you blocked. Turn it on when the thief has blocked some, and then block yours again. See
+    // journal/bug-032-recover-forgot-settings.md.
     #[arg(long)]
     unblock_names: bool,
     #[command(flatten)]

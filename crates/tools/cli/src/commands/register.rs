@@ -20,6 +20,9 @@ pub struct Register {
     /// A copy of the list of vehicles, which holds no secrets [default: the authority's, or the enroller's]
     file: Option<PathBuf>,
     /// Let them have names that revoked sessions have, to settle a name that was given to two
+    // It gives a contested name to one session. The gain was not measured. Off by default, since a name could otherwise
+    // pass to another vehicle by mistake. Turn it on after revoking the session that should not have it. See
+    // journal/bug-070-one-name-had-two-sessions.md.
     #[arg(long)]
     over_revoked: bool,
     #[command(flatten)]

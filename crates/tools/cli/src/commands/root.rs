@@ -51,6 +51,9 @@ struct Roll {
     #[arg(long, value_name = "FILE")]
     next: Option<PathBuf>,
     /// The folder is up to date, so a key that only the group has a record of is a thief's: put back those on record here
+    // It undoes a thief's changes of keys. The gain was not measured. Off by default, since from a stale folder it
+    // would undo honest ones. Turn it on when the root key was stolen and this folder is current. See
+    // journal/bug-131-undone-revocation-goes-unnoticed.md.
     #[arg(long)]
     stolen: bool,
     #[command(flatten)]
@@ -69,6 +72,9 @@ struct Retire {
     #[arg(long = "vehicles", value_name = "FILE")]
     lists: Vec<PathBuf>,
     /// The old root was stolen, so revoke the vehicles that are in no list, or whose keys were replaced off the record. It names them, and asks first
+    // It ends the vehicles that a thief enrolled. The gain was not measured. Off by default, since it also revokes
+    // honest vehicles that are in no list. Turn it on when the old root was stolen and you have every list. See
+    // journal/bug-094-retired-roots-vehicles-go-on.md.
     #[arg(long)]
     stolen: bool,
     #[command(flatten)]

@@ -33,9 +33,14 @@ pub struct SafeTo {
     #[arg(long, value_name = "SPAN", default_value = "5min", value_parser = crate::times::span)]
     hold: Duration,
     /// Only ask. Nothing is reserved, so do not act on a yes
+    // It asks without holding up anyone else's maintenance. The gain was not measured. Off by default, since two
+    // callers could both be told yes. Turn it on for a dashboard or a plan, and never before acting. See
+    // journal/bug-007-safe-to-told-everyone-yes.md.
     #[arg(long)]
     dry_run: bool,
     /// Give up an earlier yes for these servers
+    // It frees a reservation before it runs out. The gain was not measured. Off by default, since it undoes what the
+    // command is for. Turn it on when you will not act on a yes. See journal/bug-007-safe-to-told-everyone-yes.md.
     #[arg(long, conflicts_with = "dry_run")]
     cancel: bool,
     #[command(flatten)]

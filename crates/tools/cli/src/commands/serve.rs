@@ -19,6 +19,8 @@ pub struct Server {
     #[arg(long, value_name = "DIR", env = "RUNTIME_DIRECTORY")]
     runtime_dir: Option<PathBuf>,
     /// Only check the configuration, the credentials and the founding file. This is safe while it runs
+    // It finds a bad configuration before a restart does. The gain was not measured. Off by default, since it starts no
+    // server. Turn it on before restarting with changed files. No journal entry covers it.
     #[arg(long)]
     check: bool,
     #[command(flatten)]

@@ -71,6 +71,9 @@ struct Kafka {
     #[arg(long, value_name = "WHEN", value_parser = moment)]
     since: Option<WallTime>,
     /// Pass over history that was abandoned, and say so, instead of stopping at it
+    // It lets a reader go on past reports that are lost. The gain was not measured. Off by default, since the answer
+    // then has a gap. Turn it on once you have accepted that loss. See
+    // journal/bug-047-the-feed-skipped-after-an-unsafe-recovery.md.
     #[arg(long)]
     skip_lost: bool,
     #[command(flatten)]

@@ -26,9 +26,13 @@ use crate::{
 #[derive(clap::Args)]
 pub struct Status {
     /// Print everything as JSON, with each server's counters
+    // It gives output that a program can parse. The gain was not measured. Off by default, since people read the plain
+    // form more easily. Turn it on in scripts. See journal/operators-tools.md.
     #[arg(long)]
     json: bool,
     /// List healthy servers and shards too, however many there are
+    // It shows every server and shard. The gain was not measured. Off by default, since a large group's problems would
+    // be lost among them. Turn it on to look at a healthy one. See journal/operators-tools.md.
     #[arg(long, conflicts_with = "json")]
     all: bool,
     #[command(flatten)]

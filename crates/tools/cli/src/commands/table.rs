@@ -30,6 +30,8 @@ pub struct Table {
     #[arg(long, value_name = "TIME", default_value = "1h", value_parser = parse_age)]
     keep: Duration,
     /// Stop after one round, and fail if it did
+    // It gives an exit code for one round. The gain was not measured. Off by default, since the table then falls behind
+    // the archive. Turn it on when a scheduler runs the command. See journal/the-table.md.
     #[arg(long)]
     once: bool,
     #[command(flatten)]

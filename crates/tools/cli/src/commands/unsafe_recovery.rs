@@ -28,6 +28,9 @@ pub struct UnsafeRecovery {
     #[arg(value_name = "SERVER")]
     servers: Vec<String>,
     /// Abandon no server, but only the history that `status` says no server has
+    // It lets readers past history that nobody has. The gain was not measured. Off by default, since it gives those
+    // reports up. Turn it on when `status` says so and no disk or object can be brought back. See
+    // journal/losing-three-replicas.md.
     #[arg(long, conflicts_with = "servers")]
     history: bool,
     #[command(flatten)]

@@ -12,6 +12,8 @@ use crate::{group::Target, vehicle_status::VehicleStatus};
 pub struct Vehicle {
     /// The name that it was enrolled under, or its session id
     name: Name,
+    // It gives output that a program can parse. The gain was not measured. Off by default, since people read the plain
+    // form more easily. Turn it on in scripts. See journal/operators-tools.md.
     #[arg(long)]
     json: bool,
     #[command(flatten)]

@@ -33,10 +33,15 @@ const READERS: usize = 32;
 #[derive(clap::Args)]
 pub struct Vehicles {
     /// Give each one's latest report too
+    // It gave the latest reports of 2 million vehicles in 2.6 to 3.8 s, in place of a query for each. Off by default,
+    // since the list alone took 1.0 s, and this printed 685 MB. Turn it on to see where the whole fleet is. See
+    // journal/latest-reports.md.
     #[arg(long)]
     latest: bool,
     /// Print lines of {name, session, reports, last_heard_ms, connected, revoked}. --latest adds `latest`:
     /// {seq, received_ms, payload (base64)}, or `missing`: expired, erased, lost or unavailable
+    // It gives output that a program can parse. The gain was not measured. Off by default, since people read the plain
+    // form more easily. Turn it on in scripts. See journal/latest-reports.md.
     #[arg(long)]
     json: bool,
     #[command(flatten)]

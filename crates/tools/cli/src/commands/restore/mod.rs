@@ -54,6 +54,9 @@ pub struct Restore {
     #[arg(long, value_name = "ID", value_parser = parse_group)]
     group: Option<u64>,
     /// Open the group in --dir, whose servers have been started from copies of their disks
+    // It reopens the same group without copying the archive. The gain was not measured. Off by default, since it gives
+    // up what was saved after the copies were made. Turn it on when every server has gone back to a copy of its disk.
+    // See journal/disaster-recovery.md.
     #[arg(long, conflicts_with_all = ["old_dir", "plan", "group"])]
     in_place: bool,
     /// With --in-place: the vehicles that were revoked after the copies were taken, one name or session id a line. It is
@@ -66,10 +69,16 @@ pub struct Restore {
     skip_prefixes: u16,
     /// These are spare machines, and the real group is still running. They serve only vehicles that are enrolled in
     /// the rehearsal, which gets a root of its own. With --in-place it keeps the root, reads the archive, and changes nothing there
+    // It tries a restore without harm to the running group. The gain was not measured. Off by default, since the result
+    // serves no real vehicle. Turn it on for every restore that is not a real disaster. See
+    // journal/bug-043-a-rehearsal-purged-the-live-archive.md.
     #[arg(long)]
     rehearse: bool,
     /// Believe backups from before the last `rekey --fresh` or `recover`, which a server that was stolen before then could
     /// have forged
+    // It restores a shard whose only backup is from before a cure. The gain was not measured. Off by default, since a
+    // thief could have forged that backup. Turn it on when there is no later one and no thief could write to the store.
+    // See journal/bug-128-stolen-backup-key-outlives-the-cure.md.
     #[arg(long)]
     trust_earlier_backups: bool,
     /// With --in-place: take back these servers, which were removed after the copies were taken
