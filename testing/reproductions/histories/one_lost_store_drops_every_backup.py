@@ -23,6 +23,8 @@ group.must("erase", "van", "--now", "--yes", timeout=300)
 
 group.power_off(*group.servers)
 shutil.rmtree(lost)
+# Every read through a link to itself fails, as on a dead disk.
+os.symlink(lost, lost)
 group.return_to_cold_copy()
 done = group.run("restore", "--in-place", "--revoked", "/dev/null", "--yes", timeout=300)
 print(done.stdout, done.stderr)
