@@ -21,8 +21,7 @@ group.must("revoke", "van")
 # This ends only once a backup has the erasure, and so the revocation too.
 group.must("erase", "van", "--now", "--yes", timeout=300)
 
-group.power_off(*group.servers)
-shutil.rmtree(lost)
+os.rename(lost, f"{lost}.gone")
 # Every read through a link to itself fails, as on a dead disk.
 os.symlink(lost, lost)
 group.return_to_cold_copy()
