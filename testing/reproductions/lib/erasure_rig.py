@@ -113,7 +113,7 @@ def take_cold_copy(group, name="copy"):
     group.await_health()
 
 
-def return_to_cold_copy(group, name="copy"):
+def return_to_cold_copy(group, name="copy", *args):
     """Steps 1 to 3 of "Go back to a cold copy" in docs/disaster-recovery.md."""
 
     def put_back(_):
@@ -125,7 +125,7 @@ def return_to_cold_copy(group, name="copy"):
 
     reboot_all(group, put_back)
     time.sleep(3)
-    return group.run("restore", "--in-place", "--yes")
+    return group.run("restore", "--in-place", "--yes", *args)
 
 
 def restored(group, name="copy"):

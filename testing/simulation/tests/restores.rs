@@ -537,3 +537,30 @@ fn a_lost_historys_reports_stay_in_the_store_until_they_are_erased_or_expire() {
         (!world.archived_at("lake").is_empty()).then(|| format!("{:?}", in_store(world)))
     });
 }
+
+/// The only backup is from before a purge, so the new group makes the objects again, and does not know of the erasure.
+#[test]
+fn a_report_that_only_a_lost_purge_had_erased_is_refused_as_lost_and_no_other_is() {
+    let mut world = archiving(19);
+    report_for(&mut world, seconds(15));
+    world.run_for(seconds(60));
+    let (stale, erased, root) = (world.backups(), world.acked(0), world.shard_of(0));
+    world.erase_now(0);
+    world.run_until_whole(seconds(120));
+    let store = world.store_at("lake");
+    let folder = format!("group-{:016x}/backups", world.directory().group);
+    for backup in store.list(&folder).unwrap() {
+        store.delete(&format!("{folder}/{}", backup.name)).unwrap();
+    }
+
+    let new = world.restore_from(stale);
+    world.start_new_group(new);
+    world.run_for(seconds(60));
+
+    // That also holds the feed against the queries.
+    assert_eq!(assert_goes_on(&mut world, &[]), erased);
+    let (status, session) = (world.status(), world.session_of(0));
+    let (_, seen) = (status.logs.iter().find(|it| it.0 == LogId::Shard(root))).unwrap();
+    let mut lost = seen.iter().flat_map(|it| &it.history.lost);
+    assert!(lost.any(|it| (it.first_session, it.last_session) == (session, session)));
+}

@@ -37,7 +37,8 @@ pub enum Error {
 }
 
 impl Error {
-    pub(crate) fn damaged(id: PieceId, why: impl ToString) -> Self {
+    /// `why` says which check the piece has failed.
+    pub fn damaged(id: PieceId, why: impl ToString) -> Self {
         Self::Damaged {
             id,
             why: why.to_string(),

@@ -8,33 +8,64 @@
 //! ```
 //!
 //! Copies of a group's disks cannot tell a disaster from a rehearsal, and the running group may be out of their reach.
-//! But both can reach the store.
+//! But both can reach the store. So can others, so claims and the note are tagged.
+
+use std::collections::BTreeSet;
 
 use archive::{Error, Store};
-use directory::{Directory, HistoryRank, ServerId};
+use directory::{Directory, HistoryRank, Roots, ServerId};
+use keys::{StoreKey, StoreTag};
 use server::Backup;
 
-/// The number of the last claim, and the history that owns the store.
-fn last_claim(store: &Store, group: u64) -> Result<(u64, u64), Error> {
+const CLAIM: &str = "claim";
+const FAREWELL: &str = "farewell";
+
+/// The number of the last claim, and the history that owns the store. One that no server has tagged counts for nothing.
+fn last_claim(store: &Store, group: u64, roots: &Roots) -> Result<(u64, u64), Error> {
     let listed = store.list(&format!("group-{group:016x}/owners"))?;
-    let claims = listed.iter().filter_map(|it| {
+    let claims = BTreeSet::from_iter(listed.iter().filter_map(|it| {
         let (number, history) = it.name.split_once('-')?;
         Some((number.parse().ok()?, u64::from_str_radix(history, 16).ok()?))
-    });
-    Ok(claims.max().unwrap_or((0, group)))
+    }));
+    for claim in claims.into_iter().rev() {
+        let path = claim_path(group, claim);
+        let tag = match store.read_whole(&path) {
+            Err(Error::Missing(_)) => continue,
+            read => postcard::from_bytes::<StoreTag>(&read?),
+        };
+        if tag.is_ok_and(|it| is_genuine(&it, (group, roots), CLAIM, &path)) {
+            return Ok(claim);
+        }
+    }
+    Ok((0, group))
 }
 
-pub fn owner(store: &Store, group: u64) -> Result<u64, Error> {
-    Ok(last_claim(store, group)?.1)
+fn claim_path(group: u64, (number, history): (u64, u64)) -> String {
+    format!("group-{group:016x}/owners/{number}-{history:016x}")
+}
+
+/// Any series' key will do, since these outlast a fresh rekey. So will the next root's, which a later history may have.
+fn is_genuine(tag: &StoreTag, (group, roots): (u64, &Roots), kind: &str, text: &str) -> bool {
+    let certificate = &tag.certificate;
+    let is_successors = certificate.terms.group == group && certificate.is_from(&roots.successor());
+    (is_successors || roots.have_certified(group, certificate)) && tag.covers(kind, text.as_bytes())
+}
+
+pub fn owner(store: &Store, directory: &Directory) -> Result<u64, Error> {
+    Ok(last_claim(store, directory.group, &directory.roots())?.1)
 }
 
 /// Only after a roll call that nobody has answered.
-pub fn claim(store: &Store, group: u64, history: u64) -> Result<(), Error> {
-    let number = last_claim(store, group)?.0.saturating_add(1);
-    store.put(
-        &format!("group-{group:016x}/owners/{number}-{history:016x}"),
-        &[],
-    )
+pub fn claim(
+    store: &Store,
+    directory: &Directory,
+    history: u64,
+    key: &StoreKey,
+) -> Result<(), Error> {
+    let (last, _) = last_claim(store, directory.group, &directory.roots())?;
+    let path = claim_path(directory.group, (last.saturating_add(1), history));
+    let tag = postcard::to_stdvec(&key.tag(CLAIM, path.as_bytes()));
+    store.put(&path, &tag.expect("a vector never fills"))
 }
 
 pub(crate) struct RollCall {
@@ -111,27 +142,45 @@ impl Farewell {
         format!("group-{group:016x}/left")
     }
 
-    pub(crate) fn write(store: &Store, directory: &Directory, to: &str) -> Result<(), Error> {
+    pub(crate) fn write(
+        store: &Store,
+        directory: &Directory,
+        to: &str,
+        key: &StoreKey,
+    ) -> Result<(), Error> {
         let (root, date) = directory.signed.history_rank();
         let epoch = directory.archive.as_ref().map_or(0, |it| it.epoch);
         let text = format!("{root} {date} {epoch} {to}");
-        store.put(&Self::path(directory.group), text.as_bytes())
+        let tagged = postcard::to_stdvec(&(key.tag(FAREWELL, text.as_bytes()), text));
+        store.put(
+            &Self::path(directory.group),
+            &tagged.expect("a vector never fills"),
+        )
     }
 
-    pub fn read(store: &Store, group: u64) -> Result<Option<Self>, Error> {
-        let text = match store.read_whole(&Self::path(group)) {
+    /// One that no server has tagged is an error, since it may have been put over a true one.
+    pub fn read(store: &Store, group: u64, roots: &Roots) -> Result<Option<Self>, Error> {
+        let tagged = match store.read_whole(&Self::path(group)) {
             Err(Error::Missing(_)) => return Ok(None),
             read => read?,
         };
         let parse = || {
-            let mut fields = str::from_utf8(&text).ok()?.splitn(4, ' ');
+            let (tag, text) = postcard::from_bytes::<(StoreTag, String)>(&tagged).ok()?;
+            is_genuine(&tag, (group, roots), FAREWELL, &text).then_some(())?;
+            let mut fields = text.splitn(4, ' ');
             let history = (fields.next()?.parse().ok()?, fields.next()?.parse().ok()?);
             Some(Self {
                 at: (history, fields.next()?.parse().ok()?),
                 to: fields.next()?.escape_debug().collect(),
             })
         };
-        let damaged = || Error::Invalid(format!("{} cannot be read", Self::path(group)));
+        let damaged = || {
+            Error::Invalid(format!(
+                "{} is not as the group's servers wrote it, so someone else has written to the store. Find out whether the \
+             group had moved to another store, and delete that note only if it had not",
+                Self::path(group)
+            ))
+        };
         parse().ok_or_else(damaged).map(Some)
     }
 

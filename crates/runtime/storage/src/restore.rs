@@ -15,7 +15,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::{
     DataDir, Failure,
-    archive::copies,
+    archive::{copies, vouchers},
     backups,
     disk::{checksummed, data_dir::replica_folder, replica::CHECKPOINT},
     list,
@@ -188,7 +188,7 @@ impl<'a> Copier<'a> {
     }
 
     /// The old group may have had yet to mend objects that a lost purge had replaced. The new one then does that.
-    /// Returns those of which there is no version at all.
+    /// Returns those of which there is no version that has a voucher.
     fn copy_other_versions(&mut self, mut missing: Vec<Object>) -> Result<Vec<Object>, Error> {
         let listed = self.store.list(&Object::folder(self.from, self.shard))?;
         let there = Vec::from_iter(listed.iter().filter_map(|it| Object::from_name(&it.name)));
@@ -196,7 +196,13 @@ impl<'a> Copier<'a> {
         for version in there {
             if absent.iter().any(|it| version.is_version_of(*it)) {
                 let gone = || Error::Missing(version.to_string());
-                self.copy(version, None)?.ok_or_else(gone)?;
+                let (copy, _) = self.copy(version, None)?.ok_or_else(gone)?;
+                match (self.store).read_whole(&vouchers::path(self.from, self.shard, version)) {
+                    Err(Error::Missing(_)) => continue,
+                    voucher => {
+                        (self.store).put(&vouchers::path(self.to, self.shard, copy), &voucher?)?
+                    }
+                }
                 missing.retain(|it| !(absent.contains(it) && version.is_version_of(*it)));
             }
         }

@@ -5,8 +5,8 @@ use std::{collections::BTreeMap, ops::Range};
 use serde::{Deserialize, Serialize};
 
 use super::{
-    Cut, Description, Erasures, Holders, Object, ObjectFault, PARTS, Piece, PieceId, Pieces,
-    RedundancySetting, SegmentId,
+    Cut, Description, Erasures, Holders, Lack, LostReports, Object, ObjectFault, PARTS, Piece,
+    PieceId, Pieces, RedundancySetting, SegmentId,
 };
 use crate::{ChunkedVec, Milestone, ServerId, Slice};
 
@@ -40,6 +40,9 @@ pub struct Manifest {
     pub erasures: Erasures,
     /// Oldest first.
     pub cuts: Vec<Cut>,
+    /// The earlier flushes were made by a group from whose archive this one was restored.
+    pub inherited_flushes: u64,
+    pub(super) lost_reports: Vec<LostReports>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -116,6 +119,8 @@ pub enum ManifestChange {
     BadObject(Object, Option<ObjectFault>),
     /// No holder's disk, and no object, has a report of the first this many erasures.
     ErasuresFinished(u32),
+    /// The segment is being made again from an object that lacks these reports.
+    LoseReports(SegmentId, Lack),
     /// Entries that an unsafe recovery lost had archived this segment. It replaces those within it, even if they were given up.
     Adopt(Segment),
 }
@@ -135,6 +140,7 @@ impl ManifestChange {
             | Self::CompactBefore(_)
             | Self::ArchiveEpoch(_)
             | Self::BadObject(..)
+            | Self::LoseReports(..)
             | Self::ErasuresFinished(_) => 0..0,
         }
     }
@@ -403,6 +409,7 @@ impl Manifest {
                 });
                 self.compacting = None;
             }
+            ManifestChange::LoseReports(id, lack) => self.lose_reports(id.flushes(), lack),
             ManifestChange::ErasuresFinished(count) => self.erasures.finish(count),
             ManifestChange::Adopt(segment) if self.can_adopt(&segment) => {
                 self.segments
@@ -465,7 +472,6 @@ impl Manifest {
         let holders = Holders::among(voters, redundancy.scheme, None);
         (self.redundancy, self.is_degraded, self.archive_epoch) = (redundancy, false, 0);
         self.bad_objects.clear();
-        self.erasures.forget_stretches();
         self.apply(ManifestChange::Target(holders));
         while let Some(&Segment { id, .. }) = self.next_to_archive() {
             self.change(id, |segment| {
@@ -480,6 +486,15 @@ impl Manifest {
         for Object { id, .. } in missing {
             self.apply(ManifestChange::Lose(id.segment, id.piece.into()));
         }
+    }
+
+    /// A group that is restored from the archive counts its stretches afresh, and has keys of its own.
+    pub fn pass_to_a_new_group(&mut self) {
+        let lost = Vec::from_iter(self.lost_reports_in(0..u64::MAX).cloned());
+        self.lost_reports = lost;
+        (self.lost_reports.iter_mut()).for_each(|it| it.lack.asked = None);
+        self.erasures.forget_stretches();
+        self.inherited_flushes = self.flushes;
     }
 
     pub fn is_archived(&self, id: SegmentId) -> bool {

@@ -6,12 +6,14 @@
 
 mod cuts;
 mod erasures;
+mod lacks;
 mod manifest;
 mod objects;
 mod pieces;
 
 pub use cuts::Cut;
 pub use erasures::{Asked, Erasure, ErasureScope, Erasures, Stretch};
+pub use lacks::{Lack, LostReports};
 pub use manifest::{Durable, FLUSHES_IN_A_SEGMENT, Manifest, ManifestChange, Segment, Segments};
 pub use objects::{Object, ObjectFault};
 pub use pieces::{

@@ -64,6 +64,8 @@ pub enum Transferred {
         description: Description,
         /// The XXH3 of what was sent.
         checksum: u64,
+        /// What it lacks that the shard has not erased, if it was made from an object that is not listed.
+        lost: Vec<directory::Lack>,
     },
     /// The XXH3 of the object that was read back.
     Checksum(u64),

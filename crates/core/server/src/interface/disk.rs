@@ -403,6 +403,11 @@ pub enum Found {
     },
     /// What comes next was, or may have been, in a part that has been abandoned.
     Lost { segment: SegmentId, part: Piece },
+    /// The part can be read, but has [lost](directory::LostReports) this session's reports.
+    LostAlone {
+        session: SessionId,
+        flushes: Range<u64>,
+    },
     /// What comes next is, or may be, in the archive, which was not asked or did not answer.
     ArchiveUnavailable,
     /// Likewise, in this object, which is missing or fails its checksums.

@@ -62,7 +62,7 @@ fn is_unreadable(
     let path = object.path(connection.group, shard);
     let pace = |bytes| shared.archive.throttle.spend(bytes);
     match connection.call(|store| store.checksum(&path, pace)) {
-        Err(Error::Missing(_)) => Ok(!purge::can_mend(connection, shard, object)?),
+        Err(Error::Missing(_)) => Ok(!purge::can_mend(shared, connection, shard, object)?),
         read => Ok(read? != checksum),
     }
 }

@@ -17,6 +17,7 @@ mod sample;
 mod strays;
 mod sweep;
 mod transfer;
+pub mod vouchers;
 
 use std::{collections::BTreeMap, mem, ops::Range, sync::Arc, time::Duration};
 

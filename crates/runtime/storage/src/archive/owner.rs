@@ -30,7 +30,7 @@ impl Connection {
         {
             return Ok(());
         }
-        let owner = self.call(|store| ownership::owner(store, self.group))?;
+        let owner = self.call(|store| ownership::owner(store, directory))?;
         if owner != history {
             return Err(Error::Invalid(format!(
                 "the store belongs to history {owner:016x} of this group, so this one only reads it. That is right for \
@@ -59,13 +59,16 @@ pub(super) fn take_step(
         },
         Probed::default(),
     );
+    let key = || {
+        (shared.store_key()).ok_or_else(|| Error::Unavailable("it has yet to get its keys".into()))
+    };
     match probe.step {
         ProbeStep::CallRoll { history: meant } if meant != history => {
             return Err(Error::Invalid("it has yet to hear of the restore".into()));
         }
         ProbeStep::CallRoll { .. } => {
             store.ping(group, PING_TIMEOUT)?;
-            probed.is_anothers = ownership::owner(store, group)? != history;
+            probed.is_anothers = ownership::owner(store, &directory)? != history;
             if probed.is_anothers {
                 roll_call.begin(store)?;
             }
@@ -73,7 +76,7 @@ pub(super) fn take_step(
         ProbeStep::Claim => {
             probed.answered = roll_call.end(store)?;
             if probed.answered.is_empty() {
-                ownership::claim(store, group, history)?;
+                ownership::claim(store, &directory, history, &*key()?)?;
             }
         }
         _ => {
@@ -83,7 +86,7 @@ pub(super) fn take_step(
             } else {
                 &probe.url
             };
-            Farewell::write(&present.store, &directory, to)?;
+            Farewell::write(&present.store, &directory, to, &*key()?)?;
         }
     }
     Ok(probed)
@@ -119,7 +122,7 @@ impl Lookout {
         let history = shared.directory()?.history();
         if call.history != history
             && self.answered != Some(call.token)
-            && ownership::owner(store, *group).ok()? == history
+            && ownership::owner(store, &directory).ok()? == history
         {
             call.answer(store, me).ok()?;
             self.answered = Some(call.token);

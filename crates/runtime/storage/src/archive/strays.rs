@@ -7,14 +7,20 @@
 use std::{collections::BTreeMap, convert::Infallible, ops::ControlFlow};
 
 use archive::{Error, Listed};
-use directory::{Erasure, Object, Piece, Trust};
+use directory::{Erasure, Lack, Object, Piece, Trust};
 use keys::{GroupTime, WallTime};
 use segments::{CheckedPiece, FIRST_KEY, NewFile, Part, ReadAhead, ReadAt, Writer, interleave};
 use server::{Backup, Sweep};
 use wire::ShardId;
 use xxhash_rust::xxh3::Xxh3;
 
-use super::{Connection, connect, fence, object::Remote, purge::is_whole, transfer::READ_BYTES};
+use super::{
+    Connection, connect, fence,
+    object::Remote,
+    purge::is_whole,
+    transfer::READ_BYTES,
+    vouchers::{self, Voucher},
+};
 use crate::{backups, shared::Shared};
 
 #[derive(Clone, Copy)]
@@ -198,7 +204,8 @@ pub(super) fn lost_shards(
 /// What is left of a stray, without the reports that are erased or expired.
 enum Left {
     All,
-    Some(NewFile),
+    /// With all that it then lacks, if a server had vouched for the stray.
+    Some(NewFile, Option<Vec<Lack>>),
     Nothing,
 }
 
@@ -252,10 +259,11 @@ impl Stray {
         }
         // The archive may have been paused since, to be copied.
         connect(shared, Some(sweep.epoch))?;
-        if let Left::Some(file) = left {
-            self.upload(shared, connection, sweep, &file)?;
+        if let Left::Some(file, lacks) = left {
+            self.upload(shared, connection, sweep, &file, lacks)?;
         }
-        Ok(store.delete(&self.object.path(*group, self.shard))?)
+        store.delete(&self.object.path(*group, self.shard))?;
+        Ok(store.delete(&vouchers::path(*group, self.shard, self.object))?)
     }
 
     /// Whether it has a part that the shard has lost.
@@ -290,22 +298,34 @@ impl Stray {
         connection: &Connection,
         sweep: &Sweep,
         file: &NewFile,
+        lacks: Option<Vec<Lack>>,
     ) -> Result<(), Box<dyn std::error::Error>> {
         let piece = CheckedPiece::open(file.source(self.object.id)?, self.shard, self.object.id)?;
         // It has fewer reports, and so another fingerprint.
         let (fingerprint, store) = (piece.description().fingerprint, &connection.store);
-        let path = Object {
+        let object = Object {
             fingerprint,
             ..self.object
-        }
-        .path(connection.group, self.shard);
+        };
+        let path = object.path(connection.group, self.shard);
         let (sender, cleared_by) = ((sweep.shard, sweep.epoch), || Some(sweep.manifest.clone()));
         let mut upload = fence::begin(shared, connection, sender, &path, cleared_by)?;
-        let mut checksum = Xxh3::new();
+        let (mut checksum, mut digest) = (Xxh3::new(), blake3::Hasher::new());
         for offset in (0..piece.bytes()).step_by(READ_BYTES as usize) {
             let bytes = piece.read_at(offset, READ_BYTES.min(piece.bytes() - offset) as usize)?;
             checksum.update(&bytes);
+            digest.update(&bytes);
             upload.write(&bytes)?;
+        }
+        if let Some(lacks) = lacks {
+            let (shard, id, digest) = (self.shard, object.id, digest.finalize().into());
+            Voucher {
+                shard,
+                id,
+                digest,
+                lacks,
+            }
+            .write(shared, connection, object)?;
         }
         upload.finish()?;
         let pace = |bytes| shared.archive.throttle.spend(bytes);
@@ -360,15 +380,23 @@ impl Stray {
             return Ok(Left::All);
         } else if self.is_spare {
             return Ok(Left::Nothing);
-        } else if !shared.data_dir.has_room_for(bytes) {
-            return Err(segments::Error::NoRoom(bytes));
+        } else if !shared.data_dir.has_room_for(bytes.saturating_mul(2)) {
+            return Err(segments::Error::NoRoom(bytes.saturating_mul(2)));
         }
         // A shard that has never flushed has no folder.
+        let mut copy = NewFile::create(shared.data_dir.path())?;
+        let digest =
+            vouchers::digest_of(shared, connection, shard, (object, bytes), Some(&mut copy))?;
+        let part = Part::open(copy.source(id)?, shard, id)?;
+        let is_lost = shard != sweep.shard || !sweep.manifest.is_own(object);
+        let was_cut = (sweep.manifest.cuts.iter()).any(|it| is_lost || it.flush > id.segment.first);
+        let voucher = Voucher::read(shared, connection, (shard, object), was_cut);
+        let voucher = voucher.map_err(|_| segments::Error::Unavailable(id))?;
         let mut writer = Writer::create(shared.data_dir.path())?;
-        let (cut_at, mut has_erased, mut has_others) =
-            (sweep.manifest.cuts.last().map(|it| it.at), false, false);
+        let cut_at = sweep.manifest.cuts.last().map(|it| it.at);
+        let (mut taken, mut has_others) = (BTreeMap::new(), false);
         let ControlFlow::Continue(()) = interleave(&[part], FIRST_KEY, |report| {
-            let erases = |it: &&Erasure| match self.is_own {
+            let erases = |it: &Erasure| match self.is_own {
                 true => report.seq < it.below,
                 false => it
                     .asked
@@ -376,11 +404,16 @@ impl Stray {
             };
             if shared.is_stopped() {
                 return Err(segments::Error::Stopped);
-            } else if found
-                .get(&report.session)
-                .is_some_and(|it| it.iter().any(erases))
+            } else if let Some(by) =
+                (found.get(&report.session)).and_then(|it| it.iter().copied().find(|it| erases(it)))
             {
-                has_erased = true;
+                let lack = Lack {
+                    session: report.session,
+                    below: report.seq + 1,
+                    asked: Some(by.asked),
+                    is_exact: true,
+                };
+                taken.insert(report.session, lack);
             } else {
                 has_others = true;
                 if let written @ 1.. = writer.push(report)? {
@@ -389,13 +422,16 @@ impl Stray {
             }
             Ok(ControlFlow::<Infallible>::Continue(()))
         })?;
+        let has_erased = !taken.is_empty();
+        // What nobody vouched for must not come out with a voucher.
+        let lacks = voucher.filter(|it| it.digest == digest).map(|it| it.lacks);
+        let lacks = lacks.map(|it| it.into_iter().chain(taken.into_values()).collect());
         // Even an empty one shows that nothing else was in a lost part.
-        Ok(
-            match (has_erased, has_others || self.may_be_salvaged(sweep)) {
-                (false, _) => Left::All,
-                (true, true) => Left::Some(writer.finish_file(shard, id)?.0),
-                (true, false) => Left::Nothing,
-            },
-        )
+        let is_needed = has_others || self.may_be_salvaged(sweep);
+        Ok(match (has_erased, is_needed) {
+            (false, _) => Left::All,
+            (true, true) => Left::Some(writer.finish_file(shard, id)?.0, lacks),
+            (true, false) => Left::Nothing,
+        })
     }
 }

@@ -11,13 +11,16 @@ use std::{
     time::{Duration, SystemTime},
 };
 
-use directory::{LogId, Object, PieceId, SegmentId};
+use directory::{Lack, LogId, Object, PieceId, SegmentId};
 use segments::{CheckedPiece, Folder, ReadAhead, ReadAt, Source};
 use server::{Done, Transfer, TransferStep, Transferred};
 use wire::ShardId;
 use xxhash_rust::xxh3::{Xxh3, xxh3_64_with_seed};
 
-use super::{Connection, Work, connect, fence, indexes, purge, spawn};
+use super::{
+    Connection, Work, connect, fence, indexes, purge, spawn,
+    vouchers::{self, Voucher},
+};
 use crate::{lock, pieces::sources::Sources, shared::Shared};
 
 pub(super) const RECEIPT_SUFFIX: &str = ".receipt";
@@ -74,9 +77,9 @@ fn carry_out(shared: &Shared, transfer: Transfer) -> Result<Transferred, String>
     let connection = connect(shared, Some(epoch)).map_err(|error| error.to_string())?;
     if let Some(abandoned) = abandoned.filter(|_| step != TransferStep::ReadBack) {
         // If this fails, a sweep does it.
-        let _ = connection
-            .store
-            .delete(&abandoned.path(connection.group, shard));
+        let Connection { store, group, .. } = &*connection;
+        let _ = (store.delete(&abandoned.path(*group, shard)))
+            .and_then(|()| store.delete(&vouchers::path(*group, shard, abandoned)));
     }
     match step {
         TransferStep::Upload => {}
@@ -105,7 +108,13 @@ fn carry_out(shared: &Shared, transfer: Transfer) -> Result<Transferred, String>
         .and_then(|it| CheckedPiece::open(it, shard, object.id));
     let uploaded = part.map_err(Failed::Here).and_then(|piece| {
         match piece.description().fingerprint == object.fingerprint {
-            true => upload(shared, &connection, &piece, transfer, object.id),
+            true => upload(
+                shared,
+                &connection,
+                &piece,
+                transfer,
+                (object.id, Vec::new()),
+            ),
             false => Err(Failed::Here(segments::Error::Unavailable(object.id))),
         }
     });
@@ -141,12 +150,12 @@ fn upload_purged(
         },
         ..object.id
     };
-    let (file, _) = match purge::write(shared, connection, folder, (object, id)) {
+    let (file, lacks) = match purge::write(shared, connection, folder, (object, id)) {
         Err(segments::Error::Damaged { .. }) => return Ok(Transferred::Damaged(object)),
         written => written?,
     };
     let piece = CheckedPiece::open(file.source(id)?, shard, id)?;
-    upload(shared, connection, &piece, transfer, id)
+    upload(shared, connection, &piece, transfer, (id, lacks))
 }
 
 fn upload_salvaged(
@@ -159,11 +168,11 @@ fn upload_salvaged(
     let replica = shared.replica(LogId::Shard(shard));
     let folder = replica.as_ref().and_then(|it| it.folder.as_ref());
     let folder = folder.ok_or(segments::Error::Unavailable(id))?;
-    let Some(file) = purge::salvage(shared, connection, folder, id, positions_ms)? else {
+    let Some((file, lacks)) = purge::salvage(shared, connection, folder, id, positions_ms)? else {
         return Ok(Transferred::Damaged(transfer.object));
     };
     let piece = CheckedPiece::open(file.source(id)?, shard, id)?;
-    upload(shared, connection, &piece, transfer, id)
+    upload(shared, connection, &piece, transfer, (id, lacks))
 }
 
 /// The object whose upload left the receipt `name`, and when. The store's own clock may be far from the servers'.
@@ -227,14 +236,20 @@ enum Failed {
     There(#[from] archive::Error),
 }
 
-/// Sends `piece`, which is `id`, under a name that no other upload has.
+/// Sends `piece`, which is `id`, under a name that no other upload has. `lacks` are those of the object that it was made from.
 fn upload(
     shared: &Shared,
     connection: &Connection,
     piece: &CheckedPiece<'_>,
     transfer: Transfer,
-    id: PieceId,
+    (id, mut lacks): (PieceId, Vec<Lack>),
 ) -> Result<Transferred, Failed> {
+    let manifest = shared.manifest(transfer.shard);
+    let manifest = manifest.ok_or(segments::Error::Unavailable(id))?;
+    let lost = Vec::from_iter(lacks.iter().copied().filter(|it| !manifest.has_erased(it)));
+    let known = manifest.lacks_of(id);
+    lacks.retain(|it| !known.contains(it));
+    lacks.extend(known);
     let (description, store) = (piece.description(), &connection.store);
     // The transfer's id would not do alone, since a server that restarts is asked for the same one again.
     let drawn = xxh3_64_with_seed(&since_1970().as_nanos().to_le_bytes(), transfer.id);
@@ -249,7 +264,7 @@ fn upload(
     let cleared_by = || (shared.manifest(transfer.shard)).filter(|it| !it.has_purged(object));
     let sender = (transfer.shard, transfer.epoch);
     let mut upload = fence::begin(shared, connection, sender, &path, cleared_by)?;
-    let mut checksum = Xxh3::new();
+    let (mut checksum, mut digest) = (Xxh3::new(), blake3::Hasher::new());
     for offset in (0..piece.bytes()).step_by(READ_BYTES as usize) {
         if shared.is_stopped() {
             return Err(segments::Error::Stopped.into());
@@ -257,8 +272,17 @@ fn upload(
         let bytes = piece.read_at(offset, READ_BYTES.min(piece.bytes() - offset) as usize)?;
         shared.archive.throttle.spend(bytes.len() as u64);
         checksum.update(&bytes);
+        digest.update(&bytes);
         upload.write(&bytes)?;
     }
+    let (shard, digest) = (transfer.shard, digest.finalize().into());
+    Voucher {
+        shard,
+        id,
+        digest,
+        lacks,
+    }
+    .write(shared, connection, object)?;
     let receipt = (!upload.can_be_aborted())
         .then(|| format!("{path}.{:016x}{RECEIPT_SUFFIX}", since_1970().as_secs()));
     if let Some(receipt) = &receipt {
@@ -277,5 +301,6 @@ fn upload(
         object,
         description,
         checksum: checksum.digest(),
+        lost,
     })
 }

@@ -232,6 +232,7 @@ impl PendingLookup {
             decoded: &shared.decoded,
             shard,
             segments: manifest.covering(flushes)?,
+            manifest: &manifest,
             piece,
             archive,
             damaged: &self.damaged,

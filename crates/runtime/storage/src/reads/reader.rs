@@ -12,7 +12,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use directory::{Durable, Object, Piece, PieceId, Segment, Segments};
+use directory::{Durable, Manifest, Object, Piece, PieceId, Segment, Segments};
 use host::{sync::Mutex, time::Instant};
 use keys::{GroupTime, WallTime};
 use segments::{Error, Key, Part, Whereabouts, interleave};
@@ -50,6 +50,7 @@ pub struct Reader<'a> {
     pub shard: ShardId,
     pub segments: Segments<'a>,
     pub piece: Piece,
+    pub manifest: &'a Manifest,
     pub remote: &'a Remote,
     pub findings: &'a Findings,
     pub archive: Option<&'a Connection>,
@@ -402,10 +403,22 @@ impl<'a> Reader<'a> {
         match obstacle {
             _ if !reports.is_empty() => Ok(gathered.take()),
             Some(obstacle) => obstacle.into_outcome().map(Some),
+            None if let Some(lost) = self.lost_alone(session, seqs.start) => Ok(Some(lost)),
             None => Ok((since.0 > 0).then_some(Found::Expired {
                 first_kept: stopped_at,
             })),
         }
+    }
+
+    /// Explains why no segment has a report, if one was made again from an object that may have lacked it.
+    fn lost_alone(&self, session: SessionId, seq: u64) -> Option<Found> {
+        let flushes = self.segments.first()?.id.first..self.segments.last()?.id.last + 1;
+        let mut lost = self.manifest.lost_reports_in(flushes);
+        let lost = lost.find(|it| it.lack.session == session && seq < it.lack.below)?;
+        Some(Found::LostAlone {
+            session,
+            flushes: lost.flushes.clone(),
+        })
     }
 
     pub fn scan(

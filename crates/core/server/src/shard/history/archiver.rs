@@ -206,9 +206,14 @@ impl Archiver {
         let silent = coordinator.silent(view.layout());
         let advance = |(purge, _): &mut (Upload, _)| {
             purge.advance(manifest.target?, &silent, view, rng, out);
-            purge.commit()
+            let commit = purge.commit()?;
+            Some(Vec::from_iter(purge.losses().chain([commit])))
         };
-        self.purges.iter_mut().filter_map(advance).collect()
+        self.purges
+            .iter_mut()
+            .filter_map(advance)
+            .flatten()
+            .collect()
     }
 
     /// The oldest segment that `is_waiting`, and has lost parts that are in the store.

@@ -24,6 +24,11 @@ impl History {
             .manifest()
             .segments_with_losses()
             .map(|it| (it.id, it.lost));
+        let of_sessions = view.manifest().lost_reports_in(0..u64::MAX);
+        let of_sessions = of_sessions.take(MAX_DAMAGED_SHOWN).map(|it| {
+            view.state
+                .gap_of(self.shard, it.lack.session, it.flushes.clone())
+        });
         let unreadable = leader.into_iter().flat_map(|leader| {
             let on_disks = leader.coordinator.unreadable(view.layout());
             let in_archive = leader.archiver.bad_objects.damaged_parts(view.manifest());
@@ -36,7 +41,11 @@ impl History {
             segments_to_repair,
             spare_disks,
             unreadable: self.gaps(view.state, unreadable),
-            lost: self.gaps(view.state, lost),
+            lost: self
+                .gaps(view.state, lost)
+                .into_iter()
+                .chain(of_sessions)
+                .collect(),
             erasures: super::purge::status(leader, view),
         }
     }

@@ -44,6 +44,7 @@ struct PartUpload {
     description: Description,
     /// The step that makes it, if it is lost.
     salvage: Option<TransferStep>,
+    lost: Vec<directory::Lack>,
     /// The transfer that is under way, and who was asked to do it.
     attempt: Option<(u64, ServerId)>,
     send_at: Duration,
@@ -266,9 +267,10 @@ impl Upload {
                     object,
                     description,
                     checksum,
+                    lost,
                 },
             ) => {
-                upload.description = description;
+                (upload.description, upload.lost) = (description, lost);
                 upload.stage = Stage::Uploaded {
                     object,
                     by: server,
@@ -320,6 +322,12 @@ impl Upload {
         upload.failures += 1;
         upload.mismatches += u32::from(is_mismatch);
         Some(why)
+    }
+
+    /// These go in one entry with the [commit](Self::commit), and before it.
+    pub fn losses(&self) -> impl Iterator<Item = ManifestChange> {
+        let lost = self.parts.iter().flat_map(|it| &it.lost);
+        lost.map(|lack| ManifestChange::LoseReports(self.id, *lack))
     }
 
     /// The entry that lets the local copies go, once every part has been read back.

@@ -45,6 +45,33 @@ pub(crate) struct Window {
 }
 
 impl Window {
+    /// A [page](Self::page) that ends with the first session which has lost reports here. The next is then refused.
+    pub fn page_up_to_a_loss(
+        &self,
+        mut reports: Batch,
+        stopped_after: Option<ReportKey>,
+        state: &State,
+    ) -> Result<FeedPage, Refusal> {
+        let (timeline, last) = (&state.timeline, GroupTime(self.until.0.saturating_sub(1)));
+        let flushes = timeline.flush_at(self.start.from)..timeline.flush_after(last);
+        let after = self.start.partly_read.map(|it| it.last);
+        let lost = state.manifest.lost_reports_in(flushes.clone());
+        let ends = lost.map(|it| (it.lack.session, u64::MAX));
+        let passed =
+            ends.filter(|it| after < Some(*it) && stopped_after.is_none_or(|end| *it <= end));
+        let Some(end) = passed.min() else {
+            return Ok(self.page(reports, stopped_after));
+        };
+        reports.retain(|it| it.session <= end.0);
+        match reports.iter().last().map(|it| (it.session, it.seq)) {
+            None => Err(Refusal::Lost {
+                gap: state.gap_of(self.start.shard, end.0, flushes),
+                resume: Some(Box::new(self.page(reports, Some(end)).next)),
+            }),
+            last => Ok(self.page(reports, last)),
+        }
+    }
+
     /// `stopped_after` is `None` if these reports finish the window.
     pub fn page(&self, reports: Batch, stopped_after: Option<ReportKey>) -> FeedPage {
         let next = match stopped_after {

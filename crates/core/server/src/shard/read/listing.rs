@@ -176,9 +176,12 @@ impl Search {
                 let expiry = (it.saved_from < timeline.starts).then_some(Missing::Expired);
                 let (id, seq) = it.key;
                 let erasure = (seq < state.manifest.erasures.below(id)).then_some(Missing::Erased);
+                let mut lost = state.manifest.lost_reports_in(0..u64::MAX);
+                let is_lost = lost.any(|it| it.lack.session == id && seq < it.lack.below);
                 *latest = Some(Err(erasure
                     .or(it.obstacle)
                     .or(expiry)
+                    .or(is_lost.then_some(Missing::Lost))
                     .unwrap_or(Missing::Unavailable)));
             }
             latest.is_none()

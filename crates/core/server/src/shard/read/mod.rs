@@ -704,7 +704,16 @@ impl Reads {
                     reports,
                     stopped_after,
                 },
-            ) => self.answer_feed(read, window.page(reports, stopped_after), state, index, rpc),
+            ) => match window.page_up_to_a_loss(reports, stopped_after, state) {
+                Ok(page) => self.answer_feed(read, page, state, index, rpc),
+                Err(refusal) => self.answer(read, Err(refusal), rpc),
+            },
+            (_, Found::LostAlone { session, flushes })
+                if flushes.end <= state.manifest.flushes() =>
+            {
+                let gap = state.gap_of(self.shard, session, flushes);
+                self.answer(read, Err(Refusal::Lost { gap, resume: None }), rpc)
+            }
             (OnDisk::Seek(seek, _), Found::Reports(reports)) if !reports.is_empty() => {
                 let span = seek::span(seek, reports[0].seq, state);
                 self.answer(read, Ok(Answer::Span(span)), rpc)

@@ -234,6 +234,16 @@ impl State {
         }
     }
 
+    /// Likewise for one session's.
+    pub fn gap_of(&self, shard: ShardId, session: SessionId, flushes: Range<u64>) -> Gap {
+        let flushes = flushes.start.max(self.manifest.first_kept())..flushes.end;
+        Gap {
+            first_session: session,
+            last_session: session,
+            ..self.gap(shard, Piece::of(session), flushes)
+        }
+    }
+
     /// How far the shard has got, by this state and the entries that a replica has yet to apply to it.
     pub fn replica_stage<'a>(&self, unapplied: impl Iterator<Item = &'a Bytes>) -> ReplicaStage {
         let mut log_number = self.ledger.log_number;

@@ -215,6 +215,7 @@ impl Restored {
         }
         let manifest = Arc::make_mut(&mut state.manifest);
         manifest.keep_only_the_archive(voters, copies, missing);
+        manifest.pass_to_a_new_group();
         for cut in &mut manifest.cuts {
             cut.is_inherited = true;
         }

@@ -34,7 +34,7 @@ pub(super) fn run(args: &Restore, old_dir: &Path, paths: &Paths) -> anyhow::Resu
     );
     let (old, sources) = (OldAuthority::open(old_dir)?, args.sources([].into_iter())?);
     let old_id = args.group.map_or_else(|| find_group(&old, &sources), Ok)?;
-    let mut found = read_backups(&sources, old_id)?;
+    let mut found = read_backups(&sources, old_id, &old.roots())?;
     let backups = || found.values().map(|(backup, _)| backup);
     let record = restore::latest(backups())
         .with_context(|| format!("there is no backup of group {old_id:016x} there"))?

@@ -146,10 +146,11 @@ impl Source {
 }
 
 /// Each shard's latest backup, and the source that has it.
-fn read_backups(
-    sources: &[Source],
+fn read_backups<'a>(
+    sources: &'a [Source],
     group: u64,
-) -> anyhow::Result<BTreeMap<ShardId, (Backup, &Source)>> {
+    roots: &directory::Roots,
+) -> anyhow::Result<BTreeMap<ShardId, (Backup, &'a Source)>> {
     let mut listed = Vec::new();
     // Twice, since a store may be away for a listing, and back when it is checked.
     for source in sources.iter().chain(sources) {
@@ -168,7 +169,7 @@ fn read_backups(
         let backup = backups::read(&source.store, group, shard)?;
         Ok((backup.context("its backup has just been deleted")?, source))
     })?;
-    check_none_was_left(sources, group, &found)?;
+    check_none_was_left(sources, group, roots, &found)?;
     sources.iter().try_for_each(|it| it.check_is_there(group))?;
     Ok(found)
 }
@@ -187,13 +188,14 @@ impl fmt::Display for Moved {
 fn check_none_was_left(
     sources: &[Source],
     group: u64,
+    roots: &directory::Roots,
     found: &BTreeMap<ShardId, (Backup, &Source)>,
 ) -> anyhow::Result<()> {
     let backups = found.values().map(|(backup, _)| backup);
     let is_complete =
         !found.is_empty() && server::restore::roots_without_backup(backups).is_empty();
     for Source { url, store, .. } in sources {
-        let Some(note) = Farewell::read(store, group).with_context(|| url.clone())? else {
+        let Some(note) = Farewell::read(store, group, roots).with_context(|| url.clone())? else {
             continue;
         };
         let mut taken = found
