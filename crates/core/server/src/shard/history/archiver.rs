@@ -69,6 +69,9 @@ struct LastSweep {
     as_of: SweptAsOf,
     /// How many in a row, up to this one, have not been heard of.
     unanswered: u32,
+    is_heard: bool,
+    /// Whether the one before it failed outright.
+    follows_a_failure: bool,
 }
 
 impl Archiver {
@@ -438,6 +441,8 @@ impl Archiver {
             began: view.now,
             as_of,
             unanswered,
+            is_heard: false,
+            follows_a_failure: earlier.is_some_and(|last| !last.is_heard),
         });
     }
 
@@ -456,6 +461,13 @@ impl Archiver {
             && let Some(last) = &mut self.last_sweep
         {
             last.unanswered = last.unanswered.min(1);
+        }
+        // Likewise during an outage, after which the backup that lets garbage go is on its way.
+        if let Some(last) = &mut self.last_sweep {
+            last.is_heard = true;
+            if last.follows_a_failure {
+                last.unanswered = last.unanswered.min(1);
+            }
         }
         self.bad_objects.on_swept(damaged, intact);
         // One that was begun earlier knew nothing of what has expired since. One that had to leave garbage
