@@ -57,6 +57,10 @@ fn with_local_history(seed: u64, is_compacted: bool) -> (World, ColdCopy) {
 
 fn archive_all(world: &mut World) {
     compact(world);
+    archive_as_it_is(world);
+}
+
+fn archive_as_it_is(world: &mut World) {
     world.set_archive(Archive::new("lake".into(), 1));
     world.run_until(TIMEOUT, |world| {
         let has_pieces = |it: &_| !world.pieces_on(*it).is_empty();
@@ -168,11 +172,63 @@ fn a_salvage_brings_back_no_report_that_the_lost_history_had_erased() {
     }
 }
 
+#[test]
+fn nothing_is_salvaged_from_an_object_until_it_has_a_voucher() {
+    let (mut world, copy) = with_local_history(2, true);
+    archive_all(&mut world);
+    delete_backups(&mut world);
+    let store = world.store_at("lake");
+    let folder = format!("group-{:016x}/vouchers", world.directory().group);
+    let mut vouchers = Vec::new();
+    for listed in store.list(&folder).unwrap() {
+        let path = format!("{folder}/{}", listed.name);
+        vouchers.push((store.read_whole(&path).unwrap(), path.clone()));
+        store.delete(&path).unwrap();
+    }
+
+    recover_from(&mut world, &copy);
+    // So that sweeps are frequent.
+    world.set_archive(Archive::new("lake".into(), 10));
+    world.run_for(TIMEOUT);
+    assert!(gaps(&world) > 0);
+
+    for (voucher, path) in vouchers {
+        store.put(&path, &voucher).unwrap();
+    }
+    assert_nothing_is_lost(&mut world, 0);
+}
+
+/// No backup is left to tell of the erasure.
+#[test]
+fn what_a_salvaged_object_lacks_is_called_lost_until_it_is_erased_again() {
+    let (mut world, copy) = with_local_history(3, true);
+    archive_all(&mut world);
+    world.erase_now(ERASED);
+    finish_commands(&mut world);
+    delete_backups(&mut world);
+
+    recover_from(&mut world, &copy);
+    world.run_for(TIMEOUT);
+    let lost = (world
+        .status_of(LogId::Shard(world.shard_of(ERASED)))
+        .history)
+        .lost;
+    let named = Vec::from_iter(lost.iter().map(|it| (it.first_session, it.last_session)));
+    let session = world.session_of(ERASED);
+    assert_eq!(named, [(session, session)]);
+
+    world.erase(ERASED);
+    finish_commands(&mut world);
+    let erased = world.acked(ERASED);
+    assert_nothing_is_lost(&mut world, erased);
+}
+
 /// Nothing need be written again, so a segment is never given up.
 #[test]
 fn a_purged_segment_from_before_the_cut_is_adopted_as_it_is() {
     let (mut world, copy) = with_local_history(4, true);
-    archive_all(&mut world);
+    // Another compaction might add a flush from beyond the cut.
+    archive_as_it_is(&mut world);
     world.erase_now(ERASED);
     finish_commands(&mut world);
     world.run_for(seconds(20));
