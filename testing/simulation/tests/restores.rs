@@ -189,6 +189,39 @@ fn a_restored_groups_purge_waits_for_the_former_groups_folder_and_names_it() {
 }
 
 #[test]
+fn a_purge_waits_for_the_folders_that_the_former_groups_purges_would_have() {
+    let mut world = archiving(1);
+    report_for(&mut world, seconds(10));
+    let mut formers = Vec::new();
+    for _ in 0..2 {
+        world.run_for(seconds(60));
+        formers.push(format!("group-{:016x}", world.directory().group));
+        let new = world.restore_from(world.backups());
+        world.start_new_group(new);
+        world.run_until_whole(TIMEOUT);
+    }
+    let (store, log) = (world.store_at("lake"), LogId::Shard(world.shard_of(0)));
+    let delete = |folder: &str| {
+        for listed in store.list(folder).unwrap() {
+            store.delete(&format!("{folder}/{}", listed.name)).unwrap();
+        }
+    };
+    delete(&formers[1]);
+
+    world.erase_now(0);
+    world.run_until(TIMEOUT * 3, |world| {
+        let obstacle = world.status_of(log).archive.obstacle.unwrap_or_default();
+        (!obstacle.contains(&formers[0])).then_some(obstacle)
+    });
+    assert!(!world.has_done_all_commands());
+
+    delete(&formers[0]);
+    world.run_until(TIMEOUT * 2, |world| {
+        (!world.has_done_all_commands()).then(|| "the purge is unfinished".into())
+    });
+}
+
+#[test]
 fn reports_that_were_not_archived_are_refused_as_lost_and_the_new_group_archives_and_repairs_past_them()
  {
     for seed in 2..5 {

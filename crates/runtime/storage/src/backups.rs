@@ -51,6 +51,16 @@ pub fn read(store: &Store, group: u64, shard: ShardId) -> Result<Option<Backup>,
     read_last(store, group, shard, |_| true)
 }
 
+/// A shard's last backup from before `history`.
+pub fn read_before(
+    store: &Store,
+    group: u64,
+    shard: ShardId,
+    history: HistoryRank,
+) -> Result<Option<Backup>, Error> {
+    read_last(store, group, shard, |it| it.series < history)
+}
+
 /// The last backup of each history before that of `latest`, as far back as the history `first`.
 pub fn read_earlier(
     store: &Store,

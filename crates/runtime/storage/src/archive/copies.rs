@@ -7,6 +7,8 @@
 //! group-5f0c…/copies/12/9a41…-3             group 9a41… has shard 12's objects, from when the shard had three erasures
 //! group-9a41…/copies/12/5f0c…-3.original    and group 5f0c… is where they came from
 //! ```
+//!
+//! The new group also inherits the old one's notes, since the folders that they name may outlast the old one's.
 
 use archive::{Error, Store};
 use directory::{Manifest, Object};
@@ -16,6 +18,14 @@ const ORIGINAL: &str = ".original";
 
 fn notes(group: u64, shard: ShardId) -> String {
     format!("group-{group:016x}/copies/{shard}")
+}
+
+/// The other group in a note's name, how many erasures the two share, and whether it is an original.
+fn parse(name: &str) -> Option<(u64, u32, bool)> {
+    let original = name.strip_suffix(ORIGINAL);
+    let (other, erasures) = original.unwrap_or(name).split_once('-')?;
+    let other = u64::from_str_radix(other, 16).ok()?;
+    Some((other, erasures.parse().ok()?, original.is_some()))
 }
 
 /// Call before the objects of `manifest` are copied.
@@ -28,6 +38,19 @@ pub fn note(
     let erasures = manifest.erasures.count();
     let back = format!("{}/{from:016x}-{erasures}{ORIGINAL}", notes(to, shard));
     store.put(&back, &[])?;
+    let noted = store.list(&notes(from, shard))?;
+    for (other, shared, is_original) in noted.iter().filter_map(|it| parse(&it.name)) {
+        let (shared, kind) = (
+            shared.min(erasures),
+            if is_original { ORIGINAL } else { "" },
+        );
+        if other != to {
+            store.put(
+                &format!("{}/{other:016x}-{shared}{kind}", notes(to, shard)),
+                &[],
+            )?;
+        }
+    }
     store.put(&format!("{}/{to:016x}-{erasures}", notes(from, shard)), &[])
 }
 
@@ -69,15 +92,6 @@ fn find(
     shard: ShardId,
     manifest: &Manifest,
 ) -> Result<Option<(u64, bool)>, Error> {
-    let parse = |name: &str| {
-        let original = name.strip_suffix(ORIGINAL);
-        let (copy, erasures) = original.unwrap_or(name).split_once('-')?;
-        Some((
-            u64::from_str_radix(copy, 16).ok()?,
-            erasures.parse::<u32>().ok()?,
-            original.is_some(),
-        ))
-    };
     let noted = store.list(&notes(group, shard))?;
     for (copy, erasures, is_original) in noted.iter().filter_map(|it| parse(&it.name)) {
         let listed = store.list(&Object::folder(copy, shard))?;

@@ -4,7 +4,11 @@
 //! mean nothing to us. So they are judged by what is in them: a purge writes each again without the erased reports, and
 //! one is deleted when all its reports have expired.
 
-use std::{collections::BTreeMap, convert::Infallible, ops::ControlFlow};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    convert::Infallible,
+    ops::ControlFlow,
+};
 
 use archive::{Error, Listed};
 use directory::{Erasure, Lack, Object, Piece, Trust};
@@ -47,10 +51,13 @@ pub(super) fn tend(
     let is_purging = erasures.finished() < erasures.rewritten();
     let lost_shards = lost_shards(shared, connection, sweep.shard)?;
     let mut forgotten = None;
-    for &shard in lost_shards
-        .iter()
-        .filter(|it| may_change && it.prefix() != sweep.shard.prefix())
-    {
+    // A site that has been added again has a new log, in which nothing was repeated.
+    let prefix = sweep.shard.prefix();
+    let was_undone = sweep.shard.is_root()
+        && (shared.directory()).is_some_and(|it| it.signed.prefixes.is_reserved(prefix));
+    let undone =
+        (lost_shards.iter().chain([&sweep.shard])).filter(|it| it.prefix() != prefix || was_undone);
+    for &shard in undone.filter(|_| may_change) {
         forgotten = forgotten.or(finish_erasures_of(shard, shared, connection, sweep)?);
     }
     if !is_purging && sweep.expired_until.is_none() {
@@ -99,10 +106,17 @@ fn tend_each(
     erasures: &[Erasure],
     may_change: bool,
 ) -> Option<String> {
-    let mut obstacle = None;
+    let (mut obstacle, mut read) = (None, BTreeSet::new());
     for stray in strays {
         let path = stray.object.path(connection.group, stray.shard);
-        if let Err(why) = stray.tend(shared, connection, sweep, erasures, strays, may_change) {
+        if let Err(why) = stray.tend(
+            shared,
+            connection,
+            sweep,
+            erasures,
+            (strays, &mut read),
+            may_change,
+        ) {
             obstacle.get_or_insert(format!(
                 "{path}, which no shard lists, has yet to be purged: {why}"
             ));
@@ -111,14 +125,18 @@ fn tend_each(
     obstacle
 }
 
-/// No log has the prefix of a site that a restore has undone, so only that shard's last backup knows of its erasures.
+/// The log of a site that a restore has undone is gone, so only that shard's last backup knows of its erasures.
 fn finish_erasures_of(
     shard: ShardId,
     shared: &Shared,
     connection: &Connection,
     sweep: &Sweep,
 ) -> Result<Option<String>, Error> {
-    let backup = match connection.call(|store| Ok(backups::read(store, connection.group, shard)))? {
+    let history = shared.directory().map(|it| it.signed.history_rank());
+    let read = |store: &_| {
+        backups::read_before(store, connection.group, shard, history.unwrap_or_default())
+    };
+    let backup = match connection.call(|store| Ok(read(store)))? {
         Ok(backup) => backup,
         Err(error) => {
             return Ok(Some(format!(
@@ -137,13 +155,18 @@ fn finish_erasures_of(
         return Ok(None);
     }
     let listed = connection.call(|store| store.list(&Object::folder(connection.group, shard)))?;
-    let strays = Vec::from_iter(objects_in(&listed).map(|(object, bytes)| Stray {
-        shard,
-        object,
-        bytes,
-        is_own: manifest.is_own(object),
-        is_spare: false,
-    }));
+    let is_lost = |(it, _): &(Object, u64)| shard != sweep.shard || !sweep.manifest.is_own(*it);
+    let strays = Vec::from_iter(
+        objects_in(&listed)
+            .filter(is_lost)
+            .map(|(object, bytes)| Stray {
+                shard,
+                object,
+                bytes,
+                is_own: manifest.is_own(object),
+                is_spare: false,
+            }),
+    );
     let may_change = trust == Trust::Current;
     let obstacle = tend_each(&strays, shared, connection, sweep, unfinished, may_change);
     Ok(obstacle.map(|why| match may_change {
@@ -192,6 +215,9 @@ pub(super) fn lost_shards(
         if let Some(shard) = shard.filter(is_ours)
             && match backups::latest_of(&connection.store, group, shard)? {
                 Some(backup) => backup.series < directory.signed.history_rank(),
+                None if shard.is_root() => {
+                    directory.signed.prefixes.awaits_its_site(shard.prefix())
+                }
                 None => directory.restoration().is_some_and(|it| it.is_after(shard)),
             }
         {
@@ -200,6 +226,9 @@ pub(super) fn lost_shards(
     }
     Ok(lost)
 }
+
+/// The strays that this pass has read, and so may have replaced.
+type Read = BTreeSet<(ShardId, Object)>;
 
 /// What is left of a stray, without the reports that are erased or expired.
 enum Left {
@@ -216,7 +245,7 @@ impl Stray {
         connection: &Connection,
         sweep: &Sweep,
         erasures: &[Erasure],
-        others: &[Self],
+        (others, read): (&[Self], &mut Read),
         may_change: bool,
     ) -> Result<(), Box<dyn std::error::Error>> {
         let Connection { store, group, .. } = connection;
@@ -237,12 +266,12 @@ impl Stray {
             Err(damaged @ segments::Error::Damaged { .. }) => {
                 let is_given_up =
                     self.shard == sweep.shard && sweep.manifest.has_given_up(self.object);
-                if !is_given_up && !self.has_a_stand_in(connection, others)? {
+                if !is_given_up && !self.has_a_stand_in(connection, others, read)? {
                     return Err(format!("{damaged}; put a good copy back, or delete it").into());
                 }
                 Left::Nothing
             }
-            left => left?,
+            left => left.inspect(|_| _ = read.insert((self.shard, self.object)))?,
         };
         let names_it = |backup: Backup| {
             backup
@@ -277,13 +306,19 @@ impl Stray {
     }
 
     /// Whether it was garbled on its way and sent again. The fault may instead be in our reading, so the other upload
-    /// counts only if it can be read, or has been dealt with since it was listed.
-    fn has_a_stand_in(&self, connection: &Connection, others: &[Self]) -> Result<bool, Error> {
+    /// counts only if it can be read, or has been `read` already.
+    fn has_a_stand_in(
+        &self,
+        connection: &Connection,
+        others: &[Self],
+        read: &Read,
+    ) -> Result<bool, Error> {
         let stands_in = |it: &&Self| it.shard == self.shard && it.object.stands_in_for(self.object);
         for other in others.iter().filter(stands_in) {
             let path = other.object.path(connection.group, other.shard);
-            if connection.call(|store| store.size(&path))?.is_none()
-                || is_whole(connection, other.shard, (other.object, other.bytes))?
+            if read.contains(&(other.shard, other.object))
+                || connection.call(|store| store.size(&path))?.is_some()
+                    && is_whole(connection, other.shard, (other.object, other.bytes))?
             {
                 return Ok(true);
             }
