@@ -3,11 +3,9 @@ gives `restore --in-place` a list of that region's revocations. The command then
 other region accepted a vehicle that had been revoked, and served reports that had been erased."""
 
 import os
-import shutil
 
 from group import noise, verdict
 from stores_rig import Fleet
-
 
 group = Fleet([2, 2, 1] * 2, ["eu"] * 3 + ["us"] * 3).found()
 lost, _ = urls = [f"{group.root}/eu", f"{group.root}/us"]
