@@ -280,6 +280,18 @@ impl Authority {
         files::write_secret_json(&self.paths().handshake_key(), &key)
     }
 
+    /// Likewise for a key that the group has been seen to use, if this root has signed it since, from another copy of
+    /// these files. It is not saved, since the servers that were asked may be spare ones.
+    pub fn consider_handshake_key(&mut self, key: &SignedHandshakeKey) {
+        if key.id().is_after(self.handshake_key.id())
+            && key.id().root_number() == self.root.number
+            && self.roots().have_signed(key)
+            && !key.is_for_servers_only()
+        {
+            self.handshake_key = *key;
+        }
+    }
+
     pub fn enroller(&self) -> Enroller {
         Enroller::of_root(
             &self.root,

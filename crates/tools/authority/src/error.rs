@@ -55,6 +55,15 @@ pub enum Error {
     )]
     RootWasReplaced(PathBuf),
     #[error(
+        "the root has been replaced here, but the group has yet to follow; run `wrenfield root roll` again first"
+    )]
+    RollUnfinished,
+    #[error(
+        "this roll has been made already, from another copy of this folder, and named a successor. Nothing was changed. \
+         Use that copy, or give the root-{0}.key that was then put aside as --next"
+    )]
+    RolledElsewhere(usize),
+    #[error(
         "{file} is not the successor that this group named; find the root-{wanted}.key that was put aside"
     )]
     NotTheSuccessor { file: PathBuf, wanted: usize },

@@ -30,9 +30,9 @@ pub(crate) fn write_secret_json(path: &Path, value: &impl Serialize) -> Result<(
 }
 
 fn replace(path: &Path, contents: &str, mode: u32) -> io::Result<()> {
-    let folder = path
-        .parent()
-        .expect("every file of the tree is in a folder");
+    // An operator may give a bare name.
+    let folder = path.parent().filter(|it| *it != Path::new(""));
+    let folder = folder.unwrap_or(Path::new("."));
     fs::create_dir_all(folder)?;
     let mut draft = tempfile::Builder::new()
         .permissions(Permissions::from_mode(mode))

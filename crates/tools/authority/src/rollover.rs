@@ -3,7 +3,10 @@
 //! Nothing here needs the old root's key, which may be lost, or believes more of what it signed than it must,
 //! since it may be stolen. Each step can be repeated.
 
-use std::path::{Path, PathBuf};
+use std::{
+    cmp::Ordering,
+    path::{Path, PathBuf},
+};
 
 use api::{Ended, Identity, credentials::ROOT_FILE};
 use directory::{Credential, CredentialList, PrefixClaim, PrefixClaims, Statements};
@@ -53,6 +56,46 @@ impl Authority {
         );
         authority.write_credentials(&records.into())?;
         Ok(authority)
+    }
+
+    /// Call before [`Self::roll`]. If the group has been `seen` to have had that roll, it takes no other successor than
+    /// the one that was named then.
+    pub fn check_roll(
+        paths: &Paths,
+        next_file: Option<&Path>,
+        seen: &Statements,
+    ) -> Result<(), Error> {
+        let founding = paths.read_founding_file()?;
+        let ours: Vec<SignedHandshakeKey> = files::read_json(&paths.rollovers())?;
+        let roots = founding.roots().as_of(&ours);
+        let is_genuine = seen.are_from(founding.group, &roots, &Statements::default());
+        let Some(theirs) = seen.rollovers.get(ours.len()).filter(|_| is_genuine) else {
+            return Ok(());
+        };
+        match next_file.filter(|it| it.exists()) {
+            Some(file) if Root::load(0, file)?.public() == theirs.successor => Ok(()),
+            _ => Err(Error::RolledElsewhere(ours.len() + 2)),
+        }
+    }
+
+    /// The number of the latest root that has signed any of `seen`.
+    pub fn latest_root_in<'a>(&self, seen: impl IntoIterator<Item = &'a Statements>) -> u8 {
+        let mut seen = Vec::from_iter(seen);
+        seen.sort_by_key(|it| it.root_number());
+        let genuine = seen.into_iter().rfind(|it| self.is_from_some_root(it));
+        genuine.map_or(0, Statements::root_number)
+    }
+
+    /// Fails unless the group, of which this has been `seen`, is under this root.
+    pub fn check_root<'a>(
+        &self,
+        seen: impl IntoIterator<Item = &'a Statements>,
+    ) -> Result<(), Error> {
+        match self.latest_root_in(seen).cmp(&self.root.number) {
+            Ordering::Less => Err(Error::RollUnfinished),
+            Ordering::Equal => Ok(()),
+            Ordering::Greater => Err(Error::RootWasReplaced(self.paths().authority())),
+        }
     }
 
     /// What this root says in the place of all that the group has been `seen` to hold, and the records of credentials

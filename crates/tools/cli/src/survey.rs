@@ -11,12 +11,12 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Context, ensure};
 use api::{Client, PublicDirectory};
-use authority::Authority;
+use authority::{Authority, Paths};
 use directory::{Layout, LogId, Member, ServerId, Statements};
 
 use crate::{
     consent::Consent,
-    group::{Group, PROBE_TIMEOUT},
+    group::{Group, PROBE_TIMEOUT, Target},
     text,
 };
 
@@ -26,8 +26,8 @@ const CALLS_AT_ONCE: usize = 256;
 /// The directory of each server that answers. There is at least one.
 pub struct Survey {
     seen: Vec<PublicDirectory>,
-    /// How many come first, and are from servers on record here. A thief could list one server many times.
-    on_record: usize,
+    /// The servers on record here that have answered, whose directories come first. A thief could list one server many times.
+    on_record: Vec<ServerId>,
 }
 
 impl Survey {
@@ -41,15 +41,61 @@ impl Survey {
         members.extend(recorded.clone());
         let mut answers = ask_each(group, &members, Client::directory);
         answers.retain(|_, it| it.group == first.group);
-        let mut seen = Vec::from_iter(recorded.keys().filter_map(|id| answers.remove(id)));
-        let on_record = seen.len();
+        let on_record = recorded.keys().filter_map(|id| answers.remove_entry(id));
+        let (on_record, mut seen): (Vec<_>, Vec<_>) = on_record.unzip();
         seen.extend(answers.into_values().chain([first]));
         Ok(Self { seen, on_record })
     }
 
+    /// Fails unless the group is under the folder's root. Otherwise `group` is kept from the servers that have been
+    /// removed, and `authority` learns the present handshake key.
+    pub fn agree(&self, authority: &mut Authority, group: &mut Group) -> anyhow::Result<()> {
+        authority.check_root(self.seen.iter().map(|it| &it.signed))?;
+        for directory in &self.seen {
+            authority.consider_handshake_key(&directory.handshake_key);
+        }
+        self.keep_from_the_removed(authority, group)
+    }
+
+    /// A server may have been removed from another machine. It may still run, and it hears no more of the group.
+    pub fn keep_from_the_removed(
+        &self,
+        authority: &Authority,
+        group: &mut Group,
+    ) -> anyhow::Result<()> {
+        for (id, member) in &authority.plan().members_in_service()? {
+            if self.has_removed(*id) {
+                eprintln!(
+                    "server {id} has been removed, but not from here; if a thief did that, run `wrenfield recover`"
+                );
+                group.avoid(member);
+            } else if self.most_say(|layout| {
+                layout
+                    .members
+                    .get(id)
+                    .is_some_and(|it| it.addresses != member.addresses)
+            }) {
+                eprintln!(
+                    "the group has a false address for server {id}; if this does not finish, run `wrenfield recover`"
+                );
+            }
+        }
+        Ok(())
+    }
+
+    /// Whether most of the other servers say so. Its own word counts for nothing, since it is not told.
+    pub fn has_removed(&self, id: ServerId) -> bool {
+        let mut say_so = self.seen.iter().map(|it| it.layout.removed.contains(&id));
+        match self.on_record.len() {
+            _ if !self.on_record.contains(&id) => self.most_say(|it| it.removed.contains(&id)),
+            1 => say_so.any(|it| it),
+            count => 2 * say_so.take(count).filter(|it| *it).count() > count - 1,
+        }
+    }
+
     /// Any one server may be lying, or behind.
-    pub fn most_say(&self, claim: impl Fn(&Layout) -> bool) -> bool {
-        let asked = match self.on_record {
+    fn most_say(&self, claim: impl Fn(&Layout) -> bool) -> bool {
+        let asked = match self.on_record.len() {
             0 => &self.seen[..],
             count => &self.seen[..count],
         };
@@ -107,6 +153,13 @@ impl Survey {
         );
         Ok(retired)
     }
+}
+
+/// Connects to a group that [agrees](Survey::agree) with the folder.
+pub fn reach(authority: &mut Authority, target: &Target, paths: &Paths) -> anyhow::Result<Group> {
+    let mut group = target.connect(paths)?;
+    Survey::take(authority, &mut group)?.agree(authority, &mut group)?;
+    Ok(group)
 }
 
 /// Makes `call` at each of `members`, and returns the answers.

@@ -137,11 +137,17 @@ impl Issue {
     fn run(self, paths: &Paths) -> anyhow::Result<()> {
         let mut authority = Authority::open(paths.dir())?;
         let mut audience = Audience::find(&self.target, paths);
+        let mut how_to_publish = "credential publish`";
         if let Ok(Audience {
             directory: Some(seen),
             ..
         }) = &audience
         {
+            match authority.check_root([&seen.signed]) {
+                // A new key may be just what the roll, or a restore that is to tell the group of it, is waiting for.
+                Err(authority::Error::RollUnfinished) => how_to_publish = "root roll` again",
+                checked => checked?,
+            }
             authority.note_credentials(&authority.verified(&seen.signed).credentials)?;
             if matches!(self.role, Role::Server) {
                 authority.servers().catch_up(&seen.layout)?;
@@ -180,7 +186,7 @@ impl Issue {
         if let Err(error) = audience.and_then(|audience| audience.publish(&record)) {
             ensure!(
                 !is_server && earlier.is_none(),
-                "the old key works and the new one may not, until you run `wrenfield credential publish`: {error:#}"
+                "the old key works and the new one may not, until you run `wrenfield {how_to_publish}: {error:#}"
             );
             println!(
                 "it works already; `wrenfield credential publish` adds it to the group's list"
@@ -345,7 +351,8 @@ struct Audience {
 impl Audience {
     fn find(target: &Target, paths: &Paths) -> anyhow::Result<Self> {
         let mut group = target.connect(paths)?;
-        let (directory, servers) = match (group.ask(Client::directory), local_members(paths)) {
+        // The first to answer may have been removed from another machine, and have heard nothing since.
+        let (directory, servers) = match (group.latest_directory(), local_members(paths)) {
             (Ok(seen), _) => {
                 let servers = seen
                     .layout

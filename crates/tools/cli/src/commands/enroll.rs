@@ -23,6 +23,7 @@ use super::register::{
 use crate::{
     atomic_file::AtomicFile,
     group::{Target, unknown_vehicle},
+    survey::{self, Survey},
     text::{self, count},
 };
 
@@ -95,7 +96,12 @@ impl Enroll {
                 )?;
             return ensure_none(&refused).context(TAKEN_MEANWHILE);
         }
-        let authority = Authority::open(paths.dir())?;
+        let mut authority = Authority::open(paths.dir())?;
+        if let Ok(mut group) = self.target.connect(paths)
+            && let Ok(survey) = Survey::take(&authority, &mut group)
+        {
+            survey.agree(&mut authority, &mut group)?;
+        }
         let has_enrollers = authority.credentials()?.enrollers().next().is_some();
         // The ledger here lacks what enrollers have done, and may be an old copy. So the group is asked if it is there.
         let check = |vehicles: &[_]| {
@@ -114,7 +120,8 @@ impl Enroll {
 
     fn replace_key(&self, paths: &Paths) -> anyhow::Result<()> {
         let word = self.name.as_ref().expect("it is required without --csv");
-        let (authority, mut group) = (Authority::open(paths.dir())?, self.target.connect(paths)?);
+        let mut authority = Authority::open(paths.dir())?;
+        let mut group = survey::reach(&mut authority, &self.target, paths)?;
         // A vehicle that is neither registered nor in the ledger can be given a key in no other way.
         let session = group.look_up_by_hash(paths, word, paths.look_up(word)?)?;
         let session = session.with_context(|| unknown_vehicle(word))?;

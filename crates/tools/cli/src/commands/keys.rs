@@ -12,7 +12,7 @@ use wire::{KeyId, Prefix, PublicKey, SessionId};
 use super::register::check_names_are_free;
 use crate::{
     group::{Group, Target, unknown_vehicle},
-    survey::Survey,
+    survey::{self, Survey},
 };
 
 /// Move every session to a new key now, ahead of the schedule
@@ -33,19 +33,17 @@ pub struct Rekey {
 
 impl Rekey {
     pub fn run(self, paths: &Paths) -> anyhow::Result<()> {
-        let mut group = self.target.connect(paths)?;
         if !self.fresh {
+            let mut group = self.target.connect(paths)?;
             let id = rand::random();
             group.finish(|server| server.rekey(id))?;
             println!("rekeyed: every shard is on a new key, and refuses the old one within 10 s");
             return Ok(());
         }
 
-        let series = rekey_fresh(
-            &mut Authority::open(paths.dir())?,
-            &mut group,
-            Statements::default(),
-        )?;
+        let mut authority = Authority::open(paths.dir())?;
+        let mut group = survey::reach(&mut authority, &self.target, paths)?;
+        let series = rekey_fresh(&mut authority, &mut group, Statements::default())?;
         println!(
             "rekeyed: the group secret and every seed are new (series {series}), and vehicles are handshaking again"
         );
@@ -111,7 +109,7 @@ pub fn prepare_series(
     let survey = Survey::take(authority, group)?;
     let in_use = survey.signed(authority).key_id();
     let removed = survey.removals(authority, "recover")?;
-    keep_from_the_removed(authority, &survey, group)?;
+    survey.keep_from_the_removed(authority, group)?;
     let latest = if also.is_after(in_use) && also.root_number() == in_use.root_number() {
         KeyId {
             series: also.series.max(in_use.series),
@@ -121,32 +119,6 @@ pub fn prepare_series(
         in_use
     };
     Ok((latest, removed))
-}
-
-/// A server may have been removed from another machine, so `group` is kept away from any that most servers say is.
-fn keep_from_the_removed(
-    authority: &Authority,
-    survey: &Survey,
-    group: &mut Group,
-) -> anyhow::Result<()> {
-    for (id, member) in &authority.plan().members_in_service()? {
-        if survey.most_say(|layout| layout.removed.contains(id)) {
-            eprintln!(
-                "server {id} has been removed, but not from here; if a thief did that, run `wrenfield recover`"
-            );
-            group.avoid(member);
-        } else if survey.most_say(|layout| {
-            layout
-                .members
-                .get(id)
-                .is_some_and(|it| it.addresses != member.addresses)
-        }) {
-            eprintln!(
-                "the group has a false address for server {id}; if this does not finish, run `wrenfield recover`"
-            );
-        }
-    }
-    Ok(())
 }
 
 /// Stop accepting a vehicle's reports, for good. Those already saved can still be read

@@ -64,11 +64,17 @@ pub struct Add {
 
 impl Add {
     pub fn run(self, paths: &Paths) -> anyhow::Result<()> {
-        let mut authority = match &self.provisioner {
-            Some(folder) => Provisioner::open(folder, paths)?,
-            None => Authority::open(paths.dir())?.into_provisioner(),
+        let (mut authority, mut group) = match &self.provisioner {
+            Some(folder) => (
+                Provisioner::open(folder, paths)?,
+                self.target.connect(paths)?,
+            ),
+            None => {
+                let mut authority = Authority::open(paths.dir())?;
+                let group = crate::survey::reach(&mut authority, &self.target, paths)?;
+                (authority.into_provisioner(), group)
+            }
         };
-        let mut group = self.target.connect(paths)?;
         // An id is never given twice, so spend none on a group that is not there.
         let directory = group.ask(api::Client::directory)?;
         authority.check_group(directory.group)?;

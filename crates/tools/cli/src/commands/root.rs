@@ -94,6 +94,13 @@ impl Root {
 
 impl Roll {
     fn run(self, paths: &Paths) -> anyhow::Result<()> {
+        if let Ok(seen) = self
+            .target
+            .connect(paths)
+            .and_then(|mut it| it.latest_directory())
+        {
+            Authority::check_roll(paths, self.next.as_deref(), &seen.signed)?;
+        }
         let mut authority = Authority::roll(paths.dir(), &self.key, self.next.as_deref())?;
         let number = authority.root_number();
         let next = self
@@ -151,6 +158,16 @@ impl Roll {
         let mut group = self.target.connect(paths)?;
         // Every server is asked, since a revocation may not have reached them all.
         let survey = Survey::take(authority, &mut group)?;
+        if authority.latest_root_in(&survey.statements()) > authority.root_number() {
+            // It has had the next roll too, and so has retired the root before this one.
+            authority
+                .retirement()
+                .map(|it| authority.note_retirement(&it))
+                .transpose()?;
+            anyhow::bail!(
+                "its root has been replaced again since; give the key of that root this time"
+            );
+        }
         let (signed, foreign) = authority.sign_again(&survey.statements(), self.stolen)?;
         let holders = text::list(foreign.iter().map(|it| &it.holder));
         let mut cut_off = Default::default();
@@ -161,7 +178,7 @@ impl Roll {
                  refused for good."
             ))?;
             cut_off = authority.plan().members_in_service()?;
-            cut_off.retain(|id, _| !survey.most_say(|it| it.removed.contains(id)));
+            cut_off.retain(|id, _| !survey.has_removed(*id));
         } else if !foreign.is_empty() {
             // Once this root has signed such a record, it cannot be left out.
             let kept = foreign.iter().map(|it| authority.sign(it.clone()));
@@ -174,7 +191,7 @@ impl Roll {
                     .servers()
                     .map(|(id, it)| (id, it.clone())),
             );
-            servers.retain(|id, _| !survey.most_say(|it| it.removed.contains(id)));
+            servers.retain(|id, _| !survey.has_removed(*id));
             let refused = harm::refused_by(&kept, &group, &servers);
             ensure!(
                 refused.is_empty(),
@@ -205,12 +222,8 @@ impl Retire {
             "{} is from the old root; replace it first, with `wrenfield credential issue`",
             credentials.identity()
         );
-        let mut group = self.target.connect(paths)?;
+        let mut group = survey::reach(&mut authority, &self.target, paths)?;
         let directory = group.ask(Client::directory)?;
-        ensure!(
-            directory.root == authority.roots().current(),
-            "the group is not under this root yet; run `wrenfield root roll` again"
-        );
 
         authority.note_credentials(&authority.verified(&directory.signed).credentials)?;
         let records = authority.credentials()?;

@@ -45,9 +45,14 @@ impl UnsafeRecovery {
             return self.give_up_history(paths);
         }
         let mut authority = Authority::open(paths.dir())?;
-        let mut group = self.target.connect(paths)?;
+        let mut group = survey::reach(&mut authority, &self.target, paths)?;
         let directory = group.ask(api::Client::directory)?;
         let mut layout = directory.layout.clone();
+        // It is about to be signed again, and a stolen server could have added to it.
+        ensure!(
+            layout.unsafe_recoveries == authority.verified(&directory.signed).unsafe_recoveries(),
+            "the server that answered lists unsafe recoveries that the root key has not signed; name another with --server"
+        );
         let mut lost = BTreeSet::new();
         for server in &self.servers {
             lost.insert(find_server(&layout.members, server)?);
@@ -107,7 +112,10 @@ impl UnsafeRecovery {
         for id in lost.difference(&directory.layout.removed) {
             note_removal(paths, *id, &layout)?;
         }
-        let mut group = self.target.connect(paths)?;
+        let gone = layout.removed.iter();
+        gone.filter_map(|id| layout.members.get(id))
+            .for_each(|it| group.avoid(it));
+        let mut group = group.refusing_servers(layout.removed.iter().copied());
         authority.note_cure(&directory.store_certificate)?;
         let signed = authority.verified(&directory.signed);
         let secret = authority.fresh_series(signed.key_id())?;

@@ -46,6 +46,12 @@ pub(super) fn reach(
             )),
         }
     })?;
+    match authority.check_root(&survey.statements()) {
+        // The restore tells the copies of a roll that they lack.
+        Err(authority::Error::RollUnfinished) => {}
+        checked => checked?,
+    }
+    survey.keep_from_the_removed(authority, &mut group)?;
     let removed = survey.removals(authority, "restore --in-place")?;
     let servers = survey
         .latest()
@@ -54,7 +60,9 @@ pub(super) fn reach(
         .filter(|(id, _)| !removed.contains(id));
     let servers = servers.map(|(id, it)| (id, it.clone())).collect();
     let trusting = group.refusing_only(Default::default());
-    let refused = harm::refused_by(&records, &trusting, &servers);
+    // Either side may have the later record of a key.
+    let records = authority.sign_again(&survey.statements(), false)?.0;
+    let refused = harm::refused_by(&records.credentials, &trusting, &servers);
     ensure!(
         refused.is_empty(),
         "the keys that {} run with have been ended since the copies were taken. Nothing was changed. Restart each with \
