@@ -10,8 +10,8 @@ use serde::{Deserialize, Serialize};
 use wire::ShardId;
 
 use crate::{
-    Child, Directory, Layout, LogId, LogPosition, Phase, Placement, REPLICAS, Recovery, ServerId,
-    Statements,
+    Child, Directory, Layout, LogId, LogPosition, Phase, Placement, REPLICAS, Recovery,
+    SPARE_REPLICAS, ServerId, Statements,
 };
 
 /// What each server said of its replicas, when all were asked. They answer at different moments.
@@ -44,6 +44,33 @@ impl ReplicaState {
     pub fn has_opened(&self) -> bool {
         !matches!(self.stage, ReplicaStage::Unopened { .. })
     }
+}
+
+/// Hides what is left of a child's log, so that a recovery replaces it. Returns false, and changes nothing, if the
+/// child has opened, or could do so before the recovery arrives.
+#[must_use]
+pub fn abandon(child: ShardId, replicas: &mut ReplicaReports) -> bool {
+    let log = LogId::Shard(child);
+    let states = || replicas.values().flatten().filter(|it| it.log == log);
+    // A thief may have begun a second log under its id. Only one that its parent has closed to can open.
+    let closed = replicas.values().flatten().filter_map(|it| match it.stage {
+        ReplicaStage::Closed(both) => both.into_iter().find(|it| it.id == child),
+        _ => None,
+    });
+    let numbers = BTreeSet::from_iter(closed.map(|it| it.log_number));
+    let begun = states().filter(|it| match it.stage {
+        ReplicaStage::Unopened { log_number } => {
+            log_number.is_some_and(|it| numbers.is_empty() || numbers.contains(&it))
+        }
+        _ => true,
+    });
+    let is_stuck = begun.count() <= SPARE_REPLICAS && !states().any(ReplicaState::has_opened);
+    if is_stuck {
+        replicas
+            .values_mut()
+            .for_each(|states| states.retain(|it| it.log != log));
+    }
+    is_stuck
 }
 
 impl Layout {

@@ -132,15 +132,27 @@ impl RollCall {
                     roll.layout.sites.entry(member.site).or_insert(site);
                     roll.layout.members.insert(id, member);
                 }
+                // No thief made it up, so it must answer like any that is on record.
+                None if roll.was_added_as(id, &member) => {
+                    roll.list(id, (member, site), authority)?
+                }
                 None => _ = roll.silent.insert(id),
             }
         }
         Ok(roll)
     }
 
+    /// Whether a plan has added this server, and the group has admitted it.
+    fn was_added_as(&self, id: ServerId, member: &Member) -> bool {
+        let is_same = |it: &Member| it.addresses.api == member.addresses.api;
+        let mut listed = self.seen.iter().filter_map(|it| it.layout.members.get(&id));
+        let mut planned = self.first_hand.iter().filter(|it| it.0 == id);
+        listed.any(is_same) && planned.any(|(_, it)| is_same(&it.0))
+    }
+
     fn lists_as(&self, id: ServerId, (member, site): &Description) -> bool {
         self.layout.members.get(&id).is_some_and(|it| {
-            (it.site, &it.addresses) == (member.site, &member.addresses)
+            (&it.name, it.site, &it.addresses) == (&member.name, member.site, &member.addresses)
                 && self.layout.sites.get(&it.site) == Some(site)
         })
     }
@@ -170,8 +182,8 @@ impl RollCall {
                 api,
             } = &member.addresses;
             let line = format!(
-                "server {id} is in site {}, {name} (at {x},{y} in {region}), with addresses {vehicles},{peers},{api}",
-                member.site
+                "server {id} is in site {}, {name} (at {x},{y} in {region}), with addresses {vehicles},{peers},{api}, and is named {}",
+                member.site, member.name
             );
             hearsay += &format!("* {}\n", line.escape_debug());
         }

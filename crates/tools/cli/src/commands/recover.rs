@@ -58,17 +58,21 @@ impl Recover {
     pub fn run(self, paths: &Paths) -> anyhow::Result<()> {
         let mut authority = Authority::open(paths.dir())?;
         let members = authority.plan().members()?;
-        // One that a provisioner added is on no record here, and a thief may have given any server its name.
+        // A thief may have chosen the name of any server that was not described here.
+        let mut named = members.clone();
+        named.retain(|id, _| authority.plan().is_first_hand(*id));
         let find = |it: &String| {
+            let by_id =
+                "a thief can rename servers, so give each one's id, which is in its configuration";
             it.parse()
                 .map(ServerId)
-                .or_else(|_| find_server(&members, it))
+                .or_else(|_| find_server(&named, it).context(by_id))
         };
         let stolen: BTreeSet<_> = self.stolen.iter().map(find).collect::<Result<_, _>>()?;
         let plans = self.plan.iter().map(|file| Plan::load(file));
         let plans = plans.collect::<Result<Vec<_>, _>>()?;
         let reinstated = &self.reinstate.clone().unwrap_or_default() - &stolen;
-        self.ask_if_needed(&stolen, &authority, paths)?;
+        self.ask_if_needed(&stolen, &reinstated, &plans, &authority, paths)?;
         survey::reinstate(&mut authority, &reinstated, &self.consent)?;
         // First, so that nothing below listens to a thief.
         for &id in &stolen {
@@ -78,6 +82,7 @@ impl Recover {
         let mut group = (self.target.connect(paths)?).refusing_servers(ended.iter().copied());
 
         let mut roll = RollCall::take(&authority, &mut group, &plans, ended, &reinstated)?;
+        authority.check_root(roll.seen.iter().map(|it| &it.signed))?;
         let mut signed = Statements::default();
         let mut blocked_names = BlockedNames::default();
         for directory in &roll.seen {
@@ -152,6 +157,13 @@ impl Recover {
             "rebuilt the directory at servers {}",
             text::list(servers.keys())
         );
+        let stopped = stopped_logs(&recover.layout, &replicas);
+        ensure!(
+            stopped.is_empty(),
+            "too few servers are left for {}, so the recovery cannot end. Stop the servers that were removed, and run \
+             `wrenfield unsafe-recover`, which ends it. If some were removed by mistake, run this again with --reinstate",
+            text::logs(&stopped)
+        );
         group.finish(|server| server.recover(&recover))?;
         authority.adopt_handshake_key(*recover.secret.handshake_key())?;
         println!(
@@ -203,33 +215,45 @@ impl Recover {
     fn ask_if_needed(
         &self,
         stolen: &BTreeSet<ServerId>,
+        reinstated: &BTreeSet<ServerId>,
+        plans: &[Plan],
         authority: &Authority,
         paths: &Paths,
     ) -> anyhow::Result<()> {
-        let retired = BTreeSet::from_iter(authority.plan().retired());
-        let named = Vec::from_iter(stolen.difference(&retired).copied());
-        if named.is_empty() {
-            return Ok(());
-        }
+        let retired = plans.iter().chain([authority.plan()]);
+        let retired = &retired.flat_map(Plan::retired).collect() - reinstated;
         let mut others = authority.plan().members_in_service()?;
         others.retain(|id, _| !stolen.contains(id));
         let group = self.target.connect(paths)?;
-        let seen = group.at_each(&others, |server| {
-            server.with_timeout(PROBE_TIMEOUT).directory()
-        });
-        let latest = seen.into_values().flatten().max_by_key(|it| it.version);
+        let seen = survey::ask_each(&group, &others, api::Client::directory);
+        let latest = seen.into_values().max_by_key(|it| it.version);
+        // They may have been taken back from another copy of the folder.
+        let is_back = |id: &ServerId| latest.as_ref().is_some_and(|it| it.layout.has_server(*id));
+        let back = BTreeSet::from_iter(retired.iter().copied().filter(is_back));
+        let news = &(stolen - &retired) | &back;
         let mut layout =
             latest.map_or_else(|| authority.directory().layout.clone(), |it| it.layout);
         layout.removed = &retired | stolen;
+        let is_stopped = |log: &LogId| {
+            let lost = layout.lost_holders(*log);
+            lost.is_some_and(|it| !it.is_disjoint(&news))
+        };
         let logs = layout.placements().map(|(log, _)| log);
-        let stopped = Vec::from_iter(logs.filter(|log| layout.lost_holders(*log).is_some()));
+        let stopped = Vec::from_iter(logs.filter(is_stopped));
         if stopped.is_empty() {
             return Ok(());
         }
+        let way_out = match Vec::from_iter(&back - stolen) {
+            ids if ids.is_empty() => "If a server is only down, start it instead.".into(),
+            ids => format!(
+                "The records here have {} as removed, but the group has them in service. To keep them, give their ids as --reinstate.",
+                text::servers(&ids)
+            ),
+        };
         self.consent.ask(&format!(
             "This removes {} for good.\n* That would stop {}, until `wrenfield unsafe-recover`, which may lose \
-             acknowledged reports.\nIf a server is only down, start it instead.",
-            text::servers(&named),
+             acknowledged reports.\n{way_out}",
+            text::servers(&Vec::from_iter(news)),
             text::logs(&stopped)
         ))
     }
@@ -243,17 +267,20 @@ impl Recover {
         let answers = group.at_each(servers, |server| {
             server.with_timeout(PROBE_TIMEOUT).replicas()
         });
-        let is_abandoned = |log| matches!(log, LogId::Shard(id) if self.abandon.contains(&id.0));
         let reports = answers.into_iter().map(|(id, answer)| {
             // A silent one could be all that knows where some log has got to.
-            let mut answer = answer.with_context(|| roll.why_it_must_answer(id))?;
+            let answer = answer.with_context(|| roll.why_it_must_answer(id))?;
             ensure!(answer.server == id, "{}", roll.why_it_must_answer(id));
-            answer
-                .replicas
-                .retain(|it| it.has_opened() || !is_abandoned(it.log));
             Ok((id, answer.replicas))
         });
         let mut reports: ReplicaReports = reports.collect::<anyhow::Result<_>>()?;
+        for &child in &self.abandon {
+            ensure!(
+                directory::abandon(ShardId(child), &mut reports),
+                "shard {child} has opened, or is on enough servers to open at any moment, so to replace it could lose \
+                 reports. The group was not changed; leave it out of --abandon"
+            );
+        }
         let seen = Vec::from_iter(roll.seen.iter().map(|it| &it.layout));
         let given_up = roll.layout.states_of_the_given_up(&seen, &reports);
         if let Some(any) = reports.values_mut().next() {
@@ -343,4 +370,16 @@ fn waiting_children(layout: &Layout, replicas: &ReplicaReports) -> Vec<ShardId> 
             && !states().any(|it| it.has_opened())
     };
     layout.open_shards().filter(is_waiting).collect()
+}
+
+/// The logs that a recovery must reach, and that have too few voters left ever to commit it.
+fn stopped_logs(layout: &Layout, replicas: &ReplicaReports) -> Vec<LogId> {
+    let gone = &layout.removed - &layout.unsafe_recoveries.servers;
+    let is_stopped = |log: &LogId| {
+        let mut states = replicas.values().flatten().filter(|it| it.log == *log);
+        layout.lost_holders(*log).is_some()
+            && states.all(|it| it.voters.intersection(&gone).count() > directory::SPARE_REPLICAS)
+    };
+    let logs = layout.open_shards().map(LogId::Shard);
+    logs.chain([LogId::Control]).filter(is_stopped).collect()
 }

@@ -165,6 +165,61 @@ fn a_fresh_rekey_makes_no_third_removal_and_says_how_to_go_on() {
 }
 
 #[test]
+fn recover_asks_before_it_repeats_three_removals_that_the_group_does_not_have() {
+    let group = running();
+    let mut authority = Authority::open(group.paths.dir()).unwrap();
+    (1..=3).for_each(|id| authority.servers().retire(ServerId(id)).unwrap());
+
+    let mut command = group.shell.start("recover", "");
+    wait_until("its verdict", || {
+        command.has_ended() || command.stdout().contains("rebuilt")
+    });
+    assert!(directory(&group).layout.removed.is_empty());
+    assert_mentions(&command.fails(), &["That would stop", "--reinstate"]);
+    group.shell.run("recover --reinstate 1-3 --yes");
+    assert_has_lost_nothing(&group);
+}
+
+#[test]
+fn a_recover_that_can_never_end_says_so_and_both_of_its_ways_on_work() {
+    let mut group = running();
+    let ways_on = ["unsafe-recover", "--reinstate"];
+    assert_mentions(&group.shell.refuse("recover 1 2 3 --yes"), &ways_on);
+    group.shell.run("recover --reinstate 1-3 --yes");
+    assert_has_lost_nothing(&group);
+
+    group.kill(&[1, 2, 3]);
+    assert_mentions(&group.shell.refuse("recover 1 2 3 --yes"), &ways_on);
+    let mut command = group.shell.start("unsafe-recover --yes", "");
+    wait_until("its verdict", || {
+        command.has_ended() || command.stdout().contains("abandoned")
+    });
+    for id in 6..=8 {
+        group.shell.run(&add(&group, id, &format!("s{}", id - 5)));
+        group.start(&[id]);
+    }
+    command.succeeds();
+    group.send("more", 5, 100).succeeds();
+}
+
+#[test]
+fn recover_does_not_leave_out_a_server_of_a_plan_that_it_is_given_for_being_down() {
+    let mut group = running();
+    let line = format!("{} --provisioner {PROVISIONER}", add(&group, 6, "s1"));
+    group.shell.run(&away(&group, &line));
+    wait_until("server 6 to be listed", || {
+        directory(&group).layout.has_server(ServerId(6))
+    });
+
+    let line = format!("recover --plan {PROVISIONER}/plan.toml");
+    assert_mentions(&group.shell.refuse(&line), &["server 6 must answer"]);
+    copy(&group, "ops/servers/6", "wrenfield-group/servers/6");
+    group.start(&[6]);
+    group.shell.run(&line);
+    assert!(directory(&group).layout.has_server(ServerId(6)));
+}
+
+#[test]
 fn a_server_makes_no_third_removal_for_a_fresh_rekey_that_was_checked_before_the_second() {
     let group = running();
     let authority = Authority::open(group.paths.dir()).unwrap();
@@ -241,6 +296,124 @@ fn recover_does_not_take_a_thiefs_word_for_the_site_of_a_provisioners_server() {
     let code = refusal.split_whitespace().last().unwrap();
     group.shell.run(&format!("recover --vouch {code}"));
     assert_eq!(member(&group, 5), Some(honest));
+}
+
+#[test]
+fn recover_neither_removes_a_server_by_a_thiefs_name_for_it_nor_keeps_that_name() {
+    let mut group = running();
+    provision(&mut group, 6, "s1");
+    let member = |group: &ManualGroup| directory(group).layout.members.remove(&ServerId(6));
+    wait_until("server 6 to be admitted", || member(&group).is_some());
+    let honest = member(&group).unwrap();
+    // As any `add` from here would have copied the lie.
+    let mut lie = directory(&group).layout;
+    lie.members.get_mut(&ServerId(6)).unwrap().name = "s2.2".into();
+    let mut authority = Authority::open(group.paths.dir()).unwrap();
+    authority.servers().catch_up(&lie).unwrap();
+    let plan = format!("--plan {PROVISIONER}/plan.toml");
+
+    assert_mentions(
+        &group.shell.refuse(&format!("recover s2.2 {plan}")),
+        &["give each one's id"],
+    );
+    assert_mentions(&group.shell.refuse("recover"), &["named s2.2"]);
+    group.shell.run(&format!("recover {plan}"));
+    assert_eq!(member(&group), Some(honest));
+}
+
+#[test]
+fn an_unsafe_recovery_signs_nothing_that_a_thief_has_added_to_the_earlier_ones() {
+    let mut group = running();
+    group.kill(&[1, 2, 3, 4]);
+    // The thief answers first, keeps away from its peers, and says that server 5 has been abandoned.
+    let folder = group.paths.server_folder(ServerId(1));
+    let edit = |name: &str, change: &dyn Fn(String) -> String| {
+        let text = fs::read_to_string(folder.join(name)).unwrap();
+        fs::write(folder.join(name), change(text.replace(":17101", ":17109"))).unwrap();
+    };
+    edit("server.toml", &|text| text);
+    edit("founding.json", &|text| {
+        let mut lie: Value = serde_json::from_str(&text).unwrap();
+        lie["version"] = directory(&group).version.into();
+        lie["layout"]["unsafe_recoveries"]["servers"] = json!([5]);
+        lie.to_string()
+    });
+    group.restart_empty(&[1]);
+
+    let abandons = |group: &ManualGroup, line: &str| {
+        let mut command = group.shell.start(line, "");
+        wait_until("its verdict", || {
+            command.has_ended() || command.stdout().contains("abandoned")
+        });
+        (command.stdout().contains("abandoned"), command.stderr())
+    };
+    let (has_signed, error) = abandons(&group, "unsafe-recover 2 3 4 --yes");
+    assert!(!has_signed);
+    assert_mentions(&error, &["the root key has not signed", "--server"]);
+
+    group.kill(&[1]);
+    assert!(abandons(&group, "unsafe-recover 1 2 3 4 --yes --server 5").0);
+    let abandoned = directory(&group).signed.unsafe_recoveries().servers;
+    assert_eq!(abandoned, [1, 2, 3, 4].map(ServerId).into());
+}
+
+#[test]
+fn a_restore_in_place_takes_a_servers_key_that_is_later_than_the_folders() {
+    let mut group = running();
+    group.shell.run("credential issue server 4 --yes");
+    copy(&group, "wrenfield-group/authority", "backup");
+    group.shell.run("credential issue server 4 --yes");
+    group.kill(&[4]);
+    group.start(&[4]);
+    copy(&group, "backup", "wrenfield-group/authority");
+
+    group.shell.run(RESTORE);
+    assert_has_lost_nothing(&group);
+}
+
+#[test]
+fn a_backup_that_repeats_a_roll_names_no_successor_of_its_own() {
+    let group = running();
+    copy(&group, "wrenfield-group/authority", "backup");
+    group.shell.run(ROLL);
+    let offline = group.shell.path("root-2.key");
+    fs::rename(group.paths.successor_key(2), offline).unwrap();
+    copy(&group, "backup", "wrenfield-group/authority");
+
+    let error = group.shell.refuse(ROLL);
+    assert!(!group.paths.successor_key(2).exists());
+    assert_mentions(&error, &["root-2.key", "--next"]);
+    group.shell.run(&format!("{ROLL} --next root-2.key"));
+    assert_has_lost_nothing(&group);
+}
+
+#[test]
+fn a_backup_follows_two_rolls() {
+    let mut group = running();
+    copy(&group, "wrenfield-group/authority", "backup");
+    let rolls = [
+        format!("{ROLL} --next two.key"),
+        "root roll two.key --next three.key".into(),
+    ];
+    group.shell.run(&rolls[0]);
+    group
+        .shell
+        .run("credential issue admin operator --replace --out wrenfield-group/admin");
+    for id in INITIAL_VOTERS {
+        group
+            .shell
+            .run(&format!("credential issue server {id} --yes"));
+        group.kill(&[id]);
+        group.start(&[id]);
+        group.shell.run("status --wait");
+    }
+    group.shell.run("root retire --yes");
+    group.shell.run(&rolls[1]);
+    copy(&group, "backup", "wrenfield-group/authority");
+
+    assert_mentions(&group.shell.refuse(&rolls[0]), &["replaced again"]);
+    group.shell.run(&rolls[1]);
+    assert_has_lost_nothing(&group);
 }
 
 #[test]
