@@ -19,6 +19,7 @@ mod erasure;
 mod failover;
 mod feed;
 mod floods;
+mod folder_matrix;
 mod full_disks;
 mod health;
 mod history;
