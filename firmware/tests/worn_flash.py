@@ -8,6 +8,7 @@ import os
 import socket
 import subprocess
 import sys
+import time
 from pathlib import Path
 
 wrenfield, address, program, folder = sys.argv[1:]
@@ -57,7 +58,7 @@ class Van:
     def send(self, reports, **faults):
         van = self.start(address.rsplit(":", 1), faults)
         _, warnings = van.communicate("".join(f"{report}\n" for report in reports), timeout=300)
-        assert van.returncode == 0, warnings
+        assert van.returncode == ("lost" in warnings), warnings
         return warnings
 
     def find(self, number):
@@ -116,3 +117,17 @@ warnings = van.send([])
 kept = output(wrenfield, "query", van.name, text=True).splitlines()[len(REPORTS) :]
 assert kept == saved + later and "renumbered" in warnings, (kept, warnings)
 print(f"{van.name}: the group saved all that were pushed afterwards")
+
+van = Van("two-runs-and-a-zero-byte")
+with van.start(address.rsplit(":", 1), {}) as first:
+    first.stdin.write("speed\0=42\n")
+    first.stdin.flush()
+    while b"speed" not in van.flash.read_bytes():
+        assert first.poll() is None
+        time.sleep(0.1)
+    second = van.start(address.rsplit(":", 1), {})
+    _, warnings = second.communicate("a second run\n", timeout=300)
+    assert second.returncode == 1 and "another run" in warnings, warnings
+assert first.returncode == 0
+assert output(wrenfield, "query", van.name, text=True).splitlines() == REPORTS + ["speed\0=42"]
+print(f"{van.name}: the second was refused, and the line was saved whole")

@@ -62,11 +62,14 @@ static void on_console_byte(uint8_t byte) {
     static uint8_t report[WRENFIELD_MAX_REPORT_BYTES];
     static size_t length;
     if (byte == '\n') {
-        wrenfield_status status = wrenfield_push(&vehicle, report, length);
+        /* A line that is too long is refused, as an empty one is. */
+        wrenfield_status status = wrenfield_push(&vehicle, report, length > sizeof report ? 0 : length);
         console_say(status == WRENFIELD_OK ? "queued" : "warning", status);
         length = 0;
     } else if (length < sizeof report) {
         report[length++] = byte;
+    } else {
+        length = sizeof report + 1;
     }
 }
 

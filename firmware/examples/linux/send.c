@@ -1,4 +1,4 @@
-/* Sends each line of standard input as a report, and exits once all are acknowledged.
+/* Sends each line of standard input as a report, and exits once all are acknowledged. It fails if damage has lost any.
  * A file stands where a tracker has flash, so what is unacknowledged is sent by the next run.
  *
  * Usage: send CREDENTIALS.BIN OUTBOX HOST PORT */
@@ -11,6 +11,7 @@
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
+#include <sys/file.h>
 #include <sys/random.h>
 #include <time.h>
 #include <unistd.h>
@@ -20,7 +21,7 @@
 enum { SECTOR_BYTES = 4096, SECTORS = 64 };
 
 static wrenfield_vehicle vehicle;
-static int outbox, group;
+static int outbox, group, has_lost;
 
 void wrenfield_panic(void) { abort(); }
 
@@ -63,7 +64,10 @@ static void step(void) {
 
     switch (wrenfield_receive(&vehicle, now_ms(), datagram, (size_t)received)) {
     case WRENFIELD_RENUMBERED: warnx("the session was renumbered: is another device using these credentials?"); break;
-    case WRENFIELD_REPORTS_LOST: warnx("reports lost so far: %u", wrenfield_flash_damage(&vehicle).lost_reports); break;
+    case WRENFIELD_REPORTS_LOST:
+        warnx("reports lost so far: %u", wrenfield_flash_damage(&vehicle).lost_reports);
+        has_lost = 1;
+        break;
     case WRENFIELD_REVOKED: errx(1, "this vehicle has been revoked");
     case WRENFIELD_FLASH_FAILED: errx(1, "the outbox failed");
     }
@@ -78,6 +82,7 @@ int main(int argc, char **argv) {
     fclose(file);
 
     outbox = open(argv[2], O_RDWR | O_CREAT | O_DSYNC, 0600);
+    if (outbox >= 0 && flock(outbox, LOCK_EX | LOCK_NB)) err(1, "cannot lock %s; is another run using it?", argv[2]);
     if (outbox < 0 || ftruncate(outbox, SECTORS * SECTOR_BYTES)) err(1, "%s", argv[2]);
     struct addrinfo *address;
     if (getaddrinfo(argv[3], argv[4], &(struct addrinfo){.ai_socktype = SOCK_DGRAM}, &address)) errx(1, "no such address");
@@ -102,12 +107,16 @@ int main(int argc, char **argv) {
     }
 
     char *line = NULL;
-    for (size_t capacity = 0; getline(&line, &capacity, stdin) > 0;) {
+    ssize_t length;
+    for (size_t capacity = 0; (length = getline(&line, &capacity, stdin)) > 0;) {
+        if (line[length - 1] == '\n') length--;
         wrenfield_status status;
-        while ((status = wrenfield_push(&vehicle, (uint8_t *)line, strcspn(line, "\n"))) == WRENFIELD_FULL) step();
+        while ((status = wrenfield_push(&vehicle, (uint8_t *)line, (size_t)length)) == WRENFIELD_FULL) step();
         if (status != WRENFIELD_OK) errx(1, "a report was not taken: status %d", status);
     }
+    if (ferror(stdin)) err(1, "reading standard input");
     free(line);
     while (wrenfield_pending(&vehicle)) step();
     if (wrenfield_flash_damage(&vehicle).corrected_reads) warnx("a wrong bit in the outbox was corrected");
+    return has_lost;
 }

@@ -164,6 +164,7 @@ impl Group {
                 session,
                 since: keys::WallTime(1),
                 until: keys::WallTime(u64::MAX),
+                after: keys::GroupTime(0),
             }),
             Request::Status,
             Request::Rekey { id: 1 },

@@ -1,6 +1,6 @@
 //! What a reader can ask. The API makes one of these, and it reaches the shard's leader unchanged.
 
-use keys::WallTime;
+use keys::{GroupTime, WallTime};
 use serde::{Deserialize, Serialize};
 use wire::{Prefix, SessionId, ShardId};
 
@@ -45,8 +45,8 @@ pub enum Query {
     },
     /// The shards at which the feed begins. A server that may have missed a new site's refuses.
     Roots,
-    /// The shortest run of a session's reports that has all those with these dates. If dates have stepped back, it may
-    /// have others among them.
+    /// A run of a session's reports that have these dates. If dates have stepped back there are several, so ask again
+    /// until the run has no positions.
     Between {
         /// Whose reports.
         session: SessionId,
@@ -54,6 +54,8 @@ pub enum Query {
         since: WallTime,
         /// The date just after the latest.
         until: WallTime,
+        /// The position at which the last run ended, or 0 for the first.
+        after: GroupTime,
     },
     /// One page of a shard's vehicles: at most 1,024, and about 256 KiB.
     Vehicles {

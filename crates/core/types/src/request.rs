@@ -214,7 +214,7 @@ pub struct KeyRecord {
     pub name: Option<crate::Name>,
     /// The only one that may open it, if any is on record.
     pub public_key: Option<Fingerprint>,
-    /// How many times its key has been replaced, modulo 16. It tells which of two records is the later.
+    /// How many times its key has been replaced, as [`Summary::key_replacements`] counts. It tells which of two records is the later.
     pub key_serial: u8,
     /// Whether an operator has revoked that key.
     pub revoked: bool,

@@ -2,12 +2,15 @@
 //!
 //! Each report costs one synced write. A release is not synced: if power fails first, the next ack releases
 //! the same reports again.
+//!
+//! A read that fails says nothing of what the file holds. So nothing is written after one, until the outbox is opened again.
 
 use std::{
     fs::{self, File, TryLockError},
     io,
     os::unix::fs::FileExt,
     path::{Path, PathBuf},
+    sync::{Arc, OnceLock},
 };
 
 use wire::{MAX_REPORT_BYTES, Position, SignedHandshakeKey, VehicleCertificate};
@@ -31,6 +34,21 @@ const MAX_SECTORS: usize = (u32::MAX / SECTOR_BYTES) as usize;
 pub struct DiskOutbox {
     outbox: FlashOutbox<FileFlash>,
     capacity: usize,
+    unreadable: Unreadable,
+}
+
+/// The error of the first read that failed.
+type Unreadable = Arc<OnceLock<io::Error>>;
+
+fn check_read(unreadable: &Unreadable) -> io::Result<()> {
+    let Some(error) = unreadable.get() else {
+        return Ok(());
+    };
+    let advice = format!(
+        "{error}. Its reports are kept, so try again. If the disk does not recover, give up what it cannot read: \
+         run `dd if={FILE} of=copy conv=noerror,sync && mv copy {FILE}` in the outbox's directory"
+    );
+    Err(io::Error::new(error.kind(), advice))
 }
 
 /// Why the outbox in a directory could not be opened.
@@ -80,15 +98,30 @@ impl DiskOutbox {
         File::open(directory)
             .and_then(|directory| directory.sync_all())
             .map_err(failed)?;
+        let unreadable = Arc::clone(&flash.unreadable);
+        let outbox = FlashOutbox::open(flash, owner);
+        check_read(&unreadable).map_err(failed)?;
         Ok(Self {
-            outbox: FlashOutbox::open(flash, owner).map_err(refused)?,
+            outbox: outbox.map_err(refused)?,
             capacity,
+            unreadable,
         })
     }
 
     /// What failing storage has cost it so far.
     pub fn damage(&self) -> Damage {
         self.outbox.damage()
+    }
+
+    /// Makes a change, which counts for nothing if any read has failed.
+    fn change<T>(
+        &mut self,
+        change: impl FnOnce(&mut FlashOutbox<FileFlash>) -> Result<T, FlashError>,
+    ) -> io::Result<T> {
+        check_read(&self.unreadable)?;
+        let result = change(&mut self.outbox);
+        check_read(&self.unreadable)?;
+        result.map_err(|error| self.explain(error))
     }
 
     /// The system's own error says more than ours, such as that the disk is full.
@@ -106,11 +139,12 @@ impl Outbox for DiskOutbox {
 
     fn push(&mut self, report: &[u8]) -> Result<(), PushError<io::Error>> {
         PushError::check(report, self.len(), self.capacity)?;
-        self.outbox.push(report).map_err(|error| match error {
-            PushError::Length(length) => PushError::Length(length),
-            PushError::Full => PushError::Full,
-            PushError::Storage(error) => self.explain(error).into(),
-        })
+        self.change(|outbox| match outbox.push(report) {
+            Ok(()) => Ok(Ok(())),
+            Err(PushError::Length(length)) => Ok(Err(PushError::Length(length))),
+            Err(PushError::Full) => Ok(Err(PushError::Full)),
+            Err(PushError::Storage(error)) => Err(error),
+        })?
     }
 
     fn len(&self) -> usize {
@@ -122,9 +156,7 @@ impl Outbox for DiskOutbox {
     }
 
     fn discard_holes(&mut self) -> io::Result<usize> {
-        self.outbox
-            .discard_holes()
-            .map_err(|error| self.explain(error))
+        self.change(Outbox::discard_holes)
     }
 
     fn countable(&self) -> usize {
@@ -136,15 +168,11 @@ impl Outbox for DiskOutbox {
     }
 
     fn number_from(&mut self, position: Position) -> io::Result<()> {
-        self.outbox
-            .number_from(position)
-            .map_err(|error| self.explain(error))
+        self.change(|outbox| outbox.number_from(position))
     }
 
     fn release(&mut self, count: usize, position: Position) -> io::Result<()> {
-        self.outbox
-            .release(count, position)
-            .map_err(|error| self.explain(error))
+        self.change(|outbox| outbox.release(count, position))
     }
 
     fn handshake_key(&self) -> Option<SignedHandshakeKey> {
@@ -152,9 +180,7 @@ impl Outbox for DiskOutbox {
     }
 
     fn save_handshake_key(&mut self, key: SignedHandshakeKey) -> io::Result<()> {
-        self.outbox
-            .save_handshake_key(key)
-            .map_err(|error| self.explain(error))
+        self.change(|outbox| outbox.save_handshake_key(key))
     }
 }
 
@@ -163,6 +189,7 @@ struct FileFlash {
     file: File,
     sectors: u32,
     last_error: Option<io::Error>,
+    unreadable: Unreadable,
 }
 
 impl FileFlash {
@@ -178,6 +205,7 @@ impl FileFlash {
             file,
             sectors,
             last_error: None,
+            unreadable: Unreadable::default(),
         })
     }
 }
@@ -194,11 +222,17 @@ impl Flash for FileFlash {
     fn read(&self, address: u32, bytes: &mut [u8]) {
         match self.file.read_exact_at(bytes, address.into()) {
             Ok(()) => bytes.iter_mut().for_each(|byte| *byte = !*byte),
-            Err(_) => bytes.fill(0),
+            Err(error) => {
+                self.unreadable.get_or_init(|| error);
+                bytes.fill(0);
+            }
         }
     }
 
     fn write(&mut self, address: u32, bytes: &[u8]) {
+        if self.unreadable.get().is_some() {
+            return;
+        }
         let inverted = Vec::from_iter(bytes.iter().map(|byte| !byte));
         if let Err(error) = self.file.write_all_at(&inverted, address.into()) {
             self.last_error = Some(error);

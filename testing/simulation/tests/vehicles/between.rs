@@ -47,18 +47,24 @@ pub fn between(
     until: WallTime,
 ) -> (Vec<Report>, bool) {
     let session = world.session_of(vehicle);
-    let answer = ask(
-        world,
-        Query::Between {
+    let mut run_after = |after| {
+        let query = Query::Between {
             session,
             since,
             until,
-        },
-    );
-    let Ok(Answer::Span(span)) = answer else {
-        panic!("{answer:?}")
+            after,
+        };
+        match ask(world, query) {
+            Ok(Answer::Span(span)) => span,
+            answer => panic!("{answer:?}"),
+        }
     };
-    read(world, vehicle, span.first, |it| it.position < span.until)
+    let first = run_after(Default::default());
+    let mut last = first;
+    while last.from < last.until {
+        last = run_after(last.until);
+    }
+    read(world, vehicle, first.first, |it| it.position < last.until)
 }
 
 /// Spans that begin and end at reports' own dates, and a millisecond to either side.

@@ -1,6 +1,6 @@
 //! The calls that read reports: one session's, as a page or a stream, and the whole fleet's feed.
 
-use std::ops::Range;
+use std::{collections::VecDeque, ops::Range};
 
 use api::{
     Cursor, GroupTime, Page, ReportsQuery, Start, WallTime,
@@ -17,7 +17,7 @@ use axum::{
     response::IntoResponse,
 };
 use futures_util::stream;
-use server::{Answer, Query, Refusal, Request};
+use server::{Answer, Query, Refusal, Request, Span};
 use tokio::time;
 use wire::SessionId;
 
@@ -58,19 +58,7 @@ pub async fn of_session(
         if until <= since {
             return Err(invalid("give an `until_ms` that is later than `since_ms`"));
         }
-        let Answer::Span(span) = ask(
-            &caller,
-            Query::Between {
-                session,
-                since,
-                until,
-            },
-            0,
-        )
-        .await?
-        else {
-            unreachable!("a span was asked for")
-        };
+        let span = shortest_run(&caller, session, since..until).await?;
         (*from, positions) = (span.first.max(*from), span.from..span.until);
     }
     let mut pages = Pages {
@@ -98,6 +86,51 @@ pub async fn of_session(
         Ok::<_, Failure>(page.map(|page| (as_lines(&page), (None, pages))))
     });
     Ok(([(CONTENT_TYPE, STREAM)], Body::from_stream(lines)).into_response())
+}
+
+/// Dates that have stepped back come more than once. The run goes from the first time that has a report to the last.
+async fn shortest_run(
+    caller: &Caller,
+    session: SessionId,
+    dates: Range<WallTime>,
+) -> Result<Span, Failure> {
+    let mut runs = VecDeque::<Span>::new();
+    loop {
+        let query = Query::Between {
+            session,
+            since: dates.start,
+            until: dates.end,
+            after: runs.back().map_or(GroupTime(0), |run| run.until),
+        };
+        match ask(caller, query, 0).await? {
+            Answer::Span(run) if run.from < run.until => runs.push_back(run),
+            Answer::Span(none) if runs.is_empty() => return Ok(none),
+            Answer::Span(_) => break,
+            _ => unreachable!("a span was asked for"),
+        }
+    }
+    while runs.len() > 1 && is_empty(caller, session, runs[runs.len() - 1]).await? {
+        runs.pop_back();
+    }
+    while runs.len() > 1 && is_empty(caller, session, runs[0]).await? {
+        runs.pop_front();
+    }
+    let until = runs[runs.len() - 1].until;
+    Ok(Span { until, ..runs[0] })
+}
+
+/// A run whose reports may have gone is not empty, since the caller must be told so.
+async fn is_empty(caller: &Caller, session: SessionId, run: Span) -> Result<bool, Failure> {
+    let query = Query::Reports {
+        session,
+        start: Start::From(run.first),
+        limit: 1,
+    };
+    let Answer::Reports(page) = ask(caller, query, 0).await? else {
+        unreachable!("reports were asked for")
+    };
+    let is_within = |it: &server::Report| (run.from..run.until).contains(&it.position);
+    Ok(page.kept_from.is_none() && !page.reports.iter().any(is_within))
 }
 
 /// A range of a session's reports, fetched a page at a time as the caller takes them.

@@ -13,6 +13,7 @@ use std::{
 };
 
 use directory::{LogId, ServerId};
+use keys::GroupTime;
 use rand::SeedableRng;
 use rand_chacha::ChaCha12Rng;
 use replication::Replica;
@@ -25,7 +26,7 @@ use self::{
 };
 use crate::{
     Answer, Batch, Cursor, FeedPage, Found, HistoryRead, Job, Kept, Lookup, Namesake, Outbox, Page,
-    Query, Refusal, Refused, Scan, Start, Summary, VehiclePage,
+    Query, Refusal, Refused, Scan, Span, Start, Summary, VehiclePage,
     context::Context,
     messages::{Inherited, Onward, Origin, Reply, Requester, Seek},
     overload::{BYTES_A_REPORT, Queue},
@@ -369,11 +370,17 @@ impl Reads {
                 session,
                 since,
                 until,
+                after,
             } => {
+                let run = feed.state.calendar.next_run(since..until, after);
+                if run.is_none() && after > GroupTime(0) {
+                    let (first, from, until) = (0, after, after);
+                    return self.answer(read, Ok(Answer::Span(Span { first, from, until })), rpc);
+                }
                 let Range {
                     start: from,
                     end: until,
-                } = feed.state.calendar.dated_within(since..until);
+                } = run.unwrap_or_default();
                 if let Some(gap) = feed.unknown_within(session, from..until) {
                     return self.answer(read, Err(Refusal::Lost { gap, resume: None }), rpc);
                 }

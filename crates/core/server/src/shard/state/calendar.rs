@@ -82,7 +82,23 @@ impl Calendar {
     /// The shortest run of positions that holds every report dated within `dates`. If dates have stepped, it may hold
     /// others too.
     pub fn dated_within(&self, dates: Range<WallTime>) -> Range<GroupTime> {
-        let runs = self.spans().enumerate().map(|(nth, (span, offset))| {
+        self.runs(dates)
+            .reduce(|first, last| first.start..last.end)
+            .unwrap_or_default()
+    }
+
+    /// The first unbroken run of positions beyond `after` whose dates are within `dates`.
+    pub fn next_run(&self, dates: Range<WallTime>, after: GroupTime) -> Option<Range<GroupTime>> {
+        let mut runs = self.runs(dates).filter(|run| run.end > after);
+        let mut run = runs.next()?;
+        while let Some(next) = runs.next().filter(|next| next.start <= run.end) {
+            run.end = run.end.max(next.end);
+        }
+        Some(run)
+    }
+
+    fn runs(&self, dates: Range<WallTime>) -> impl Iterator<Item = Range<GroupTime>> {
+        let runs = self.spans().enumerate().map(move |(nth, (span, offset))| {
             // A step's own millisecond may also hold entries from before it.
             let span_end = GroupTime(span.end.0.saturating_add(1));
             let start = offset.time_at(dates.start).max(span.start);
@@ -93,8 +109,6 @@ impl Calendar {
             }
         });
         runs.filter(|run| !run.is_empty())
-            .reduce(|first, last| first.start..last.end)
-            .unwrap_or_default()
     }
 
     /// If steps have been forgotten, the date before which [`Self::dated_within`] may give far too long a run.

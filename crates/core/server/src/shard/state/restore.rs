@@ -317,7 +317,7 @@ pub fn key_records_at(checkpoint: &Checkpoint) -> impl Iterator<Item = KeyRecord
             session: id,
             name: checkpoint.names.get(id).and_then(|it| it.parse().ok()),
             public_key: session.public_key,
-            key_serial: session.generation.get().key_serial(),
+            key_serial: session.generation.key_replacements(),
             revoked: session.revoked,
         }
     };

@@ -41,8 +41,16 @@ impl PackedGeneration {
         self.0 = [a, b, c, d, e, f, g | rounds];
     }
 
-    fn key_replacements(self) -> u8 {
+    pub fn key_replacements(self) -> u8 {
         self.0[6]
+    }
+
+    /// How many more replacements would make `count`, unless it is the lesser. From 240 on, counts go round in sixteen.
+    pub fn keys_behind(self, count: u8) -> Option<u8> {
+        match self.key_replacements() {
+            ours if ours.min(count) < 0xf0 => count.checked_sub(ours),
+            ours => Some(count.wrapping_sub(ours) % 16).filter(|it| *it < 8),
+        }
     }
 
     pub fn get(self) -> Generation {

@@ -61,18 +61,13 @@ impl Leader {
             return;
         }
         let ours = self.session(id, view);
-        let keys_ahead = record
-            .key_serial
-            .wrapping_sub(ours.generation.get().key_serial())
-            % 16;
-        if keys_ahead >= 8 {
+        let Some(keys_ahead) = ours.generation.keys_behind(record.key_serial) else {
             return;
-        }
+        };
         if let Some(key) = record.public_key {
-            if keys_ahead > 0 {
-                // The key may be the same one, if it was trusted again after a revocation.
-                let renew = (!record.revoked).then(|| ours.generation.get().key_serial());
-                self.replace_key(id, key, renew, view).ok();
+            // Each counts, or this history's later records would seem older than the lost one's.
+            for _ in 0..keys_ahead {
+                self.give_key(id, key, view);
             }
             if let Some(name) = &record.name {
                 self.register(&[(id, key, name.clone())], true, view).ok();
@@ -92,7 +87,7 @@ impl Leader {
         renew: Option<u8>,
         view: &LeaderView<'_>,
     ) -> Result<(), Refusal> {
-        let mut session = self.session(id, view);
+        let session = self.session(id, view);
         let key_serial = session.generation.get().key_serial();
         if { session.public_key } == Some(public_key) {
             if !session.revoked {
@@ -101,6 +96,12 @@ impl Leader {
                 return Err(Refusal::KeyRevoked { key_serial });
             }
         }
+        self.give_key(id, public_key, view);
+        Ok(())
+    }
+
+    fn give_key(&mut self, id: SessionId, public_key: Fingerprint, view: &LeaderView<'_>) {
+        let mut session = self.session(id, view);
         self.meter.forgive(id);
         let record = Record::ReplaceKey {
             session: id,
@@ -110,7 +111,6 @@ impl Leader {
         self.draft.push(&record);
         self.change(id, session);
         self.back_up_soon();
-        Ok(())
     }
 
     /// Comes before any packet is judged. A vehicle that has since been given a new key is left alone.
