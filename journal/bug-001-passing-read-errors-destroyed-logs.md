@@ -8,7 +8,7 @@ Recovery took one `EIO`, `EBADMSG` or `EUCLEAN` for damage. The storms hid that,
 
 A failed read now fails the start, and changes nothing. A start may give a file up only when starts have failed for 30 s, the disk gives back what is newly written to it,
 and for each of the server's logs three other voters answer that they are not blank (`storage/src/disk/unreadable.rs`). Only a server in service answers, so of any number
-that ask at once, three voters always remain. The `directory` file needs only one intact peer (bug 133). The scrubber replaces a bad checkpoint in one step.
+that ask at once, three voters always remain. The `directory` file needs only any three intact peers (bugs 133 and 156). The scrubber replaces a bad checkpoint in one step.
 
 | Option | Result |
 |---|---|

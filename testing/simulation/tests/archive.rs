@@ -268,3 +268,47 @@ fn a_command_to_compact_does_not_wait_for_compactions_that_the_archiver_asks_for
 
     compact(&mut world);
 }
+
+/// Such disks keep no copies of the archive's indexes, so every segment costs requests to the store.
+#[test]
+fn a_parked_vehicle_is_read_from_a_long_archive_while_disks_are_low_and_two_servers_are_down() {
+    const PARKED: usize = 0;
+    let shape = Shape {
+        flush_bytes: 4 << 10,
+        ..Shape::calm(5, 1, 30)
+    };
+    let mut world = World::new(1, shape);
+    world.is_reading = false;
+    world.run_until_whole(seconds(60));
+    world.set_archive(Archive::new("first".into(), 1));
+    let busy = (1..30).find(|it| world.shard_of(*it) == world.shard_of(PARKED));
+    world.push_reports(PARKED, 5);
+    while world.objects_and_uploads().0 < 300 {
+        world.push_reports(busy.unwrap(), 40);
+        world.run_for(seconds(1));
+    }
+    world.push_reports(PARKED, 5);
+    world.run_until_acked(seconds(60));
+    let space = DiskSpace {
+        total_bytes: 1 << 30,
+        free_bytes: 150 << 20,
+    };
+    for id in world.servers() {
+        world.inflict(Fault::ResizeDisk(id, Some(space)));
+    }
+    world.run_until(seconds(120), |world| {
+        let mut files = world
+            .servers()
+            .into_iter()
+            .flat_map(|id| world.files_on(id));
+        files
+            .find(|(path, _)| path.ends_with(".index"))
+            .map(|(path, _)| format!("{path} is kept"))
+    });
+    let [a, b, ..] = world.initial_voters_of(PARKED);
+    world.inflict(Fault::Kill(a));
+    world.inflict(Fault::Kill(b));
+    world.run_for(seconds(10));
+
+    world.audit_queries();
+}

@@ -502,6 +502,16 @@ fn set_aside_on(world: &World, server: ServerId) -> Vec<String> {
 /// Each start checks that an undamaged disk gives back all that it was told to keep.
 #[test]
 fn read_errors_that_pass_cost_nothing_on_three_servers_or_five_however_long_they_last() {
+    fail_reads_for_a_minute(Fault::FailReads);
+}
+
+/// Where names fail too, a server could not set a file aside if it tried.
+#[test]
+fn nor_do_those_that_strike_only_the_bytes_of_files() {
+    fail_reads_for_a_minute(Fault::FailContents);
+}
+
+fn fail_reads_for_a_minute(fail: fn(ServerId, &'static str) -> Fault) {
     for paths in [
         "",
         "log/",
@@ -519,7 +529,7 @@ fn read_errors_that_pass_cost_nothing_on_three_servers_or_five_however_long_they
             }
             world.run_for(5 * SECOND);
             for &id in struck {
-                world.inflict(Fault::FailReads(id, paths));
+                world.inflict(fail(id, paths));
                 world.inflict(Fault::Restart(id, OnDisk::Kept));
             }
 
@@ -629,4 +639,82 @@ fn a_server_that_cannot_read_whether_its_disk_is_a_copy_does_not_start() {
     world.inflict(Fault::MendDisk(victim));
 
     assert_heals(&mut world);
+}
+
+/// As the error tells an operator who cannot wait.
+#[test]
+fn a_server_whose_directory_was_moved_away_is_no_leave_for_the_rest_to_give_up_theirs() {
+    let (mut world, moved) = with_history(14);
+    let servers = world.servers();
+    for &id in &servers {
+        world.inflict(Fault::CutPower(id));
+    }
+    world.inflict(Fault::DamageFile(moved, "directory".into(), Damage::Delete));
+    for &id in &servers {
+        if id != moved {
+            world.inflict(Fault::FailReads(id, "directory"));
+        }
+        world.inflict(Fault::Restart(id, OnDisk::Kept));
+    }
+
+    world.run_for(MINUTE);
+    for &id in &servers {
+        assert_eq!(set_aside_on(&world, id), [""; 0]);
+        world.inflict(Fault::MendDisk(id));
+    }
+    assert_heals(&mut world);
+}
+
+#[test]
+fn a_peer_that_has_not_heard_of_a_servers_replicas_is_no_leave_to_give_them_up() {
+    let (mut world, stale) = with_history(15);
+    world.inflict(Fault::CutPower(stale));
+    world.inflict(Fault::Add(directory::SiteId(stale.0)));
+    world.inflict(Fault::Drain(stale));
+    world.run_until_whole(2 * MINUTE);
+    let added = ServerId(6);
+
+    for id in world.servers() {
+        world.inflict(Fault::CutPower(id));
+    }
+    world.inflict(Fault::DamageFile(added, "directory".into(), Damage::Delete));
+    world.inflict(Fault::FailContents(added, ".raftlog"));
+    for id in [stale, added] {
+        world.inflict(Fault::Restart(id, OnDisk::Kept));
+    }
+
+    world.run_for(MINUTE);
+    assert!(world.health_of(added).is_none() && set_aside_on(&world, added).is_empty());
+    world.inflict(Fault::MendDisk(added));
+    for id in world.servers() {
+        world.inflict(Fault::Restart(id, OnDisk::Kept));
+    }
+    assert_heals(&mut world);
+}
+
+/// Some give up files and come back blank while others are still asking.
+#[test]
+fn read_errors_that_come_and_go_on_all_five_never_cost_a_third_log() {
+    use rand::{Rng, SeedableRng, seq::IndexedRandom};
+    for seed in 0..4 {
+        let mut rng = rand_chacha::ChaCha8Rng::seed_from_u64(seed);
+        let (mut world, _) = with_history(seed);
+        let servers = world.servers();
+        for _ in 0..30 {
+            let id = *servers.choose(&mut rng).unwrap();
+            world.inflict(Fault::MendDisk(id));
+            if rng.random_bool(0.6) {
+                let paths = [".raftlog", "checkpoint", "synced", "directory", "origin"];
+                world.inflict(Fault::FailContents(id, paths.choose(&mut rng).unwrap()));
+                world.inflict(Fault::Restart(id, OnDisk::Kept));
+            }
+            report(&mut world, 1);
+            world.run_for(SECOND * rng.random_range(0..6));
+        }
+        for id in servers {
+            world.inflict(Fault::MendDisk(id));
+        }
+        world.run_for(10 * SECOND);
+        assert_heals(&mut world);
+    }
 }

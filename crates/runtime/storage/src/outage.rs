@@ -26,7 +26,7 @@ use crate::{
     DataDir, Dial, Failure, Storage,
     copy::{
         Limits,
-        disk_states::{is_any_peer_intact, log_that_needs},
+        disk_states::{are_three_peers_intact, log_that_needs},
         fetch::fetch,
     },
     disk::{checksummed, data_dir::replica_folders, unreadable::GiveUp},
@@ -108,7 +108,7 @@ fn what_to_give_up(
     let directory = match checksummed::load(&data_dir.directory_file()) {
         Ok(Some(SavedDirectory { directory, .. })) => directory,
         Ok(None) => Arc::new(founding),
-        Err(_) if is_any_peer_intact(data_dir.server(), founding, &dial_in) => {
+        Err(_) if are_three_peers_intact(data_dir.server(), founding, &dial_in) => {
             return GiveUp::TheDirectory;
         }
         Err(_) => return GiveUp::Nothing,

@@ -66,6 +66,8 @@ pub enum Calls {
     All,
     /// Opening a file and listing a folder too.
     Reads,
+    /// Only reads of a file's bytes. Unlike the above, this lets a server set the file aside.
+    Contents,
     Writes,
     Syncs,
     /// Those that create, rename or delete.
@@ -95,7 +97,7 @@ impl DiskFault {
     pub(crate) fn fails_reads(self) -> bool {
         matches!(
             (self.calls, self.effect),
-            (Calls::All | Calls::Reads, Effect::Fail(_))
+            (Calls::All | Calls::Reads | Calls::Contents, Effect::Fail(_))
         )
     }
 }

@@ -109,9 +109,10 @@ impl Mounted {
             }
             let mut state = disk.state();
             let place = state.faults.iter_mut().position(|fault| {
-                let applies =
-                    [Calls::All, call].contains(&fault.calls) && path.contains(fault.paths);
-                applies
+                let is_of_kind = [Calls::All, call].contains(&fault.calls)
+                    || (fault.calls, call) == (Calls::Reads, Calls::Contents);
+                is_of_kind
+                    && path.contains(fault.paths)
                     && fault
                         .after
                         .checked_sub(1)
@@ -265,7 +266,7 @@ impl OpenFile for Opened {
             self.mounted.take_time(|state| state.read_delay);
         }
         self.mounted
-            .call(Calls::Reads, &self.path)?
+            .call(Calls::Contents, &self.path)?
             .image
             .tree
             .file_mut(self.inode)?

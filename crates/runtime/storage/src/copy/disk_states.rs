@@ -9,7 +9,7 @@ use std::{
     time::Duration,
 };
 
-use directory::{Directory, LogId, ServerId};
+use directory::{Directory, LogId, SPARE_REPLICAS, ServerId};
 use replication::DiskState;
 
 use super::{Dial, Reply, Request, receive, send};
@@ -35,8 +35,8 @@ pub fn log_that_needs(me: ServerId, mut directory: Arc<Directory>, dial: &Dial) 
             .lasting_placements()
             .filter(|(_, it)| it.holders.contains(&me));
         let log = ours.map(|(log, _)| log).find(|log| !is_safe(log));
-        // Our directory may be old, so someone must have had the chance to say what we hold.
-        let log = log.or(answers.is_empty().then_some(LogId::Control))?;
+        // Our directory may be old, and so may any one peer's. Three voters of the control group know what we hold.
+        let log = log.or(Some(LogId::Control).filter(|log| !is_safe(log)))?;
         let holders = [log, LogId::Control].map(|log| layout.placement(log));
         let mut peers = holders.into_iter().flatten().flat_map(|it| &it.holders);
         let Some(&peer) = peers.find(|it| !asked.contains(it) && !layout.removed.contains(it))
@@ -51,15 +51,17 @@ pub fn log_that_needs(me: ServerId, mut directory: Arc<Directory>, dial: &Dial) 
     }
 }
 
-/// Whether another server is in service with a disk that it has not lost, and so has the group's secrets.
+/// Whether three other servers are in service with disks that they have not lost. One is not enough to have the group's
+/// secrets: it may have lost this very file, or have been away during a fresh rekey.
 ///
 /// The servers of `founding` may all have been drained since, so it follows any later directory that they give.
-pub fn is_any_peer_intact(
+pub fn are_three_peers_intact(
     me: ServerId,
     founding: Directory,
     dial_in: impl Fn(&Directory) -> Dial,
 ) -> bool {
     let (mut directory, mut asked) = (Arc::new(founding), BTreeSet::from([me]));
+    let mut intact = 0;
     for _ in 0..MOST_ASKED {
         let layout = &directory.layout;
         let holders = layout.control.holders.iter().copied();
@@ -68,12 +70,14 @@ pub fn is_any_peer_intact(
             .find(|it| !asked.contains(it) && !layout.removed.contains(it));
         let Some(peer) = peer else { break };
         asked.insert(peer);
-        match ask(peer, directory.version, &dial_in(&directory)) {
-            Some(Reply::DiskStates(all, _)) if all.values().any(DiskState::is_intact) => {
-                return true;
-            }
-            Some(Reply::DiskStates(_, Some(later))) => directory = later,
-            _ => {}
+        if let Some(Reply::DiskStates(all, later)) =
+            ask(peer, directory.version, &dial_in(&directory))
+        {
+            intact += usize::from(all.values().any(DiskState::is_intact));
+            directory = later.unwrap_or(directory);
+        }
+        if intact > SPARE_REPLICAS {
+            return true;
         }
     }
     false

@@ -18,7 +18,7 @@ use crate::error::is_unreadable;
 pub enum GiveUp {
     #[default]
     Nothing,
-    /// One intact peer is leave enough. The control group has the original, but only such files have the group's secrets.
+    /// Any three intact peers are leave enough. The control group has the original, but only such files have the group's secrets.
     TheDirectory,
     Anything,
 }
