@@ -21,4 +21,4 @@ and until then its archived reports can be read.
 `commands/given_up_shard_leaves_loose_ends.py` shows each part, with `status`, `name` and `archive`, and all three failed before. `testing/simulation/tests/given_up.rs` covers erasure, retention, a missing backup, splits
 before and after, and an heir that restarts, is wiped or is lost.
 
-A backup under a key that a cure has ended (bug 128) is taken too, since a shard that was lost before the cure has no other. A thief who forged it could misstate that shard's history, but could let no vehicle in.
+A backup under a key that a cure has ended (bug 128) is taken only with `--trust-earlier-backups` (bug 158). A shard that was lost before the cure has no other, but a thief who forged one could erase its archived reports.

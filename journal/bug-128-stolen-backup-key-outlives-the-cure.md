@@ -13,6 +13,7 @@ that they never had.
 |---|---|
 | `restore`, in either form | Refuses, and offers `--trust-earlier-backups`. It learns of the cure from `authority/cure.json`, from any later backup, or from the copies of the disks |
 | A shard, after an unsafe recovery | Ignores it if its log says that the store has had a later one. Otherwise the shard missed the cure, and that backup may be all that lists some archived reports |
+| The heir of a shard that was given up | Waits for `unsafe-recover --trust-earlier-backups` |
 | The sweep of a site that a restore has undone | Deletes nothing on its word, and names any object that it would have purged |
 
 `rekey --fresh` does not wait for the next backups, since it must work while the store is down. The cost is that a restore needs that flag if a shard has made none since, or if it reads the last backup of a history
@@ -22,4 +23,4 @@ One case has no fix. If the thief deletes every later backup, and the operator h
 So those commands now tell the operator to copy the folder again.
 
 The tests are `after_a_fresh_rekey_no_restore_believes_a_backup_under_a_stolen_servers_key`, `a_backup_under_a_key_that_a_fresh_rekey_has_ended_erases_nothing`,
-`a_shard_that_was_down_during_a_fresh_rekey_still_repeats_the_erasures_of_its_backup` and `a_fresh_rekey_ends_a_stolen_servers_key_to_backups`. The last row of the table has no test.
+`an_heir_takes_a_backup_from_before_a_fresh_rekey_only_on_the_operators_word`, `a_shard_that_was_down_during_a_fresh_rekey_still_repeats_the_erasures_of_its_backup` and `a_fresh_rekey_ends_a_stolen_servers_key_to_backups`. The last row of the table has no test.

@@ -1,7 +1,8 @@
 """Shards 0 to 2 lose all five replicas, and are given up.
 
 With no argument: `vehicles`, `recover` and `root retire` must go on for the other shards.
-With `status`, `name` or `archive`, it checks one of the things that need a leader of such a shard."""
+With `status`, `name` or `archive`, it checks one of the things that need a leader of such a shard.
+With `cure`, their backups are from before a fresh rekey, and must count only on the operator's word."""
 
 import glob
 import sys
@@ -14,9 +15,18 @@ group = Fleet([1] * 10).found().with_archive()
 group.enroll("van", "s9")
 group.enroll("gone", "s1")
 assert group.report("gone", ["a"], patience=90)
-if "archive" in sys.argv:
+if "archive" in sys.argv or "cure" in sys.argv:
     group.await_archived()
 group.power_off(*range(1, 6))
+if "cure" in sys.argv:
+    group.run("rekey", "--fresh", timeout=20)  # It cannot finish without those shards.
+    unasked = group.run("unsafe-recover", *range(1, 6), "--yes", timeout=40)
+    if unasked.returncode == 0:
+        verdict(True, "a backup that a thief could have forged was taken unasked")
+    assert "--trust-earlier-backups" in group.run("status").stdout
+    group.must("unsafe-recover", "--trust-earlier-backups", "--yes")
+    read = group.run("query", "gone", "--format", "text")
+    verdict(read.stdout != "a\n", f"on the operator's word, a query gave {read.stdout!r}")
 group.must("unsafe-recover", *range(1, 6), "--yes")
 
 if "status" in sys.argv:

@@ -215,3 +215,96 @@ fn an_heir_may_restart_lose_its_disk_or_be_lost_itself() {
         assert_eq!(world.readable(vehicle), [0]);
     }
 }
+
+#[test]
+fn an_heir_takes_a_backup_from_before_a_fresh_rekey_only_on_the_operators_word() {
+    let mut world = running(1, true);
+    world.trusts_earlier_backups = false;
+    let shard = world.shard_of(0);
+    let lost = lose(&mut world, shard);
+    world.inflict(Fault::FreshRekey);
+    world.run_for(Duration::from_secs(10));
+
+    world.inflict(Fault::UnsafeRecovery(lost.clone()));
+    world.run_for(TIMEOUT);
+    assert!(world.directory().layout.new_log_of(shard).is_some());
+
+    world.trusts_earlier_backups = true;
+    world.inflict(Fault::UnsafeRecovery(lost));
+    run_until_healthy(&mut world);
+    assert_eq!(world.readable(0), [0]);
+}
+
+#[test]
+fn an_heir_takes_a_backup_from_since_a_fresh_rekey_unasked() {
+    let mut world = running(1, true);
+    world.trusts_earlier_backups = false;
+    world.inflict(Fault::FreshRekey);
+    world.run_for(Duration::from_secs(20));
+
+    let shard = world.shard_of(0);
+    give_up(&mut world, shard);
+
+    assert_eq!(world.readable(0), [0]);
+}
+
+/// The heir reads the store twice: to begin the log, and then for the erasures that it must repeat.
+#[test]
+fn a_backup_that_a_thief_has_forged_erases_nothing_whenever_an_heir_reads_it() {
+    // The same seed gives the same keys, so this is what a thief could make.
+    let mut thiefs = running(1, true);
+    thiefs.erase(0);
+    thiefs.run_for(Duration::from_secs(20));
+
+    for has_begun in [false, true] {
+        let mut world = running(1, true);
+        world.trusts_earlier_backups = false;
+        let (shard, group) = (world.shard_of(0), world.directory().group);
+        let folder = format!("group-{group:016x}/backups");
+        let backups_in = |world: &mut World| {
+            let store = world.store_at("lake");
+            let paths = store.list(&folder).unwrap().into_iter();
+            let paths = paths.map(|it| format!("{folder}/{}", it.name));
+            Vec::from_iter(paths.map(|path| (store.read_whole(&path).unwrap(), path)))
+        };
+        let replace_backups = |world: &mut World, others: Vec<(Vec<u8>, String)>| {
+            let (store, theirs) = (world.store_at("lake"), backups_in(world));
+            theirs.iter().for_each(|it| store.delete(&it.1).unwrap());
+            for (bytes, path) in others {
+                let mut upload = store.upload(&path);
+                upload.write(&bytes).unwrap();
+                upload.finish().unwrap();
+            }
+            world.run_for(TIMEOUT / 2);
+            theirs
+        };
+        // The shard is lost as soon as it has one backup since the cure, which cannot yet say that there is one.
+        world.inflict(Fault::FreshRekey);
+        let is_since = |world: &mut World| {
+            let latest = storage::backups::latest_of(&world.store_at("lake"), group, shard);
+            latest.unwrap().is_some_and(|it| it.series > (0, 0))
+        };
+        while !is_since(&mut world) {
+            assert!(world.now() < 3 * TIMEOUT, "no backup is made");
+            world.run_for(Duration::from_millis(5));
+        }
+        let lost = lose(&mut world, shard);
+        world.inflict(Fault::UnsafeRecovery(lost));
+        let has_a_replica = |world: &World| {
+            let mut states = world.replica_reports().into_values().flatten();
+            states.any(|it| it.log == LogId::Shard(shard) && it.applied.index > 0)
+        };
+        while has_begun && !has_a_replica(&world) {
+            assert!(world.now() < 3 * TIMEOUT, "the heir does not begin");
+            world.run_for(Duration::from_millis(1));
+        }
+
+        let genuine = replace_backups(&mut world, backups_in(&mut thiefs));
+        if !has_begun {
+            replace_backups(&mut world, genuine);
+        }
+
+        run_until_healthy(&mut world);
+        assert_eq!(world.readable(0), [0], "has begun: {has_begun}");
+    }
+}

@@ -25,6 +25,9 @@ pub struct GivenUp {
     pub generation: u32,
     /// The children that had opened. They have their own sessions, whereas any other can only get them from the backup.
     pub spared: BTreeSet<ShardId>,
+    /// Whether the heir may take a backup from before the last [cure](crate::Directory::cure), which a thief could have
+    /// forged. No replica is left to say that the shard has made a later one, so only the operator can.
+    pub trusts_earlier_backups: bool,
 }
 
 impl Layout {
@@ -101,7 +104,16 @@ impl Layout {
                 .filter(|it| may_be_a_child(it) && !self.has_given_up(log))
                 .chain(before.into_iter().flat_map(|it| it.spared.clone()))
                 .collect(),
+            trusts_earlier_backups: false,
         })
+    }
+
+    /// Sets [`GivenUp::trusts_earlier_backups`] for each shard that has yet to begin again.
+    pub fn trust_earlier_backups(&mut self) {
+        for id in Vec::from_iter(self.shard_ids().filter(|it| self.new_log_of(*it).is_some())) {
+            let given_up = self.unsafe_recoveries.shards.entry(id).or_default();
+            given_up.trusts_earlier_backups = true;
+        }
     }
 
     /// Whether the shard takes no report, since it has been given up or has its sessions from one that has.

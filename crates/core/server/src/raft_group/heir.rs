@@ -26,6 +26,8 @@ impl RaftGroup {
 
     pub(super) fn begin_again_from(&mut self, backup: Option<&Backup>, cx: &Context) {
         if let Some((shard, given_up)) = self.inheritance(cx)
+            && (given_up.trusts_earlier_backups
+                || backup.is_none_or(|it| it.group.key.rank() >= cx.directory().cure()))
             && let Some((stamp, date)) = cx.stamp().zip(cx.clock.date(cx.now))
         {
             let now = (stamp.time(), ClockOffset::between(stamp.time(), date));

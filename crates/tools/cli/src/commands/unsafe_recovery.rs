@@ -33,6 +33,10 @@ pub struct UnsafeRecovery {
     // journal/losing-three-replicas.md.
     #[arg(long, conflicts_with = "servers")]
     history: bool,
+    /// Let a shard that is given up begin again from a backup from before the last `rekey --fresh` or `recover`, which a
+    /// server that was stolen before then could have forged
+    #[arg(long, conflicts_with = "history")]
+    trust_earlier_backups: bool,
     #[command(flatten)]
     consent: Consent,
     #[command(flatten)]
@@ -78,6 +82,9 @@ impl UnsafeRecovery {
             lost.extend(layout.lost_holders(*log).into_iter().flatten());
         }
         layout.unsafe_recovery(&lost)?;
+        if self.trust_earlier_backups {
+            layout.trust_earlier_backups();
+        }
         let given_up = match (&emptied[..], &directory.archive) {
             ([], _) => String::new(),
             (logs, archive) => format!(
@@ -138,6 +145,16 @@ impl UnsafeRecovery {
         if at_stake.contains(&LogId::Control) {
             println!(
                 "and any recent `add`, `drain` or `remove`; retention is off until you run `retain` again"
+            );
+        }
+        let is_in_doubt = |id| (layout.new_log_of(id)).is_some_and(|it| !it.trusts_earlier_backups);
+        if directory.archive.is_some()
+            && authority.cure()? > (0, 0)
+            && layout.shard_ids().any(is_in_doubt)
+        {
+            println!(
+                "a shard that is given up waits if its backup is from before the last fresh rekey; if no thief can have \
+                 forged that, press Ctrl-C and run this again with --trust-earlier-backups"
             );
         }
         println!(

@@ -315,7 +315,8 @@ impl Overview {
                 Loss::GivenUp,
                 "Given up, with all five replicas lost",
                 "They begin again once their backups can be read, if the group has an archive, and their region has five \
-                 servers. If it had none left, add some, and run `wrenfield unsafe-recover` again. Enrol their \
+                 servers. If it had none left, add some, and run `wrenfield unsafe-recover` again. If a backup is from \
+                 before the last fresh rekey, and no thief can have forged it, give that --trust-earlier-backups. Enrol their \
                  vehicles again under new names, with another site as --home.",
             ),
         ];

@@ -300,6 +300,10 @@ pub(crate) fn begin_again(
     }
     Arc::make_mut(&mut state.manifest).keep_only_the_archive(voters, &[], &[]);
     state.ledger.configuration = None;
+    if !given_up.trusts_earlier_backups {
+        // The store is read once more, for what an unsafe recovery repeats.
+        state.ledger.backed_up_since = directory.cure();
+    }
     Checkpoint {
         at: Checkpointed::first(voters, at).in_generation(given_up.generation),
         flushes: state.manifest.flushes(),
