@@ -232,6 +232,41 @@ fn an_unsafe_recovery_lists_exactly_the_history_that_is_gone() {
     assert_eq!((gap.from.0, history.unreadable), (0, vec![]));
 }
 
+#[test]
+fn an_unsafe_recovery_gives_up_no_part_for_a_read_error_unless_the_operator_says_so() {
+    for does_pass in [true, false] {
+        let (mut world, voters) = with_history(5);
+        files_a_segment(&mut world, voters);
+        let (lost, failing) = ([voters[1], voters[3], voters[4]], voters[2]);
+        lost.iter()
+            .for_each(|server| world.inflict(Fault::Kill(*server)));
+        (1..=3).for_each(|site| world.inflict(Fault::Add(SiteId(site))));
+        world.inflict(Fault::FailContents(failing, ".parquet"));
+        world.inflict(Fault::Restart(failing, OnDisk::Kept));
+        world.run_for(seconds(2));
+
+        world.inflict(Fault::UnsafeRecovery(lost.into()));
+        world.run_for(seconds(60));
+        let doubts = world.verdict().doubts;
+        if !does_pass {
+            world.command(Request::MarkHistoryLost);
+            world.run_for(seconds(10));
+        }
+        world.inflict(Fault::MendDisk(failing));
+        world.run_until_whole(seconds(90));
+
+        let shard = world.session_of(BUSY).prefix().root();
+        let gaps = world.status_of(LogId::Shard(shard)).history.lost;
+        let end = directory::Piece::PARTS[if does_pass { 1 } else { 2 }].sessions(shard);
+        assert_eq!(
+            gaps.iter().map(|it| it.last_session).max(),
+            Some(*end.end())
+        );
+        let reason = health::Reason::ReadErrors(failing);
+        assert!(doubts.iter().any(|it| it.reason == reason), "{doubts:?}");
+    }
+}
+
 /// A leader learns of a flush before any inventory can tell of it, its own included.
 #[test]
 fn an_unsafe_recovery_gives_up_no_report_that_was_acknowledged_after_it() {

@@ -74,6 +74,8 @@ pub enum Reason {
     Unreached(ServerId),
     /// Every holder has answered, and none has some part.
     HistoryLost,
+    /// Likewise, but this holder has files whose reads have failed, so the part may come back.
+    ReadErrors(ServerId),
     /// Some segment needs a holder that is not answering.
     HoldersSilent,
     ReadFailed,

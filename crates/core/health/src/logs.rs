@@ -123,7 +123,12 @@ fn is_reached(log: LogId, servers: &Servers) -> Shown {
 
 fn can_be_read(seen: &LogStatus, evidence: &ShardEvidence) -> Shown {
     require(seen.archive.damaged.is_empty(), Reason::ObjectDamaged)?;
-    require(seen.history.unreadable.is_empty(), Reason::HistoryLost)?;
+    let mut heard = evidence.census.iter().flat_map(|census| &census.heard);
+    let failing = heard.find(|it| it.has_read_errors);
+    require(
+        seen.history.unreadable.is_empty(),
+        failing.map_or(Reason::HistoryLost, |it| Reason::ReadErrors(it.server)),
+    )?;
     let census = census_of(evidence).and_then(|census| {
         require(
             census.unreadable_segments == 0 || census.silent.is_empty(),

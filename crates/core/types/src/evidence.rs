@@ -87,6 +87,8 @@ pub struct HeardFrom {
     pub run: u64,
     /// Its disk is [`Scrub::Verified`].
     pub is_verified: bool,
+    /// It has pieces that do not count, since their reads have failed. They come back if the errors pass.
+    pub has_read_errors: bool,
 }
 
 /// Which servers could give which pieces of a segment. A copy in a log counts as all of the parts.

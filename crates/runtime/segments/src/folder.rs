@@ -67,7 +67,8 @@ impl Listing {
     }
 }
 
-/// Told of each piece that is added or, with `None`, is gone, in the order in which that happens.
+/// Told of each piece that is added or, with `None`, is gone, in the order in which that happens. It is also
+/// called, if need be with none, whenever [`Folder::has_unreadable`] may have changed.
 pub type OnChange = Box<dyn FnMut(Vec<(PieceId, Option<Description>)>) + Send>;
 
 impl Folder {
@@ -350,14 +351,16 @@ impl Folder {
 
     /// Deletes, for good, the unlisted files of some segments: unfinished copies, spares, and what is unreadable or set aside.
     pub fn delete_strays(&self, is_doomed: impl Fn(SegmentId) -> bool) -> Result<(), WriteError> {
-        let _changing = locked(&self.changing);
+        let mut on_change = locked(&self.changing);
         for path in fs::read_dir(&self.path).map_err(WriteError::at(&self.path))? {
             let name = path.file_name().and_then(|it| it.to_str());
             if let Some(id) = name.and_then(piece_named_in)
                 && is_doomed(id.segment)
                 && self.description(id).is_none()
             {
-                self.forget_trouble(id);
+                if self.forget_trouble(id) {
+                    on_change(Vec::new());
+                }
                 unless_gone(fs::remove_file(&path)).map_err(WriteError::at(&path))?;
             }
         }
@@ -403,6 +406,10 @@ impl Folder {
         Ok(true)
     }
 
+    pub fn has_unreadable(&self) -> bool {
+        !locked(&self.unreadable).is_empty()
+    }
+
     pub fn unreadable(&self) -> Vec<PieceId> {
         locked(&self.unreadable).iter().copied().collect()
     }
@@ -416,6 +423,7 @@ impl Folder {
             Err(error @ (Error::Damaged { .. } | Error::Unreadable { .. })) => {
                 if locked(&self.unreadable).remove(&id) {
                     self.set_aside(id, &error.to_string())?;
+                    on_change(Vec::new());
                 }
             }
             Err(other) => return Err(other),

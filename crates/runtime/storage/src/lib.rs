@@ -183,6 +183,7 @@ impl Storage {
                 SavedReplica {
                     checkpoint,
                     pieces,
+                    has_read_errors: replica.has_read_errors(),
                     ..Default::default()
                 },
             );

@@ -172,7 +172,12 @@ impl Shared {
         let (_opening, shared) = (lock(&self.opening), Arc::downgrade(self));
         let on_change = move |changes| {
             if let (Some(shared), LogId::Shard(shard)) = (shared.upgrade(), log) {
-                shared.done(Done::Pieces { shard, changes });
+                let has_read_errors = shared.replica(log).is_some_and(|it| it.has_read_errors());
+                shared.done(Done::Pieces {
+                    shard,
+                    changes,
+                    has_read_errors,
+                });
             }
         };
         let opened =
@@ -191,7 +196,11 @@ impl Shared {
         // In case the replica has been made anew, and has been told of a piece that was finished late.
         if let (LogId::Shard(shard), Some(folder)) = (log, &replica.folder) {
             let changes = Vec::from_iter(folder.list().into_iter().map(|(id, _)| (id, None)));
-            self.done(Done::Pieces { shard, changes });
+            self.done(Done::Pieces {
+                shard,
+                changes,
+                has_read_errors: false,
+            });
         }
         Ok(())
     }

@@ -116,8 +116,10 @@ impl Spell<'_> {
         self.disks_to_lose = 0;
         let paths = *PLACES.choose(self.rng).expect("some");
         let (lasts, restarts) = (self.up_to(25_000), self.rng.random());
+        // With no draw of its own, so that a seed's other faults stay as they were.
+        let fail = [Fault::FailReads, Fault::FailContents][lasts.as_millis() as usize % 2];
         for id in self.some_up(3..12) {
-            self.world.inflict(Fault::FailReads(id, paths));
+            self.world.inflict(fail(id, paths));
             let (lasts, down) = (lasts + self.up_to(2000), self.up_to(1000));
             self.later(lasts, Fault::MendDisk(id));
             if restarts {

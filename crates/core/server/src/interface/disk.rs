@@ -36,6 +36,8 @@ pub struct SavedReplica {
     pub checkpoint: Option<Checkpoint>,
     pub log: SavedLog,
     pub pieces: Vec<(PieceId, Description)>,
+    /// As in [`Done::Pieces`].
+    pub has_read_errors: bool,
     /// From the last process on this machine. It is not on the disk, and may be for another one.
     pub proof: Option<Proof>,
 }
@@ -319,6 +321,8 @@ pub enum Done {
     Pieces {
         shard: ShardId,
         changes: Vec<(PieceId, Option<Description>)>,
+        /// Whether the disk has other pieces, whose reads have failed. They come back if the errors pass.
+        has_read_errors: bool,
     },
     /// `None` if no server that could be reached had what was needed.
     Read {

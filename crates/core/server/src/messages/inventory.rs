@@ -76,6 +76,8 @@ pub(crate) struct ReplicaProgress {
     /// It will write its pieces of this flush, and of later ones, from its own log.
     pub first_unwritten: u64,
     pub is_deleting: bool,
+    /// The list leaves out pieces whose reads have failed, and which may come back.
+    pub has_read_errors: bool,
     /// Its disk is [verified](crate::Scrub). This goes with the list, so that what a scrub found is never late.
     pub is_verified: bool,
     /// Its disk has been [wiped](crate::Job::Wipe) of this many erasures.

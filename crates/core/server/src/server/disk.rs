@@ -24,9 +24,12 @@ impl Server {
                     .for_each(|raft_group| raft_group.replica.synced(batch));
             }
             // The scrubber reads a replica whether or not it runs. One that starts later must not claim what was damaged.
-            Done::Pieces { shard, changes }
-                if let Some(saved) = self.unlisted.get_mut(&LogId::Shard(shard)) =>
-            {
+            Done::Pieces {
+                shard,
+                changes,
+                has_read_errors,
+            } if let Some(saved) = self.unlisted.get_mut(&LogId::Shard(shard)) => {
+                saved.has_read_errors = has_read_errors;
                 for (id, description) in changes {
                     saved.pieces.retain(|(it, _)| *it != id);
                     saved.pieces.extend(description.map(|it| (id, it)));

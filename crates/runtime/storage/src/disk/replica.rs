@@ -69,6 +69,10 @@ impl Replica {
         &self.path
     }
 
+    pub fn has_read_errors(&self) -> bool {
+        self.folder.as_ref().is_some_and(Folder::has_unreadable)
+    }
+
     pub fn checkpoint(&self) -> Option<Checkpoint> {
         lock(&self.checkpoint).clone()
     }

@@ -158,7 +158,7 @@ impl UnsafeRecovery {
             );
         }
         println!(
-            "waiting for repair, which goes on if you Ctrl-C, and needs five servers (`wrenfield add`)"
+            "waiting for repair, which goes on if you Ctrl-C, and needs five servers (`wrenfield add`); if it is slow, see `wrenfield status`"
         );
         group.finish(|server| server.unsafe_recovery(&unsafe_recovery))?;
         println!("every replica that they held has been rebuilt elsewhere");
@@ -179,8 +179,8 @@ impl UnsafeRecovery {
             "archived history is given up only once two sites have failed to read it; run `wrenfield archive set` first"
         );
         self.consent.ask(&format!(
-            "No server has these:\n{}\nAbandoning them is for good, so go on only if their files cannot be put back. \
-             Archived objects are read again first, and any that can be read are kept.",
+            "No server can read these:\n{}\nAbandoning them is for good, so go on only if their files cannot be put back, \
+             and no disk that `wrenfield status` names for its errors can be mended. Archived objects are read again first, and any that can be read are kept.",
             unreadable.join("\n")
         ))?;
         let by_now = history_where(&mut group, |history| &history.unreadable)?;

@@ -81,6 +81,10 @@ impl Overview {
                  group lists them as soon as it hears. If it is running and this lasts, run `wrenfield recover`."
             ),
             Reason::HistoryLost => return self.about_lost_history(),
+            Reason::ReadErrors(id) => format!(
+                "Some history cannot be read while the disk of server {id} returns errors: {logs}. It comes back by itself \
+                 if they pass, so wipe no server. If they never will, give it up with `wrenfield unsafe-recover --history`."
+            ),
             Reason::HoldersSilent => format!(
                 "Some history cannot be read until a server that holds it is back: {logs}. Wipe no server meanwhile."
             ),

@@ -130,6 +130,7 @@ impl Coordinator {
                     server,
                     run: self.runs[&server],
                     is_verified: inventory.state.is_verified,
+                    has_read_errors: inventory.state.has_read_errors,
                 }));
         }
         for requester in mem::take(&mut self.unanswered) {
@@ -181,7 +182,9 @@ impl Coordinator {
                 if is_degraded != manifest.is_degraded && (has_waited || !is_degraded) {
                     changes.push(ManifestChange::Degraded(is_degraded));
                 }
-                if self.is_abandoned(view.layout()) {
+                // An error is not damage, so only an operator gives up what a disk may yet give back.
+                let may_come_back = self.heard_from.iter().any(|it| it.has_read_errors);
+                if self.is_abandoned(view.layout()) && !may_come_back {
                     changes.extend(self.losses(view.layout()));
                 }
                 changes

@@ -34,6 +34,8 @@ pub(crate) struct LocalPieces {
     suspects: BTreeSet<PieceId>,
     /// Whether any piece may have become needless since the last look.
     pub may_have_garbage: bool,
+    /// As in [`crate::Done::Pieces`].
+    pub has_read_errors: bool,
     /// The last inventory sent: its number and state, and when it went.
     sent: (u64, ReplicaProgress),
     sent_at: Option<Duration>,
@@ -149,6 +151,7 @@ impl LocalPieces {
         let state = ReplicaProgress {
             version: self.version,
             is_deleting: !self.deleting.is_empty(),
+            has_read_errors: self.has_read_errors,
             ..state
         };
         let has_changed = state != self.sent.1;

@@ -83,7 +83,8 @@ impl History {
     }
 
     /// Takes note of the pieces that a start found on the disk.
-    pub fn recover(&mut self, pieces: Vec<(PieceId, Description)>) {
+    pub fn recover(&mut self, pieces: Vec<(PieceId, Description)>, has_read_errors: bool) {
+        self.local_pieces.has_read_errors = has_read_errors;
         self.local_pieces.change(
             pieces
                 .into_iter()
@@ -116,7 +117,17 @@ impl History {
     pub fn on_done(&mut self, done: Done, now: Duration) {
         match (done, &mut self.leader) {
             (Done::Flushed { checkpoint, .. }, _) => self.flushes.written(checkpoint, now),
-            (Done::Pieces { changes, .. }, _) => self.local_pieces.change(changes),
+            (
+                Done::Pieces {
+                    changes,
+                    has_read_errors,
+                    ..
+                },
+                _,
+            ) => {
+                self.local_pieces.has_read_errors = has_read_errors;
+                self.local_pieces.change(changes);
+            }
             (
                 Done::Swept {
                     as_of,
