@@ -31,6 +31,10 @@ impl RaftGroup {
             && let Some((stamp, date)) = cx.stamp().zip(cx.clock.date(cx.now))
         {
             let now = (stamp.time(), ClockOffset::between(stamp.time(), date));
+            // Any other is of a history that a restore has lost.
+            let history = cx.directory().signed.history_rank();
+            let backup = backup.filter(|it| it.group.signed.history_rank() == history);
+            let backup = backup.map(|it| (&it.checkpoint, it.rank.position));
             let checkpoint = restore::begin_again(shard, given_up, backup, cx.directory(), now);
             self.fetch = Fetch::Arrived(Box::new(checkpoint));
         }

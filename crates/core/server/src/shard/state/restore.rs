@@ -5,14 +5,15 @@
 
 use std::{collections::BTreeMap, ops::Range, sync::Arc};
 
-use directory::{Bucket, Child, Directory, GivenUp, Milestone, Object, REPLICAS, ServerId};
+use directory::{
+    Bucket, Child, Directory, GivenUp, LogPosition, Milestone, Object, REPLICAS, ServerId,
+};
 use keys::{ClockOffset, GroupTime, WallTime};
 use replication::Checkpointed;
 use types::KeyRecord;
 use wire::{SessionId, ShardId};
 
 use super::{Checkpoint, Ledger, Stage, State, session_snapshot};
-use crate::Backup;
 
 /// A shard that is being restored.
 pub(crate) struct Restored {
@@ -244,7 +245,7 @@ impl Restored {
 pub(crate) fn begin_again(
     shard: ShardId,
     given_up: &GivenUp,
-    backup: Option<&Backup>,
+    backup: Option<(&Checkpoint, LogPosition)>,
     directory: &Directory,
     (now, offset): (GroupTime, ClockOffset),
 ) -> Checkpoint {
@@ -252,11 +253,8 @@ pub(crate) fn begin_again(
         &directory.layout.shards[&shard],
         given_up.voters.expect("it has an heir"),
     );
-    // Any other is of a history that a restore has lost.
-    let backup =
-        backup.filter(|it| it.group.signed.history_rank() == directory.signed.history_rank());
     let (mut state, mut checkpoint) = match backup {
-        Some(it) => (State::at(&it.checkpoint), it.checkpoint.clone()),
+        Some((checkpoint, _)) => (State::at(checkpoint), checkpoint.clone()),
         None => {
             let (mut state, bucket, parent) = (State::new(shard), listed.bucket, listed.parent);
             state.stage = Stage::Open { bucket, parent };
@@ -267,7 +265,7 @@ pub(crate) fn begin_again(
         }
     };
     let (last, settled_at) = (
-        backup.map(|it| it.rank.position).unwrap_or_default(),
+        backup.map(|(_, position)| position).unwrap_or_default(),
         listed.placement.settled_at,
     );
     let at = Milestone {
