@@ -107,6 +107,8 @@ pub struct ServerStatus {
     pub forked: Vec<LogId>,
     /// The logs of which its disk has a replica, and which its directory does not list.
     pub unlisted: Vec<LogId>,
+    /// The logs of which its disk may have files, including those that have left it and are yet to be deleted.
+    pub on_disk: Vec<LogId>,
     /// Its last request to the store was answered, or there is no archive.
     pub can_use_archive: bool,
     /// The latest series whose secret is on its disk.

@@ -391,6 +391,8 @@ pub enum Done {
         /// While some must be read before they can be relied on, how long that will take.
         seconds_left: Option<u64>,
         can_use_archive: bool,
+        /// The logs that have a folder.
+        folders: Vec<LogId>,
     },
 }
 

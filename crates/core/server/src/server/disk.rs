@@ -50,8 +50,9 @@ impl Server {
             Done::Listed {
                 seconds_left,
                 can_use_archive,
+                folders,
             } => {
-                self.can_use_archive = can_use_archive;
+                (self.can_use_archive, self.folders) = (can_use_archive, folders);
                 return self.cx.disk.scrubbed = Scrubbed {
                     listed_at: Some(now),
                     seconds_left,

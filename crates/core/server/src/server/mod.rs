@@ -67,6 +67,8 @@ pub struct Server {
     raft_groups: BTreeMap<LogId, RaftGroup>,
     /// What the disk had of children that the directory does not list. It may be older than they are, or false.
     unlisted: BTreeMap<LogId, SavedReplica>,
+    /// The logs that had a folder at the last listing, or have been discarded since.
+    folders: Vec<LogId>,
     requests: Requests,
     health_monitor: HealthMonitor,
     slow: SlowServers,
@@ -122,6 +124,7 @@ impl Server {
             saved_series: 0,
             raft_groups: BTreeMap::new(),
             unlisted: saved.replicas,
+            folders: Vec::new(),
             requests: Requests::default(),
             health_monitor: HealthMonitor::new(now, &mut rng),
             slow: SlowServers::new(now),

@@ -78,6 +78,8 @@ impl Server {
             .iter()
             .filter(|(_, raft_group)| raft_group.replica.has_forked())
             .map(|(&log, _)| log);
+        let replicas = self.raft_groups.keys().chain(self.unlisted.keys());
+        let on_disk = std::collections::BTreeSet::from_iter(replicas.chain(&self.folders).copied());
         let wall_clock = WallTime::from_unix(self.wall_clock().unwrap_or_default());
         ServerStatus {
             health,
@@ -96,6 +98,7 @@ impl Server {
             unreached: self.health_monitor.unreached(self.cx.now),
             forked: forked.collect(),
             unlisted: self.unlisted.keys().copied().collect(),
+            on_disk: on_disk.into_iter().collect(),
             can_use_archive: self.can_use_archive,
             slow: self.slowness(),
             shedding_queries_ms: self.requests.has_shed_queries_for(self.cx.now).as_millis() as u64,

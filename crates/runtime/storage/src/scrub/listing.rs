@@ -33,6 +33,7 @@ pub(super) fn list(shared: &Shared) -> u32 {
             shared.done(Done::Listed {
                 seconds_left: (!is_verified).then_some(scrub.seconds_left),
                 can_use_archive: shared.archive.status().failure.is_none(),
+                folders: shared.replicas().iter().map(|it| it.log).collect(),
             });
             return pieces;
         }

@@ -2,12 +2,14 @@
 
 use std::{
     collections::BTreeSet,
+    thread,
     time::{Duration, Instant},
 };
 
 use anyhow::{Context, ensure};
-use api::Client;
+use api::{Client, GroupStatus};
 use authority::{Name, Paths};
+use directory::{LogId, ServerId};
 use wire::SessionId;
 
 use crate::{
@@ -17,6 +19,8 @@ use crate::{
 };
 
 const LOOK_EVERY: Duration = Duration::from_secs(3);
+/// A server deletes nothing for 10 s after it starts, and may list its folders only every 30 s.
+const FORMER_HOLDERS_TIMEOUT: Duration = Duration::from_secs(45);
 
 /// Erase all of one vehicle's reports, for good. It says how many, and asks first
 ///
@@ -75,11 +79,12 @@ impl Erase {
         }
         if self.now {
             purge(&mut group, session)?;
+            let status = await_former_holders(&mut group, session)?;
             // The store may have folders that no note leads to, such as an operator's own copy.
             println!(
                 "their bytes are gone from the servers that hold its shards, and from this group's folder in the archive"
             );
-            warn_of_absent_servers(&mut group)?;
+            warn_of_other_copies(&status, session);
         } else if count > 0 {
             println!(
                 "their bytes will be gone within 30 days; to destroy them now, repeat this with --now"
@@ -108,7 +113,7 @@ impl Erase {
         println!("erased whatever was left of the reports of {name}");
         if self.now {
             purge(group, session)?;
-            warn_of_absent_servers(group)?;
+            warn_of_other_copies(&await_former_holders(group, session)?, session);
         }
         Ok(())
     }
@@ -133,9 +138,39 @@ fn purge(group: &mut Group, session: SessionId) -> anyhow::Result<()> {
     })
 }
 
-/// A shard that has replaced such a server no longer waits for it.
-fn warn_of_absent_servers(group: &mut Group) -> anyhow::Result<()> {
-    let status = group.ask(Client::status)?;
+/// A purge waits only for a shard's holders. Returns the last status that was seen.
+fn await_former_holders(group: &mut Group, session: SessionId) -> anyhow::Result<GroupStatus> {
+    let deadline = Instant::now() + FORMER_HOLDERS_TIMEOUT;
+    loop {
+        let status = group.ask(Client::status)?;
+        if former_holders(&status, session).is_empty() || Instant::now() >= deadline {
+            return Ok(status);
+        }
+        thread::sleep(Duration::from_secs(1));
+    }
+}
+
+/// The servers that still have files of a shard which has the session's prefix, and which they do not hold.
+fn former_holders(status: &GroupStatus, session: SessionId) -> Vec<ServerId> {
+    let has_left = |id: &ServerId, log: LogId| {
+        matches!(log, LogId::Shard(shard) if shard.prefix() == session.prefix())
+            && (status.layout.placement(log)).is_none_or(|it| !it.holders.contains(id))
+    };
+    let servers = status.servers.iter();
+    let keepers = servers.filter(|(id, it)| it.on_disk.iter().any(|log| has_left(id, *log)));
+    keepers.map(|(id, _)| *id).collect()
+}
+
+/// A shard that has replaced a server no longer waits for it.
+fn warn_of_other_copies(status: &GroupStatus, session: SessionId) {
+    let late = former_holders(status, session);
+    if !late.is_empty() {
+        eprintln!(
+            "copies may be left on {}, which once held those shards and cannot yet delete them. See `wrenfield status`, \
+             and then repeat this, or wipe those disks",
+            text::servers(&late)
+        );
+    }
     let members = status.layout.servers().map(|(id, _)| id);
     let absent = Vec::from_iter(members.filter(|id| !status.servers.contains_key(id)));
     if !absent.is_empty() {
@@ -144,5 +179,4 @@ fn warn_of_absent_servers(group: &mut Group) -> anyhow::Result<()> {
             text::servers(&absent)
         );
     }
-    Ok(())
 }
