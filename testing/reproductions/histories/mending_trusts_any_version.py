@@ -65,7 +65,10 @@ if "forged" in sys.argv:
 
 until(is_mended, 120, "the other vehicle's reports")
 answer, feed = query(group, "van"), group.run("feed", "--since", "1h", timeout=10)
+gaps = [gap for shard in group.status()["shards"] for gap in shard["history"]["lost"]]
+is_named = any(it["first_session"] == it["last_session"] for it in gaps)
+is_healthy = until(lambda: group.run("status").returncode == 0, 60)
 verdict(
-    "lost" not in told(answer) or "lost" not in feed.stderr or "lost" not in group.must("status"),
+    "lost" not in told(answer) or "lost" not in feed.stderr or not is_named or not is_healthy,
     f"a query of the van's 20 reports gives: {told(answer)}; the feed says: {feed.stderr.strip()[:200]}",
 )
