@@ -253,7 +253,7 @@ fn an_heir_takes_a_backup_from_since_a_fresh_rekey_unasked() {
 fn a_backup_that_a_thief_has_forged_erases_nothing_whenever_an_heir_reads_it() {
     // The same seed gives the same keys, so this is what a thief could make.
     let mut thiefs = running(1, true);
-    thiefs.erase(0);
+    (0..VEHICLES).for_each(|it| thiefs.erase(it));
     thiefs.run_for(Duration::from_secs(20));
 
     for has_begun in [false, true] {
@@ -278,7 +278,7 @@ fn a_backup_that_a_thief_has_forged_erases_nothing_whenever_an_heir_reads_it() {
             world.run_for(TIMEOUT / 2);
             theirs
         };
-        // The shard is lost as soon as it has one backup since the cure, which cannot yet say that there is one.
+        // They are lost soon after the cure, so that some shard's only backup since then cannot say that there is one.
         world.inflict(Fault::FreshRekey);
         let is_since = |world: &mut World| {
             let latest = storage::backups::latest_of(&world.store_at("lake"), group, shard);
@@ -304,7 +304,16 @@ fn a_backup_that_a_thief_has_forged_erases_nothing_whenever_an_heir_reads_it() {
             replace_backups(&mut world, genuine);
         }
 
-        run_until_healthy(&mut world);
-        assert_eq!(world.readable(0), [0], "has begun: {has_begun}");
+        // Another shard of those five servers may have no backup since the cure, and so go on waiting.
+        world.run_until(TIMEOUT, |world| {
+            let new_log = world.directory().layout.new_log_of(shard);
+            new_log.map(|_| "it has yet to begin again".into())
+        });
+        for vehicle in 0..VEHICLES {
+            let shard = world.shard_of(vehicle);
+            if world.directory().layout.new_log_of(shard).is_none() {
+                assert_eq!(world.readable(vehicle), [0], "has begun: {has_begun}");
+            }
+        }
     }
 }
