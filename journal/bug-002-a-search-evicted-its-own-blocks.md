@@ -19,4 +19,4 @@ The tests are `a_time_is_found_in_a_large_part_whose_holder_is_gone_without_read
 in `storage/tests/disk/coded.rs`, and `saved/one_server_down_stops_a_query_by_time.py`. Two simulated processes in three now have a cache of 16 KiB or none.
 
 `a_vehicle_that_was_parked_for_most_of_a_long_history_is_read_with_any_two_servers_down` in `simulation/tests/history.rs` has the whole path, with retries.
-`saved/one_server_down_hides_late_vehicles.py` has not been run to its end since the fix: on a busy machine it had made a sixth of its history after ten minutes.
+`saved/one_server_down_hides_late_vehicles.py` holds too, with some 370 segments. It takes about 14 minutes to make them.
