@@ -142,7 +142,7 @@ impl Control {
             rpc.reply(LogId::Control, requester, id, refusal);
             return Ok(());
         }
-        let RequestBody::Call { id, call, .. } = body else {
+        let RequestBody::Call { id, call, once, .. } = body else {
             return Ok(());
         };
         let reply = match call {
@@ -187,8 +187,16 @@ impl Control {
                 }))
             }
             Call::Change(change) => {
-                let made = changes::apply(&change, leader, cx);
-                Reply::Answer(made.map(|()| Answer::WaitingFor(outstanding(&change, committed))))
+                let make = || {
+                    let made = changes::apply(&change, leader, cx);
+                    let waiting = |()| Answer::WaitingFor(outstanding(&change, committed));
+                    Some(Reply::Answer(made.map(waiting)))
+                };
+                let reign = (LogId::Control, replica.term());
+                match (rpc.permits).carry_out(reign, requester.origin, once, cx.now, make) {
+                    Ok(reply) => reply.expect("a change is always answered"),
+                    Err(permit) => Reply::Permit(permit),
+                }
             }
             _ => return Ok(()),
         };

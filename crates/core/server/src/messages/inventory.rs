@@ -85,7 +85,7 @@ pub(crate) struct ReplicaProgress {
 }
 
 /// The answer to an [`Inventory`].
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct InventoryReply {
     /// Of the replica's list of pieces, if the leader has one.
     pub version: Option<u64>,

@@ -149,7 +149,24 @@ pub(crate) enum RequestBody {
         time_left: Option<Duration>,
         /// For a call that must reach every session: how many roots the caller knew of as it chose whom to call.
         roots: Option<u16>,
+        /// For a command that a later one could undo.
+        once: Option<Once>,
     },
+}
+
+/// Leave to give a command. A caller keeps the greatest that it has been given. The default is good for nothing.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Permit {
+    pub term: u64,
+    /// By the clock of that term's leader.
+    pub until: Duration,
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct Once {
+    /// The same in every copy, though the call's id changes with its permit.
+    pub command: u64,
+    pub permit: Permit,
 }
 
 impl RequestBody {
@@ -325,7 +342,7 @@ pub(crate) enum Change {
     Autosplit(directory::Autosplit),
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub(crate) enum Reply {
     /// The call has been carried out, and is committed.
     Done,
@@ -377,6 +394,8 @@ pub(crate) enum Reply {
     Delayed,
     /// The read is refused, but the shard would take others that do not need the archive.
     ArchiveOverloaded,
+    /// Nothing was done. The command must come again with this.
+    Permit(Permit),
 }
 
 impl ResponseBody {

@@ -32,7 +32,7 @@ pub(crate) struct PageRequest {
 }
 
 /// Some of a child's sessions. Any leader of the parent gives the same pages, since they never change.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct SessionPage {
     pub child: ShardId,
     /// Of the parent's `Close`. An unsafe recovery can lose that, and pages of the next one must not be mixed with these.

@@ -28,7 +28,7 @@ use crate::{
     Refusal, Request, RequestId, ServerStatus,
     context::Context,
     control,
-    messages::{Call, RegistrationStep, Reply, RequestBody},
+    messages::{Call, Once, Permit, RegistrationStep, Reply, RequestBody},
     overload::{Pass, QueryGate, QueryLimits, RetryBudget},
     rpc::Rpc,
 };
@@ -70,6 +70,9 @@ struct Open {
     pass: Option<Pass>,
     /// See [`RequestBody::Call`].
     roots: Option<u16>,
+    /// The id of its first call, and each log's latest permit.
+    command: u64,
+    permits: BTreeMap<LogId, Permit>,
     unanswered: BTreeSet<LogId>,
     answered: BTreeSet<LogId>,
     /// For reports that lie before a split.
@@ -119,6 +122,8 @@ impl Requests {
             request,
             pass,
             roots: call.roots_to_reach(cx),
+            command: self.last_call + 1,
+            permits: BTreeMap::new(),
             call,
             unanswered,
             answered: BTreeSet::new(),
@@ -212,6 +217,18 @@ impl Requests {
             (Reply::ArchiveOverloaded, Some(pass)) => {
                 pass.was_refused_by_archive = true;
                 Reply::Answer(Err(Refusal::OVERLOADED))
+            }
+            (Reply::Permit(permit), _) => {
+                let held = open.permits.entry(log).or_default();
+                if permit > *held && open.unanswered.contains(&log) {
+                    *held = permit;
+                    // Only a reply under the new permit shows that no copy can still use it.
+                    let mut open = self.open.remove(&id).expect("it was found above");
+                    self.last_call += 1;
+                    open.send(self.last_call, cx, rpc, |_| true);
+                    self.open.insert(self.last_call, open);
+                }
+                return;
             }
             // Neither may pass for the answer to a command.
             (Reply::Delayed | Reply::ArchiveOverloaded, None) => return,
@@ -414,6 +431,13 @@ impl Call {
             .then(|| cx.layout().roots().count() as u16)
     }
 
+    fn can_undo_another(&self) -> bool {
+        matches!(
+            self,
+            Self::Revoke { .. } | Self::ReplaceKey { .. } | Self::Erase { .. } | Self::Change(_)
+        )
+    }
+
     fn is_for_every_prefix(&self) -> bool {
         matches!(
             self,
@@ -474,6 +498,10 @@ impl Open {
                     call: self.call.clone(),
                     time_left,
                     roots: self.roots,
+                    once: self.call.can_undo_another().then(|| Once {
+                        command: self.command,
+                        permit: self.permits.get(&log).copied().unwrap_or_default(),
+                    }),
                 },
             );
         }

@@ -61,13 +61,14 @@ impl Shard {
             }
             _ => {}
         }
-        let (id, call, time_left) = match body {
+        let (id, call, time_left, once) = match body {
             RequestBody::Call {
                 id,
                 call,
                 time_left,
+                once,
                 ..
-            } => (id, call, time_left),
+            } => (id, call, time_left, once),
             RequestBody::Verdicts(batch) => {
                 if let Some(refusals) = leader.judge(requester, &batch, &view, cx, load) {
                     rpc.respond(log, requester, refusals);
@@ -162,8 +163,13 @@ impl Shard {
                 return Ok(());
             }
             call => {
-                if let Some(reply) = leader.carry_out(&call, &view, cx) {
-                    leader.withhold(requester, ResponseBody::Reply { id, reply });
+                let (reign, draft) = ((log, replica.term()), || leader.carry_out(&call, &view, cx));
+                match (rpc.permits).carry_out(reign, requester.origin, once, cx.now, draft) {
+                    Ok(Some(reply)) => {
+                        leader.withhold(requester, ResponseBody::Reply { id, reply })
+                    }
+                    Ok(None) => {}
+                    Err(permit) => rpc.reply(log, requester, id, Reply::Permit(permit)),
                 }
                 leader.propose_if_full(replica, cx, &mut load.counters);
                 return Ok(());
