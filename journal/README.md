@@ -3,7 +3,7 @@
 One file for each key decision: the problem and how we knew, the options with their numbers, why one won, and what failed.
 Each describes the code as it was then. [`docs/architecture.md`](../docs/architecture.md) describes it as it is.
 "The design" is the plan that was written before any code. It is not kept here: an entry that departs from it says what it had.
-Each `bug-NNN-*.md` tells of one bug: how it showed, its cause, its fix and its test. Its third line says whether it is still open.
+Each `bug-NNN-*.md` tells of one bug: how it showed, its cause, its fix and its test. Its third line says whether it is still open, and it says who found it.
 Older entries say *cut* for a flush, *merge* for a compaction and *beat* for the batch interval.
 
 | About | Entries |

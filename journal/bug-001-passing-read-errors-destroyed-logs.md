@@ -1,6 +1,6 @@
 # Bug 1: read errors that passed destroyed sound logs
 
-Status: fixed.
+Status: fixed. Found by the review of 7bb62ac.
 
 Three disks returned `EIO` for 25 s and then worked. Each server had by then cut or set aside its log and its checkpoints, so every shard stopped for good.
 

@@ -1,6 +1,6 @@
 # Bug 2: with one server down, some queries never ended
 
-Status: fixed.
+Status: fixed. Found by the review of 7bb62ac.
 
 With one server down, a new or parked vehicle could not be queried once its shard had a few hundred segments. Nor could a span of time within a large segment.
 

@@ -1,6 +1,6 @@
 # Bug 3: the scrubber read the page cache
 
-Status: fixed.
+Status: fixed. Found by the review of 7bb62ac.
 
 A bit flipped on a device, and its disk was still called verified after a whole pass. A reboot then showed the damage of three disks at once.
 

@@ -1,6 +1,6 @@
 # Bug 4: a replaced server woke, and voted beside its replacement
 
-Status: fixed.
+Status: fixed. Found by the review of 7bb62ac.
 
 A machine froze, and its server was started elsewhere. Later the first process woke on the other side of a partition. Both sides acknowledged reports, and a query gave 1 of 21.
 

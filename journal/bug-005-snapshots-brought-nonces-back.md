@@ -1,6 +1,6 @@
 # Bug 5: snapshots of the disks brought nonces back
 
-Status: fixed.
+Status: fixed. Found by the review of 7bb62ac.
 
 After every disk was put back from a snapshot, hundreds of nonces sealed a second, different ack under the same key.
 

@@ -1,6 +1,6 @@
 # Bug 6: a tracker whose flash was full went silent for good
 
-Status: fixed.
+Status: fixed. Found by the review of 7bb62ac.
 
 **How it showed.** A tracker filled its flash out of coverage, and the group had a fresh rekey. One power cut while it stored the new handshake key left it unable to store any
 checkpoint, so it never took the key and never emptied its flash. Misreads, a stuck bit and a damaged sector led to the same state.

@@ -1,6 +1,6 @@
 # Bug 7: `safe-to` told five callers yes at once
 
-Status: fixed.
+Status: fixed. Found by the review of 7bb62ac.
 
 Five machines each ran `safe-to wipe --wait` and then emptied their disks. All were told yes, and every report was lost.
 

@@ -1,6 +1,6 @@
 # Bug 8: a server that knew its disk to be a copy voted with it
 
-Status: fixed.
+Status: fixed. Found by the review of 7bb62ac.
 
 Three servers alone had the latest report. Two started empty, and the third on an earlier `cp -a` of its data directory, which it logged. The shard went on, a query gave 100 of 101 reports, and `status` said `healthy`.
 

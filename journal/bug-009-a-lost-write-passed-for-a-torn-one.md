@@ -1,6 +1,6 @@
 # Bug 9: a lost write passed for a torn one when its record was damaged too
 
-Status: fixed.
+Status: fixed. Found by the review of 7bb62ac.
 
 A server's last write and the newer copy of its record of synced lengths each had a flipped bit. It fell back on the older copy, counted as a voter, and a query was short.
 

@@ -1,6 +1,6 @@
 # Bug 10: one flipped bit cost a whole piece
 
-Status: fixed.
+Status: fixed. Found by the review of 7bb62ac.
 
 Three pieces of a segment each had one flipped bit, far apart. All three were set aside, and the segment was unreadable although every byte of it had four good pieces.
 

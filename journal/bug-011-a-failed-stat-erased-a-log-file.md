@@ -1,6 +1,6 @@
 # Bug 11: one failed `stat` erased the newest file of the log
 
-Status: fixed.
+Status: fixed. Found by the review of 7bb62ac.
 
 One `stat` failed as each of three servers started. They wrote over their newest log files, and a query was short while `status` said `healthy`.
 

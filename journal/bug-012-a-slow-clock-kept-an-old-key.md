@@ -1,6 +1,6 @@
 # Bug 12: a leader whose clock ran slow kept an old key too long
 
-Status: fixed.
+Status: fixed. Found by the review of 7bb62ac.
 
 A leader's monotonic clock ran at 55% of its pace, and it saved a report under the old key 11 s after `rekey` had returned.
 

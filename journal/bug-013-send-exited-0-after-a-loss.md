@@ -1,6 +1,6 @@
 # Bug 13: `send` exited 0 when its outbox had lost a report
 
-Status: fixed.
+Status: fixed. Found by the review of 7bb62ac.
 
 **How it showed.** One of three lines was damaged in the outbox. `send` warned, said that three reports were saved, and exited 0.
 

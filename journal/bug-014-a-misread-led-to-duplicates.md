@@ -1,6 +1,6 @@
 # Bug 14: a misread led a tracker to save reports twice
 
-Status: fixed.
+Status: fixed. Found by the review of 7bb62ac.
 
 **How it showed.** A report was misread during the first push after a boot. Later an ack was lost, and one of the reports that it covered decayed. Seven reports were then
 saved twice. Apart from that, a power cut while a renumbering was stored kept the application from hearing of it.

@@ -1,6 +1,6 @@
 # Bug 15: recovery on four threads brought back overruled entries
 
-Status: fixed.
+Status: fixed. Found by the review of 7bb62ac.
 
 After a restart, the log gave back entries that a later leader had replaced. No harm to users was shown.
 

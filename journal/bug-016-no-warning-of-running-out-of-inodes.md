@@ -1,6 +1,6 @@
 # Bug 16: running out of inodes gave no warning
 
-Status: fixed.
+Status: fixed. Found by the review of 7bb62ac.
 
 Servers whose disks ran out of inodes failed together, with no warning, since only blocks counted as room.
 

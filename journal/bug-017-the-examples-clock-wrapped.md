@@ -1,6 +1,6 @@
 # Bug 17: the Cortex-M4 example's clock wrapped after 497 days
 
-Status: fixed.
+Status: fixed. Found by the review of 7bb62ac.
 
 **How it showed.** It was found by reading. With the board's counter started just short of its end, the clock goes back to zero, which leaves any deadline 497 days away.
 

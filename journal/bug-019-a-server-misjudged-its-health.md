@@ -1,6 +1,6 @@
 # Bug 19: a server was healthy with no nonces left, and judged itself by closed shards
 
-Status: fixed.
+Status: fixed. Found by the review of 7bb62ac.
 
 Both were found by reading. A server counted as having nonces once it had ever been granted a range, so routes stayed with one that could seal nothing. It now needs one that is unused.
 

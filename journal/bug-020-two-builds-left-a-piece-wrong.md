@@ -1,6 +1,6 @@
 # Bug 20: two builds could leave a piece wrong
 
-Status: fixed.
+Status: fixed. Found by the review of 7bb62ac.
 
 Two builds may encode a part differently, so a leader may have parity made again to fit. If a holder was replaced meanwhile, the segment could be marked durable on the old parity
 just as the task overwrote it. The segment could then lose only one more disk until an inventory had it repaired, while its whole copies were being deleted. It was found by reasoning about a storm, and the limits admitted it.

@@ -1,6 +1,6 @@
 # Bug 21: `recover` replaced a live shard
 
-Status: fixed.
+Status: fixed. Found by the review of 7bb62ac.
 
 A child's five servers had been added by a provisioner. If they were down, or a thief's directory omitted them, `recover` replaced the child, and a query gave 0 of 50 reports.
 

@@ -1,6 +1,6 @@
 # Bug 22: `recover` forgot the removal of a stolen server
 
-Status: fixed.
+Status: fixed. Found by the review of 7bb62ac.
 
 A provisioner's server was stolen, and removed away from the root key. `recover` dropped the removal, and the thief was given the new keys.
 

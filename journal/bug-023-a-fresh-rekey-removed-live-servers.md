@@ -1,6 +1,6 @@
 # Bug 23: `rekey --fresh` removed three live servers
 
-Status: fixed.
+Status: fixed. Found by the review of 7bb62ac.
 
 The folder caught up with the group while three `add`s were unfinished. The next `rekey --fresh` removed those servers, and every shard stopped.
 

@@ -1,6 +1,6 @@
 # Bug 24: `root roll` from a backup silenced a later enroller's fleet
 
-Status: fixed.
+Status: fixed. Found by the review of 7bb62ac.
 
 Every vehicle of an enroller that was issued after the backup was refused, while the group was `healthy`.
 

@@ -1,6 +1,6 @@
 # Bug 25: `root roll` from a backup revived ended credentials
 
-Status: fixed.
+Status: fixed. Found by the review of 7bb62ac.
 
 A revoked admin and a reader's replaced key worked again.
 

@@ -1,6 +1,6 @@
 # Bug 26: a roll stopped a shard that had been added again
 
-Status: fixed.
+Status: fixed. Found by the review of 7bb62ac.
 
 After `restore --in-place` and a repeated `add`, the next `root roll` stopped the added shard, with even odds.
 

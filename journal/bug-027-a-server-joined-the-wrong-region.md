@@ -1,6 +1,6 @@
 # Bug 27: a server joined a site of another region
 
-Status: fixed.
+Status: fixed. Found by the review of 7bb62ac.
 
 After an interrupted `add`, two folders had given one number to different sites. An American server joined the European one, and stored its reports.
 

@@ -1,6 +1,6 @@
 # Bug 28: `restore --in-place` removed the servers that it was restoring
 
-Status: fixed.
+Status: fixed. Found by the review of 7bb62ac.
 
 Three of the copy's servers had been replaced since. The restore removed them again, and hung with the group shut.
 

@@ -1,6 +1,6 @@
 # Bug 29: the authority's folder was not enough to restore from after a roll
 
-Status: fixed.
+Status: fixed. Found by the review of 7bb62ac.
 
 `restore` asked for a `root roll` on the copy, and that needed `founding.json`, which the guide did not say to keep.
 

@@ -1,6 +1,6 @@
 # Bug 30: a shard that had lost all five blocked every other's recovery
 
-Status: fixed.
+Status: fixed. Found by the review of 7bb62ac.
 
 `unsafe-recover` refused whichever servers it was given, and `rekey` never ended.
 

@@ -1,6 +1,6 @@
 # Bug 31: `recover` gave up a child that had three empty disks
 
-Status: fixed.
+Status: fixed. Found by the review of 7bb62ac.
 
 The three had acknowledged reports, and the other two had yet to hear that the child opened. `recover` replaced it without the question that `unsafe-recover` asks.
 

@@ -1,6 +1,6 @@
 # Bug 32: `recover` forgot blocked names, and turned `autosplit` on
 
-Status: fixed.
+Status: fixed. Found by the review of 7bb62ac.
 
 A blocked name saved reports in a site that was added afterwards.
 

@@ -1,6 +1,6 @@
 # Bug 33: a child's move never settled after two overlapping `recover`s
 
-Status: fixed.
+Status: fixed. Found by the review of 7bb62ac.
 
 The second `recover` left the child out, and its parent had it listed again at revision 0. Its replicas had seen a later revision, and ignored the move.
 

@@ -1,6 +1,6 @@
 # Bug 34: a new site never got its shard
 
-Status: fixed.
+Status: fixed. Found by the review of 7bb62ac.
 
 Once a third of the servers had been removed away from the root key, `add --resume` always failed for want of two thirds of them.
 

@@ -1,6 +1,6 @@
 # Bug 35: an old provisioner's server never joined a restored group
 
-Status: fixed.
+Status: fixed. Found by the review of 7bb62ac.
 
 `add` succeeded, but the folder that it wrote had the lost group's founding file.
 

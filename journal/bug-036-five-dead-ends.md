@@ -1,6 +1,6 @@
 # Bug 36: five commands had no way on
 
-Status: fixed.
+Status: fixed. Found by the review of 7bb62ac.
 
 Each was met by hand. Their tests are in `tests/processes/stale_folders.rs`.
 

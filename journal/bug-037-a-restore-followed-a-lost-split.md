@@ -1,6 +1,6 @@
 # Bug 37: a restore followed a split that had been undone
 
-Status: fixed.
+Status: fixed. Found by the review of 7bb62ac.
 
 A shard split after a cold copy, and the group went back to the copy. A later restore from the archive closed the shard again, so a query gave 5 of 15 reports with no error, and a revoked vehicle got in.
 

@@ -1,6 +1,6 @@
 # Bug 38: a second restore purged reports that nobody had erased
 
-Status: fixed.
+Status: fixed. Found by the review of 7bb62ac.
 
 A vehicle was erased at 100 reports in a history that was then lost. It had 10 in the copy, and saved 50 more. A second `restore --in-place` erased all 60.
 

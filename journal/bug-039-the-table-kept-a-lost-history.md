@@ -1,6 +1,6 @@
 # Bug 39: the table had both histories
 
-Status: fixed.
+Status: fixed. Found by the review of 7bb62ac.
 
 After `restore --in-place` had undone a split, the table had two reports for one sequence number, and kept a vehicle's reports after `erase --now`.
 

@@ -1,6 +1,6 @@
 # Bug 40: one failed request turned off the guard against snapshots
 
-Status: fixed.
+Status: fixed. Found by the review of 7bb62ac.
 
 A group was put back from snapshots, and its archive's folder was mounted 3 s late. The shards went on, and replaced the backups that had the later revocations. Five of five revoked vehicles then got in.
 

@@ -1,6 +1,6 @@
 # Bug 41: `restore --in-place` forgot the revocations of a site that was added after the copy
 
-Status: fixed.
+Status: fixed. Found by the review of 7bb62ac.
 
 Once the site was added again, its revoked and replaced keys worked. Listing such a vehicle in `--revoked` aborted the restore with the group shut.
 

@@ -1,6 +1,6 @@
 # Bug 42: a lost site's prefix passed to another site
 
-Status: fixed.
+Status: fixed. Found by the review of 7bb62ac.
 
 Two sites were added again in another order after `restore --in-place`, and European reports were stored in America.
 

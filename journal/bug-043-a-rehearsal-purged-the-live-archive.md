@@ -1,6 +1,6 @@
 # Bug 43: rehearsing `restore --in-place` purged the running group's archive
 
-Status: fixed.
+Status: fixed. Found by the review of 7bb62ac.
 
 Copies of the disks were restored on spare machines that could reach the store. They purged the running group's objects, and its later reports were gone.
 

@@ -1,6 +1,6 @@
 # Bug 44: a purge deleted the last copies of other vehicles' reports
 
-Status: fixed.
+Status: fixed. Found by the review of 7bb62ac.
 
 An unsafe recovery gave up a segment that the store had. Erasing any vehicle of that shard then deleted those objects, and 60 reports of other vehicles with them.
 

@@ -1,6 +1,6 @@
 # Bug 45: a shard's archive was unreadable after a lost purge
 
-Status: fixed.
+Status: fixed. Found by the review of 7bb62ac.
 
 A purge gives every object a new name. After a restore or an unsafe recovery had undone one, the shard named objects that were gone, and `status` advised giving them up.
 

@@ -1,6 +1,6 @@
 # Bug 46: `restore --in-place` told readers to go on from too late a time
 
-Status: fixed.
+Status: fixed. Found by the review of 7bb62ac.
 
 A reader that went on from the time that the command printed got 72 of the 1,488 reports that were saved after the restore, and no error.
 

@@ -1,6 +1,6 @@
 # Bug 47: after an unsafe recovery, the feed skipped reports or gave two for one number
 
-Status: fixed.
+Status: fixed. Found by the review of 7bb62ac.
 
 A reader had read further than the servers that were left. Its cursor stayed good, so it was given a second report for one number. With group time ahead of the clocks, it also skipped new reports.
 

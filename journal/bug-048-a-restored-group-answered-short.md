@@ -1,6 +1,6 @@
 # Bug 48: a restored group answered short, and acknowledged a report that it lacked
 
-Status: fixed.
+Status: fixed. Found by the review of 7bb62ac.
 
 After a restore from the archive, a read of the span since the last backup succeeded with nothing. And a vehicle that still held a report, which the backup counted but the archive lacked, was told that it was saved, and erased the only copy.
 

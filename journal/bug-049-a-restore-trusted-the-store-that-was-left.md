@@ -1,6 +1,6 @@
 # Bug 49: `restore --in-place` trusted a store that the group had left
 
-Status: fixed.
+Status: fixed. Found by the review of 7bb62ac.
 
 The archive moved after a cold copy. The restore read the old store's backups, so a revoked vehicle got in and erased reports came back.
 

@@ -1,6 +1,6 @@
 # Bug 50: no purge ended after a restore from before a move
 
-Status: fixed.
+Status: fixed. Found by the review of 7bb62ac.
 
 After `restore --in-place` from a copy that was older than a move of a replica, `erase --now` waited for ever, and the erased reports stayed in the archive.
 

@@ -1,6 +1,6 @@
 # Bug 51: an unsafe recovery brought erased reports back
 
-Status: fixed.
+Status: fixed. Found by the review of 7bb62ac.
 
 Two servers were away during an erasure, and the other three were then lost. The reports could be read again, though the archive's backup had the erasure.
 

@@ -1,6 +1,6 @@
 # Bug 52: reports that were saved after a restore were called abandoned
 
-Status: fixed.
+Status: fixed. Found by the review of 7bb62ac.
 
 While the segment that had a vehicle's new reports was briefly out of reach, a query for them was refused with 410, as if they were gone for good.
 

@@ -1,6 +1,6 @@
 # Bug 53: the feed's refusal carried no cursor that a call would take
 
-Status: fixed.
+Status: fixed. Found by the review of 7bb62ac.
 
 A reader over HTTPS that met lost history could not get past it, though the guide said that the refusal carried a cursor.
 

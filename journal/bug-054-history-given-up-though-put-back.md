@@ -1,6 +1,6 @@
 # Bug 54: history was given up although its objects had been put back
 
-Status: fixed.
+Status: fixed. Found by the review of 7bb62ac.
 
 An operator put two of three missing objects back and ran `unsafe-recover --history` for the third. All three were given up, although queries were
 reading two of them.

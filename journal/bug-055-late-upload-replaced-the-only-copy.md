@@ -1,6 +1,6 @@
 # Bug 55: a late or repeated upload replaced the only copy
 
-Status: fixed.
+Status: fixed. Found by the review of 7bb62ac.
 
 A server's PUT was slow, the part was uploaded again and committed, and the local pieces were deleted. The slow PUT then arrived garbled, and the
 reports were lost. After a restore, a purge could likewise write an object over itself.

@@ -1,6 +1,6 @@
 # Bug 56: a large archive could not be set again
 
-Status: fixed.
+Status: fixed. Found by the review of 7bb62ac.
 
 With 18,000 objects in each of five shards, `archive set` always timed out. So the archive stayed off after `pause`, and unreadable after `recover`.
 

@@ -1,6 +1,6 @@
 # Bug 57: a wipe deleted a damaged log that was the last copy
 
-Status: fixed.
+Status: fixed. Found by the review of 7bb62ac.
 
 Ten minutes after a shard had left a server, that server wiped its log, and deleted a `*.damaged` file with the only copy of another shard's reports.
 

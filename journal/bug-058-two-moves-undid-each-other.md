@@ -1,6 +1,6 @@
 # Bug 58: two regions' moves undid each other
 
-Status: fixed.
+Status: fixed. Found by the review of 7bb62ac.
 
 Two `archive set` commands overlapped and both succeeded. The slower put the other region back in its old store.
 

@@ -1,6 +1,6 @@
 # Bug 59: the same URL adopted an empty store
 
-Status: fixed.
+Status: fixed. Found by the review of 7bb62ac.
 
 An archive was paused, its address was pointed at an empty store, and `archive set` accepted that without asking.
 

@@ -1,6 +1,6 @@
 # Bug 60: a slow store took history and never gave it back
 
-Status: fixed.
+Status: fixed. Found by the review of 7bb62ac.
 
 At 6 Mbit/s every upload worked, no query of large reports was answered, no purge ended, and `status` said `healthy`.
 

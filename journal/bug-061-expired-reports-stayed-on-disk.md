@@ -1,6 +1,6 @@
 # Bug 61: expired reports stayed in logs and damaged files
 
-Status: fixed.
+Status: fixed. Found by the review of 7bb62ac.
 
 A minute after retention had deleted a segment, its reports were still in every write-ahead log, and in a piece that had been set aside as
 `*.damaged`.

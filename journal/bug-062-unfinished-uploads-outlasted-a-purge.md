@@ -1,6 +1,6 @@
 # Bug 62: unfinished and late uploads outlasted a purge
 
-Status: fixed.
+Status: fixed. Found by the review of 7bb62ac.
 
 `erase --now` said that the bytes were gone while a folder had them in `NAME.parquet#1`, or just before a slow PUT brought them back. S3 also kept the
 parts of a dead server's multipart upload.

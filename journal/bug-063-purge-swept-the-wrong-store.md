@@ -1,6 +1,6 @@
 # Bug 63: a purge was called done by a leader with a store of its own
 
-Status: fixed.
+Status: fixed. Found by the review of 7bb62ac.
 
 Storms 13002247 and 77001212 found erased reports in the archive after their purge was done. The leader had swept, and backed up to, a store that no
 other server saw.

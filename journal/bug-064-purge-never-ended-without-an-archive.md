@@ -1,6 +1,6 @@
 # Bug 64: no purge ended after history was given up and the archive turned off
 
-Status: fixed.
+Status: fixed. Found by the review of 7bb62ac.
 
 After `unsafe-recover --history` and `archive off`, `erase --now` waited for ever, and the logs kept the erased reports.
 

@@ -1,6 +1,6 @@
 # Bug 65: one flipped bit stopped a purge, and nothing named the object
 
-Status: fixed.
+Status: fixed. Found by the review of 7bb62ac.
 
 A purge stuck on a damaged object for good, held up every later segment, and left nothing for `unsafe-recover --history` to give up.
 

@@ -1,6 +1,6 @@
 # Bug 66: a rehearsed restore kept erased reports
 
-Status: fixed.
+Status: fixed. Found by the review of 7bb62ac.
 
 A rehearsal of `restore` left a copy of the whole archive in the running group's store. `erase --now` then said that the bytes were gone from the
 archive.

@@ -1,6 +1,6 @@
 # Bug 67: a failed sync during a wipe ended the process
 
-Status: fixed.
+Status: fixed. Found by the review of 7bb62ac.
 
 One failed sync during a wipe of the log aborted the server, where it should have left service and come back.
 

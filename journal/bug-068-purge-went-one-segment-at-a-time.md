@@ -1,6 +1,6 @@
 # Bug 68: a purge of many small segments took too long
 
-Status: fixed.
+Status: fixed. Found by the review of 7bb62ac.
 
 Storm 77001737 was whole after 92.5 s, against a limit of 90. Its purge wrote 50 archived segments again, one at a time.
 

@@ -1,6 +1,6 @@
 # Bug 69: a refused name found another vehicle
 
-Status: fixed.
+Status: fixed. Found by the review of 7bb62ac.
 
 `van-4275327` and `van-20624869` share a 48-bit hash, so the second is refused. But `query`, `revoke` and `erase` of the refused name then acted on the first vehicle.
 

@@ -1,6 +1,6 @@
 # Bug 70: one name had two sessions
 
-Status: fixed.
+Status: fixed. Found by the review of 7bb62ac.
 
 A repeated CSV row, a stolen enroller or an old copy of the authority's folder gave a name a second session under another prefix. A query answered from whichever shard replied first, and `enroll --replace` could leave the old key working.
 

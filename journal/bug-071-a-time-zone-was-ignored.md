@@ -1,6 +1,6 @@
 # Bug 71: a time's zone was ignored
 
-Status: fixed.
+Status: fixed. Found by the review of 7bb62ac.
 
 `--since 2027-01-04T18:00:09.25+02:00` was taken as UTC, so `query`, `feed` and `export` gave nothing and exited 0.
 

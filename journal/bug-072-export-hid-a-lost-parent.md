@@ -1,6 +1,6 @@
 # Bug 72: `export` hid reports that a split parent had lost
 
-Status: fixed.
+Status: fixed. Found by the review of 7bb62ac.
 
 After an unsafe recovery took the end of a closed shard's log, `export` left those reports out and exited 0, if it had `--since` or if the child had no report yet.
 

@@ -1,6 +1,6 @@
 # Bug 73: `feed --cursors` missed the expiry of a shard that had been empty
 
-Status: fixed.
+Status: fixed. Found by the review of 7bb62ac.
 
 If a shard had no reports at one run, the next run skipped whatever had expired in between, and exited 0.
 

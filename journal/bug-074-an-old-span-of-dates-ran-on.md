@@ -1,6 +1,6 @@
 # Bug 74: a query for an old span of dates ran on past its end
 
-Status: fixed.
+Status: fixed. Found by the review of 7bb62ac.
 
 Once a shard's calendar had taken 256 steps, a query for one millisecond gave a thousand reports.
 

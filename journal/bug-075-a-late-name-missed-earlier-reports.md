@@ -1,6 +1,6 @@
 # Bug 75: a name that was registered after a split missed the earlier reports
 
-Status: fixed.
+Status: fixed. Found by the review of 7bb62ac.
 
 The feed gave null as the name of a registered vehicle's reports from before its shard had split.
 

@@ -1,6 +1,6 @@
 # Bug 76: a full disk enrolled half of a fleet
 
-Status: fixed.
+Status: fixed. Found by the review of 7bb62ac.
 
 `enroll --csv` said that nobody was enrolled, but left in the ledger the lines that had fitted. Their names were taken, under keys that nobody had.
 

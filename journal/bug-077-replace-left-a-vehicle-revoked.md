@@ -1,6 +1,6 @@
 # Bug 77: `enroll --replace` left a vehicle revoked
 
-Status: fixed.
+Status: fixed. Found by the review of 7bb62ac.
 
 Given the public key that had been revoked, the command reported success, and changed nothing.
 

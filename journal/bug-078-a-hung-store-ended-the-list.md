@@ -1,6 +1,6 @@
 # Bug 78: a hung store ended the list of latest reports
 
-Status: fixed.
+Status: fixed. Found by the review of 7bb62ac.
 
 While the archive's store hung, `vehicles --latest` never got past a vehicle whose latest report might be in either of two archived segments.
 

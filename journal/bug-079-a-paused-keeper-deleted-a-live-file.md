@@ -1,6 +1,6 @@
 # Bug 79: a paused keeper deleted a live file of the table of vehicles
 
-Status: fixed.
+Status: fixed. Found by the review of 7bb62ac.
 
 A keeper that was held up for longer than `--keep` deleted the file that its twin had just committed, and no later round put it back.
 

@@ -1,6 +1,6 @@
 # Bug 80: the Kafka sink forgot its cursors
 
-Status: fixed.
+Status: fixed. Found by the review of 7bb62ac.
 
 If the broker gave no offset for the record that takes over a lane, the helper said that the lane had never committed, and the sink delivered all of it again.
 

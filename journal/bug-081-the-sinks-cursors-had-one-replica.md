@@ -1,6 +1,6 @@
 # Bug 81: the Kafka sink's cursors had one replica
 
-Status: fixed.
+Status: fixed. Found by the review of 7bb62ac.
 
 This was found by reading. The sink created its topic of cursors with the broker's default replication, which is 1. One lost broker would then have had every report delivered again.
 

@@ -1,6 +1,6 @@
 # Bug 82: a site that was added after a rekey paged for good
 
-Status: fixed.
+Status: fixed. Found by the review of 7bb62ac.
 
 `WrenfieldRekeyPending` fired on a healthy group until somebody rekeyed again.
 

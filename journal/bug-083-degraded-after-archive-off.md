@@ -1,6 +1,6 @@
 # Bug 83: the group stayed degraded after `archive off`
 
-Status: fixed.
+Status: fixed. Found by the review of 7bb62ac.
 
 Once a failed store had been given up, `status` said `degraded` with no advice, until every server had restarted.
 

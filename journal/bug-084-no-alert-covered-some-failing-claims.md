@@ -1,6 +1,6 @@
 # Bug 84: no alert covered some of the claims that `status` makes
 
-Status: fixed.
+Status: fixed. Found by the review of 7bb62ac.
 
 This was found by reading. Nothing fired for redundancy that stayed unproven, for a closed shard with no leader, or for a quiet server that packets had stopped reaching. No alert used `wrenfield_server_claim`.
 

@@ -1,6 +1,6 @@
 # Bug 85: `--skip-lost` was ignored, the feed cried expiry, and `up`'s vehicles had no names
 
-Status: fixed.
+Status: fixed. Found by the review of 7bb62ac.
 
 `--skip-lost` applied only to the first try for a page, so after one failed try the command stopped at abandoned history. It now applies to every try.
 

@@ -1,6 +1,6 @@
 # Bug 86: a revoked admin could bootstrap a server that started empty
 
-Status: fixed.
+Status: fixed. Found by the review of 7bb62ac.
 
 Three reports were acknowledged by servers 1 to 3. Server 1 then started on an empty disk, and before it had met a peer a revoked admin called `/v1/bootstrap` there.
 It voted as if it had forgotten nothing, and with servers 4 and 5 it elected a leader that lacked two of the reports.

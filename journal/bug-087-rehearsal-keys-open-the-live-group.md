@@ -1,6 +1,6 @@
 # Bug 87: the keys of a rehearsed restore opened the running group
 
-Status: fixed.
+Status: fixed. Found by the review of 7bb62ac.
 
 The key of any spare machine of a rehearsal got the running group's secret and seeds from its peer port, and no command could end that key.
 

@@ -1,6 +1,6 @@
 # Bug 88: a forged directory crashed honest servers at every start
 
-Status: fixed.
+Status: fixed. Found by the review of 7bb62ac.
 
 A stolen server listed one more shard, whose first voters were all 0. Its holders aborted on hearing that. The others saved it, and told it to them again whenever they started, so `recover` could not cure it.
 

@@ -1,6 +1,6 @@
 # Bug 89: `remove --now 7` removed the server that a thief had named "7"
 
-Status: fixed.
+Status: fixed. Found by the review of 7bb62ac.
 
 A thief gave honest server 2 the name "7" in the directory. `remove --now 7` removed server 2, and the thief was given the new secret.
 

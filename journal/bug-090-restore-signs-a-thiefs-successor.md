@@ -1,6 +1,6 @@
 # Bug 90: `restore` had the root sign what a forged backup said
 
-Status: fixed.
+Status: fixed. Found by the review of 7bb62ac.
 
 Someone with the store's credentials swapped the root's successor in the backups, and mended the checksums. `restore` founded a group whose successor was theirs.
 In the same way, a forged erasure made `restore --in-place` destroy reports that had never been archived.

@@ -1,6 +1,6 @@
 # Bug 91: keys that had ended could hold every connection
 
-Status: fixed.
+Status: fixed. Found by the review of 7bb62ac.
 
 After the guide's cure, a thief opened 512 connections with an admin's old key and 16 with a server's, and began a request on each. `health` then failed, and the real admin's `revoke` hung.
 

@@ -1,6 +1,6 @@
 # Bug 92: a reader that stopped reading filled a server's memory
 
-Status: fixed.
+Status: fixed. Found by the review of 7bb62ac.
 
 One reader asked for a page of the feed on each of 500 connections, and read none of them. The server kept 2 GiB for it, for good.
 

@@ -1,6 +1,6 @@
 # Bug 93: an enroller could list vehicles, and a removed server could read status
 
-Status: fixed.
+Status: fixed. Found by the review of 7bb62ac.
 
 An enroller sent `HEAD /v1/vehicles`, and found every session from the lengths of the answers. A server that had been removed still got `/v1/status`.
 

@@ -1,6 +1,6 @@
 # Bug 94: `root retire` left a thief's vehicles in service, and did not name them
 
-Status: fixed.
+Status: fixed. Found by the review of 7bb62ac.
 
 A thief with the root key made up one vehicle, and took over another that an enroller had enrolled. Both went on reporting after the whole procedure for a new root, and nothing had named them.
 

@@ -1,6 +1,6 @@
 # Bug 95: the cure for a stolen server left the thief its key to the store
 
-Status: fixed.
+Status: fixed. Found by the review of 7bb62ac.
 
 Someone who followed "A stolen server" to the letter left the thief able to read, change and delete the whole archive. Only the threat model mentioned that key.
 

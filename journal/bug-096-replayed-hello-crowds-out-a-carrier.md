@@ -1,6 +1,6 @@
 # Bug 96: one replayed hello kept out the vehicles that shared its address
 
-Status: fixed.
+Status: fixed. Found by the review of 7bb62ac.
 
 One hello, replayed with valid cookies from 24,000 ports of an address, let in 2 of 63 vehicles behind that address.
 

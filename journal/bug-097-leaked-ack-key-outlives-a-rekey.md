@@ -1,6 +1,6 @@
 # Bug 97: a leaked ack key outlived a rekey
 
-Status: fixed.
+Status: fixed. Found by the review of 7bb62ac.
 
 With a leaked ack key, a forged ack made a vehicle erase an unsaved report 12 s after a rekey.
 

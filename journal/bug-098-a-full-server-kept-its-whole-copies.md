@@ -1,6 +1,6 @@
 # Bug 98: a full server kept its whole copies
 
-Status: fixed.
+Status: fixed. Found by the review of 7bb62ac.
 
 While one holder was away, the others wrote whole copies, and one of them filled up. It never deleted them when the holder came back, and acks later stopped with all five up.
 

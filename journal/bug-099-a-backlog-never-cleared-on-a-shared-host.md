@@ -1,6 +1,6 @@
 # Bug 99: a backlog never cleared on a shared host
 
-Status: fixed.
+Status: fixed. Found by the review of 7bb62ac.
 
 On a host that other work kept busy, an outage of 8 s left a queue that grew for good, while the servers' loops were mostly idle.
 

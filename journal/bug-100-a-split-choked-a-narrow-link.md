@@ -1,6 +1,6 @@
 # Bug 100: a split choked a narrow link
 
-Status: fixed.
+Status: fixed. Found by the review of 7bb62ac.
 
 A split of 300,000 sessions over 20 Mbit/s stopped its shard for minutes, and sent them dozens of times.
 

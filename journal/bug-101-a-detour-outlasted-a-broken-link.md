@@ -1,6 +1,6 @@
 # Bug 101: a detour outlasted a broken link
 
-Status: fixed.
+Status: fixed. Found by the review of 7bb62ac.
 
 After a link had been down for 4 s, its two ends sent each other their Raft replies through third servers for ever, and acks waited for those.
 

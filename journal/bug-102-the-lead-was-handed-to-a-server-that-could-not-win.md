@@ -1,6 +1,6 @@
 # Bug 102: the lead was handed to a server that could not win
 
-Status: fixed.
+Status: fixed. Found by the review of 7bb62ac.
 
 When only one server could reach a majority, it kept handing each shard back to its preferred leader, and the shard stopped each time.
 

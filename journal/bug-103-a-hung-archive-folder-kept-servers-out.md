@@ -1,6 +1,6 @@
 # Bug 103: a hung archive folder kept servers out
 
-Status: fixed.
+Status: fixed. Found by the review of 7bb62ac.
 
 While the archive's folder hung, as a hard NFS mount does, one failed sync kept a server out of service until the mount came back.
 

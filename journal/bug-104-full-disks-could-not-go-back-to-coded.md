@@ -1,6 +1,6 @@
 # Bug 104: full disks could not go back to coded
 
-Status: fixed.
+Status: fixed. Found by the review of 7bb62ac.
 
 A group that had filled its disks with five copies stayed full after `redundancy coded`, which would have freed two thirds of each.
 

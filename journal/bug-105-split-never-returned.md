@@ -1,6 +1,6 @@
 # Bug 105: `split` never returned
 
-Status: fixed.
+Status: fixed. Found by the review of 7bb62ac.
 
 With one of five servers removed, `split` ran for ever, and spent two shard ids on each repeat.
 

@@ -1,6 +1,6 @@
 # Bug 106: an overloaded shard did not split
 
-Status: fixed.
+Status: fixed. Found by the review of 7bb62ac.
 
 A shard that was offered twice what the group could take split late, or never.
 

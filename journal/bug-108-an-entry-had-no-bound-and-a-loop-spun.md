@@ -1,6 +1,6 @@
 # Bug 108: an entry had no bound, and a loop spun
 
-Status: fixed.
+Status: fixed. Found by the review of 7bb62ac.
 
 Both were found by reading, and then shown in simulation.
 

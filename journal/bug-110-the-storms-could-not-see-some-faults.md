@@ -1,6 +1,6 @@
 # Bug 110: the storms could not see some faults
 
-Status: fixed.
+Status: fixed. Found by the review of 7bb62ac.
 
 The storms never looked at backups or `safe-to stop`, never held `status` to its bad news, accepted any `Expired`, and could not see erased bytes in compressed entries.
 They now have these checks, none of which draws a random number. Each caught a fault that was planted in the system.

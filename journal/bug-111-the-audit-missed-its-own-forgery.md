@@ -1,6 +1,6 @@
 # Bug 111: the audit missed its own forgery
 
-Status: fixed.
+Status: fixed. Found by the review of 7bb62ac.
 
 The scenario `lost_twice` once ended as inconclusive, with seed 90417, because the checker accepted a record into which a second acceptance of one report had been forged.
 

@@ -1,6 +1,6 @@
 # Bug 112: what a failed push left behind was pending for ever
 
-Status: fixed.
+Status: fixed. Found by the test of random lives.
 
 **How it showed.** In one of 66,000 random lives of a tracker, the outbox held one report and the vehicle had no deadline. A loop that waits for an empty outbox would not end.
 

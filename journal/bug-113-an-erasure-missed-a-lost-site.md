@@ -1,6 +1,6 @@
 # Bug 113: an erasure in a site that a restore had undone never reached the archive
 
-Status: fixed.
+Status: fixed. Found by review of earlier fixes.
 
 A site was added after a cold copy, and one of its vehicles was erased. The group went back to the copy before the purge, and the archive kept the reports for good.
 

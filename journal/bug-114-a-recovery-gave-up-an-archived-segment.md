@@ -1,6 +1,6 @@
 # Bug 114: an unsafe recovery gave up a segment that the store had
 
-Status: fixed.
+Status: fixed. Found by review of earlier fixes.
 
 Two voters were away while a segment was archived, and the other three were then lost. The two that were left had only parity, so the segment was given up, and queries that needed it were refused with 410. The store had all of it.
 

@@ -1,6 +1,6 @@
 # Bug 115: blocking a name revoked another vehicle
 
-Status: fixed.
+Status: fixed. Found by review of earlier fixes.
 
 With bug 69 fixed, `revoke van-20624869` said that there was no such vehicle, and advised `--unregistered`. With that, it revoked `van-4275327`, whose name has the same hash, and said that
 it had only blocked a name.

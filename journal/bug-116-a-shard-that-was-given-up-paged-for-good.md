@@ -1,6 +1,6 @@
 # Bug 116: a shard that had been given up paged for good
 
-Status: fixed.
+Status: fixed. Found by review of earlier fixes.
 
 Once `unsafe-recover` had given up a shard, `wrenfield_shards` still counted it. So `WrenfieldNotAcknowledging` could never end, and a later outage would have paged nobody. That alert also
 silences `WrenfieldShardUnreached` and `WrenfieldServerSilent`.

@@ -1,6 +1,6 @@
 # Bug 117: a restore did not read its copies back
 
-Status: fixed.
+Status: fixed. Found by review of earlier fixes.
 
 If the store garbled a copy that `restore` had it make, the command succeeded, and said to delete the former group's folder. That had the only good copy.
 

@@ -1,6 +1,6 @@
 # Bug 118: a restored group's purge left the former group's folder
 
-Status: fixed.
+Status: fixed. Found by review of earlier fixes.
 
 After a restore from the archive, `erase --now` ended while the folder that the group was restored from still had the reports.
 

@@ -1,6 +1,6 @@
 # Bug 120: one enroller displaced another of its name
 
-Status: fixed.
+Status: fixed. Found by review of earlier fixes.
 
 An enroller was issued from a backup of the authority's folder, away from the group, under a name that had been given out since. Once it was published, the first one's vehicles were refused.
 

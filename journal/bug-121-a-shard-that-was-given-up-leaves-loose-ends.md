@@ -1,6 +1,6 @@
 # Bug 121: a shard that was given up left loose ends
 
-Status: fixed.
+Status: fixed. Found by review of earlier fixes.
 
 Once a shard had lost all five replicas and been given up (bug 30), `status` was `stalled` for good. The API answered `null` for the names of its vehicles. Its archived reports stayed in the store,
 where neither `erase` nor retention reached them.

@@ -1,6 +1,6 @@
 # Bug 122: `recover` believed a thief about a provisioner's server
 
-Status: fixed.
+Status: fixed. Found by review of earlier fixes.
 
 A stolen server's directory put a provisioner's server in another site, and `recover` kept it there. Replicas are spread by site, so three copies could then be in one, or in another region.
 

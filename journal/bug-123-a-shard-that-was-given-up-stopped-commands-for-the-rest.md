@@ -1,6 +1,6 @@
 # Bug 123: a shard that was given up stopped commands for the rest
 
-Status: fixed.
+Status: fixed. Found by review of earlier fixes.
 
 `vehicles` failed part way through. `register` and `root retire` go through every vehicle too, and would have stopped at the first of that shard's, so a stolen root could never have been retired.
 

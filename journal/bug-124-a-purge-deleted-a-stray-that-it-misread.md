@@ -1,6 +1,6 @@
 # Bug 124: a purge deleted a stray that it had read wrongly
 
-Status: fixed.
+Status: fixed. Found by review of earlier fixes.
 
 An unsafe recovery gave up a segment that the store had. While the store gave wrong bytes for those objects, another vehicle was erased, and the purge deleted the last copies of 20 reports that nobody had erased.
 

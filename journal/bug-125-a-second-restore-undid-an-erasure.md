@@ -1,6 +1,6 @@
 # Bug 125: a second restore, from a later copy, brought erased reports back
 
-Status: fixed.
+Status: fixed. Found by review of earlier fixes.
 
 A vehicle was erased at 50 reports. The group went back to a copy that had 10, and then to a later one that had all 50. A query gave 40 of them.
 

@@ -1,6 +1,6 @@
 # Bug 126: a repeated erasure did not say which reports were meant
 
-Status: fixed.
+Status: fixed. Found by review of earlier fixes.
 
 A vehicle was erased at 10 reports, and saved 20 more, which were archived. The group went back to a copy from before the erasure. It repeated the erasure, and purged those 20 from the lost history's objects too, though nobody had erased them. An erasure that was made between two restores was repeated by its number, and left 40 of the second copy's 50 reports. A third restore repeated a number that was too high, and erased 30 reports that were saved later.
 

@@ -1,6 +1,6 @@
 # Bug 127: acks that came too late kept a vehicle from backing off
 
-Status: fixed.
+Status: fixed. Found by review of earlier fixes.
 
 On a link with a round trip of 12 s, a vehicle sent 1,648 packets in 320 s, where silence would have drawn at most 51. If the delay is a queue on a narrow link, those retries are what keeps it full.
 

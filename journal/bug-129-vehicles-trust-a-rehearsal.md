@@ -1,6 +1,6 @@
 # Bug 129: vehicles trusted a rehearsal's handshake key
 
-Status: fixed.
+Status: fixed. Found by review of earlier fixes.
 
 A rehearsed restore had the root sign a handshake key that is later than the running group's, just as a real one does. Someone with a spare machine's files, on a vehicle's path, could offer that key,
 read the vehicle's reports, and acknowledge them unsaved. A vehicle cannot tell the two apart, so the command must.

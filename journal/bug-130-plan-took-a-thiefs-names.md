@@ -1,6 +1,6 @@
 # Bug 130: the plan took a thief's names for servers
 
-Status: fixed.
+Status: fixed. Found by review of earlier fixes.
 
 `remove --now` believes the names in the authority's plan (bug 89). But `add` and `credential issue server` copy into that plan the servers that others have added, with the directory's names and sites.
 A copied server could also shift the names of those after it in its site. Either way a thief could still have the wrong server removed.

@@ -1,6 +1,6 @@
 # Bug 131: `root retire` missed a revocation that the root's thief had undone
 
-Status: fixed.
+Status: fixed. Found by review of earlier fixes.
 
 A vehicle was revoked. A thief with the root key ran `enroll --replace --public-key` with the key that it had had, which ends a revocation. `root retire --stolen` then said that every vehicle
 had the key that was on record, and whoever held that vehicle could go on reporting.

@@ -1,6 +1,6 @@
 # Bug 132: different hellos from many ports kept out the vehicles that shared their address
 
-Status: fixed.
+Status: fixed. Found by review of earlier fixes.
 
 The fix of bug 96 limits the copies of one hello. An attacker who sent a different one from each of thousands of an address's ports still filled that network's places, so its vehicles' handshakes waited.
 Until the curve work was done, such a hello was just like a vehicle's, so no rule of admission could tell them apart.

@@ -1,6 +1,6 @@
 # Bug 133: read errors on every `directory` file took the group's secrets
 
-Status: fixed.
+Status: fixed. Found by review of earlier fixes.
 
 After a blackout, no server could read its `directory` file for a minute, on disks that otherwise worked. Every one set that file aside.
 

@@ -1,6 +1,6 @@
 # Bug 134: a restore that had long ended made a known copy count
 
-Status: fixed.
+Status: fixed. Found by review of earlier fixes.
 
 A server started on a copy that was taken before a `restore --in-place`. Two others started empty. Their shard elected a leader, though only those three had saved its latest report.
 

@@ -1,6 +1,6 @@
 # Bug 136: a replaced machine that reboots counted as an intact disk
 
-Status: fixed.
+Status: fixed. Found by review of earlier fixes.
 
 Server 5 was replaced, and the replacement saved a report with servers 1 and 2. Those two then started empty, the replacement was lost, and the first machine started again on its old disk.
 The shard elected a leader without the report, where it should have stopped.

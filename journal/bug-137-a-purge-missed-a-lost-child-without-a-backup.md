@@ -1,6 +1,6 @@
 # Bug 137: a purge missed a lost child that had no backup
 
-Status: fixed.
+Status: fixed. Found by review of earlier fixes.
 
 A restore undid a split whose children's backups had been moved away. `erase --now` then said that a vehicle's bytes were gone, and a lost child's objects still had them. Retention never reached them either.
 

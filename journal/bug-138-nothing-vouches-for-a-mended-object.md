@@ -1,6 +1,6 @@
 # Bug 138: nothing vouched for the version from which an object was made again
 
-Status: fixed.
+Status: fixed. Found by review of earlier fixes.
 
 A listed object was missing, and the store had another version of it that lacked 20 reports which the shard had not erased. The shard made the object again from that. Queries for those reports then timed out, the feed passed over them, and `status` said `healthy`. An empty file in `owners/` stopped all archiving, and a forged `left` made `restore` send the operator to a stranger's store.
 

@@ -1,6 +1,6 @@
 # Bug 139: a leader that alone cannot reach the store holds up its shard
 
-Status: fixed.
+Status: fixed. Found by review of earlier fixes.
 
 After a blackout, the store refused one server's credentials. The shards that it led acknowledged nothing, though their other voters could reach the store.
 

@@ -1,6 +1,6 @@
 # Bug 140: a group at rest split again for noise
 
-Status: fixed.
+Status: fixed. Found by the simulation.
 
 `five_servers_grow_to_thirty_under_faults_and_come_to_rest_within_two_of_even` failed with "the planner began again" on about one draw in eight.
 

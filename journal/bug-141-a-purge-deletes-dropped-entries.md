@@ -1,6 +1,6 @@
 # Bug 141: a purge of the log deleted dropped entries that may be the last copy
 
-Status: fixed.
+Status: fixed. Found by review of earlier fixes.
 
 A start drops a replica's entries when they follow a gap, as when its checkpoint is lost, or follow a damaged entry. They stayed in the log's files, dead. The fix of bug 57 kept a wipe off them
 while the replica was blank, but the engine's ordinary purge still deleted those files as the server's other logs went on. It mattered only if the shard's other copies were lost too.

@@ -1,6 +1,6 @@
 # Bug 142: a slow clock that alone kept the time set dates back
 
-Status: fixed.
+Status: fixed. Found by the storms.
 
 **How it showed.** Storm seeds 248, 257 and 330 dated reports about a second early, once the storms had a slow clock.
 

@@ -1,6 +1,6 @@
 # Bug 143: a damaged header, or a lost end, cost a whole piece
 
-Status: fixed.
+Status: fixed. Found by review of earlier fixes.
 
 Three parts each had one bit flipped, in different bytes of their headers, and the segment was lost although every byte of it had four good pieces. So was one with a disk gone, a piece cut short,
 and another's header damaged.
