@@ -234,6 +234,12 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} was sent a directory that no honest server would send. See 'A stolen server' in the guide."
 
+      - alert: WrenfieldInvalidEntry
+        expr: increase(wrenfield_dropped_total{reason="invalid_entry"}[10m]) > 0
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.instance }} was sent a log entry that no honest leader would send. See 'A stolen server' in the guide."
+
       - alert: WrenfieldArchiveBehind
         expr: max(wrenfield_archive_behind_seconds) > 3600
         for: 10m

@@ -30,6 +30,14 @@ pub struct Checkpointed {
 }
 
 impl Checkpointed {
+    /// The last entry that it stands for.
+    pub fn milestone(&self) -> Milestone {
+        Milestone {
+            term: self.entry_term,
+            index: self.index,
+        }
+    }
+
     /// Whether a replica can start from it. A peer's may still be false.
     pub fn is_well_formed(&self) -> bool {
         self.membership.is_well_formed()

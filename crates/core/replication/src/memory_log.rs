@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 
+use directory::Milestone;
 use raft::eraftpb::Snapshot;
 use raft::{GetEntriesContext, RaftState, Storage, StorageError};
 use serde::{Deserialize, Serialize};
@@ -95,6 +96,19 @@ impl MemoryLog {
             term: entry.term,
         });
         held.or((index == self.base.index).then_some(self.base))
+    }
+
+    /// Those of the `entries` sent `after` another that would change this log, and the entry that they would follow.
+    pub fn additions<'a>(
+        &self,
+        after: EntryId,
+        entries: &'a [Entry],
+    ) -> Option<(Milestone, &'a [Entry])> {
+        self.id_at(after.index).filter(|held| *held == after)?;
+        let is_new = |it: &Entry| self.get(it.index).is_none_or(|held| held.term != it.term);
+        let new = &entries[entries.iter().position(is_new)?..];
+        let EntryId { index, term } = self.id_at(new[0].index - 1)?;
+        Some((Milestone { term, index }, new))
     }
 
     pub fn entries_after(&self, index: Index) -> impl Iterator<Item = &Entry> {

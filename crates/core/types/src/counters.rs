@@ -76,6 +76,8 @@ pub enum Dropped {
     BadFrame,
     /// A directory that no honest server would send.
     InvalidDirectory,
+    /// Entries for a shard's log that no honest leader would send.
+    InvalidEntry,
 }
 
 impl Counters {

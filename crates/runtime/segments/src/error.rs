@@ -32,6 +32,11 @@ pub enum Error {
     /// Fetch the bytes that the source has noted, and try again.
     #[error("bytes from elsewhere have yet to be fetched")]
     WouldBlock,
+    /// Keep the inputs as they are. No copy of them would do better.
+    #[error(
+        "{0} cannot be made, since its inputs repeat a report; see 'A stolen server' in the guide"
+    )]
+    Repeats(PieceId),
     #[error("the work was stopped before it finished")]
     Stopped,
 }

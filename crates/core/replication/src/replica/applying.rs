@@ -1,5 +1,7 @@
 //! Committed entries, in order: the application's are handed out, and ours take effect here.
 
+use std::ops::RangeInclusive;
+
 use bytes::Bytes;
 use directory::{Milestone, ServerId};
 
@@ -51,8 +53,18 @@ impl Replica {
 
     /// What the log holds beyond that, committed or not.
     pub fn unapplied_proposals(&self) -> impl Iterator<Item = &Bytes> {
-        let unapplied = self.applied.index + 1..=self.log().last();
-        unapplied.filter_map(|index| crate::proposal_in(self.log().get(index)?))
+        self.proposals_in(self.applied.index + 1..=Index::MAX)
+    }
+
+    /// As far as the log holds them.
+    pub fn proposals_in(&self, indices: RangeInclusive<Index>) -> impl Iterator<Item = &Bytes> {
+        let entries = self.log().entries_after(indices.start().saturating_sub(1));
+        (entries.take_while(move |it| it.index <= *indices.end())).filter_map(crate::proposal_in)
+    }
+
+    /// Whether the log holds it, or begins just after it.
+    pub fn has_entry(&self, Milestone { term, index }: Milestone) -> bool {
+        self.log().id_at(index).is_some_and(|it| it.term == term)
     }
 
     /// Takes a peer's word that this entry is committed. That counts only if our log has the same entry.

@@ -74,10 +74,7 @@ impl Replica {
 
     /// The last applied entry.
     pub fn milestone(&self) -> Milestone {
-        Milestone {
-            term: self.applied.entry_term,
-            index: self.applied.index,
-        }
+        self.applied.milestone()
     }
 
     /// Starts to hand our leadership to `to`, or to the best successor. Returns whether such a

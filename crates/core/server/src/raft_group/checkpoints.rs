@@ -13,7 +13,10 @@ use crate::{
     load::Load,
     messages::Call,
     rpc::Rpc,
-    shard::{History, state::is_readable_checkpoint},
+    shard::{
+        History,
+        state::{Numbering, is_readable_checkpoint},
+    },
 };
 
 /// How often a replica that has been left behind for want of space asks for a checkpoint.
@@ -75,9 +78,10 @@ impl RaftGroup {
         self.fetch = Fetch::Idle;
         if checkpoint.at.index > self.replica.applied()
             && !self.replica.is_of_a_fork(&checkpoint.at)
-            && !self
-                .shard()
-                .is_some_and(|it| it.is_too_soon_for(&checkpoint, cx))
+            && !self.shard().is_some_and(|it| {
+                it.is_too_soon_for(&checkpoint, cx)
+                    || !Numbering::fits_under_log(&checkpoint, &self.replica)
+            })
         {
             let jobs = out.jobs.len();
             if let StateMachine::Shard(shard) = &mut self.machine {

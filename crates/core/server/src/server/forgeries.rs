@@ -3,11 +3,11 @@
 use std::{collections::BTreeMap, convert::Infallible, mem, time::Duration};
 
 use bytes::Bytes;
-use directory::{LogId, ServerId};
+use directory::{LogId, Milestone, ServerId};
 use keys::GroupTime;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use replication::{Incarnation, Output, Replica, SavedLog, TICK};
+use replication::{Checkpointed, Incarnation, Output, Replica, SavedLog, TICK};
 use wire::{Secret, SessionId, ShardId};
 
 use super::{Server, Setup};
@@ -29,9 +29,11 @@ struct Bench {
     victim: Server,
     thief: ServerId,
     others: BTreeMap<ServerId, Replica>,
-    /// Entries are lost on their way to the victim.
+    /// Nothing reaches the victim, or comes from it.
     is_cut_off: bool,
-    /// What the victim is given if it fetches.
+    /// It is cut off as soon as its log has this many unapplied proposals.
+    cut_off_at: Option<usize>,
+    /// What the victim is given if it fetches. Its own last one, until that is replaced.
     checkpoint: Option<Checkpoint>,
     now: Duration,
     batch: u64,
@@ -68,6 +70,7 @@ impl Bench {
             thief: others[0],
             others: others.map(bare).into(),
             is_cut_off: false,
+            cut_off_at: None,
             checkpoint: None,
             now: Duration::ZERO,
             batch: 0,
@@ -94,16 +97,20 @@ impl Bench {
 
     /// Whether the victim has installed it.
     fn offer(&mut self, state: Bytes, flushes: u64) -> bool {
-        self.is_cut_off = true;
-        self.commit(Bytes::new());
-        let at = self.thief().checkpoint();
-        self.thief().compact(&at);
-        self.checkpoint = Some(Checkpoint {
+        self.offer_with(|at| Checkpoint {
             at,
             state,
             flushes,
             ..Checkpoint::default()
-        });
+        })
+    }
+
+    fn offer_with(&mut self, forge: impl FnOnce(Checkpointed) -> Checkpoint) -> bool {
+        self.is_cut_off = true;
+        self.commit(Bytes::new());
+        let at = self.thief().checkpoint();
+        self.thief().compact(&at);
+        self.checkpoint = Some(forge(at));
         (0..12).for_each(|_| self.tick());
         self.is_cut_off = false;
         (0..12).for_each(|_| self.tick());
@@ -115,6 +122,7 @@ impl Bench {
         self.others.values_mut().for_each(|it| it.tick(self.now));
         for _ in 0..4 {
             let mut mail = self.victims_turn();
+            mail.retain(|_| !self.is_cut_off);
             self.batch += 1;
             for (&from, replica) in &mut self.others {
                 while replica.next_committed().is_some() {}
@@ -129,7 +137,14 @@ impl Bench {
                     None if self.is_cut_off => {}
                     None => {
                         let raft_group = self.victim.raft_groups.get_mut(&self.log).unwrap();
-                        raft_group.step(from, message, &self.victim.cx);
+                        raft_group.step(
+                            from,
+                            message,
+                            &self.victim.cx,
+                            &mut self.victim.load.counters,
+                        );
+                        let unapplied = raft_group.replica.unapplied_proposals().count();
+                        self.is_cut_off = self.cut_off_at.take_if(|it| *it == unapplied).is_some();
                     }
                 }
             }
@@ -146,6 +161,7 @@ impl Bench {
             let done = match job {
                 Job::Flush { shard, flush, .. } => {
                     let Ok(checkpoint) = flush.make(|_| Ok::<_, Infallible>(()));
+                    self.checkpoint = Some(checkpoint.clone());
                     Done::Flushed { shard, checkpoint }
                 }
                 Job::SaveCheckpoint { log, checkpoint } => Done::Checkpointed { log, checkpoint },
@@ -245,7 +261,80 @@ fn no_run_of_commands_crashes_a_follower() {
 }
 
 #[test]
-#[should_panic(expected = "would have a gap or a repeat")]
-fn known_issue_145_reports_that_do_not_follow_on_stop_no_server() {
-    Bench::of(SHARD).commit(entry_of([flush(), reports(1, 7)]));
+fn reports_that_do_not_follow_on_are_never_taken_into_a_log() {
+    let import = || Record::Import {
+        session: SessionId(1),
+        fields: &[0; _],
+    };
+    for is_flushed in [false, true] {
+        let is_taken = |entry| {
+            let mut bench = Bench::of(SHARD);
+            assert!(bench.commit(entry_of([import(), import(), reports(1, 0)])));
+            assert!(!is_flushed || bench.commit(entry_of([flush()])));
+            bench.commit(entry)
+        };
+        assert!(is_taken(entry_of([flush(), reports(1, 1), reports(1, 2)])));
+        assert!(!is_taken(entry_of([flush(), reports(1, 7)])));
+        assert!(!is_taken(entry_of([flush(), reports(1, 0)])));
+        assert!(!is_taken(entry_of([flush(), reports(2, 1)])));
+        assert!(!is_taken(entry_of([flush(), reports(1, 1), reports(1, 1)])));
+        assert!(!is_taken(entry_of([flush(), import(), reports(1, 0)])));
+    }
+}
+
+#[test]
+fn a_checkpoint_is_never_laid_under_entries_that_do_not_follow_on_from_it() {
+    let mut bench = Bench::of(SHARD);
+    let index = bench.thief().applied() + 1;
+    bench.cut_off_at = Some(2);
+    bench.thief().propose(entry_of([reports(1, 0)])).unwrap();
+    assert!(!bench.commit(entry_of([flush(), reports(1, 1)])));
+
+    // It stands for the first of those entries, and lacks that one's report.
+    bench.offer_with(|mut at| {
+        at.index = index;
+        let state = State::new(ShardId(0)).encode();
+        Checkpoint {
+            at,
+            state,
+            ..Checkpoint::default()
+        }
+    });
+
+    let replica = &mut bench.victim.raft_groups.get_mut(&SHARD).unwrap().replica;
+    let term = replica.milestone().term;
+    replica.commit_if_held(Milestone {
+        term,
+        index: index + 1,
+    });
+    bench.tick();
+    assert_eq!(
+        bench.victim.raft_groups[&SHARD].replica.applied(),
+        index + 1
+    );
+}
+
+#[test]
+fn no_false_number_in_a_checkpoint_crashes_a_follower() {
+    let run = |seed| {
+        let (mut bench, mut rng) = (Bench::of(SHARD), ChaCha8Rng::seed_from_u64(seed));
+        (0..3).for_each(|next| assert!(bench.commit(entry_of([flush(), reports(1, next)]))));
+        let mut forged = bench.checkpoint.take().unwrap();
+        let mut state = forged.state.to_vec();
+        let (at, mut number) = (rng.random_range(1..state.len()), Vec::new());
+        let far = [
+            u64::MAX,
+            u64::MAX >> rng.random_range(0..64),
+            rng.random_range(0..8),
+        ];
+        crate::encoding::put_varint(far[rng.random_range(0..3)], &mut number);
+        state.splice(at..=at, number);
+        forged.state = state.into();
+        bench.offer_with(|at| Checkpoint { at, ..forged });
+        (3..6).for_each(|next| _ = bench.commit(entry_of([flush(), reports(1, next)])));
+    };
+    let seeds = std::env::var("SEEDS").map_or(200, |it| it.parse().unwrap());
+    let crashes = |seed: &u64| std::panic::catch_unwind(|| run(*seed)).is_err();
+    let crashed = Vec::from_iter((0..seeds).filter(crashes));
+    assert!(crashed.is_empty(), "{} seeds: {crashed:?}", crashed.len());
 }

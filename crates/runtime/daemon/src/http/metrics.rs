@@ -350,6 +350,7 @@ impl Page {
             Dropped::NotReady,
             Dropped::BadFrame,
             Dropped::InvalidDirectory,
+            Dropped::InvalidEntry,
         ]
         .map(|reason| (word(&reason), 0));
         let by_server = server

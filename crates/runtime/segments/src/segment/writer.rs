@@ -122,14 +122,18 @@ impl<'a, S: Sink> Writer<'a, S> {
         }
     }
 
+    /// Whether `report` comes after all that have been pushed.
+    pub fn can_take(&self, report: &Report<&[u8]>) -> bool {
+        self.last < Some((report.session, report.seq))
+    }
+
     /// Returns how many bytes this sent to the disk, which is usually none.
     pub fn push(&mut self, report: Report<&[u8]>) -> Result<u64, WriteError> {
-        let key = Some((report.session, report.seq));
         assert!(
-            self.last < key,
+            self.can_take(&report),
             "{report:?} is repeated or out of order, so lookups would miss it"
         );
-        self.last = key;
+        self.last = Some((report.session, report.seq));
         let next = report.seq.saturating_add(1);
         match self.sessions.last_mut() {
             Some((session, seqs)) if *session == report.session => seqs.end = next,

@@ -1,12 +1,12 @@
 use std::{fs, sync::Arc};
 
-use directory::{ManifestChange, Pieces};
+use directory::{Durable, ManifestChange, Pieces};
 
-use server::{Job, LogChange, TaskKind};
+use server::{Done, Job, LogChange, TaskKind};
 
 use crate::group::{
-    Disk, SHARD, append, directory, durable_manifest, eventually, flip, flush_job, group, part,
-    reports_of,
+    Disk, SHARD, append, directory, durable_manifest, eventually, flip, flush_job, group, manifest,
+    part, reports_of,
 };
 
 #[test]
@@ -43,6 +43,39 @@ fn a_compaction_that_finds_an_input_damaged_takes_it_from_a_peer() {
         TaskKind::Compact
     )));
     assert!(fs::read(damaged.segment(0, 7)).unwrap() == fs::read(sound.segment(0, 7)).unwrap());
+}
+
+/// A stolen server's checkpoint can set a session's count back.
+#[test]
+fn segments_that_repeat_a_report_are_not_compacted_and_stop_no_server() {
+    let disk = Disk::alone();
+    durable_manifest(&[&disk], 7);
+    let Job::Flush {
+        shard,
+        flush,
+        pieces,
+        ..
+    } = flush_job(0, Pieces::PARTS)
+    else {
+        panic!("not a flush")
+    };
+    let segment = part(7, 7).segment;
+    disk.storage().submit(Job::Flush {
+        shard,
+        flush,
+        segment,
+        pieces,
+    });
+    assert!(matches!(disk.done(), Done::Flushed { .. }));
+    let mut manifest = manifest(8);
+    for id in (0..8).map(|flush| part(flush, flush).segment) {
+        let (parts, holders) = (disk.parts(id), manifest.target.unwrap());
+        manifest.apply(ManifestChange::MarkDurable(id, Durable { parts, holders }));
+    }
+    manifest.apply(ManifestChange::Compact(part(0, 7).segment));
+
+    assert!(!disk.make(&manifest, part(0, 7), TaskKind::Compact));
+    assert!(disk.done_soon().is_none());
 }
 
 #[test]

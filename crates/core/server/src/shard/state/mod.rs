@@ -13,6 +13,7 @@ pub mod index;
 pub mod ledger;
 pub mod memtable;
 mod names_encoding;
+mod numbering;
 pub mod restore;
 pub mod retirement;
 mod run;
@@ -50,6 +51,7 @@ pub(crate) use self::{
     index::Index,
     ledger::{Command, KeyStep, Ledger},
     memtable::Memtable,
+    numbering::Numbering,
     run::Run,
     stage::Stage,
 };
@@ -293,10 +295,9 @@ pub fn released_by(entry: &[u8]) -> Vec<SegmentId> {
         .unwrap_or_default()
 }
 
-/// Whether an entry that a peer has sent can be read to its end, and has its records in order.
-pub(crate) fn is_readable(entry: &Bytes) -> bool {
-    let entry = decompress(entry).unwrap_or_default();
-    Records::of(&entry).is_some_and(|mut records| {
+/// Whether a peer's entry, once decompressed, can be read to its end and has its records in order.
+fn is_readable(entry: &[u8]) -> bool {
+    Records::of(entry).is_some_and(|mut records| {
         // Commands have no session, so they come first.
         records.by_ref().map(|it| it.session()).is_sorted() && records.rest.is_empty()
     })
@@ -310,11 +311,12 @@ pub(crate) fn is_readable_checkpoint(checkpoint: &Checkpoint) -> bool {
         && ids.is_sorted_by(|a, b| a < b)
 }
 
-/// Whether an entry that comes straight from a log has a child's `Open`.
+/// Whether an entry that comes straight from a peer has a child's `Open`.
 pub(crate) fn opens(entry: &Bytes) -> bool {
-    commands_in(entry)
-        .iter()
-        .any(|it| matches!(it, Command::Open(_)))
+    decompress(entry).is_some_and(|it| is_readable(&it))
+        && commands_in(entry)
+            .iter()
+            .any(|it| matches!(it, Command::Open(_)))
 }
 
 fn commands_in(entry: &Bytes) -> Vec<Command> {
