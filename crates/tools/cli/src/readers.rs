@@ -235,7 +235,8 @@ impl Reader {
                 Err(error) => return drop(self.pages.send(Err(error))),
             };
             for root in roots_in(lane, &layout).filter(|&root| known.insert(root)) {
-                self.start(Cursor::new(root, GroupTime(0)), &layout);
+                // Not from the oldest that is kept, since we may have been held up while some expired.
+                self.start(Cursor::new(root, GroupTime(1)), &layout);
             }
         }
     }
