@@ -2,17 +2,55 @@
 
 Status: open.
 
-Hung reads of the archive are fixed, and the other two parts are open. None loses a report or gives a wrong answer.
+Hung reads of the archive are fixed. The other two parts are mostly mended, and a little of each is open. None loses a report or gives a wrong answer.
 
-**Narrow uplinks.** In a simulated group of 60, every uplink had 75% of the mean need for 3 s, and then 125% of the greatest. From 10 s to a minute later, between 3 and 37 servers were unhealthy
-at each look, on two seeds. The mean output of a server rose from 16 kB/s to about 25, against a link of 28, so the group's own reaction keeps its links full. Most of the first to leave were `cut off`, and not on trial.
+**Narrow uplinks.** In a simulated group of 60, every uplink had 75% of the mean need for 3 s, and then 125% of the greatest. A minute later, the group's own reaction still kept its links full:
+the mean output of a server had risen from 16 kB/s to about 25, against a link of 28.
 
-We tried sending no urgent latency probes, sending fewer probes of isolation, and halving the padding after each failed trial. With all three, 27 servers were out after 10 s and 18 after 15 s, against 31 and 16 without.
-We did not run them for longer, and kept none. The next step is to count the extra bytes by kind of message. Vehicles' retries, and requests that are sent again or rerouted, are the suspects that are left.
-`known_issue_107_servers_come_back_to_narrow_links_that_are_wide_enough`, in `simulation/tests/congestion.rs`, shows it.
+We counted the bytes by kind of message, and found two causes. Nearly half were the headers of small frames, and each vehicle's retry added another. And queues drain at different rates, so once
+the congestion had ended, the servers that were last stood out and were ejected, which loaded the others.
 
-**The surge.** Of 32 seeds, 7 made other vehicles wait longer than the test's bounds, and at worst for 2.2 s, and one more did not clear in 30 s. [Tuning has been tried](when-the-cores-run-out.md#the-same-test-failed-again), and we tried no more.
-`known_issue_107_every_surge_keeps_to_its_bounds`, in `simulation/tests/overload.rs`, shows it.
+While its links lag by over 150 ms, a server now holds frames of under 1,400 bytes until its next tick. Links are not judged until 5 s after congestion.
+The costs are up to 100 ms more for each hop while links lag that much, and that a server which turns slow just after congestion keeps its routes for up to 5 s longer.
+
+| From 30 to 40 s after the squeeze, on four seeds | Most servers out | The worst second's p99 |
+|---|---|---|
+| Before | 14 to 27 | 6.8 to 9.1 s |
+| Only holding small frames | 22 to 29 | 3.2 to 6.4 s |
+| Only waiting 5 s to judge | 9 to 13 | 7.9 to 9.2 s |
+| **Both** | **4 to 8** | **0.4 to 2.6 s** |
+| Both, on the same links with no squeeze | 5 to 11 | 1.1 to 4.0 s |
+| Both, holding from 75 ms | 4 to 8 | 0.5 to 2.4 s |
+| Both, with a quarter of the padding in trials | 4 to 8 | 0.9 to 1.1 s |
+| The same, not counting a brief lag that is common | 4 to 7 | 0.8 to 1.7 s |
+| Both, with no padding | 3 to 7 | 0.4 to 1.1 s |
+
+`a_squeeze_of_every_link_leaves_few_servers_out`, in `simulation/tests/congestion.rs`, shows the mended part. An earlier attempt, with fewer probes and less padding, changed little.
+
+*Still open:* so the squeeze no longer leaves a mark, but links that narrow put some servers out by themselves. The busiest seconds need more than 125% of the need that was measured, those servers really lag,
+and a trial asks for twice their old output. The last four rows are our attempts at that. None brought them back, and less padding would let a server return to a link that is too narrow, so we kept none.
+`known_issue_107_servers_come_back_to_narrow_links_that_are_wide_enough` shows it.
+
+**The surge.** On about one seed in four, other vehicles waited longer than the test's bounds, or the backlogs did not clear in 30 s. [Tuning had been tried](when-the-cores-run-out.md#the-same-test-failed-again).
+
+A loop served any queue whole for 150 ms, in case it was left by a pause, and then cut backlogs' share by steps. All that time, each ack opened a backlog's window further.
+But a pause leaves a queue that only shrinks. So a wait that is over 25 ms and growing now counts as overload at once, and beyond 75 ms it puts the share at its least.
+The cost is that backlogs cleared in 20.0 s on average, against 19.3.
+
+| | Seeds out of bounds |
+|---|---|
+| Before | 15 of 64 |
+| **A growing queue is no burst** | **2 of 128** |
+| And no backlog is admitted while input waits over 50 ms, until fresh reports are refused too | 6 of 64, all slow to clear |
+| The same, over 100 ms | 5 of 64, all slow to clear |
+| The same, over 150 ms | 4 of 128 |
+| That, and refused backlogs wait longer | 2 of 128 |
+
+`nearly_every_surge_keeps_to_its_bounds`, in `simulation/tests/overload.rs`, shows the mended part, as does `backlogs_give_way_at_once_to_a_queue_that_grows_but_not_to_one_that_shrinks`.
+
+*Still open:* on the two seeds that are left, the routes gave one server over a quarter of the fresh reports and a third of the backlogs. Their least share is then more than it has to spare.
+On one seed others waited 1.8 s, and on the other the backlogs took 32 s. The last four rows are our attempts at that. They traded one bound for the other, so we kept none.
+`known_issue_107_a_surge_at_a_server_that_is_nearly_full_keeps_to_its_bounds` shows it.
 
 **Hung reads of the archive, fixed.** The server that was called did not know which reads were waiting for the archive. They filled its window of 2 MiB for that shard, and the refusals of the archive's queue fed the shard's throttle.
 
