@@ -97,7 +97,8 @@ fn an_import_goes_on_from_where_the_last_leader_left_it() {
 
     let (mut world, parent) = splitting(1, 1_000_000);
     world.run_for(undisturbed * 2 / 3);
-    for child in world.children_of(parent).unwrap() {
+    let children = world.children_of(parent).unwrap();
+    for child in children {
         let leader = world.leader_of(LogId::Shard(child)).unwrap();
         world.inflict(Fault::Pause(leader));
         world.inflict_after(seconds(1), Fault::Resume(leader));
@@ -109,7 +110,9 @@ fn an_import_goes_on_from_where_the_last_leader_left_it() {
         "{sent} bytes, against {once}"
     );
 
-    // No session was skipped: the children know that each has another key.
+    // No session was skipped, and the children know that each has another key.
+    let sessions = |log| world.status_of(LogId::Shard(log)).sessions;
+    assert_eq!(children.map(sessions).iter().sum::<u64>(), 25 * 4096);
     for nth in 0..25 {
         for (id, _, name) in idle_vehicles(&world, nth).into_iter().step_by(64) {
             let other_key = Fingerprint(2.try_into().unwrap());
