@@ -86,7 +86,7 @@ cargo run --profile simulation -p wrenfield-simulation --example growth 200 SEED
 
 Five servers grow to 1,000 in 64 s, under 10,000 reports a second. Every 4 s, one server in fifty is killed, paused, cut off or loses its power, until there are 500 open shards.
 The planner must then come to rest, with the busiest server within 2 of the mean, and every report must be found on the disks, by query and in the feed.
-These ran 5c53edd to 0904253 as applied to 09d64ca, and are all the seeds that we tried.
+These ran 5c53edd to 0904253 as applied to 09d64ca, and are all the seeds that we tried. The test has [since become stricter and slower](bug-109-tests-were-loosened.md).
 
 | Seed | Rounds of faults | Open shards | Moves | At rest after | Busiest over the mean | Promises | Minutes of one core |
 |---|---|---|---|---|---|---|---|

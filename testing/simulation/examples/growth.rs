@@ -1,11 +1,12 @@
-//! Five servers grow to a thousand, under load and faults:
+//! Five servers grow to many, under load and faults:
 //!
 //! ```text
 //! cargo run --profile simulation -p wrenfield-simulation --example growth [SERVERS_A_SITE] [SEED]
 //! ```
 //!
 //! There are five sites. Every promise is checked throughout, and the load must end within 2 of even.
-//! A thousand take 20 to 40 minutes of one core, and 12 GB.
+//! The audit has a reader of the feed for each vehicle, so it grows with the square of the group. The default of 120 servers
+//! takes about 5 minutes of one core. A thousand took 20 to 40 minutes and 12 GB before they had those readers.
 
 use std::env;
 
@@ -17,7 +18,7 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 fn main() {
     let argument = |nth| Some(env::args().nth(nth)?.parse().expect("a number"));
-    let (servers_a_site, seed): (u64, u64) = (argument(1).unwrap_or(200), argument(2).unwrap_or(1));
+    let (servers_a_site, seed): (u64, u64) = (argument(1).unwrap_or(24), argument(2).unwrap_or(1));
     let trace = Trace {
         on: true,
         vehicle: None,

@@ -78,7 +78,7 @@ pub fn grow(seed: u64, servers_a_site: usize, steps: usize, trace: Trace) -> Gro
         let before = world.changes_of_place();
         world.run_for(WINDOW + FAULT_EVERY);
         world.trace_growth();
-        if is_at_rest(servers, before, world.changes_of_place()) {
+        if world.changes_of_place() == before {
             break;
         }
     }
@@ -101,16 +101,8 @@ pub fn grow(seed: u64, servers_a_site: usize, steps: usize, trace: Trace) -> Gro
     world.run_until_acked(TIMEOUT);
     world.audit();
     world.trace(format_args!("the audit has passed"));
-    assert!(
-        is_at_rest(servers, before, after),
-        "the planner began again: {before:?}, then {after:?}"
-    );
+    assert_eq!(before, after, "the planner began again");
     grown
-}
-
-/// Among hundreds of shards, one that is nearly hot is now and then found to be so.
-fn is_at_rest(servers: usize, before: (usize, u32), after: (usize, u32)) -> bool {
-    after.0.abs_diff(before.0) / 2 + after.1.abs_diff(before.1) as usize <= servers / 50
 }
 
 impl World {
@@ -206,19 +198,5 @@ impl World {
             self.directory().version,
             self.operator.reports_fed,
         ));
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::is_at_rest;
-
-    #[test]
-    #[should_panic(expected = "passes for rest")]
-    fn known_issue_109_a_large_group_that_still_splits_and_moves_is_not_at_rest() {
-        assert!(
-            !is_at_rest(1000, (1400, 300), (1420, 310)),
-            "a window with ten splits and ten moves passes for rest"
-        );
     }
 }
