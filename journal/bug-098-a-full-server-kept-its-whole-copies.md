@@ -11,3 +11,4 @@ A full replica now always asks, every 5 s. A leader that sees one hold needless 
 (`shard/history/left_behind.rs`). That costs one small or empty segment for each change in what the replica has to hear, and at most one in 5 s. The command is new in the log's format.
 
 `a_server_that_whole_copies_have_filled_deletes_them_once_the_absent_holder_is_back`, in `simulation/tests/full_disks.rs`, shows it with and without reports.
+Its flushes are so small that it passes without the leader's part, which `so_does_one_whose_shards_would_not_flush_by_themselves` shows.

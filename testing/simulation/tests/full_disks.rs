@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use directory::{Archive, DiskLevel, DiskSpace, LogId, Redundancy, ServerId, SiteId};
+use directory::{Archive, Directory, DiskLevel, DiskSpace, LogId, Redundancy, ServerId, SiteId};
 use server::{Dropped, Request};
 use wrenfield_simulation::{Fault, OnDisk, Shape, World};
 
@@ -19,8 +19,17 @@ const fn seconds(seconds: u64) -> Duration {
 }
 
 fn with_small_disks(seed: u64, sites: usize, small: impl IntoIterator<Item = u16>) -> World {
+    flushing_at(8 << 10, seed, sites, small)
+}
+
+fn flushing_at(
+    flush_bytes: usize,
+    seed: u64,
+    sites: usize,
+    small: impl IntoIterator<Item = u16>,
+) -> World {
     let shape = Shape {
-        flush_bytes: 8 << 10,
+        flush_bytes,
         log_file_bytes: 1 << 10,
         ..Shape::calm(sites, 1, VEHICLES)
     };
@@ -327,7 +336,7 @@ fn run_until_ample(world: &mut World, servers: &[ServerId]) {
     });
 }
 
-/// Nothing expires or is archived. Without reports, nothing is flushed by itself either.
+/// Nothing expires or is archived.
 #[test]
 fn a_server_that_whole_copies_have_filled_deletes_them_once_the_absent_holder_is_back() {
     for (seed, is_reporting) in [(1, true), (2, false), (3, false)] {
@@ -346,6 +355,26 @@ fn a_server_that_whole_copies_have_filled_deletes_them_once_the_absent_holder_is
         world.inflict(Fault::ResizeDisk(full, None));
         finish(world);
     }
+}
+
+/// Its flushes are of the usual size, so the entries that mark segments as durable do not add up to one.
+#[test]
+fn so_does_one_whose_shards_would_not_flush_by_themselves() {
+    let (full, away) = (ServerId(5), ServerId(4));
+    let mut world = flushing_at(Directory::USUAL_FLUSH_BYTES, 1, 5, []);
+    world.inflict(Fault::Kill(away));
+    while world.is_reporting {
+        world.is_reporting = world.used_bytes(full) < 12 * RESERVE_BYTES;
+        run_for(&mut world, seconds(10));
+        world.command(Request::Flush);
+    }
+    run_for(&mut world, seconds(15));
+    make_full(&mut world, full);
+
+    world.inflict(Fault::Restart(away, OnDisk::Kept));
+    run_until_ample(&mut world, &[full]);
+    world.inflict(Fault::ResizeDisk(full, None));
+    finish(world);
 }
 
 #[test]
