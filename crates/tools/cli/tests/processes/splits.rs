@@ -140,7 +140,7 @@ fn every_way_of_reading_goes_through_splits_and_the_archive_until_reports_expire
 
 #[test]
 fn a_busy_shard_splits_by_itself_onto_new_servers() {
-    let group = Group::new();
+    let mut group = Group::new();
     assert_mentions(&group.run("autosplit"), &["1,000 reports", "60 s"]);
     assert_mentions(&group.run("autosplit off"), &["only when you run"]);
     let mut vans = Vec::from_iter((0..32).map(|nth| group.enroll(&format!("van-{nth}"))));
@@ -154,6 +154,9 @@ fn a_busy_shard_splits_by_itself_onto_new_servers() {
         *wanted >= 0
     });
     (0..3).for_each(|_| drop(group.run("add --site 1")));
+    // No shard splits onto a disk with under a tenth free, as this machine's may be.
+    group.stop_and_tune(|tuning| tuning.capacity_mib = Some(4096));
+    group.resume("--vehicles 0");
 
     group.run("autosplit on --min-reports-per-s 1 --window-s 12");
     wait_until("the shard to split", || {

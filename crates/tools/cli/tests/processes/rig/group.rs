@@ -79,6 +79,11 @@ impl Group {
 
     /// Stops the group, changes every server's configuration, and starts it again under some load.
     pub fn restart_with(&mut self, tune: impl Fn(&mut daemon::Tuning)) {
+        self.stop_and_tune(tune);
+        self.resume("--vehicles 20");
+    }
+
+    pub fn stop_and_tune(&mut self, tune: impl Fn(&mut daemon::Tuning)) {
         let servers = self.of_each_server("/id");
         self.stop();
         for file in servers
@@ -89,7 +94,6 @@ impl Group {
             tune(&mut config.tuning);
             fs::write(file, config.to_toml().unwrap()).unwrap();
         }
-        self.resume("--vehicles 20");
     }
 
     /// Runs `change` while "van", whose shard it is told, reports without a pause. Then reads all of
