@@ -222,6 +222,10 @@ impl Erasures {
         }
     }
 
+    pub(super) fn reopen(&mut self) {
+        self.finished = 0;
+    }
+
     pub(super) fn finish(&mut self, count: u32) {
         self.finished = self.finished.max(count.min(self.rewritten));
     }

@@ -43,6 +43,8 @@ pub struct Manifest {
     /// The earlier flushes were made by a group from whose archive this one was restored.
     pub inherited_flushes: u64,
     pub(super) lost_reports: Vec<LostReports>,
+    /// A hash of the URL of the store that finished erasures have been purged from, if they all have.
+    pub(super) store: Option<u64>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -105,6 +107,8 @@ pub enum ManifestChange {
     CompactBefore(u64),
     Lose(SegmentId, Pieces),
     ArchiveEpoch(u64),
+    /// The hash of its store's URL. Another store may have a lost history's objects, so every purge must then look there too.
+    Store(Option<u64>),
     /// These `parts` were uploaded under the settings of `epoch`, and read back. That marks a segment durable too.
     /// If `id` is an archived segment that has been mended, or a purge of one, it takes that one's place. A lost part that
     /// has an upload has been salvaged.
@@ -139,6 +143,7 @@ impl ManifestChange {
             | Self::Compact(_)
             | Self::CompactBefore(_)
             | Self::ArchiveEpoch(_)
+            | Self::Store(_)
             | Self::BadObject(..)
             | Self::LoseReports(..)
             | Self::ErasuresFinished(_) => 0..0,
@@ -328,6 +333,12 @@ impl Manifest {
             }
             ManifestChange::CompactBefore(flush) => {
                 self.compact_before = self.compact_before.max(flush)
+            }
+            ManifestChange::Store(store) => {
+                let is_another = std::mem::replace(&mut self.store, store) != store;
+                if is_another && store.is_some() && self.cuts.iter().any(|it| !it.is_inherited) {
+                    self.erasures.reopen();
+                }
             }
             ManifestChange::ArchiveEpoch(epoch) => {
                 self.archive_epoch = self.archive_epoch.max(epoch)

@@ -147,7 +147,7 @@ impl Shard {
                 let count = erasures.count_through(session);
                 if erasures.due() < count {
                     leader.command(Command::Purge, &view);
-                } else if self.history.has_purged(count, &self.state, cx.layout()) {
+                } else if self.history.has_purged(count, &self.state, cx.directory()) {
                     rpc.reply(log, requester, id, done);
                 }
                 return Ok(());

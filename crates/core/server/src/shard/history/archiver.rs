@@ -6,7 +6,7 @@
 //!
 //! Nothing waits for any of these steps. While one cannot be taken, history simply stays where it is.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::{collections::BTreeSet, hash::BuildHasher, time::Duration};
 
 use directory::{
     Archive, Manifest, ManifestChange, Object, ObjectFault, Piece, Segment, SegmentId,
@@ -109,8 +109,15 @@ impl Archiver {
         if archive.epoch != manifest.archive_epoch || archive.paused || !has_store {
             (self.upload, self.obstacle) = (None, None);
             (self.purges, self.purge_check) = Default::default();
-            let change = ManifestChange::ArchiveEpoch(archive.epoch);
-            return Vec::from_iter((archive.epoch > manifest.archive_epoch).then_some(change));
+            if archive.epoch <= manifest.archive_epoch {
+                return Vec::new();
+            }
+            // If another build hashes otherwise, the store is only searched once more.
+            let hash = |url| foldhash::quality::FixedState::default().hash_one(url);
+            return vec![
+                ManifestChange::Store(view.directory.store_of(view.me).map(hash)),
+                ManifestChange::ArchiveEpoch(archive.epoch),
+            ];
         }
         // Nothing in the store may change until the lost history's erasures have been repeated.
         if view.directory.is_shut() || view.state.ledger.owes_endings() {

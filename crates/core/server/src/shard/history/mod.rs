@@ -370,10 +370,13 @@ impl History {
     }
 
     /// Whether the first `count` erasures are finished, and every holder says that it is still clean of them.
-    pub fn has_purged(&self, count: u32, state: &State, layout: &Layout) -> bool {
+    pub fn has_purged(&self, count: u32, state: &State, directory: &directory::Directory) -> bool {
+        // A store that has just been set may reopen them.
+        let epoch = directory.archive.as_ref().map_or(0, |it| it.epoch);
         self.leader.as_ref().is_some_and(|leader| {
-            let mut holders = leader.coordinator.wiped(layout);
-            count <= state.manifest.erasures.finished()
+            let mut holders = leader.coordinator.wiped(&directory.layout);
+            epoch <= state.manifest.archive_epoch
+                && count <= state.manifest.erasures.finished()
                 && holders.all(|(_, wiped)| wiped.unwrap_or(0) >= count)
         })
     }

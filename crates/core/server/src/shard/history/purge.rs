@@ -53,12 +53,11 @@ impl HistoryLeader {
             let on_disks = holders.map(|(_, wiped)| wiped.unwrap_or(0));
             let finished = on_disks.fold(self.archiver.purged(view), u32::min);
             if finished > erasures.finished() {
-                let change = ManifestChange::ErasuresFinished(finished);
-                out.propose(
-                    self.coordinator
-                        .take_if_idle(vec![change])
-                        .unwrap_or_default(),
-                );
+                let mut changes = vec![ManifestChange::ErasuresFinished(finished)];
+                if view.directory.store_of(view.me).is_none() {
+                    changes.push(ManifestChange::Store(None));
+                }
+                out.propose(self.coordinator.take_if_idle(changes).unwrap_or_default());
             }
         }
     }
