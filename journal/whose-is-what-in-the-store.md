@@ -18,7 +18,7 @@ only reports that are erased or expired.**
 | An object | A log that is taken back records a *cut*, and the ids of later segments carry its mark | No two histories give one name to different reports. So a missing object can be made again from what a lost purge left, whatever the erasures are |
 | An object that is another history's, or the last copy of a part that was given up | It is a *stray* | A purge writes it again without the erased reports. Retention goes by the dates in it. A root does the same for the folders of children that no longer exist |
 | A generation | It is kept under its history, and counts unsafe recoveries | A lost history's moves hold up no purge |
-| A store that was left | A note in it says where the group went | `restore` refuses to rely on it alone |
+| A store that was left | A note in it says where the group went, by a move or by a restore in place | `restore` refuses to rely on it alone |
 | A cursor | It has the history, and the count of unsafe recoveries | One from beyond a cut is refused, with the cut as the place to go on from |
 
 After a blackout, a shard that cannot ask the store whether it is behind its backup waits until it can, or until the root key has spoken.

@@ -24,6 +24,8 @@ pub struct Restoration {
     /// The history in which the copies were taken. Those before it have had their erasures repeated already, and
     /// gave the same sequence numbers to other reports.
     pub copied_in: HistoryRank,
+    /// How many there had been when the copies were taken.
+    pub unsafe_recoveries: u8,
 }
 
 impl Restoration {
@@ -45,6 +47,13 @@ impl Statements {
             }) => (key.root_number(), key.date),
             shut => shut.map(|it| it.copied_in).unwrap_or_default(),
         }
+    }
+
+    /// Whether these are of a group that a restoration has shut, or has opened as a rehearsal. It has served no real
+    /// vehicle since, so it does not come after the copies' history, which may have gone on beside it.
+    pub fn is_still_a_copy(&self) -> bool {
+        let serves_nobody = self.series.is_some_and(|it| it.is_for_servers_only());
+        (self.restoration.as_ref()).is_some_and(|it| !it.value.is_open || serves_nobody)
     }
 }
 

@@ -13,7 +13,7 @@
 use std::collections::BTreeSet;
 
 use archive::{Error, Store};
-use directory::{Directory, HistoryRank, Roots, ServerId};
+use directory::{Archive, Directory, HistoryRank, Roots, ServerId};
 use keys::{StoreKey, StoreTag};
 use server::Backup;
 
@@ -142,20 +142,18 @@ impl Farewell {
         format!("group-{group:016x}/left")
     }
 
-    pub(crate) fn write(
-        store: &Store,
-        directory: &Directory,
-        to: &str,
-        key: &StoreKey,
-    ) -> Result<(), Error> {
-        let (root, date) = directory.signed.history_rank();
-        let epoch = directory.archive.as_ref().map_or(0, |it| it.epoch);
-        let text = format!("{root} {date} {epoch} {to}");
+    pub fn new(history: HistoryRank, archive: Option<&Archive>, to: &str) -> Self {
+        Self {
+            at: (history, archive.map_or(0, |it| it.epoch)),
+            to: to.into(),
+        }
+    }
+
+    pub fn write(&self, store: &Store, group: u64, key: &StoreKey) -> Result<(), Error> {
+        let ((root, date), epoch) = self.at;
+        let text = format!("{root} {date} {epoch} {}", self.to);
         let tagged = postcard::to_stdvec(&(key.tag(FAREWELL, text.as_bytes()), text));
-        store.put(
-            &Self::path(directory.group),
-            &tagged.expect("a vector never fills"),
-        )
+        store.put(&Self::path(group), &tagged.expect("a vector never fills"))
     }
 
     /// One that no server has tagged is an error, since it may have been put over a true one.
@@ -187,5 +185,10 @@ impl Farewell {
     pub fn is_before(&self, backup: &Backup) -> bool {
         let epoch = backup.group.archive.as_ref().map_or(0, |it| it.epoch);
         self.at < (backup.group.signed.history_rank(), epoch)
+    }
+
+    /// Whether the backup is the last word of a history that never left, and a restore has since gone elsewhere.
+    pub fn is_from_a_later_history_than(&self, backup: &Backup) -> bool {
+        self.at.0 > backup.group.signed.history_rank()
     }
 }

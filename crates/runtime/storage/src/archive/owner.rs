@@ -86,7 +86,12 @@ pub(super) fn take_step(
             } else {
                 &probe.url
             };
-            Farewell::write(&present.store, &directory, to, &*key()?)?;
+            Farewell::new(
+                directory.signed.history_rank(),
+                directory.archive.as_ref(),
+                to,
+            )
+            .write(&present.store, group, &*key()?)?;
         }
     }
     Ok(probed)

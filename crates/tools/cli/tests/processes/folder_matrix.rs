@@ -519,6 +519,7 @@ fn after_a_restore_in_place_that_left_the_group_shut() {
         key: key.id(),
         is_open: false,
         copied_in: signed.history_rank(),
+        unsafe_recoveries: 0,
     };
     let shut = api::FreshRekey {
         secret,

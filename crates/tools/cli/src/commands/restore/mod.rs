@@ -198,14 +198,18 @@ fn check_none_was_left(
         let Some(note) = Farewell::read(store, group, roots).with_context(|| url.clone())? else {
             continue;
         };
-        let mut taken = found
-            .values()
-            .filter(|(_, source)| source.url == *url)
-            .peekable();
+        let taken = found.values().filter(|(_, source)| source.url == *url);
+        let taken = Vec::from_iter(taken.map(|(backup, _)| backup));
+        let is_followed = sources.iter().any(|it| it.url == note.to);
         // A store that was left before its first backup must still send the operator to the next.
-        let is_beside_the_point = taken.peek().is_none()
-            && (note.to.is_empty() || is_complete || sources.iter().any(|it| it.url == note.to));
-        if is_beside_the_point || taken.any(|(backup, _)| note.is_before(backup)) {
+        let is_beside_the_point =
+            taken.is_empty() && (note.to.is_empty() || is_complete || is_followed);
+        // The next store may not have a later backup of every shard, and then these are the latest.
+        let was_restored = taken.iter().any(|it| note.is_from_a_later_history_than(it));
+        if is_beside_the_point
+            || was_restored && is_followed
+            || taken.iter().any(|it| note.is_before(it))
+        {
             continue;
         }
         let out_of_date = |went: &str| {
@@ -217,6 +221,9 @@ fn check_none_was_left(
         };
         match note.to.as_str() {
             "" => bail!(out_of_date("turned its archive off")),
+            to if was_restored => bail!(Moved(out_of_date(&format!(
+                "was restored in place and went on with {to}, which you should check and give as --from too"
+            )))),
             to => bail!(Moved(out_of_date(&format!(
                 "moved to {to}, which you should check and give as --from"
             )))),
