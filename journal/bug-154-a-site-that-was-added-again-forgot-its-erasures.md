@@ -10,4 +10,4 @@ The erasures in a lost shard's last backup were carried out only while no log ha
 
 The root of a prefix that a restore has reserved now goes on carrying out the unfinished erasures of the last backups from before that restore, in the objects that are not its own. A server that has no folder for a shard says that it is clean, if the erasures lie in no flush. It costs such a root a reading of those backups at each sweep.
 
-`site_added_again_forgets_its_erasures.py` shows both.
+`site_added_again_forgets_its_erasures.py` shows both. A tester of the operator's tools found the endless purge too, after a plain restore in place, and `purge_waits_for_a_shard_that_never_flushed.py` shows that.

@@ -24,11 +24,11 @@ pub struct Cut {
     pub end: GroupTime,
     /// When the log went on.
     pub at: GroupTime,
-    /// Of the last restoration before it, or 0.
+    /// The group's [history](crate::Directory::history) from then on.
     pub history: u64,
     /// Which of the group's unsafe recoveries made it, or 0 if a restoration did.
     pub recovery: u8,
-    /// It was made in a group from whose archive this one was restored, so no cursor has to do with it.
+    /// It was made in a group from whose archive this one was restored, so no cursor or fence has to do with it.
     pub is_inherited: bool,
 }
 

@@ -31,7 +31,8 @@ const CLOSED: &str = ".closed";
 type Height = (u8, u32);
 
 fn height_of(manifest: &Manifest) -> Height {
-    let recovery = manifest.cuts.last().map_or(0, |it| it.recovery);
+    let last = manifest.cuts.last().filter(|it| !it.is_inherited);
+    let recovery = last.map_or(0, |it| it.recovery);
     (recovery, manifest.erasures.rewritten())
 }
 

@@ -100,6 +100,8 @@ pub(crate) enum Command {
     /// The group's `count`-th unsafe recovery may have lost entries from just before this one.
     UnsafeRecovery {
         count: u8,
+        /// For the cut's mark. A group that is restored from the archive inherits cuts, and counts from 0 again.
+        history: u64,
     },
     /// The revocations and erasures that the last unsafe recovery may have lost are back.
     EndingsRepeated,
@@ -262,7 +264,7 @@ impl Ledger {
             Command::EndingsRepeated => self.endings_repeated = self.unsafe_recoveries(),
             Command::Restored { history } => self.history = history,
             Command::SetTarget(configuration) => self.configuration = Some(configuration),
-            Command::UnsafeRecovery { count } => self.grants = u32::from(count) << GRANT_BITS,
+            Command::UnsafeRecovery { count, .. } => self.grants = u32::from(count) << GRANT_BITS,
             Command::Flush
             | Command::Manifest(_)
             | Command::Probe
@@ -346,7 +348,10 @@ mod tests {
         ledger.apply(&Command::GrantNonces);
         assert_eq!((ledger.next_grant(), ledger.unsafe_recoveries()), (None, 0));
 
-        ledger.apply(&Command::UnsafeRecovery { count: 1 });
+        ledger.apply(&Command::UnsafeRecovery {
+            count: 1,
+            history: 0,
+        });
         assert!(ledger.next_grant() > Some(last));
     }
 }

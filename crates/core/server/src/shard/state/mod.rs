@@ -146,7 +146,7 @@ impl State {
                     self.inherited_until = self.inherited_until.max(reports_until)
                 }
                 Command::Restored { history } => self.cut(history, 0),
-                Command::UnsafeRecovery { count } => self.cut(self.ledger.history, count),
+                Command::UnsafeRecovery { count, history } => self.cut(history, count),
                 Command::Rekey { .. } => self.ledger.keys_since = Some(self.time),
                 Command::Probe => effects.probe = true,
                 Command::BackUp => effects.back_up = true,

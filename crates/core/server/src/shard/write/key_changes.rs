@@ -90,7 +90,8 @@ impl Leader {
         let count = cx.layout().unsafe_recoveries.count;
         if count > self.ledger.unsafe_recoveries() {
             self.end_tickets(cx.directory().latest_key(), self.ledger.era);
-            self.command(Command::UnsafeRecovery { count }, view);
+            let history = cx.directory().history();
+            self.command(Command::UnsafeRecovery { count, history }, view);
         }
     }
 
