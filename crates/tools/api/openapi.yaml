@@ -27,7 +27,7 @@ paths:
         page was asked for. A page has at most 1,024 vehicles and about 256 KiB of payloads, and may be empty with more to come.
 
         With `Accept: application/x-ndjson` the server follows the cursors itself, and streams one vehicle a line. The stream is
-        broken off, never ended cleanly, if a shard fails part of the way through.
+        broken off, never ended cleanly, if a shard fails part of the way through. HTTP/1.0 cannot show that, and gets 505.
       parameters:
         - { name: cursor, in: query, schema: { type: string, description: "Opaque, safe in a URL, and good on any server." } }
         - { name: latest, in: query, description: "Give each vehicle's latest report.", schema: { type: boolean, default: false } }
@@ -132,7 +132,7 @@ paths:
       description: |
         Sees every report acknowledged before the call. The answer is one page, of at most 4,096 reports and about 256 KiB;
         ask for the next with `from`. With `Accept: application/x-ndjson` it is instead the whole range as a stream,
-        which is broken off, never ended cleanly, if a shard fails part of the way through.
+        which is broken off, never ended cleanly, if a shard fails part of the way through. HTTP/1.0 cannot show that, and gets 505.
 
         `since_ms` and `until_ms` narrow it to the shortest run that has every report dated between them. If dates have stepped
         back, that run may have others too. Give them again with each page.

@@ -11,7 +11,7 @@ use axum::{
     body::Body,
     extract::{Path, Query as Parameters},
     http::{
-        HeaderMap, StatusCode,
+        HeaderMap, StatusCode, Version,
         header::{ACCEPT, CONTENT_TYPE},
     },
     response::IntoResponse,
@@ -35,8 +35,10 @@ pub async fn of_session(
     Extension(caller): Api,
     Session(session): Session,
     Parameters(query): Parameters<ReportsQuery>,
+    version: Version,
     headers: HeaderMap,
 ) -> Reply {
+    let is_stream = wants_a_stream(version, &headers)?;
     let invalid = |why| Failure::new(StatusCode::BAD_REQUEST, why);
     let mut start = query
         .start()
@@ -74,7 +76,7 @@ pub async fn of_session(
         .next(0)
         .await?
         .expect("there is a first page, if only an empty one");
-    if !accepts(&headers, STREAM) {
+    if !is_stream {
         return Ok(Json(first).into_response());
     }
     let lines = stream::try_unfold((Some(first), pages), async |(first, mut pages)| {
@@ -269,7 +271,18 @@ pub async fn feed_page(
     })
 }
 
-pub fn accepts(headers: &HeaderMap, media_type: &str) -> bool {
+/// HTTP/1.0 ends every stream by closing the connection, so one that was broken off would look whole.
+pub fn wants_a_stream(version: Version, headers: &HeaderMap) -> Result<bool, Failure> {
+    match accepts(headers, STREAM) {
+        true if version < Version::HTTP_11 => Err(Failure::new(
+            StatusCode::HTTP_VERSION_NOT_SUPPORTED,
+            "over HTTP/1.0, a stream that was broken off would look whole; use HTTP/1.1, or ask for JSON a page at a time",
+        )),
+        is_wanted => Ok(is_wanted),
+    }
+}
+
+fn accepts(headers: &HeaderMap, media_type: &str) -> bool {
     headers
         .get_all(ACCEPT)
         .iter()

@@ -92,17 +92,20 @@ impl Served {
             let mut answer = String::new();
             write!(
                 stream,
-                "{line} HTTP/1.0\r\nAccept: application/x-ndjson\r\n\r\n"
+                "{line} HTTP/1.1\r\nHost: a\r\nConnection: close\r\nAccept: application/x-ndjson\r\n\r\n"
             )
             .unwrap();
             stream.read_to_string(&mut answer).unwrap();
             answer
         };
         let answer = self.during(call, on_call);
-        answer
-            .split_once("\r\n\r\n")
-            .map(|(head, body)| (head.into(), body.into()))
-            .unwrap()
+        let (head, body) = answer.split_once("\r\n\r\n").unwrap();
+        if !head.contains("transfer-encoding: chunked") {
+            return (head.into(), body.into());
+        }
+        assert!(body.ends_with("0\r\n\r\n"), "it was broken off: {body}");
+        // Sizes and chunks take turns, and JSON has no carriage return.
+        (head.into(), body.split("\r\n").skip(1).step_by(2).collect())
     }
 
     /// How many of the client's reads, and how many of its commands, get as far as the loop.

@@ -7,7 +7,7 @@ use axum::{
     Extension, Json,
     body::Body,
     extract::Query as Parameters,
-    http::{HeaderMap, header::CONTENT_TYPE},
+    http::{HeaderMap, Version, header::CONTENT_TYPE},
     response::IntoResponse,
 };
 use futures_util::{StreamExt, stream, stream::FuturesUnordered};
@@ -15,7 +15,7 @@ use server::{Answer, Query};
 
 use super::{
     call::{Call, Caller},
-    reports::{MAX_WAITS, STREAM, accepts, ask},
+    reports::{MAX_WAITS, STREAM, ask, wants_a_stream},
     routes::{Api, Failure, Reply},
 };
 
@@ -25,13 +25,15 @@ const MAX_PAGES_AWAITED: usize = 16;
 pub async fn list(
     Extension(caller): Api,
     Parameters(VehiclesQuery { cursor, latest }): Parameters<VehiclesQuery>,
+    version: Version,
     headers: HeaderMap,
 ) -> Reply {
+    let is_stream = wants_a_stream(version, &headers)?;
     let first = match cursor {
         Some(cursor) => page(caller.clone(), cursor, latest, 0).await?,
         None => first_page(&caller).await?,
     };
-    if !accepts(&headers, STREAM) {
+    if !is_stream {
         return Ok(Json(first).into_response());
     }
     let start = (Some(first), Vec::new(), FuturesUnordered::new());
