@@ -308,12 +308,15 @@ fn read_csv(homes: &mut Homes, csv: &Path) -> anyhow::Result<Vec<Applicant>> {
             public_key: row.public_key.as_deref().map(public_key).transpose()?,
         })
     };
-    let rows = csv::ReaderBuilder::new()
+    let mut reader = csv::ReaderBuilder::new()
         .trim(csv::Trim::All)
-        .from_reader(File::open(csv)?)
-        .into_deserialize();
+        .from_reader(File::open(csv)?);
+    ensure!(
+        reader.headers()?.iter().any(|it| it == "name"),
+        "its first line must be a header: `name`, and if you like `home` and `public_key`"
+    );
     (2..)
-        .zip(rows)
+        .zip(reader.into_deserialize())
         .map(|(number, row)| applicant(row?).with_context(|| format!("row {number}")))
         .collect()
 }
