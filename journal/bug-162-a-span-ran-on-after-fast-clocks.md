@@ -8,4 +8,6 @@ Such a date comes twice. The shard answered with all positions from its first co
 
 The shard now gives each run of positions apart, and the API leaves out those at the ends that have no report. Each query by time costs one more call to the shard's leader, which changes the format of frames.
 
-`span_runs_on_after_fast_clocks.py` was broken before the fix, and holds after it.
+A tester then found that the first entry after a step still counted under the dates from before it too, since the two could share a millisecond. A step now begins a new one.
+
+`span_runs_on_after_fast_clocks.py` and `span_takes_in_a_step_of_the_clocks.py` were broken before these fixes, and hold after them.

@@ -154,7 +154,7 @@ paths:
                 required: [reports, end]
                 properties:
                   reports: { type: array, items: { $ref: "#/components/schemas/Report" } }
-                  end: { type: integer, description: "How many reports the session has saved or, if this page has reached `until_ms`, the number of the first beyond it." }
+                  end: { type: integer, description: "How many reports the session has saved or, if this page has reached the end of a span of times, the number of the first beyond it." }
                   kept_from: { $ref: "#/components/schemas/KeptFrom" }
                   erased: &erased { const: true, description: Present if some of the reports asked for have been erased. }
             application/x-ndjson:

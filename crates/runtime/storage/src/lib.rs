@@ -164,6 +164,7 @@ impl Storage {
                 give_up >= GiveUp::TheDirectory,
             )?,
             is_a_copy: disk::origin::is_a_copy(data_dir.path(), give_up)?,
+            was_empty: data_dir.was_empty(),
             ..Saved::default()
         };
         if saved.is_a_copy {

@@ -23,6 +23,8 @@ pub struct Saved {
     pub replicas: BTreeMap<LogId, SavedReplica>,
     /// Its files are known to be copies of those that the last process wrote. Not every copy can be told.
     pub is_a_copy: bool,
+    /// It had nothing, though it may since have been given a restored group's first checkpoints.
+    pub was_empty: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

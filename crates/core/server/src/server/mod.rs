@@ -114,7 +114,7 @@ impl Server {
         let mut rng = ChaCha12Rng::from_seed(seed);
         let mut cx = Context::new(me, rng.random(), replace_after, gossip, now);
         cx.disk.is_a_copy = saved.is_a_copy;
-        cx.disk.began_empty = saved.replicas.is_empty();
+        cx.disk.began_empty = saved.was_empty || saved.replicas.is_empty();
         let mut server = Self {
             ingress: Ingress::new(&cx, &mut rng),
             cx,

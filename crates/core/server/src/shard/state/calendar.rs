@@ -70,7 +70,6 @@ impl Calendar {
     /// The first position, from `earliest` on, at which a report can be dated `date` or later.
     pub fn first_dated(&self, date: WallTime, earliest: GroupTime) -> GroupTime {
         let first_in = |(span, offset): (Range<GroupTime>, ClockOffset)| {
-            // A step's own millisecond may also hold entries from before it.
             Some(offset.time_at(date).max(span.start).max(earliest))
                 .filter(|first| *first <= span.end)
         };
@@ -99,13 +98,11 @@ impl Calendar {
 
     fn runs(&self, dates: Range<WallTime>) -> impl Iterator<Item = Range<GroupTime>> {
         let runs = self.spans().enumerate().map(move |(nth, (span, offset))| {
-            // A step's own millisecond may also hold entries from before it.
-            let span_end = GroupTime(span.end.0.saturating_add(1));
             let start = offset.time_at(dates.start).max(span.start);
             // The first step stands for all that were forgotten, and has the greatest of their offsets.
             match nth == 1 && self.steps.len() == MAX_STEPS {
-                true => start..span_end,
-                false => start..offset.time_at(dates.end).min(span_end),
+                true => start..span.end,
+                false => start..offset.time_at(dates.end).min(span.end),
             }
         });
         runs.filter(|run| !run.is_empty())
@@ -255,6 +252,17 @@ mod tests {
         assert_eq!(within(1_006_000, 1_007_000), 1_906_000..1_907_000);
         assert_eq!(within(50_000, 60_000), 50_000..60_000);
         assert!(within(60_000, 60_000).is_empty());
+    }
+
+    #[test]
+    fn a_run_of_dates_ends_where_the_clocks_stepped() {
+        let dates = WallTime(1_002_000)..WallTime(1_006_000);
+        let run_after = |after| started_fast().next_run(dates.clone(), GroupTime(after));
+        let runs = [0, 1_005_000, 1_906_000].map(|it| run_after(it).map(|it| it.start.0..it.end.0));
+        assert_eq!(
+            runs,
+            [Some(1_002_000..1_005_000), Some(1_902_000..1_906_000), None]
+        );
     }
 
     #[test]

@@ -106,7 +106,10 @@ impl State {
     /// Returns the entry as it is to be kept, and what else it calls for.
     pub fn apply(&mut self, entry: &Bytes) -> (Bytes, Effects) {
         let entry = decompress(entry).expect("a log entry is unreadable; upgrade this server");
-        let entry = dated_from(self.time.max(self.timeline.last_flush_end()), &entry);
+        // A step of the clocks begins a millisecond, so that each position has one date.
+        let is_step = Records::of(&entry).is_some_and(|it| it.offset != self.calendar.offset());
+        let earliest = GroupTime(self.time.0.saturating_add(is_step.into()));
+        let entry = dated_from(earliest.max(self.timeline.last_flush_end()), &entry);
         let mut header =
             Records::of(&entry).expect("a log entry is of an unknown version; upgrade this server");
         let (mut previous_time, mut previous_era) = (self.time, self.ledger.era);
