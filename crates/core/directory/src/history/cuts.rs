@@ -74,7 +74,12 @@ impl Manifest {
     /// Whether an object's flushes are this history's, so that their numbers say which reports it has.
     pub fn is_own(&self, object: Object) -> bool {
         let id = object.id.segment;
-        (id.term ^ self.mark_at(id.last)) >> MARK_SHIFT == 0
+        let is_unsettled = |it: &Cut| (it.settled..it.flush).contains(&id.last);
+        match self.cuts.iter().any(is_unsettled) {
+            // Logs that end a flush in the same term agree up to the earlier of the two.
+            true => (self.segment_of(id.last)).is_some_and(|it| it.id.term == id.term),
+            false => (id.term ^ self.mark_at(id.last)) >> MARK_SHIFT == 0,
+        }
     }
 
     /// Whether an object is not listed, and yet may have reports that are neither expired nor in any listed segment.

@@ -475,8 +475,11 @@ async fn erase(api: Api, Session(session): Session, Json(erase): Json<Erase>) ->
     let (below, by_admin) = (erase.below, api.is_admin());
     let request = Request::Query(Query::Summary { session, by_admin });
     let look_up = |responder| Call::Ask(request, responder);
-    let saved = match api.call(look_up).await?? {
-        Answer::Summary(Some(summary)) => summary.reports,
+    let saved = match api.call(look_up).await? {
+        Ok(Answer::Summary(Some(summary))) => summary.reports,
+        // Its shard has forgotten it, and will save no more of its reports.
+        Err(Refusal::Layout(directory::LayoutError::GivenUp(_))) if erase.all => u64::MAX,
+        Err(refusal) => return Err(refusal.into()),
         // Only a lost history knew it, and that may have left its reports in the store.
         _ if erase.repeats.is_some() => 0,
         _ => return Err(Refusal::UnknownSession(session).into()),

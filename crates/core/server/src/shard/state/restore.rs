@@ -293,10 +293,14 @@ pub(crate) fn begin_again(
         });
         checkpoint.session_snapshot = Vec::from_iter(rows).into_flattened().into();
     }
-    if state.timeline.end > state.timeline.last_flush_end() {
-        state.flush(at);
-    }
     Arc::make_mut(&mut state.manifest).keep_only_the_archive(voters, &[], &[]);
+    if state.timeline.end > state.timeline.last_flush_end() {
+        // The lost log gave this flush's number to other reports, so it gets a mark that nothing in the store has.
+        let history = (!directory.history()).wrapping_add(given_up.generation.into());
+        state.cut(history, state.ledger.unsafe_recoveries());
+        state.flush(at);
+        Arc::make_mut(&mut state.manifest).keep_only_the_archive(voters, &[], &[]);
+    }
     state.ledger.configuration = None;
     if !given_up.trusts_earlier_backups {
         // The store is read once more, for what an unsafe recovery repeats.

@@ -1,0 +1,66 @@
+"""A shard loses all five replicas while the store has an object with reports that its backup does not count. It is
+given up, and a van is then erased with --now. Neither the feed nor the store may keep that van's reports.
+
+With no argument the servers die between an upload and the next backup. With `no-backup` the shard has none.
+With `control` the backup has caught up."""
+
+import base64
+import glob
+import json
+import os
+import sys
+import time
+
+from erasure_rig import files_with, query, secrets, send, told, until
+from group import verdict
+from restore_rig import Fleet
+
+group = Fleet([1] * 10).found().with_archive()
+group.enroll("van", "s1")
+objects = lambda: set(glob.glob(f"{group.lake}/group-*/shard-0/*.parquet"))
+sent = send(group, "van", secrets(5))
+group.await_archived()
+if "no-backup" not in sys.argv:
+    for _ in range(8):
+        seen = group.backups()[0]
+        until(lambda seen=seen: group.backups()[0] - seen, 30, "a backup")
+        seen, before = group.backups()[0], objects()
+        late = send(group, "van", secrets(20))
+        sent, deadline = sent + late, time.time() + 30
+        while time.time() < deadline and not (objects() - before and files_with(late[-1:], group.lake)):
+            time.sleep(0.002)
+        if "control" in sys.argv:
+            group.await_archived()
+            break
+        if group.backups()[0] <= seen:
+            break
+        group.await_archived()
+    else:
+        sys.exit("set-up failed: a backup always came before the upload")
+group.power_off(*range(1, 6))
+if "no-backup" in sys.argv:
+    for path in glob.glob(f"{group.lake}/group-*/backups/0/*"):
+        os.remove(path)
+group.must("unsafe-recover", *range(1, 6), "--yes", timeout=200)
+time.sleep(20)
+
+
+def in_feed():
+    done = group.run("feed", "--skip-lost", timeout=40)
+    if done.returncode:
+        print("feed:", done.stderr)
+    return sum(base64.b64decode(json.loads(it)["payload"]) in sent for it in done.stdout.splitlines())
+
+
+print("before: the feed has", in_feed(), "of", len(sent), "and the store", files_with(sent, group.lake))
+done = group.run("erase", "van", "--now", "--yes", timeout=100)
+print("erase:", done.returncode, done.stdout, done.stderr)
+fed, stored = in_feed(), files_with(sent, group.lake)
+print("query:", told(query(group, "van")))
+again = group.run("erase", "van", "--now", "--yes", timeout=60)
+print("again:", again.returncode, again.stdout, again.stderr, in_feed(), files_with(sent, group.lake))
+group.show("at the end")
+verdict(
+    done.returncode or fed or stored,
+    f"after `erase --now` the feed gives {fed} of its reports, and the store has {stored}",
+)
