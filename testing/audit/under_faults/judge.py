@@ -293,7 +293,8 @@ class Judge:
             for van in e["vans"] if e["e"] == "list" else []:
                 if van["latest"]:
                     self.dates.setdefault(self.key(self.h(e), van["v"], van["latest"][0]), van["latest"][1])
-        for (h, v, seq), date in self.dates.items():
+        are_clocks_right = not any(e["kind"] == "every clock" for e in self.of["fault"])
+        for (h, v, seq), date in self.dates.items() if are_clocks_right else []:
             sent, acked = (
                 self.sent[v].when(seq + 1 + h * self.shift.get(v, 0)),
                 self.acked[h, v].when(seq + 1),

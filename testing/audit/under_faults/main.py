@@ -19,6 +19,7 @@ from group import verdict
 from judge import Stuck
 from readers import readers
 from restores import lose_and_restore
+from rough import KINDS
 from stage import Stage
 from vehicles import fleet
 
@@ -31,7 +32,10 @@ def main():
         "--restore", choices=["none", "archive", "in-place", "in-place-twice", "both"], default="none"
     )
     parser.add_argument(
-        "--also", nargs="+", choices=["move", "stale", "wake", "unsafe", "harry", "region"], default=[]
+        "--also",
+        nargs="+",
+        choices=["move", "stale", "wake", "unsafe", "harry", "region", "local", *KINDS],
+        default=[],
     )
     parser.add_argument(
         "--patience", type=int, default=1, help="wait this many times as long for the group to recover"
@@ -82,7 +86,10 @@ def main():
         stage.storm(
             options.seconds,
             # Retention of seconds would overtake the readers of a busy machine, and sinks that stop each other.
-            retention=stage.dice.random() < 0.7 and options.patience == 1 and not options.sink,
+            retention=stage.dice.random() < 0.7
+            and options.patience == 1
+            and not options.sink
+            and "clocks" not in options.also,
             beside=[episodes.move_the_store] * ("move" in options.also),
         )
         for name, episode in (

@@ -22,12 +22,13 @@ import judge
 from faults import Faults
 from readers import Feed, Reader, Refused, persist
 from rig import Rig
+from rough import KINDS, Rough
 from world import Record, World, payload, spawn
 
 BROKER, FAR_SITES = "localhost:9092", ["f1", "f2", "f3"]
 
 
-class Stage(Faults):
+class Stage(Faults, Rough):
     def __init__(self, options):
         self.options, self.dice = options, random.Random(options.seed)
         dice = self.dice
@@ -93,7 +94,7 @@ class Stage(Faults):
 
     @property
     def lakes(self):
-        return [lake for lake in (self.lake, self.far_lake) if lake]
+        return [lake for lake in (self.lake, self.far_lake) if lake and "local" not in self.options.also]
 
     def set_archive(self):
         for lake, flags in zip(self.lakes, ([], ["--region", "far"]), strict=False):
@@ -257,6 +258,8 @@ class Stage(Faults):
                 feed + ".jsonl",
             ),
         }
+        if not self.lakes:
+            del commands["table"]
         if self.far_lake:
             commands["far-table"] = ["table", self.far_lake, *commands["table"][0][2:]], os.devnull
         for name in ["sink", "twin"][: self.options.sink + (self.options.sink and not self.calm_since)]:
@@ -562,8 +565,10 @@ class Stage(Faults):
             self.insist("retain", "forever")
             self.record("retained")
 
+        rest = 2 if set(self.options.also) & set(KINDS) else 7
         hurting = [
-            spawn(self.record, repeat, lambda dice: self.lull or self.fault(dice), 7, n) for n in range(2)
+            spawn(self.record, repeat, lambda dice: self.lull or self.any_fault(dice), rest, n)
+            for n in range(2)
         ]
         jobs = [
             (self.tend_vehicles, 4),
@@ -655,9 +660,11 @@ class Stage(Faults):
         self.must("the list fails", reader.listing)
         self.must("export fails", lambda: reader.export(*["--skip-lost"] * self.skips_lost, whole=True))
         self.must("the feed fails", Feed(reader).catch_up)
-        self.must("reports are not in the table", lambda: reader.table(if_has=last), 3 * self.after + 60)
+        if self.lakes:
+            self.must("reports are not in the table", lambda: reader.table(if_has=last), 3 * self.after + 60)
         time.sleep(min(self.after, 8) + 2 * self.patience**2)
-        self.must("the table cannot be read", lambda: reader.table(whole=t0))
+        if self.lakes:
+            self.must("the table cannot be read", lambda: reader.table(whole=t0))
         if self.options.sink:
             self.must("the newest reports are not in Kafka", lambda: self.read_topic(t0, last), 90)
         rows, vans = [], self.world.vans()
