@@ -64,6 +64,7 @@ class Judge:
         self.disaster, self.restarted, self.copied, self.restored = map(
             time_of, ("disaster", "restarted", "copied", "restored")
         )
+        self.dates_step = any(e["kind"] == "every clock" for e in self.of["fault"])
         self.began, self.vans = events[0]["t1"], {e["v"]: e for e in self.of["enrolled"]}
         self.sent, self.acked, self.gone, self.dates, self.shift = (
             defaultdict(Rising),
@@ -293,8 +294,7 @@ class Judge:
             for van in e["vans"] if e["e"] == "list" else []:
                 if van["latest"]:
                     self.dates.setdefault(self.key(self.h(e), van["v"], van["latest"][0]), van["latest"][1])
-        are_clocks_right = not any(e["kind"] == "every clock" for e in self.of["fault"])
-        for (h, v, seq), date in self.dates.items() if are_clocks_right else []:
+        for (h, v, seq), date in [] if self.dates_step else self.dates.items():
             sent, acked = (
                 self.sent[v].when(seq + 1 + h * self.shift.get(v, 0)),
                 self.acked[h, v].when(seq + 1),
@@ -392,7 +392,8 @@ class Judge:
             "since_ms" in ask or "until_ms" in ask,
         )
         self.rows(e, v, rows)
-        if end is not None and not (0 if "until_ms" in ask else least) <= end <= most:
+        may_end_early = "until_ms" in ask or timed and self.dates_step
+        if end is not None and not (0 if may_end_early else least) <= end <= most:
             self.fail("a query has no gaps", e, f"its end is {end}, and the count was from {least} to {most}")
         told, expected = 0, None
         for row in e["rows"]:
@@ -431,12 +432,14 @@ class Judge:
                 e,
                 f"it lacks {len(missing)} from number {missing[0]}, and has {len(rows)}, with kept_from {told}",
             )
+        # Where dates have stepped, the run has others too, and `from` or an erasure may make one of them the first.
+        may_begin_outside = self.dates_step and rows and rows[0][0] in (ask.get("from"), told)
         if rows and (
             rows[0][0] < start
             or rows[-1][0] >= ask.get("until", NEVER)
             or len(rows) > ask.get("limit", NEVER)
             or timed
-            and not (within(rows[0][1]) and (within(rows[-1][1]) or not is_whole))
+            and not ((within(rows[0][1]) or may_begin_outside) and (within(rows[-1][1]) or not is_whole))
         ):
             self.fail("a query gives only what was asked for", e, f"it runs from {rows[0]} to {rows[-1]}")
         if (

@@ -117,7 +117,8 @@ def main():
     for path in glob.glob(f"{stage.root}/*.log"):
         for line in re.findall(r".*panicked at.*\n.*", open(path, errors="replace").read()):
             # The log's engine panics at the errors that we make, and a server catches that. Its exit would be noted.
-            if not ("raft-engine" in line and "os error 5" in line):
+            errors = "os error (5|24|28|30)|Checksum expected" if "disks" in options.also else "os error 5"
+            if not ("raft-engine" in line and re.search(errors, line)):
                 stage.record("exited", server=os.path.basename(path), code="panic", log=line)
         shutil.copy(path, f"{stage.root}/record")
     if options.keep:
