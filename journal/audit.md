@@ -549,3 +549,28 @@ They found two bugs, both in `restore`: [148](bug-148-restore-took-an-unmounted-
 The scenarios `former`, `revived`, `revived_former`, `tickets`, `members`, `surge`, `saturated`, `flood`, `flood_archive`, `split_surge` and `split_failovers` passed with seed 21.
 **`autosplit` failed:** after its first automatic split, it waited 90 s in vain for a second. Some process was waiting for a core for over 80% of that time, and the vehicles made 5 to 7 reports a second, where most were meant to make 14.
 The record does not show that any shard was over the bar for a whole window, nor that none was, so that run says nothing either way.
+
+### The last check
+
+Someone who wrote none of the servers' code gave [the recorder](../testing/audit/README.md#the-recorder) more kinds of fault, and ran it with new seeds on three development builds, at load averages of 50 to 190.
+
+| Build | Seeds, with `--restore` and `--also` | Result |
+|---|---|---|
+| 6b8431a7 | 61001, 61003 (`archive region`), 61004 (`wake unsafe`), 61005 (`both`), 61006 (`in-place region links`), 61008 (`archive stale move`), 61010 (`region move disks`), 61021 (`disks`), 61022 (`links aimed`), 61024 (`local aimed disks`), 61026 (`disks links`), 61027 (`in-place-twice aimed`), 61031 (`disks local`), 61032 (`blackouts`) | Held |
+| 6b8431a7 | 61002 (`in-place harry`), 61033 (`blackouts local disks`) | A purge left pieces on a former holder, which is [bug 176](bug-176-erase-passed-over-a-former-holder.md) |
+| 6b8431a7 | 61023 (`local disks clocks`), 61025 (`links clocks aimed`) | Spans of dates ran on, which is [bug 162](bug-162-a-span-ran-on-after-fast-clocks.md) |
+| 6b8431a7 | 61028 (`local links aimed disks`) | Every answer was right. The judge took a panic of the log's engine at a misread for a crash, though the server caught it. It now allows for that |
+| 6b8431a7 | 61029 (`archive disks`), 61030 (`disks aimed`) | Spoiled, since the program's file was moved for a moment while they ran |
+| badda9fe | 61030 (`disks aimed`), 61042 (`in-place`), 61043 (`disks blackouts`), 61044 (`archive region`) | Held |
+| badda9fe | 61041 (`clocks local`), 61045 (`clocks aimed links`) | Spans still ran on, as far as the entry that takes a step of the clocks, which is counted under the dates before the step too |
+| 6c51b837 | 61050 (`in-place harry`), 61051 (`disks blackouts`), 61053 (`archive region`), 61054 (`links aimed`), 61056 (`both`), 61057 (`wake unsafe`) | Held. So did the two cases of bug 176 |
+
+**No run lost an acknowledged report, saved one twice, used a nonce again, accepted a dead key, or left a report out of an answer.**
+
+On the first build, 34 spot checks passed (`protocol`, `failover` and `operating`), and so did 43 reproductions: those of `saved/` and `answers/` that need neither `--manual` nor Kafka, and those of bugs 62, 114, 126, 148 and 151.
+Three drills of random power cuts, with keys that changed every 10 to 30 s, passed. So did two runs in which six vehicles sent 247,000 reports through kills and splits of a shard of 6,000 sessions.
+
+The reproduction of bug 138 gave no verdict on the first build, since it relied on bug 126. Rewritten, its three cases held on the second, with `TMPDIR` on a disk. On a tmpfs it kept the servers' runtime directories,
+against the guide, and `restore --in-place` then waited for the control group until it was stopped, without saying why.
+
+The Kafka sink, the scenarios and the other spot checks were not run.
