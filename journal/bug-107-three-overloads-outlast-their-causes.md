@@ -2,7 +2,11 @@
 
 Status: open.
 
-Hung reads of the archive are fixed. The other two parts are mostly mended, and a little of each is open. None loses a report or gives a wrong answer.
+Hung reads of the archive are fixed. The other two parts are open. None loses a report or gives a wrong answer.
+
+We found a cure for most of each, and undid both, because they kept overloaded shards from splitting. With the scenario of `a_shard_that_is_deeply_overloaded_splits_by_itself`,
+1 seed of 48 did not split without them, 5 with the cure for narrow links, 7 with that for surges, and 10 with both. An overload makes vehicles into backlogs, which the measure of a shard's load leaves out,
+and both cures seem to hasten that. To count backlogs in the ratio of a shard's halves, or as one report a packet, changed little. That measure must be mended first, and the cures can then return.
 
 **Narrow uplinks.** In a simulated group of 60, every uplink had 75% of the mean need for 3 s, and then 125% of the greatest. A minute later, the group's own reaction still kept its links full:
 the mean output of a server had risen from 16 kB/s to about 25, against a link of 28.
@@ -10,8 +14,7 @@ the mean output of a server had risen from 16 kB/s to about 25, against a link o
 We counted the bytes by kind of message, and found two causes. Nearly half were the headers of small frames, and each vehicle's retry added another. And queues drain at different rates, so once
 the congestion had ended, the servers that were last stood out and were ejected, which loaded the others.
 
-While its links lag by over 150 ms, a server now holds frames of under 1,400 bytes until its next tick. Links are not judged until 5 s after congestion.
-The costs are up to 100 ms more for each hop while links lag that much, and that a server which turns slow just after congestion keeps its routes for up to 5 s longer.
+In the cure, a server whose links lagged by over 150 ms held frames of under 1,400 bytes until its next tick. And links were not judged until 5 s after congestion.
 
 | From 30 to 40 s after the squeeze, on four seeds | Most servers out | The worst second's p99 |
 |---|---|---|
@@ -25,17 +28,17 @@ The costs are up to 100 ms more for each hop while links lag that much, and that
 | The same, not counting a brief lag that is common | 4 to 7 | 0.8 to 1.7 s |
 | Both, with no padding | 3 to 7 | 0.4 to 1.1 s |
 
-`a_squeeze_of_every_link_leaves_few_servers_out`, in `simulation/tests/congestion.rs`, shows the mended part. An earlier attempt, with fewer probes and less padding, changed little.
+An earlier attempt, with fewer probes and less padding, changed little.
 
-*Still open:* so the squeeze no longer leaves a mark, but links that narrow put some servers out by themselves. The busiest seconds need more than 125% of the need that was measured, those servers really lag,
-and a trial asks for twice their old output. The last four rows are our attempts at that. None brought them back, and less padding would let a server return to a link that is too narrow, so we kept none.
-`known_issue_107_servers_come_back_to_narrow_links_that_are_wide_enough` shows it.
+With both, the squeeze left no mark, but links that narrow put some servers out by themselves. The busiest seconds need more than 125% of the need that was measured, those servers really lag,
+and a trial asks for twice their old output. The last four rows are our attempts at that. None brought them back, and less padding would let a server return to a link that is too narrow.
+`known_issue_107_servers_come_back_to_narrow_links_that_are_wide_enough`, in `simulation/tests/congestion.rs`, shows the bug.
 
 **The surge.** On about one seed in four, other vehicles waited longer than the test's bounds, or the backlogs did not clear in 30 s. [Tuning had been tried](when-the-cores-run-out.md#the-same-test-failed-again).
 
-A loop served any queue whole for 150 ms, in case it was left by a pause, and then cut backlogs' share by steps. All that time, each ack opened a backlog's window further.
-But a pause leaves a queue that only shrinks. So a wait that is over 25 ms and growing now counts as overload at once, and beyond 75 ms it puts the share at its least.
-The cost is that backlogs cleared in 20.0 s on average, against 19.3.
+A loop serves any queue whole for 150 ms, in case it was left by a pause, and then cuts backlogs' share by steps. All that time, each ack opens a backlog's window further.
+But a pause leaves a queue that only shrinks. So in the cure, a wait that was over 25 ms and growing counted as overload at once, and beyond 75 ms it put the share at its least.
+Backlogs then cleared in 20.0 s on average, against 19.3.
 
 | | Seeds out of bounds |
 |---|---|
@@ -46,11 +49,9 @@ The cost is that backlogs cleared in 20.0 s on average, against 19.3.
 | The same, over 150 ms | 4 of 128 |
 | That, and refused backlogs wait longer | 2 of 128 |
 
-`nearly_every_surge_keeps_to_its_bounds`, in `simulation/tests/overload.rs`, shows the mended part, as does `backlogs_give_way_at_once_to_a_queue_that_grows_but_not_to_one_that_shrinks`.
-
-*Still open:* on the two seeds that are left, the routes gave one server over a quarter of the fresh reports and a third of the backlogs. Their least share is then more than it has to spare.
-On one seed others waited 1.8 s, and on the other the backlogs took 32 s. The last four rows are our attempts at that. They traded one bound for the other, so we kept none.
-`known_issue_107_a_surge_at_a_server_that_is_nearly_full_keeps_to_its_bounds` shows it.
+On the two seeds that were left, the routes gave one server over a quarter of the fresh reports and a third of the backlogs. Their least share is then more than it has to spare.
+On one seed others waited 1.8 s, and on the other the backlogs took 32 s. The last four rows are our attempts at that. They traded one bound for the other.
+`known_issue_107_every_surge_keeps_to_its_bounds`, in `simulation/tests/overload.rs`, shows the bug.
 
 **Hung reads of the archive, fixed.** The server that was called did not know which reads were waiting for the archive. They filled its window of 2 MiB for that shard, and the refusals of the archive's queue fed the shard's throttle.
 

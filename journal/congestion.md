@@ -67,8 +67,8 @@ The simulation has no handshakes, but shows the rest (`tests/congestion.rs`). Th
 - **A median over links** let one site with half of the servers pass its slow uplink off as congestion. It is now a median over sites.
 - **The longest batch interval for every lightly loaded server during congestion** made others wait 2.6 s in the simulated surge, so we dropped it. Congestion now only stops two rules that shorten the interval.
 - **A longer handshake timeout for everyone, or one that doubles for each peer,** would delay every heal of a partition. We did not build either.
-- **Narrow links did not recover.** In simulation we gave every uplink 75% of the mean need for 3 s, and then 125% of the greatest. Before, all 60 servers were still unhealthy 20 s later. After these changes 12 to 14 were,
-  and the median report waited over 1 s. [Bug 107](bug-107-three-overloads-outlast-their-causes.md) has the causes, and what is left.
+- **Narrow links still do not recover.** In simulation we gave every uplink 75% of the mean need for 3 s, and then 125% of the greatest. Before, all 60 servers were still unhealthy 20 s later. Now 12 to 14 are,
+  and the median report waits over 1 s. We suspect the probes and suspicions that go to and from a slow server, and the padding of its trial. That is [bug 107](bug-107-three-overloads-outlast-their-causes.md).
 
 ## What a quiet server spends
 

@@ -98,8 +98,10 @@ fn late_frames_make_few_more_frames_and_move_little() {
     }
 }
 
-/// Every uplink is too narrow for 3 s, and then for 20 s has this percentage of what any server had needed.
-fn after_a_squeeze(percent: u64) -> World {
+/// Every uplink is too narrow for 3 s, and is then a quarter wider than any server had needed.
+#[test]
+#[should_panic(expected = "servers are still out")]
+fn known_issue_107_servers_come_back_to_narrow_links_that_are_wide_enough() {
     let mut world = after_a_flap(1);
     world.take_traffic();
     world.run_for(seconds(5));
@@ -110,7 +112,7 @@ fn after_a_squeeze(percent: u64) -> World {
             .map(|it| (it.bytes_sent + 40 * it.frames_sent) / 5)
     };
     let (mean, greatest) = (needs().sum::<u64>() / 60, needs().max().unwrap());
-    for (bytes_per_s, span) in [(mean * 3 / 4, 3), (greatest * percent / 100, 20)] {
+    for (bytes_per_s, span) in [(mean * 3 / 4, 3), (greatest * 5 / 4, 20)] {
         let narrow = SlowNet {
             bytes_per_s: Some(bytes_per_s as u32),
             ..SlowNet::default()
@@ -120,19 +122,12 @@ fn after_a_squeeze(percent: u64) -> World {
         }
         world.run_for(seconds(span));
     }
-    world
-}
-
-/// A few of the 60 may lag enough on such links to be called slow, squeeze or no squeeze.
-#[test]
-fn a_squeeze_of_every_link_leaves_few_servers_out() {
-    let later = work(&mut after_a_squeeze(150));
-    assert!(later.most_unhealthy < 8, "{later:?}");
-}
-
-#[test]
-#[should_panic(expected = "servers are still out")]
-fn known_issue_107_servers_come_back_to_narrow_links_that_are_wide_enough() {
-    let later = work(&mut after_a_squeeze(125));
-    assert_eq!(later.most_unhealthy, 0, "servers are still out");
+    for _ in 0..100 {
+        let out = world
+            .servers()
+            .into_iter()
+            .filter(|&id| !world.is_healthy(id));
+        assert_eq!(out.count(), 0, "servers are still out");
+        world.run_for(ms(100));
+    }
 }

@@ -68,11 +68,6 @@ impl BacklogShare {
         };
     }
 
-    /// From the least, as TCP does after a timeout.
-    pub fn start_over(&mut self) {
-        self.reports = MIN;
-    }
-
     pub fn reports(&self) -> f64 {
         self.reports
     }

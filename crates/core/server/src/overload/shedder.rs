@@ -6,7 +6,7 @@
 //! everything: each packet that it reads earns credit for others, so about half of its time still goes on saving.
 //! Backlogs are held to their credit between those turns too, at a [`BacklogShare`] that follows the load.
 
-use std::{mem, time::Duration};
+use std::time::Duration;
 
 use wire::SessionId;
 
@@ -16,8 +16,6 @@ use super::{
 
 /// Backlogs are shed first. A report waits for about six turns on its way, so this is 150 ms of its 250.
 const BACKLOG_TARGET: Duration = Duration::from_millis(25);
-/// A queue that is this long and still growing cannot wait for their share to fall by steps.
-const SURGE_DELAY: Duration = Duration::from_millis(75);
 /// Fresh reports are next. They cost the most, and a vehicle that is refused brings several in its next packet.
 const FRESH_TARGET: Duration = Duration::from_millis(100);
 /// By now the socket's buffer is close to full.
@@ -83,15 +81,7 @@ impl Default for Shedder {
 
 impl Shedder {
     pub fn observe(&mut self, waited: Duration, now: Duration) {
-        let before = mem::replace(&mut self.waited, waited);
-        // A pause leaves a queue that only shrinks. One that grows is no burst, and each turn that it is let grow
-        // doubles the backlogs' windows.
-        if before > BACKLOG_TARGET && waited > before {
-            self.lanes[Class::Backlog as usize].overloaded_until = now + OVERLOAD_LINGERS;
-            if waited > SURGE_DELAY {
-                self.backlog_share.start_over();
-            }
-        }
+        self.waited = waited;
         self.classifier.fade(now);
         self.backlog_share
             .adjust(waited.div_duration_f64(BACKLOG_TARGET), now);
@@ -244,16 +234,6 @@ mod tests {
     fn a_quick_turn_lets_in_no_flood_but_backlogs_are_free_soon_after_an_overload() {
         let admitted = backlogs_admitted(0, |turn| (if turn < 100 { 50 } else { 5 }, 0, 0));
         assert!(admitted[100] <= 11 && admitted[210] == 100, "{admitted:?}");
-    }
-
-    #[test]
-    fn backlogs_give_way_at_once_to_a_queue_that_grows_but_not_to_one_that_shrinks() {
-        let growing = backlogs_admitted(0, |turn| (20 * u64::from(turn), 0, 0));
-        assert!(growing[5] <= 11, "{growing:?}");
-        let shrinking = backlogs_admitted(0, |turn| {
-            (200u64.saturating_sub(20 * u64::from(turn)), 0, 0)
-        });
-        assert_eq!(shrinking, [100; 300]);
     }
 
     #[test]

@@ -51,11 +51,6 @@ const CHOKED_AFTER: Duration = Duration::from_millis(400);
 /// Time spent choked is banked up to this, and spent afterwards. So one prompt round trip on a link that
 /// is still choked brings no routes back, and the lag that follows a healed partition costs only a moment.
 const MAX_CHOKED_CREDIT: Duration = Duration::from_secs(3);
-/// Beyond this lag, small frames wait for the tick. Heartbeats, their answers and vehicles' retries would otherwise each
-/// have a frame of their own, and those headers keep a link full. It is well over the wait that it adds.
-const QUEUED_LAG: Duration = Duration::from_millis(150);
-/// Queues drain at different rates after congestion. To eject the servers that are last would only load the others.
-const DRAINS_FOR: Duration = Duration::from_secs(5);
 /// A server whose heartbeats already time this many links needs no others to compare a lagging one with.
 const ENOUGH_TO_COMPARE: usize = 8;
 /// A majority of five: those that can elect a leader by themselves.
@@ -86,8 +81,6 @@ pub(crate) struct SlowServers {
     compared_at: Duration,
     /// Of most of its links, as of the last tick.
     usual_lag: Duration,
-    /// Until this, lag may be left over from congestion.
-    drains_until: Duration,
 }
 
 impl SlowServers {
@@ -103,7 +96,6 @@ impl SlowServers {
             may_leave_routes: true,
             compared_at: now,
             usual_lag: Duration::ZERO,
-            drains_until: now,
         }
     }
 
@@ -112,11 +104,6 @@ impl SlowServers {
         self.ejection
             .cause()
             .or((!self.choked_credit.is_zero()).then_some(Slowness::Network))
-    }
-
-    /// Whether frames are so late, the group's or our own, that fewer would arrive sooner.
-    pub fn are_links_queued(&self, cx: &Context) -> bool {
-        self.usual_lag.max(cx.congestion.lag()) > QUEUED_LAG
     }
 
     pub fn congestion(&self, now: Duration) -> Congestion {
@@ -222,9 +209,6 @@ impl SlowServers {
         });
         let heard = self.links.values().filter(|link| link.is_heard(now));
         self.usual_lag = congestion::reached_by_most(heard.map(|link| (link.site, link.last_lag)));
-        if cx.congestion.is_severe() {
-            self.drains_until = now + DRAINS_FOR;
-        }
         self.check_for_choking(cx);
         self.judge_neighbours(replicas.clone(), cx, rpc);
         self.judge_self(cx);
@@ -326,7 +310,7 @@ impl SlowServers {
             let is_slow = |lag: DiskLag| {
                 lag.is_far_beyond(DiskLag::default()) && lag.is_far_beyond(usual_disk())
             };
-            let usual = (link.is_lagging() && now >= self.drains_until)
+            let usual = (link.is_lagging() && !cx.congestion.is_severe())
                 .then(|| Usual::among(others(), home, now))
                 .flatten();
             (usual, link.disk_lag(now).is_some_and(is_slow))
@@ -352,7 +336,7 @@ impl SlowServers {
             .is_some_and(|since| now >= since + CHOKED_AFTER)
             && ours_alone >= 2
             && 2 * ours_alone > late().count()
-            && now >= self.drains_until
+            && !cx.congestion.is_severe()
             && !(self.checks.is_busy(now) || self.checks.is_starved(now));
         if is_choked {
             self.ejection.on_choked();
