@@ -14,3 +14,6 @@ a shard to each, twelve times a window, and it changes the format of frames.
 The old comparison had hidden two false alarms, which are mended too. A backlog's short packets counted as fresh reports. And a window of one hot vehicle, with a moment of many, passed for a load that could be divided.
 
 `a_shard_that_is_deeply_overloaded_splits_by_itself`, in `simulation/tests/growth.rs`, shows it on twelve seeds.
+
+Seeds 13 to 24 then showed two more that did not split. An overload lets so few vehicles through that a sample may miss one half, and the least of the lesser halves was then nothing for a whole window.
+Their median now counts, and `a_load_can_be_divided_if_most_of_its_samples_have_both_halves` shows it. One seed of 48 still did not split in the test's 30 s. We did not trace it, and [bug 107](bug-107-three-overloads-outlast-their-causes.md) has the likely cause.

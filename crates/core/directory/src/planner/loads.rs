@@ -234,8 +234,12 @@ impl Watched {
         let sites = self.sites_since.iter().filter(|(_, it)| has_lasted(**it));
         let halves = self.latest.reports_per_min.map(u64::from);
         let lesser_half = least.unwrap_or(0) * halves[0].min(halves[1]) / self.latest_rate().max(1);
-        // A window of one hot vehicle and a moment of many do not add up to a load that can be divided.
-        let lesser_halves = self.rates.iter().map(|it| it.lesser_half.into());
+        // A window of one hot vehicle and a moment of many do not add up to a load that can be divided. But an overload
+        // lets so few vehicles through that a sample may miss a half, so this goes by the median.
+        let mut lesser_halves =
+            Vec::from_iter(self.rates.iter().map(|it| u64::from(it.lesser_half)));
+        lesser_halves.sort_unstable();
+        let usual_lesser_half = lesser_halves.get(lesser_halves.len() / 2).copied();
         ShardLoad {
             rate: Rate {
                 least: least.unwrap_or(0),
@@ -246,7 +250,7 @@ impl Watched {
                 && self.is_current(now)
                 && now >= self.split_again_at,
             is_at_rest: self.has_a_whole_window() && now >= self.rests_from,
-            lesser_half: lesser_halves.fold(lesser_half, u64::min),
+            lesser_half: usual_lesser_half.map_or(lesser_half, |it| it.min(lesser_half)),
             sites: sites.map(|(&site, _)| site).collect(),
             has_left_home: self.left_home_since.is_some_and(has_lasted),
         }

@@ -321,6 +321,30 @@ fn a_lopsided_shard_splits_if_its_lesser_half_is_worth_shedding() {
 }
 
 #[test]
+fn a_load_can_be_divided_if_most_of_its_samples_have_both_halves() {
+    let lesser_half = |one_sided: u32| {
+        let (mut group, shard) = (usual(), Prefix(0).root());
+        for nth in 0..13 {
+            let sample = LoadSample {
+                reports_per_min: if nth < one_sided {
+                    [2000, 0]
+                } else {
+                    [1000; 2]
+                },
+                ..LoadSample::default()
+            };
+            group.now += group.autosplit.sample_interval();
+            group.history.hear(shard, &sample, group.now);
+            group
+                .history
+                .tick(&group.layout, group.autosplit, group.now);
+        }
+        group.history.loads(group.autosplit, group.now)[&shard].lesser_half
+    };
+    assert_eq!([2, 10].map(lesser_half), [1000, 0]);
+}
+
+#[test]
 fn a_hot_spot_that_never_stops_moving_cannot_split_shards_for_ever() {
     // It goes round all the shards, or follows one line of children down.
     for goes_deeper in [false, true] {
