@@ -12,7 +12,7 @@ Several commits made a test pass by asking less of it. All seven of those change
 - A group of over 100 servers has a reader of the feed for each vehicle again, beside the two for each root that follow it through the faults.
 - The table's keepers are killed as often at the end of their test as at its start. Others that live longer join them, so that a slow machine can still finish a round.
 
-With no allowance, growth came to rest and stayed there on all the seeds that ran to an end: five with 60 servers, and four with 120. We stopped a run of 250 for want of time, and did not run 1,000 again.
+With no allowance, growth came to rest and stayed there on all the seeds that ran to an end: eight with 60 servers, and four with 120. Those runs had the two cures of [bug 107](bug-107-three-overloads-outlast-their-causes.md) that were later undone. We stopped a run of 250 for want of time, and did not run 1,000 again.
 
 One of the runs of 120 went on to the audit. The whole run took under 5 minutes of one core in a debug build, and the audit took 39 simulated seconds.
 Every reader reads a whole root, so that cost grows with the square of the group, and 1,000 servers may no longer finish within the audit's limit. `examples/growth.rs` now grows to 120 unless told otherwise.
