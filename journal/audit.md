@@ -552,7 +552,7 @@ The record does not show that any shard was over the bar for a whole window, nor
 
 ### The last check
 
-Someone who wrote none of the servers' code gave [the recorder](../testing/audit/README.md#the-recorder) more kinds of fault, and ran it with new seeds on three development builds, at load averages of 50 to 190.
+Someone who wrote none of the servers' code gave [the recorder](../testing/audit/README.md#the-recorder) more kinds of fault, and ran it with new seeds on four development builds, at load averages of 50 to 190.
 
 | Build | Seeds, with `--restore` and `--also` | Result |
 |---|---|---|
@@ -563,7 +563,9 @@ Someone who wrote none of the servers' code gave [the recorder](../testing/audit
 | 6b8431a7 | 61029 (`archive disks`), 61030 (`disks aimed`) | Spoiled, since the program's file was moved for a moment while they ran |
 | badda9fe | 61030 (`disks aimed`), 61042 (`in-place`), 61043 (`disks blackouts`), 61044 (`archive region`) | Held |
 | badda9fe | 61041 (`clocks local`), 61045 (`clocks aimed links`) | Spans still ran on, as far as the entry that takes a step of the clocks, which is counted under the dates before the step too |
-| 6c51b837 | 61050 (`in-place harry`), 61051 (`disks blackouts`), 61053 (`archive region`), 61054 (`links aimed`), 61056 (`both`), 61057 (`wake unsafe`) | Held. So did the two cases of bug 176 |
+| 6c51b837 | 61050 (`in-place harry`), 61051 (`disks blackouts`), 61053 (`archive region`), 61054 (`links aimed`), 61056 (`both`), 61055 (`move stale`), 61057 (`wake unsafe`), 61058 (`local disks links`) | Held. So did the two cases of bug 176 |
+| 6c51b837 | 61052 (`local aimed clocks`) | Spans still ran on |
+| 1b296340 | 61060 and 61061 (`local clocks`) | Held, now that each step begins a millisecond |
 
 **No run lost an acknowledged report, saved one twice, used a nonce again, accepted a dead key, or left a report out of an answer.**
 
