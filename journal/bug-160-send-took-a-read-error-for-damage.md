@@ -11,3 +11,4 @@ After a failed read, a `DiskOutbox` now writes nothing and refuses every change 
 The cost is that such a block stops the vehicle until someone does that. The C library is unchanged, since a chip's read has no way to fail.
 
 `unreadable_outbox_is_taken_for_junk.py` shows both cases, which were broken before the fix, and follows the error's advice.
+A tester then found that `send` did not say how many lines it had taken before such an error, so that a repeat doubled them. It does now, as `send_does_not_say_what_it_took.py` shows.

@@ -83,13 +83,13 @@ def main():
         )
         stage.clients[-1].start()
     try:
+        # Retention of seconds would overtake the readers of a busy machine.
+        stage.has_retention = (
+            stage.dice.random() < 0.7 and options.patience == 1 and "clocks" not in options.also
+        )
         stage.storm(
             options.seconds,
-            # Retention of seconds would overtake the readers of a busy machine, and sinks that stop each other.
-            retention=stage.dice.random() < 0.7
-            and options.patience == 1
-            and not options.sink
-            and "clocks" not in options.also,
+            retention=stage.has_retention,
             beside=[episodes.move_the_store] * ("move" in options.also),
         )
         for name, episode in (

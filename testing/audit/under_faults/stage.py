@@ -243,6 +243,7 @@ class Stage(Faults, Rough):
         return done
 
     calm_since = None
+    has_retention = None  # Until the storm is drawn.
 
     def run_followers(self, restart=False):
         """The table's keeper, `feed --follow --cursors`, and the sink."""
@@ -262,7 +263,9 @@ class Stage(Faults, Rough):
             del commands["table"]
         if self.far_lake:
             commands["far-table"] = ["table", self.far_lake, *commands["table"][0][2:]], os.devnull
-        for name in ["sink", "twin"][: self.options.sink + (self.options.sink and not self.calm_since)]:
+        # Retention of seconds would overtake sinks that stop each other.
+        has_twin = self.options.sink and not self.calm_since and self.has_retention is False
+        for name in ["sink", "twin"][: self.options.sink + has_twin]:
             commands[name] = (  # While there are faults, two have the same lanes.
                 ["sink", "kafka", "--brokers", BROKER, "--topic", f"reports{self.history}"]
                 + ["--skip-lost"] * self.skips_lost,

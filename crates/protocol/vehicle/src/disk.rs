@@ -45,7 +45,7 @@ fn check_read(unreadable: &Unreadable) -> io::Result<()> {
         return Ok(());
     };
     let advice = format!(
-        "{error}. Its reports are kept, so try again. If the disk does not recover, give up what it cannot read: \
+        "{error}. The reports that it has taken are kept. If the disk does not recover, give up what it cannot read: \
          run `dd if={FILE} of=copy conv=noerror,sync && mv copy {FILE}` in the outbox's directory"
     );
     Err(io::Error::new(error.kind(), advice))

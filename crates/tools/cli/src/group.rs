@@ -445,14 +445,17 @@ impl Group {
     ) -> anyhow::Result<()> {
         let (mut said, mut said_at) = (String::new(), Instant::now());
         loop {
+            let asked_at = Instant::now();
             let news = match self.try_each(&mut command)? {
                 Ok(progress) if progress.is_done() => return Ok(()),
                 Ok(progress) => {
                     // It may be this server that is out of touch, and not those logs.
-                    if matches!(
-                        self.last_to_answer().health(),
-                        Ok(Health::NoTime | Health::CutOff)
-                    ) {
+                    if asked_at.elapsed() > PROBE_TIMEOUT
+                        || matches!(
+                            self.last_to_answer().health(),
+                            Ok(Health::NoTime | Health::CutOff)
+                        )
+                    {
                         self.servers.rotate_left(1);
                     }
                     format!("waiting for {}", text::logs(&progress.waiting_for))

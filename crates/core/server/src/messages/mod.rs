@@ -162,6 +162,11 @@ pub(crate) struct Permit {
     pub until: Duration,
 }
 
+impl Permit {
+    /// Longer than any useful round trip. A call may last this much longer, which must be within the API's 8 s.
+    pub const GOOD_FOR: Duration = Duration::from_millis(3500);
+}
+
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(crate) struct Once {
     /// The same in every copy, though the call's id changes with its permit.

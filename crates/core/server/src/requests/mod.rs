@@ -73,6 +73,7 @@ struct Open {
     /// The id of its first call, and each log's latest permit.
     command: u64,
     permits: BTreeMap<LogId, Permit>,
+    takes_permits_until: Duration,
     unanswered: BTreeSet<LogId>,
     answered: BTreeSet<LogId>,
     /// For reports that lie before a split.
@@ -124,6 +125,7 @@ impl Requests {
             roots: call.roots_to_reach(cx),
             command: self.last_call + 1,
             permits: BTreeMap::new(),
+            takes_permits_until: give_up_at,
             call,
             unanswered,
             answered: BTreeSet::new(),
@@ -220,8 +222,13 @@ impl Requests {
             }
             (Reply::Permit(permit), _) => {
                 let held = open.permits.entry(log).or_default();
-                if permit > *held && open.unanswered.contains(&log) {
+                if permit > *held
+                    && open.unanswered.contains(&log)
+                    && cx.now < open.takes_permits_until
+                {
                     *held = permit;
+                    // Whatever its caller is told, no copy may act after that.
+                    open.give_up_at = open.give_up_at.max(cx.now + Permit::GOOD_FOR);
                     // Only a reply under the new permit shows that no copy can still use it.
                     let mut open = self.open.remove(&id).expect("it was found above");
                     self.last_call += 1;

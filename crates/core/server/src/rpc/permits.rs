@@ -9,9 +9,6 @@ use directory::LogId;
 
 use crate::messages::{Once, Origin, Permit, Reply};
 
-/// As long as a caller goes on trying.
-const GOOD_FOR: Duration = Duration::from_secs(4);
-
 /// A log and its term, the caller's server and run, and the command.
 type Key = (LogId, u64, u16, u64, u64);
 
@@ -35,7 +32,7 @@ impl Permits {
         let Some(Once { command, permit }) = once else {
             return Ok(carry_out());
         };
-        let until = now + GOOD_FOR;
+        let until = now + Permit::GOOD_FOR;
         if permit.term != term || permit.until <= now {
             return Err(Permit { term, until });
         }

@@ -152,7 +152,10 @@ impl Sender {
                 Ok(line) => line,
                 Err(RecvTimeoutError::Disconnected) => return Ok(()),
                 Err(RecvTimeoutError::Timeout) => {
-                    self.carry_on(|client| client.step(Duration::ZERO))?;
+                    match self.carry_on(|client| client.step(Duration::ZERO)) {
+                        Err(error @ ClientError::Outbox(_)) => return Err(self.say_where(error)),
+                        stepped => stepped?,
+                    };
                     continue;
                 }
             };
@@ -185,8 +188,17 @@ impl Sender {
                 "{error}. The next `send` delivers them first, so do not repeat the {} that this one took",
                 count(self.taken, "line")
             ),
+            error @ ClientError::Outbox(_) => self.say_where(error),
             error => error.into(),
         })
+    }
+
+    /// A push that failed may have been written all the same.
+    fn say_where(&self, error: ClientError) -> anyhow::Error {
+        anyhow!(
+            "{error}. This run took {}, which you must not repeat, and may have taken the next",
+            count(self.taken, "line")
+        )
     }
 
     /// Does `work` to its end. Neither a renumbering nor a lost report is a reason to stop.

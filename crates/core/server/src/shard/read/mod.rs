@@ -556,7 +556,7 @@ impl Reads {
         let seqs = match read.wanted {
             _ if !erased => seqs,
             Wanted::Query(Query::Reports { limit, .. }) => {
-                lineage::page_of(Start::From(first_kept), limit, end)
+                lineage::page_of(Start::From(first_kept), limit, self.end_after(end, cx))
             }
             _ => first_kept.min(seqs.end)..seqs.end,
         };
