@@ -132,8 +132,17 @@ fn a_restore_fails_while_the_store_garbles_its_copies_and_loses_nothing_when_it_
 fn a_restore_that_is_run_again_trusts_no_earlier_copy_and_no_late_one_replaces_what_it_lists() {
     let mut world = archiving(1);
     report_for(&mut world, seconds(10));
-    // Until the backups list all that is in the store.
     world.run_for(seconds(120));
+    // Even an idle shard flushes now and then, and its backup follows the upload.
+    world.run_until(seconds(10), |world| {
+        let (backups, objects) = (world.backups(), world.archived_at("lake"));
+        let mut unlisted = objects.iter().filter(|(shard, object, _)| {
+            let manifest = backups[shard].manifest().unwrap();
+            manifest.checksum_of(*object).is_none()
+        });
+        let (shard, object, _) = unlisted.next()?;
+        Some(format!("no backup of shard {shard} lists {object}"))
+    });
     let (store, from) = (world.store_at("lake"), world.directory().group);
     let originals = world.archived_at("lake");
     // Every other copy, so that the second run also finds some that are good.
