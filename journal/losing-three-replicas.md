@@ -64,7 +64,7 @@ Random faults, then three servers killed for good, then a write-off. No replica 
 
 Of 20,000 seeds, 18,132 got as far as a write-off; the rest had already lost more than three. 4,306 lost committed entries, and none diverged.
 17,977 were whole again in 30 s, and 155 waited. Of 12 such waits that we read, in a shorter run, ten had only survivors older than the last
-finished move, and two had a learner ahead of the voters. [The operating guide](../docs/operating.md) covers both; the first has no cure.
+finished move, and two had a learner ahead of the voters. [The operating guide](../docs/operating.md) covers both; for the first, see [bug 184](bug-184-unsafe-recover-hung.md).
 
 The simulation's first two failures were its own: it fetched a checkpoint from a dead server's disk, and judged a read from before the write-off
 by entries that had since been lost. The first is what suggested the danger of half a copy. A review then found that a real fetch can do the

@@ -317,3 +317,80 @@ fn a_backup_that_a_thief_has_forged_erases_nothing_whenever_an_heir_reads_it() {
         }
     }
 }
+
+/// Moves a log off one voter while `down` others are down, and then ends all but those, which start again. No more than two
+/// of the control group are lost, unless that is the log. Returns the lost.
+fn lose_all_that_saw_a_move(world: &mut World, log: LogId, down: usize) -> Vec<ServerId> {
+    world.is_reading = false;
+    let placement = |world: &World, log| world.directory().layout.placement(log).unwrap().clone();
+    let (mut voters, control) = (
+        placement(world, log).target,
+        placement(world, LogId::Control),
+    );
+    voters.sort_by_key(|it| !control.holders.contains(it));
+    let away = &voters[..down];
+    away.iter()
+        .for_each(|&id| world.inflict(Fault::CutPower(id)));
+    world.inflict(Fault::Drain(voters[down]));
+    world.run_until(TIMEOUT, |world| {
+        let holders = placement(world, log).holders;
+        (holders.contains(&voters[down])).then(|| "the move has not settled".into())
+    });
+    world.run_for(Duration::from_secs(5));
+    let mut lost = Vec::from_iter(placement(world, log).holders);
+    lost.retain(|it| !away.contains(it));
+    assert_eq!(lost.len(), 5 - down);
+    lost.iter()
+        .for_each(|&id| world.inflict(Fault::CutPower(id)));
+    world.run_for(Duration::from_secs(5));
+    away.iter()
+        .for_each(|&id| world.inflict(Fault::Restart(id, OnDisk::Kept)));
+    world.run_for(Duration::from_secs(10));
+    lost
+}
+
+fn remove_the_drained(world: &mut World) {
+    let layout = world.directory().layout.clone();
+    let drained = layout.servers().filter(|(_, it)| it.draining);
+    drained.for_each(|(id, _)| world.inflict(Fault::Remove(id)));
+    finish_commands(world);
+}
+
+#[test]
+fn a_shard_whose_last_replicas_missed_a_move_is_given_up_and_holds_nothing_up() {
+    for (seed, down, has_archive) in [(1, 2, true), (2, 1, true), (3, 2, false)] {
+        let mut world = running(seed, has_archive);
+        let layout = world.directory().layout.clone();
+        let shared =
+            |id: &ShardId| (&layout.shards[id].placement.holders & &layout.control.holders).len();
+        let shard = (0..VEHICLES)
+            .map(|it| world.shard_of(it))
+            .min_by_key(shared)
+            .unwrap();
+        let vehicle = vehicles_of(&world, shard)[0];
+        let lost = lose_all_that_saw_a_move(&mut world, LogId::Shard(shard), down);
+
+        world.inflict(Fault::UnsafeRecovery(lost));
+        finish_commands(&mut world);
+        remove_the_drained(&mut world);
+        run_until_healthy(&mut world);
+
+        assert!(world.directory().layout.has_given_up(LogId::Shard(shard)));
+        if has_archive {
+            assert_eq!(world.readable(vehicle), [0]);
+        }
+        assert_is_refused(&mut world, vehicle);
+        world.inflict(Fault::Rekey);
+        finish_commands(&mut world);
+    }
+}
+
+/// The recovery is refused before anything is abandoned, and only a restore is left.
+#[test]
+#[should_panic(expected = "NothingLeft(Control)")]
+fn known_issue_186_a_control_group_whose_last_replicas_missed_a_move_goes_on() {
+    let mut world = running(1, false);
+    let lost = lose_all_that_saw_a_move(&mut world, LogId::Control, 2);
+    world.inflict(Fault::UnsafeRecovery(lost));
+    finish_commands(&mut world);
+}

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use directory::{ServerId, SiteId};
+use directory::{LayoutError, ReplicaState, ServerId, SiteId};
 use server::Request;
 use wrenfield_simulation::{Fault, OnDisk, Shape, World};
 
@@ -340,4 +340,44 @@ fn a_shard_that_was_down_during_a_fresh_rekey_still_repeats_the_erasures_of_its_
 
     assert_ne!(world.directory().cure(), (0, 0));
     assert_eq!(world.readable(1), [0u64; 0]);
+}
+
+/// It could neither lead nor follow, so the recovery would never end.
+#[test]
+fn a_learner_that_is_ahead_of_the_voters_left_must_be_named_as_lost() {
+    let (mut world, learner) = (running(1), ServerId(6));
+    KEPT.into_iter()
+        .for_each(|id| world.inflict(Fault::CutPower(id)));
+    world.run_for(Duration::from_secs(5));
+    world.inflict(Fault::Add(SiteId(1)));
+    world.inflict(Fault::Drain(LOST[0]));
+    let is_learning = |it: &ReplicaState| it.applied.index > 0 && !it.voters.contains(&learner);
+    world.run_until(TIMEOUT, |world| {
+        let mut states = world
+            .replica_reports()
+            .remove(&learner)
+            .into_iter()
+            .flatten();
+        (!states.any(|it| is_learning(&it))).then(|| "it has learnt nothing".into())
+    });
+    LOST.into_iter()
+        .for_each(|id| world.inflict(Fault::CutPower(id)));
+    KEPT.into_iter()
+        .for_each(|id| world.inflict(Fault::Restart(id, OnDisk::Kept)));
+    world.run_for(Duration::from_secs(10));
+
+    let mut layout = world.directory().layout.clone();
+    layout.removed.extend(LOST);
+    let refusal = layout.give_up_the_emptied(&world.replica_reports());
+    assert!(
+        matches!(refusal, Err(LayoutError::AheadOfTheVoters(_, it)) if it == learner),
+        "{refusal:?}"
+    );
+
+    world.inflict(Fault::CutPower(learner));
+    world.inflict(Fault::UnsafeRecovery([&LOST[..], &[learner]].concat()));
+    add_three(&mut world);
+    finish_commands(&mut world);
+    report(&mut world);
+    world.audit();
 }

@@ -1,4 +1,4 @@
-//! Shards that have lost all five replicas.
+//! Shards that have lost all five replicas, or all that saw their last move.
 //!
 //! Such a shard has an unsafe recovery whose one survivor is its backup. The root key names an *heir*, which begins the
 //! log again from that, or from nothing, as the only voter that is left. The usual repair then moves it to five servers.
@@ -11,7 +11,9 @@ use std::collections::BTreeSet;
 use serde::{Deserialize, Serialize};
 use wire::ShardId;
 
-use crate::{Layout, LayoutError, LogId, Phase, REPLICAS, ReplicaReports, ServerId};
+use crate::{
+    Candidacy, Layout, LayoutError, LogId, Phase, REPLICAS, ReplicaReports, ReplicaState, ServerId,
+};
 
 /// More changes of membership than a log makes without the directory's hearing of them.
 const GENERATIONS_SKIPPED: u32 = 1 << 10;
@@ -19,7 +21,7 @@ const GENERATIONS_SKIPPED: u32 = 1 << 10;
 /// The root key's word on one such shard.
 #[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct GivenUp {
-    /// Of the new log: its heir, and then four that are lost. `None` if its region had no server left.
+    /// Of the new log: its heir, and then four that are lost, or another server and three. `None` if its region had no server left.
     pub voters: Option<[ServerId; REPLICAS]>,
     /// At which the new log begins, so that it shuts out any replica of the old one.
     pub generation: u32,
@@ -33,10 +35,20 @@ pub struct GivenUp {
 impl Layout {
     /// Gives up each shard that has lost five holders, and of which no other has anything. The planner may have named
     /// stand-ins. `replicas` are the answers of the servers that are left. It counts as an unsafe recovery.
+    ///
+    /// It also gives up a shard whose survivors all missed a move. It fails if any other log could elect nobody.
     pub fn give_up_the_emptied(
         &mut self,
         replicas: &ReplicaReports,
     ) -> Result<Vec<ShardId>, LayoutError> {
+        if self.has_only_replicas_from_before_a_move(LogId::Control, replicas) {
+            return Err(LayoutError::NothingLeft(LogId::Control));
+        }
+        for (log, _) in self.placements() {
+            if let Some(server) = self.holder_ahead_of_the_voters(log, replicas) {
+                return Err(LayoutError::AheadOfTheVoters(log, server));
+            }
+        }
         let emptied = self.shard_ids();
         let emptied =
             Vec::from_iter(emptied.filter_map(|id| Some((id, self.give_up(id, replicas)?))));
@@ -50,16 +62,65 @@ impl Layout {
         Ok(ids)
     }
 
-    /// `None` if the shard has a replica, or an heir already.
+    /// What the holders that are left have of a log, if it has lost three or more and they have all answered.
+    fn survivors<'a>(
+        &self,
+        log: LogId,
+        replicas: &'a ReplicaReports,
+    ) -> Vec<(ServerId, &'a ReplicaState)> {
+        let placement = self.lost_holders(log).and(self.placement(log));
+        let holders = (placement.map(|it| &it.holders - &self.removed))
+            .filter(|left| left.iter().all(|it| replicas.contains_key(it)));
+        let holders = holders.into_iter().flatten();
+        let state = |id| Some((id, replicas.get(&id)?.iter().find(|it| it.log == log)?));
+        Vec::from_iter(
+            holders
+                .filter_map(state)
+                .filter(|(_, it)| it.applied.index > 0),
+        )
+    }
+
+    /// Whether every survivor was away while a move settled. None of those may lead: they know only of former voters,
+    /// which have since deleted their replicas and their pieces of history.
+    fn has_only_replicas_from_before_a_move(&self, log: LogId, replicas: &ReplicaReports) -> bool {
+        let left = self.survivors(log, replicas);
+        !left.is_empty() && left.iter().all(|(_, it)| it.candidacy == Candidacy::Behind)
+    }
+
+    /// A survivor that cannot stand itself, and would vote for none that can, since it has committed more than they have.
+    fn holder_ahead_of_the_voters(
+        &self,
+        log: LogId,
+        replicas: &ReplicaReports,
+    ) -> Option<ServerId> {
+        let left = self.survivors(log, replicas);
+        let is_outdone = |ours: &ReplicaState| {
+            left.iter().any(|(_, it)| match it.candidacy {
+                Candidacy::Moot => true,
+                Candidacy::Stands(end) => end >= ours.applied,
+                Candidacy::Behind | Candidacy::NotAVoter => false,
+            })
+        };
+        let ahead = left
+            .iter()
+            .find(|(_, it)| it.candidacy == Candidacy::NotAVoter && !is_outdone(it));
+        ahead
+            .map(|(id, _)| *id)
+            .filter(|_| !self.is_yet_to_begin_again(log))
+    }
+
+    /// `None` if the shard has a replica to go on from, or an heir already.
     fn give_up(&self, id: ShardId, replicas: &ReplicaReports) -> Option<GivenUp> {
         let (log, shard) = (LogId::Shard(id), &self.shards[&id]);
         let (placement, before) = (&shard.placement, self.unsafe_recoveries.shards.get(&id));
         let lost = Vec::from_iter(placement.holders.intersection(&self.removed).copied());
         let has_a_replica = |server: &ServerId| {
             let mut states = replicas.get(server).into_iter().flatten();
-            states.any(|it| it.log == log && it.applied.index > 0)
+            states.any(|it| {
+                it.log == log && it.applied.index > 0 && it.candidacy != Candidacy::Behind
+            })
         };
-        if lost.len() < REPLICAS
+        if lost.len() < REPLICAS && !self.has_only_replicas_from_before_a_move(log, replicas)
             || shard.phase == Phase::Pending
             || placement
                 .holders
@@ -69,19 +130,26 @@ impl Layout {
         {
             return None;
         }
-        let heir = self
-            .servers()
-            .filter(|(server, it)| self.may_hold(placement.home, it.site) && !has_a_replica(server))
-            .min_by_key(|(server, it)| {
-                let is_stand_in = placement.target.contains(server);
-                let is_silent = !replicas.contains_key(server);
-                (
-                    is_silent,
-                    !is_stand_in,
-                    self.remoteness(placement.home, it.site),
-                )
-            });
-        if heir.is_none() && self.lacks_an_heir(log) {
+        let candidates = self.servers().filter(|(server, it)| {
+            self.may_hold(placement.home, it.site) && !has_a_replica(server)
+        });
+        let mut candidates = Vec::from_iter(candidates);
+        candidates.sort_by_key(|(server, it)| {
+            let is_stand_in = placement.target.contains(server);
+            let is_silent = !replicas.contains_key(server);
+            (
+                is_silent,
+                !is_stand_in,
+                self.remoteness(placement.home, it.site),
+            )
+        });
+        // The new log must be short, so that it is cut and repaired as after any unsafe recovery.
+        let living = REPLICAS.saturating_sub(lost.len()).max(1);
+        let voters = candidates.get(..living).and_then(|living| {
+            let voters = living.iter().map(|(id, _)| *id).chain(lost);
+            Vec::from_iter(voters.take(REPLICAS)).try_into().ok()
+        });
+        if voters.is_none() && self.lacks_an_heir(log) {
             return None;
         }
         // The directory may have lost a split, with the control group's last entries.
@@ -97,7 +165,7 @@ impl Layout {
         let opened = opened.chain(listed.filter(|it| self.phase(*it) >= Some(Phase::Open)));
         let generation = before.map_or(0, |it| it.generation);
         Some(GivenUp {
-            voters: heir.map(|(heir, _)| [heir, lost[0], lost[1], lost[2], lost[3]]),
+            voters,
             generation: (generation.max(placement.settled_at.generation))
                 .saturating_add(GENERATIONS_SKIPPED),
             spared: opened

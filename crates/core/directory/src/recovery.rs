@@ -26,6 +26,20 @@ pub struct ReplicaState {
     /// Learners, and voters that are on their way out.
     pub others: BTreeSet<ServerId>,
     pub stage: ReplicaStage,
+    pub candidacy: Candidacy,
+}
+
+/// Whether a replica could be its log's next leader.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Candidacy {
+    /// It leads already, or is not running.
+    Moot,
+    /// Its log ends before the point at which the last move settled.
+    Behind,
+    NotAVoter,
+    /// It stands with a log that ends here.
+    Stands(LogPosition),
 }
 
 /// How far a replica shows its shard to have got.
@@ -104,6 +118,7 @@ impl Layout {
                 voters: BTreeSet::new(),
                 others: BTreeSet::new(),
                 stage: children.map_or(ReplicaStage::Open, ReplicaStage::Closed),
+                candidacy: Candidacy::Moot,
             }
         };
         self.unsafe_recoveries.shards.keys().map(state).collect()

@@ -127,6 +127,7 @@ impl State {
             applied: Default::default(),
             voters: VOTERS.into(),
             others: Default::default(),
+            candidacy: directory::Candidacy::Moot,
             stage: match log.shard.close {
                 Some(close) => ReplicaStage::Closed(named(self, close.children)),
                 None if log.shard.has_opened => ReplicaStage::Open,

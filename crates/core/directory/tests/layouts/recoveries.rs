@@ -42,6 +42,7 @@ fn recover(
         voters: (1..=5).map(ServerId).collect(),
         others: Default::default(),
         stage,
+        candidacy: wrenfield_directory::Candidacy::Moot,
     };
     let mut replicas = ReplicaReports::from([(ServerId(1), held.iter().map(state).collect())]);
     replicas.insert(ServerId(2), layout.states_of_the_given_up(seen, &replicas));

@@ -5,7 +5,7 @@
 //! changes of membership. Whoever knows of a later one, from its own log or from the directory, will not vote
 //! for or follow an earlier one, and says so. A replica that hears of one stops leading, and so stops answering.
 
-use directory::{LogPosition, ServerId};
+use directory::{Candidacy, LogPosition, ServerId};
 
 use super::Replica;
 use crate::Checkpointed;
@@ -43,6 +43,20 @@ impl Replica {
             && (generation >= self.rebuffs.generation.0 || self.is_short())
             && (holders.is_empty() || holders.contains(&self.setup.me))
             && !self.rebuffs.is_contradicted
+    }
+
+    /// For an operator who is about to accept the loss of the other replicas.
+    pub fn candidacy(&self) -> Candidacy {
+        let end = position(self.log().generation(), self.last_entry());
+        if self.raft.role() == Role::Leader {
+            Candidacy::Moot
+        } else if end < self.roster.settled_at {
+            Candidacy::Behind
+        } else if self.raft.is_voter() {
+            Candidacy::Stands(end)
+        } else {
+            Candidacy::NotAVoter
+        }
     }
 
     pub(super) fn stand_down_if_superseded(&mut self) {

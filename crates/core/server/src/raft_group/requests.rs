@@ -120,6 +120,7 @@ impl RaftGroup {
             voters,
             others,
             stage: self.stage(),
+            candidacy: self.replica.candidacy(),
         }
     }
 

@@ -19,7 +19,7 @@ use crate::{
 ///
 /// It is for servers whose disks are gone for good, when `remove` refuses or `status` asks for it. Each
 /// such shard goes on from the best replica that is left, and has lost whatever that one had not been
-/// sent. One with no replica left is given up: it keeps what it had archived, and takes no vehicle again. The lost servers must have stopped, and every other one must answer.
+/// sent. One with no replica left, or none that saw its last move, is given up: it keeps what it had archived, and takes no vehicle again. The lost servers must have stopped, and every other one must answer.
 ///
 /// It is also a `rekey --fresh`, so it needs the root key, and makes every vehicle handshake again.
 #[derive(clap::Args)]
@@ -88,8 +88,8 @@ impl UnsafeRecovery {
         let given_up = match (&emptied[..], &directory.archive) {
             ([], _) => String::new(),
             (logs, archive) => format!(
-                "\nNo other server has a replica of {}. Those are given up: their vehicles must be enrolled again under \
-                 new names, and {}.",
+                "\nNo other server has a replica of {}, but for any that missed the last move, which will be replaced. \
+                 Those are given up: their vehicles must be enrolled again under new names, and {}.",
                 text::logs(logs),
                 match archive {
                     Some(_) => "only the reports that they had archived can be read",
