@@ -1,12 +1,13 @@
 # Bug 107: three overloads outlast their causes
 
-Status: open.
+Status: open. Found by the review of 7bb62ac.
 
 Hung reads of the archive are fixed. The other two parts are open. None loses a report or gives a wrong answer.
 
 We found a cure for most of each, and undid both, because they kept overloaded shards from splitting. With the scenario of `a_shard_that_is_deeply_overloaded_splits_by_itself`,
 1 seed of 48 did not split without them, 5 with the cure for narrow links, 7 with that for surges, and 10 with both. An overload makes vehicles into backlogs, which the measure of a shard's load leaves out,
 and both cures seem to hasten that. To count backlogs in the ratio of a shard's halves, or as one report a packet, changed little. That measure must be mended first, and the cures can then return.
+At four times that load, 11 seeds of 12 do not split, as `known_issue_107_a_shard_whose_vehicles_have_all_fallen_behind_splits_by_itself` shows.
 
 **Narrow uplinks.** In a simulated group of 60, every uplink had 75% of the mean need for 3 s, and then 125% of the greatest. A minute later, the group's own reaction still kept its links full:
 the mean output of a server had risen from 16 kB/s to about 25, against a link of 28.

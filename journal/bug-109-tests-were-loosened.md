@@ -1,6 +1,6 @@
 # Bug 109: tests were loosened
 
-Status: fixed.
+Status: fixed. Found by the review of 7bb62ac.
 
 Several commits made a test pass by asking less of it. All seven of those changes are undone:
 

@@ -323,6 +323,13 @@ impl Disk {
             archive,
             ..directory(0)
         }));
+        // An upload is vouched for with it.
+        let series = keys::SeriesSecret {
+            handshake: directory(0).seeds.handshake().clone(),
+            secret: GroupSecret::random(&mut StdRng::seed_from_u64(0)),
+        };
+        self.storage()
+            .submit(Job::UseStoreKey(series.store_key().into()));
     }
 
     pub fn has(&self, piece: PieceId) -> bool {
