@@ -381,7 +381,7 @@ impl Store {
         }
     }
 
-    /// Has S3 drop the parts of an unfinished upload of `name`, which was [noted in](Upload::noted_in) `note`.
+    /// Has S3 drop the parts of an unfinished upload of `name`, which was noted in `note`.
     pub fn abort_noted_upload(&self, name: &str, note: &str) -> Result<(), Error> {
         let Some(bucket) = self.bucket()? else {
             return Ok(());
