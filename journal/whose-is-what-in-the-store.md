@@ -16,7 +16,7 @@ only reports that are erased or expired.**
 | A claim | It follows a *roll call*, which the owner's servers answer through the store if they are running | A rehearsal cannot claim a running group's store. `--rehearse` never tries. A store that cannot be reached is not claimed |
 | A backup | By the restoration in it | A backup from an earlier history counts only if the later one still has that very shard. `restore` and the table use one function for this. Erasures are repeated only from the copy's own history and later ones |
 | An object | A log that is taken back records a *cut*, and the ids of later segments carry its mark | No two histories give one name to different reports. So a missing object can be made again from what a lost purge left, whatever the erasures are |
-| An object that is another history's, or the last copy of a part that was given up | It is a *stray* | A purge writes it again without the erased reports. Retention goes by the dates in it. A root does the same for the folders of children that no longer exist |
+| An object that is another history's, or the last copy of a part that was given up | It is a *stray* | A purge writes it again without the erased reports, even if none is left, since a later cold copy may list it. It does so too for an object from before a cut of which no version is listed. Retention goes by the dates in it. A root does the same for the folders of children that no longer exist |
 | A generation | It is kept under its history, and counts unsafe recoveries | A lost history's moves hold up no purge |
 | A store that was left | A note in it says where the group went, by a move or by a restore in place | `restore` refuses to rely on it alone |
 | A cursor | It has the history, and the count of unsafe recoveries | One from beyond a cut is refused, with the cut as the place to go on from |

@@ -580,6 +580,38 @@ fn a_lost_historys_reports_stay_in_the_store_until_they_are_erased_or_expire() {
     });
 }
 
+/// A later cold copy would list them all, and could make each again only from a version of it.
+#[test]
+fn a_lost_historys_objects_stay_though_they_are_empty_for_as_long_as_their_reports_would_have() {
+    let mut world = archiving(20);
+    world.run_for(seconds(300));
+    let copy = world.take_cold_copy();
+    world.run_until_whole(TIMEOUT);
+    report_for(&mut world, seconds(10));
+    world.run_for(seconds(30));
+    let lost = world.archived_at("lake");
+    world.return_to(&copy, true);
+    world.restore_in_place(77);
+    world.run_until_whole(TIMEOUT);
+
+    (0..VEHICLES).for_each(|it| world.erase_now(it));
+    world.run_until_whole(seconds(120));
+    world.retain(seconds(250));
+    world.run_for(seconds(20));
+
+    assert!((0..VEHICLES).all(|it| world.archived_of(it) == 0));
+    let left = world.archived_at("lake");
+    assert!(!lost.is_empty());
+    for (shard, object, _) in lost {
+        let is_left = left.iter().any(|it| (it.0, it.1.id) == (shard, object.id));
+        assert!(is_left, "shard {shard} has no version of {object}");
+    }
+    world.retain(seconds(5));
+    world.run_until(seconds(120), |world| {
+        (!world.archived_at("lake").is_empty()).then(|| "empty objects are left".into())
+    });
+}
+
 /// The only backup is from before a purge, so the new group makes the objects again, and does not know of the erasure.
 #[test]
 fn a_report_that_only_a_lost_purge_had_erased_is_refused_as_lost_and_no_other_is() {

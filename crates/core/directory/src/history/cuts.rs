@@ -90,6 +90,18 @@ impl Manifest {
             && (!self.is_own(object) || self.overlapping(segment.flushes()).iter().any(has_lost_it))
     }
 
+    /// Whether a lost history may list this object, and could not [make it again](Object::is_version_of) from one of
+    /// ours. We have its reports, but on our disks or in a segment of other flushes. The group may yet go back to a cold
+    /// copy of that history, which has neither.
+    pub fn has_no_version_of(&self, object: Object) -> bool {
+        let PieceId { segment: id, piece } = object.id;
+        let is_a_version = |(it, _): (Object, u64)| it == object || it.is_version_of(object);
+        let has_one =
+            |it: &Segment| it.archived.is_some() && it.object(piece).is_some_and(is_a_version);
+        self.cuts.iter().any(|it| id.last < it.flush)
+            && self.segment_of(id.last).is_some_and(|it| !has_one(it))
+    }
+
     /// Whether a stray's part was given up after it had been archived, and so because the store lacked it. A part
     /// that was lost from the disks counts as empty, and nobody has then looked at the store.
     pub fn has_given_up(&self, object: Object) -> bool {

@@ -3,11 +3,14 @@
 //! They are a lost history's, or of a part that has been given up. No query reads them, and their flushes' numbers may
 //! mean nothing to us. So they are judged by what is in them: a purge writes each again without the erased reports, and
 //! one is deleted when all its reports have expired.
+//!
+//! The group may go back to a cold copy that lists one. So a purge leaves a version of each, even if that is empty.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
     convert::Infallible,
     ops::ControlFlow,
+    time::{Duration, SystemTime, UNIX_EPOCH},
 };
 
 use archive::{Error, Listed};
@@ -32,9 +35,10 @@ struct Stray {
     shard: ShardId,
     object: Object,
     bytes: u64,
+    modified: SystemTime,
     /// Its sequence numbers are those that the erasures count in.
     is_own: bool,
-    /// Listed objects have all its reports that are not erased.
+    /// Listed segments have all its reports that are not erased.
     is_spare: bool,
 }
 
@@ -60,11 +64,22 @@ pub(super) fn tend(
     for &shard in undone.filter(|_| may_change) {
         forgotten = forgotten.or(finish_erasures_of(shard, shared, connection, sweep)?);
     }
+    let here = strays_in(sweep.shard, listed).map(|it| Stray {
+        is_own: manifest.is_own(it.object),
+        is_spare: !manifest.is_stray(it.object),
+        ..it
+    });
+    // The sweep would otherwise delete these by their names, however late they came. So every erasure counts.
+    let (spared, mut strays): (Vec<_>, Vec<_>) = here.partition(|it| {
+        it.is_spare && manifest.has_purged(it.object) && manifest.has_no_version_of(it.object)
+    });
+    let purged = &erasures.all()[..erasures.rewritten() as usize];
+    let forgotten = tend_each(&spared, shared, connection, sweep, purged, may_change).or(forgotten);
     if !is_purging && sweep.expired_until.is_none() {
         return Ok(forgotten);
     }
-    let mut strays = Vec::from_iter(objects_in(listed).filter_map(|(object, bytes)| {
-        let is_spare = !manifest.is_stray(object);
+    strays.retain(|stray| {
+        let object = stray.object;
         // Its name counts a lost history's erasures, and so does not say which of ours it lacks.
         let is_of_a_lost_purge = object.id.segment.purged > 0
             && manifest
@@ -74,26 +89,14 @@ pub(super) fn tend(
             && manifest.checksum_of(object).is_none()
             && !manifest.has_purged(object)
             && !manifest.has_expired(object);
-        (!is_spare || is_of_a_lost_purge).then(|| Stray {
-            shard: sweep.shard,
-            object,
-            bytes,
-            is_own: manifest.is_own(object),
-            is_spare,
-        })
-    }));
+        !stray.is_spare || is_of_a_lost_purge
+    });
     for shard in lost_shards {
         let listed =
             connection.call(|store| store.list(&Object::folder(connection.group, shard)))?;
-        strays.extend(objects_in(&listed).map(|(object, bytes)| Stray {
-            shard,
-            object,
-            bytes,
-            is_own: false,
-            is_spare: false,
-        }));
+        strays.extend(strays_in(shard, &listed));
     }
-    let unfinished = &erasures.all()[erasures.finished() as usize..erasures.rewritten() as usize];
+    let unfinished = &purged[erasures.finished() as usize..];
     let obstacle = tend_each(&strays, shared, connection, sweep, unfinished, may_change);
     Ok(obstacle.filter(|_| is_purging).or(forgotten))
 }
@@ -155,18 +158,11 @@ fn finish_erasures_of(
         return Ok(None);
     }
     let listed = connection.call(|store| store.list(&Object::folder(connection.group, shard)))?;
-    let is_lost = |(it, _): &(Object, u64)| shard != sweep.shard || !sweep.manifest.is_own(*it);
-    let strays = Vec::from_iter(
-        objects_in(&listed)
-            .filter(is_lost)
-            .map(|(object, bytes)| Stray {
-                shard,
-                object,
-                bytes,
-                is_own: manifest.is_own(object),
-                is_spare: false,
-            }),
-    );
+    let is_lost = |it: &Stray| shard != sweep.shard || !sweep.manifest.is_own(it.object);
+    let strays = Vec::from_iter(strays_in(shard, &listed).filter(is_lost).map(|it| Stray {
+        is_own: manifest.is_own(it.object),
+        ..it
+    }));
     let may_change = trust == Trust::Current;
     let obstacle = tend_each(&strays, shared, connection, sweep, unfinished, may_change);
     Ok(obstacle.map(|why| match may_change {
@@ -176,6 +172,20 @@ fn finish_erasures_of(
              Delete the object if the erasure was yours, and otherwise backups/{shard}/"
         ),
     }))
+}
+
+/// Takes every object for a lost history's.
+fn strays_in(shard: ShardId, listed: &[Listed]) -> impl Iterator<Item = Stray> {
+    listed.iter().filter_map(move |it| {
+        Some(Stray {
+            shard,
+            object: Object::from_name(&it.name)?,
+            bytes: it.bytes,
+            modified: it.modified,
+            is_own: false,
+            is_spare: false,
+        })
+    })
 }
 
 pub(super) fn objects_in(listed: &[Listed]) -> impl Iterator<Item = (Object, u64)> {
@@ -397,8 +407,11 @@ impl Stray {
         };
         let part = Part::open(ReadAhead::in_bulk(Box::new(remote)), shard, id)?;
         if let Some(until) = expired_until
-            && (part.statistics()?.range_of("received_ms"))
-                .is_none_or(|it| it.end().cast_unsigned() < until.0)
+            && match part.statistics()?.range_of("received_ms") {
+                Some(dates) => dates.end().cast_unsigned() < until.0,
+                // It was written after every report of its segment, and is needed for as long as they are.
+                None => self.modified < UNIX_EPOCH + Duration::from_millis(until.0),
+            }
         {
             return Ok(Left::Nothing);
         }
@@ -413,7 +426,7 @@ impl Stray {
         }
         if found.is_empty() {
             return Ok(Left::All);
-        } else if self.is_spare {
+        } else if self.is_spare && !sweep.manifest.has_no_version_of(object) {
             return Ok(Left::Nothing);
         } else if !shared.data_dir.has_room_for(bytes.saturating_mul(2)) {
             return Err(segments::Error::NoRoom(bytes.saturating_mul(2)));
@@ -429,7 +442,7 @@ impl Stray {
         let voucher = voucher.map_err(|_| segments::Error::Unavailable(id))?;
         let mut writer = Writer::create(shared.data_dir.path())?;
         let cut_at = sweep.manifest.cuts.last().map(|it| it.at);
-        let (mut taken, mut has_others) = (BTreeMap::new(), false);
+        let mut taken = BTreeMap::new();
         let ControlFlow::Continue(()) = interleave(&[part], FIRST_KEY, |report| {
             let erases = |it: &Erasure| match self.is_own {
                 true => report.seq < it.below,
@@ -449,24 +462,18 @@ impl Stray {
                     is_exact: true,
                 };
                 taken.insert(report.session, lack);
-            } else {
-                has_others = true;
-                if let written @ 1.. = writer.push(report)? {
-                    shared.archive.throttle.spend(written);
-                }
+            } else if let written @ 1.. = writer.push(report)? {
+                shared.archive.throttle.spend(written);
             }
             Ok(ControlFlow::<Infallible>::Continue(()))
         })?;
-        let has_erased = !taken.is_empty();
+        if taken.is_empty() {
+            return Ok(Left::All);
+        }
         // What nobody vouched for must not come out with a voucher.
         let lacks = voucher.filter(|it| it.digest == digest).map(|it| it.lacks);
         let lacks = lacks.map(|it| it.into_iter().chain(taken.into_values()).collect());
-        // Even an empty one shows that nothing else was in a lost part.
-        let is_needed = has_others || self.may_be_salvaged(sweep);
-        Ok(match (has_erased, is_needed) {
-            (false, _) => Left::All,
-            (true, true) => Left::Some(writer.finish_file(shard, id)?.0, lacks),
-            (true, false) => Left::Nothing,
-        })
+        // Even an empty one shows that nothing else was in the part.
+        Ok(Left::Some(writer.finish_file(shard, id)?.0, lacks))
     }
 }
