@@ -152,7 +152,8 @@ def expect_the_old_root_to_be_dead(stage, stolen):
     shutil.rmtree(stolen / "successor")
 
     def as_thief(*arguments):
-        argv = [group.binary, "--dir", stolen, *arguments]
+        # The commands refuse a retired root if they can see the group, so a thief keeps them from it.
+        argv = [group.binary, "--dir", stolen, *arguments, "--api", "127.0.0.1:1"]
         with suppress(subprocess.TimeoutExpired):
             return subprocess.run(argv, capture_output=True, timeout=20).returncode == 0
 

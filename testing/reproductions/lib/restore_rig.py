@@ -37,6 +37,18 @@ class Fleet(Rig):
     def id(self):
         return "%016x" % json.load(open(f"{self.dir}/founding.json"))["group"]
 
+    def copy_folder(self, name):
+        return shutil.copytree(self.dir, f"{self.root}/{name}")
+
+    def run_from(self, folder, *args, **options):
+        """Runs a command from another copy of the group's folder, and prints what it said."""
+        own, self.dir = self.dir, folder
+        done = self.run(*args, **options)
+        self.dir = own
+        print(f"$ [{os.path.basename(folder)}]", *args, "->", done.returncode)
+        print(done.stdout + done.stderr)
+        return done
+
     def backups(self):
         """The names of each shard's backups."""
         folders = glob.glob(f"{self.lake}/group-{self.id}/backups/*")

@@ -224,7 +224,7 @@ impl Paths {
         self.authority().join("handshake-key.json")
     }
 
-    pub(crate) fn root_key(&self) -> PathBuf {
+    pub fn root_key(&self) -> PathBuf {
         self.authority().join(ROOT_KEY_FILE)
     }
 

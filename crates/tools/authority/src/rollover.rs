@@ -8,7 +8,7 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use api::{Ended, Identity, credentials::ROOT_FILE};
+use api::{Credentials, Ended, Identity, credentials::ROOT_FILE};
 use directory::{Credential, CredentialList, PrefixClaim, PrefixClaims, Statements};
 use wire::{KeyId, SignedHandshakeKey};
 
@@ -76,6 +76,40 @@ impl Authority {
             Some(file) if Root::load(0, file)?.public() == theirs.successor => Ok(()),
             _ => Err(Error::RolledElsewhere(ours.len() + 2)),
         }
+    }
+
+    /// A reader's credentials that last only as long as this process, for a look at a group that refuses the operator's.
+    /// `key_file` has the key of the folder's root, or of its successor.
+    pub fn visitor(paths: &Paths, key_file: &Path) -> Result<Credentials, Error> {
+        let founding = paths.read_founding_file()?;
+        let rollovers: Vec<SignedHandshakeKey> = files::read_json(&paths.rollovers())?;
+        let (roots, given) = (
+            founding.roots().as_of(&rollovers),
+            Root::load(0, key_file)?.public(),
+        );
+        let is_successor = given == roots.successor();
+        if !is_successor && given != roots.current() {
+            return Err(Error::NotTheSuccessor {
+                file: key_file.into(),
+                wanted: rollovers.len() + 1,
+            });
+        }
+        let number = (rollovers.len() as u8).saturating_add(is_successor.into());
+        // Whoever can read what a crash leaves there can read the root key too.
+        let within = paths.authority();
+        let folder = tempfile::tempdir_in(&within).map_err(Error::io("write in", &within))?;
+        // A thief could have revoked any name that can be foreseen.
+        let name = Identity::Reader(format!("visitor-{:016x}", rand::random::<u64>()));
+        Root::load(number, key_file)?
+            .into_certifier(&within, founding.group)?
+            .issue(&name, None, folder.path())?;
+        Credentials::load(folder.path()).map_err(|problem| Error::invalid(folder.path(), problem))
+    }
+
+    /// Whether the group that this folder last gave a key to was a rehearsal, or half restored.
+    pub fn is_rehearsing(paths: &Paths) -> Result<bool, Error> {
+        let key: SignedHandshakeKey = files::read_json(&paths.handshake_key())?;
+        Ok(key.is_for_servers_only())
     }
 
     /// The number of the latest root that has signed any of `seen`.

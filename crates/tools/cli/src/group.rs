@@ -153,7 +153,15 @@ impl Group {
 
     /// The same servers, judged by `revoked` and not by the list in our credentials folder.
     pub fn refusing_only(&self, revoked: Revoked) -> Self {
-        let credentials = self.credentials.refusing_only(revoked);
+        self.with_credentials(self.credentials.refusing_only(revoked))
+    }
+
+    /// The same servers, which are shown `credentials` instead of ours.
+    pub fn showing(&self, credentials: &Credentials) -> Self {
+        self.with_credentials(credentials.refusing_only(self.credentials.revoked().clone()))
+    }
+
+    fn with_credentials(&self, credentials: Credentials) -> Self {
         let client = Client::new(&credentials, self.servers[0].address()).patient();
         Self {
             servers: self
@@ -205,6 +213,24 @@ impl Group {
             .into_values()
             .flatten()
             .fold(first, |a, b| if b.version > a.version { b } else { a }))
+    }
+
+    /// Asks no more the servers that most others have as removed. One that still runs is told nothing, and answers with
+    /// what it last knew. Returns whether there was any.
+    pub fn avoid_the_removed(&mut self) -> anyhow::Result<bool> {
+        let layout = self.ask(Client::directory)?.layout;
+        let members = BTreeMap::from_iter(layout.servers().map(|(id, it)| (id, it.clone())));
+        let seen = crate::survey::ask_each(self, &members, |server| {
+            Ok(server.directory()?.layout.removed)
+        });
+        let before = self.servers.len();
+        for (id, member) in &members {
+            let others = Vec::from_iter(seen.iter().filter(|(other, _)| *other != id));
+            if 2 * others.iter().filter(|(_, it)| it.contains(id)).count() > others.len() {
+                self.avoid(member);
+            }
+        }
+        Ok(self.servers.len() < before)
     }
 
     /// Makes the next call at another server, if there is one.

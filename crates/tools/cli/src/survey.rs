@@ -7,7 +7,10 @@
 //! - Whatever either side has ended stays ended, unless the operator names it.
 //! - Where the two conflict, the command stops before it changes anything, and says how to go on.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    path::Path,
+};
 
 use anyhow::{Context, ensure};
 use api::{Client, PublicDirectory};
@@ -162,6 +165,36 @@ pub fn reach(authority: &mut Authority, target: &Target, paths: &Paths) -> anyho
     Ok(group)
 }
 
+/// For a command that can do without the group, but must not contradict one that is there. `None` if it is out of reach.
+///
+/// A group that refuses the operator's credentials is there, and that is the usual lot of an old copy of the folder. It is
+/// then read as a [visitor](Authority::visitor) that the root in `key_file` certifies.
+pub fn look(target: &Target, paths: &Paths, key_file: &Path) -> anyhow::Result<Option<Group>> {
+    let Ok(mut group) = target.connect(paths) else {
+        return Ok(None);
+    };
+    match group.ask(Client::directory) {
+        Err(error) if refuses_us(&error) => {}
+        answer => return Ok(answer.ok().map(|_| group)),
+    }
+    let mut group = group.showing(&Authority::visitor(paths, key_file)?);
+    match group.ask(Client::directory) {
+        Err(error) if refuses_us(&error) => Err(error.context(
+            "the group refuses even a new certificate from this root, so nothing was changed. If the root was replaced \
+             after this copy of the authority's folder was made, first run `wrenfield root roll` on it, as was done then",
+        )),
+        answer => answer.map(|_| Some(group)),
+    }
+}
+
+/// A server that has restarted since a root was retired turns its certificates down in the TLS handshake.
+fn refuses_us(error: &anyhow::Error) -> bool {
+    matches!(
+        error.downcast_ref(),
+        Some(api::Error::Rejected { status: 403, .. })
+    ) || error.to_string().contains("received fatal alert")
+}
+
 /// Makes `call` at each of `members`, and returns the answers.
 pub fn ask_each<T: Send>(
     group: &Group,
@@ -214,11 +247,11 @@ pub fn server_ids(text: &str) -> anyhow::Result<BTreeSet<ServerId>> {
 
 /// What to do when the group refuses the credentials of a command that has the root key.
 pub fn or_a_new_admin(error: anyhow::Error) -> anyhow::Error {
-    match error.downcast_ref() {
-        Some(api::Error::Rejected { status: 403, .. }) => error.context(
+    match refuses_us(&error) {
+        true => error.context(
             "the group has another record of these credentials. Run `wrenfield credential issue admin NAME` with a \
              name that has never been used, and repeat this with its folder as --credentials",
         ),
-        _ => error,
+        false => error,
     }
 }

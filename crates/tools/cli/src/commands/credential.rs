@@ -10,14 +10,14 @@ use std::{
 };
 
 use anyhow::{Context, bail, ensure};
-use api::{Client, Health, Identity, PublicDirectory};
+use api::{Health, Identity, PublicDirectory};
 use authority::{Authority, Paths, read_credential_list};
 use directory::{CredentialList, Member, ServerId};
 
 use crate::{
     consent::Consent,
     group::{Group, PROBE_TIMEOUT, Target, find_server, local_members},
-    harm, text,
+    harm, survey, text,
 };
 
 /// A server answers within 4 s, even with the control group down.
@@ -138,16 +138,19 @@ impl Issue {
         let mut authority = Authority::open(paths.dir())?;
         let mut audience = Audience::find(&self.target, paths);
         let mut how_to_publish = "credential publish`";
-        if let Ok(Audience {
-            directory: Some(seen),
-            ..
-        }) = &audience
-        {
-            match authority.check_root([&seen.signed]) {
-                // A new key may be just what the roll, or a restore that is to tell the group of it, is waiting for.
-                Err(authority::Error::RollUnfinished) => how_to_publish = "root roll` again",
-                checked => checked?,
-            }
+        let seen = audience.as_ref().ok().and_then(|it| it.directory.as_ref());
+        let signed = match seen {
+            Some(seen) => Some(seen.signed.clone()),
+            None => survey::look(&self.target, paths, &paths.root_key())?
+                .map(|mut group| anyhow::Ok(group.latest_directory()?.signed))
+                .transpose()?,
+        };
+        match signed.map_or(Ok(()), |it| authority.check_root([&it])) {
+            // A new key may be just what the roll, or a restore that is to tell the group of it, is waiting for.
+            Err(authority::Error::RollUnfinished) => how_to_publish = "root roll` again",
+            checked => checked?,
+        }
+        if let Some(seen) = seen {
             authority.note_credentials(&authority.verified(&seen.signed).credentials)?;
             if matches!(self.role, Role::Server) {
                 authority.servers().catch_up(&seen.layout)?;
@@ -241,7 +244,7 @@ impl List {
         let in_group = self
             .target
             .connect(paths)
-            .and_then(|mut group| group.ask(Client::directory));
+            .and_then(|mut group| group.latest_directory());
         let in_group = in_group.map(|directory| directory.signed.credentials);
         let (mut all, published) = match (read_credential_list(&paths.credential_list()), in_group)
         {

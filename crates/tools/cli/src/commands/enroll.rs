@@ -84,6 +84,7 @@ impl Enroll {
         }
         if let Some(delegate) = Delegate::open(&self.target.credentials(paths))? {
             let mut group = self.target.connect(paths)?;
+            group.avoid_the_removed()?;
             let directory = group.ask(api::Client::directory)?;
             delegate.check(&directory)?;
             let _known_there = group.ask(|server| server.publish(delegate.record()))?;
@@ -97,17 +98,19 @@ impl Enroll {
             return ensure_none(&refused).context(TAKEN_MEANWHILE);
         }
         let mut authority = Authority::open(paths.dir())?;
-        if let Ok(mut group) = self.target.connect(paths)
-            && let Ok(survey) = Survey::take(&authority, &mut group)
+        let mut group = self.target.connect(paths);
+        if let Some(mut seen) = survey::look(&self.target, paths, &paths.root_key())?
+            && let Ok(survey) = Survey::take(&authority, &mut seen)
         {
-            survey.agree(&mut authority, &mut group)?;
+            // `seen` may be open only to a visitor.
+            survey.agree(&mut authority, group.as_mut().unwrap_or(&mut seen))?;
         }
         let has_enrollers = authority.credentials()?.enrollers().next().is_some();
         // The ledger here lacks what enrollers have done, and may be an old copy. So the group is asked if it is there.
         let check = |vehicles: &[_]| {
-            if let Ok(mut group) = self.target.connect(paths)
+            if let Ok(group) = &mut group
                 && group.ask(api::Client::health).is_ok()
-                && let Err(error) = check_names_are_free(&mut group, vehicles)
+                && let Err(error) = check_names_are_free(group, vehicles)
                 && (has_enrollers || error.is::<api::Refusal>())
             {
                 return Err(error);
@@ -115,7 +118,7 @@ impl Enroll {
             Ok(())
         };
         let enrolled = self.enroll(paths, authority.begin_batch()?, &authority.layout(), check)?;
-        register_if_reachable(&self.target, paths, enrolled)
+        register_if_reachable(group, enrolled)
     }
 
     fn replace_key(&self, paths: &Paths) -> anyhow::Result<()> {

@@ -32,6 +32,7 @@ pub struct Register {
 impl Register {
     pub fn run(self, paths: &Paths) -> anyhow::Result<()> {
         let mut group = self.target.connect(paths)?;
+        group.avoid_the_removed()?;
         let delegate = Delegate::open(&self.target.credentials(paths))?;
         let ledger = self
             .file
@@ -57,12 +58,10 @@ impl Register {
 
 /// The enrolment stands if the group is out of reach, so that is only a warning. A refusal is an error.
 pub fn register_if_reachable(
-    target: &Target,
-    paths: &Paths,
+    group: anyhow::Result<Group>,
     vehicles: Vec<Registration>,
 ) -> anyhow::Result<()> {
-    let told = target
-        .connect(paths)
+    let told = group
         .and_then(|mut group| register_all_that_may_be(&mut group, vehicles, Default::default()));
     match told {
         Ok(refused) => ensure_none(&refused).context(TAKEN_MEANWHILE),

@@ -8,7 +8,7 @@ use std::{
 use anyhow::{Context, ensure};
 use api::{Client, Credentials, Identity, Refusal, Registration, Summary, vehicles::VehiclesQuery};
 use authority::{Authority, Paths};
-use directory::LogId;
+use directory::{LogId, Statements};
 use wire::SessionId;
 
 use super::{
@@ -94,12 +94,11 @@ impl Root {
 
 impl Roll {
     fn run(self, paths: &Paths) -> anyhow::Result<()> {
-        if let Ok(seen) = self
-            .target
-            .connect(paths)
-            .and_then(|mut it| it.latest_directory())
-        {
-            Authority::check_roll(paths, self.next.as_deref(), &seen.signed)?;
+        let mut must_wait = false;
+        if let Some(mut group) = survey::look(&self.target, paths, &self.key)? {
+            let seen = group.latest_directory()?.signed;
+            Authority::check_roll(paths, self.next.as_deref(), &seen)?;
+            must_wait = self.ask_if_a_rehearsal(paths, &seen)?;
         }
         let mut authority = Authority::roll(paths.dir(), &self.key, self.next.as_deref())?;
         let number = authority.root_number();
@@ -115,6 +114,12 @@ impl Roll {
             next.display()
         );
 
+        if must_wait {
+            println!(
+                "the rehearsal has not been told, and `wrenfield restore --in-place` without --rehearse will tell it"
+            );
+            return Ok(());
+        }
         let status = self
             .target
             .connect(paths)
@@ -154,6 +159,24 @@ impl Roll {
         Ok(())
     }
 
+    /// Vehicles follow a rollover wherever they hear of it, and never go back. Returns whether the group must not be told.
+    fn ask_if_a_rehearsal(&self, paths: &Paths, seen: &Statements) -> anyhow::Result<bool> {
+        let is_open = seen.restoration.as_ref().is_some_and(|it| it.value.is_open);
+        if !(is_open && seen.is_still_a_copy()) {
+            return Ok(false);
+        }
+        // The group's word is not enough, since a thief could then keep it from being told.
+        let is_certain = Authority::is_rehearsing(paths)?;
+        self.consent.ask(if is_certain {
+            "These servers are a rehearsal, and a roll cannot be tried on them, since real vehicles would follow it. This \
+             would change only the folder, which is then of use only to have them take the real group's place."
+        } else {
+            "These servers say that they are a rehearsal. A real vehicle that reached them would follow this roll, and no \
+             other group could serve it again. Go on only if they are the real group."
+        })?;
+        Ok(is_certain)
+    }
+
     fn tell_group(&self, authority: &mut Authority, paths: &Paths) -> anyhow::Result<u16> {
         let mut group = self.target.connect(paths)?;
         // Every server is asked, since a revocation may not have reached them all.
@@ -168,6 +191,11 @@ impl Roll {
                 "its root has been replaced again since; give the key of that root this time"
             );
         }
+        // It may have been out of reach at first.
+        ensure!(
+            !(Authority::is_rehearsing(paths)? && survey.latest().signed.is_still_a_copy()),
+            "it is a rehearsal, or half restored"
+        );
         let (signed, foreign) = authority.sign_again(&survey.statements(), self.stolen)?;
         let holders = text::list(foreign.iter().map(|it| &it.holder));
         let mut cut_off = Default::default();

@@ -44,7 +44,16 @@ pub struct Status {
 impl Status {
     pub fn run(self, paths: &Paths) -> anyhow::Result<ExitCode> {
         let mut group = self.target.connect(paths)?;
-        let mut gather = || Overview::gather(&mut group, paths);
+        let mut gather = || {
+            let overview = Overview::gather(&mut group, paths)?;
+            // To a server that has been removed, and still runs, all the others seem to have gone.
+            if overview.condition == Condition::Stalled
+                && group.avoid_the_removed().unwrap_or(false)
+            {
+                return Overview::gather(&mut group, paths);
+            }
+            Ok(overview)
+        };
         let overview = if self.waiting.wait {
             self.waiting.until_clear(|| gather().map(look))
         } else {

@@ -198,7 +198,8 @@ fn register_fleet(paths: &Paths, fleet: &[Credentials]) {
         public_key: it.certificate.public,
     };
     let vehicles = demo_names().zip(fleet).map(describe).collect();
-    if let Err(error) = super::register::register_if_reachable(&Target::default(), paths, vehicles)
+    if let Err(error) =
+        super::register::register_if_reachable(Target::default().connect(paths), vehicles)
     {
         eprintln!("warning: {error:#}");
     }
