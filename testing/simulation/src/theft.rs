@@ -45,6 +45,7 @@ impl World {
             recovery,
             layout: Box::new(layout),
             blocked_names: self.directory().blocked_names.clone(),
+            archive: None,
         };
         self.servers()
             .into_iter()

@@ -57,6 +57,8 @@ pub enum Request {
         layout: Box<Layout>,
         /// Those to go on with.
         blocked_names: directory::BlockedNames,
+        /// One that an unsafe recovery is going to need. It is kept paused, since it may be a thief's.
+        archive: Option<Box<directory::Archive>>,
     },
     /// Adds to the list of credentials. It takes effect without a quorum; the wait is for the control group.
     Credentials(CredentialList),

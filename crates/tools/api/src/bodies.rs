@@ -310,6 +310,8 @@ pub struct Recover {
     pub layout: Layout,
     /// Those to go on with.
     pub blocked_names: directory::BlockedNames,
+    /// One that an unsafe recovery is going to need. It is kept paused, since it may be a thief's.
+    pub archive: Option<directory::Archive>,
 }
 
 /// What one server holds, whatever its directory says that it should.

@@ -241,6 +241,7 @@ fn plan_as_listed(
             recovery,
             layout,
             blocked_names,
+            archive,
         } => {
             let version = Directory::first_version_of(secret.series());
             begin_series(gossip, *secret, |directory| {
@@ -250,8 +251,12 @@ fn plan_as_listed(
                     (version, None, Default::default());
                 directory.autosplit = directory.autosplit.at_most_usual();
                 directory.blocked_names = blocked_names;
-                // A thief may have named a store of their own. `status` asks for the real one.
-                directory.archive = None;
+                // A thief may have named a store of their own, so nothing is written to any until `archive set`.
+                directory.archive = archive.map(|it| directory::Archive {
+                    paused: true,
+                    epoch: version,
+                    ..*it
+                });
             })
         }
         Request::Credentials(list) => {

@@ -352,6 +352,7 @@ async fn recover(
         recovery,
         layout,
         blocked_names,
+        archive,
     }): Json<Recover>,
 ) -> Reply {
     ask(
@@ -361,6 +362,7 @@ async fn recover(
             recovery,
             layout: Box::new(layout),
             blocked_names,
+            archive: archive.map(Box::new),
         },
     )
     .await

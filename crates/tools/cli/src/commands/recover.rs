@@ -8,7 +8,7 @@ use std::{
 use anyhow::{Context, ensure};
 use authority::{Authority, Paths, Plan};
 use directory::{
-    BlockedNames, Layout, LogId, Member, ReplicaReports, ReplicaStage, ServerId, Statements,
+    BlockedNames, Layout, LogId, Member, Region, ReplicaReports, ReplicaStage, ServerId, Statements,
 };
 use wire::ShardId;
 
@@ -25,6 +25,7 @@ use crate::{
 /// It is for when `remove --now` or `rekey --fresh` fails, or `status` shows servers, addresses or removals that
 /// are not yours. It takes the servers from the records beside the root key and from their own answers, and each log's
 /// place from its own replicas. It is also a `rekey --fresh`. Retention, the archive and the quota go back to their defaults, and drains stop.
+/// If an unsafe recovery must follow, the archive is only paused, since that reads its backups.
 #[derive(clap::Args)]
 pub struct Recover {
     /// The ids or names of stolen servers that have not been removed from here yet
@@ -48,6 +49,9 @@ pub struct Recover {
     // journal/bug-032-recover-forgot-settings.md.
     #[arg(long)]
     unblock_names: bool,
+    /// The archive's store, if an unsafe recovery must follow and the group names none, or a thief's. It may be repeated
+    #[arg(long, value_name = "[REGION=]URL", value_parser = archiving::parse_store)]
+    archive: Vec<(Region, String)>,
     #[command(flatten)]
     consent: Consent,
     #[command(flatten)]
@@ -143,11 +147,21 @@ impl Recover {
         }
         let mut group = group.of(&servers);
 
+        let latest = roll.seen.iter().max_by_key(|it| it.version);
+        let latest = latest.expect("some server has answered");
+        let stopped = stopped_logs(&layout, &replicas);
+        let waiting = waiting_children(&layout, &replicas);
+        // An unsafe recovery reads the backups, and `archive set` cannot come first, since it needs every log.
+        let is_needed = !(stopped.is_empty() && waiting.is_empty() && self.archive.is_empty());
+        let archive = latest.archive.clone().filter(|_| is_needed);
+        let archive = archiving::with_former_stores(&group, &layout, archive, &self.archive)?;
+
         let recover = api::Recover {
             secret,
             recovery: authority.sign(recovery),
             layout,
             blocked_names,
+            archive,
         };
         for (id, answer) in group.at_each(&servers, |server| server.recover(&recover)) {
             let _begun =
@@ -157,7 +171,7 @@ impl Recover {
             "rebuilt the directory at servers {}",
             text::list(servers.keys())
         );
-        let stopped = stopped_logs(&recover.layout, &replicas);
+        report_settings(latest, &recover);
         ensure!(
             stopped.is_empty(),
             "too few servers are left for {}, so the recovery cannot end. Stop the servers that were removed, and run \
@@ -175,38 +189,13 @@ impl Recover {
                 text::logs(&replaced)
             );
         }
-        for child in waiting_children(&recover.layout, &replicas) {
+        for child in waiting {
             println!(
                 "shard {child} is on too few servers to open, and the others may have acknowledged reports before they \
                  lost it. If their disks are gone, run `wrenfield unsafe-recover`; if a thief had it deleted, \
                  `wrenfield recover --abandon {child}`"
             );
         }
-        let latest = roll.seen.iter().max_by_key(|it| it.version);
-        let latest = latest.expect("some server has answered");
-        if !latest.autosplit.enabled {
-            println!("`autosplit` is still off");
-        } else if latest.autosplit != latest.autosplit.at_most_usual() {
-            println!("`autosplit` was set to split sooner than it usually does, and no longer is");
-        }
-        if recover.blocked_names.count() > 0 {
-            let names = text::count(recover.blocked_names.count(), "name");
-            println!(
-                "sites that are added later will still refuse {names} that `revoke --unregistered` has blocked"
-            );
-        }
-        if latest.retention.is_some() {
-            println!("retention is now off; `wrenfield retain` sets it again");
-        }
-        if let Some(archive) = &latest.archive {
-            println!(
-                "the archive was {}, and is forgotten; if that is yours, run `wrenfield archive set`",
-                archiving::describe(archive, &latest.layout).escape_debug()
-            );
-        }
-        println!(
-            "repeat any `quota` or unfinished `drain`, and watch `wrenfield status` for repair"
-        );
         crate::archiving::advise_new_credentials();
         Ok(())
     }
@@ -353,6 +342,42 @@ impl Recover {
             harms.join("\n")
         ))
     }
+}
+
+/// Says what has become of the settings in `latest`. No later run can, so this must not wait for the recovery to end.
+fn report_settings(latest: &api::PublicDirectory, recover: &api::Recover) {
+    if !latest.autosplit.enabled {
+        println!("`autosplit` is still off");
+    } else if latest.autosplit != latest.autosplit.at_most_usual() {
+        println!("`autosplit` was set to split sooner than it usually does, and no longer is");
+    }
+    if recover.blocked_names.count() > 0 {
+        let names = text::count(recover.blocked_names.count(), "name");
+        println!(
+            "sites that are added later will still refuse {names} that `revoke --unregistered` has blocked"
+        );
+    }
+    if latest.retention.is_some() {
+        println!("retention is now off; `wrenfield retain` sets it again");
+    }
+    let describe = |it| {
+        archiving::describe(it, &latest.layout)
+            .escape_debug()
+            .to_string()
+    };
+    match (&recover.archive, &latest.archive) {
+        (Some(kept), _) => println!(
+            "the archive is {}, and is paused until you run `wrenfield archive set`; if that is not yours, run this \
+                 again with --archive before any unsafe recovery",
+            describe(kept)
+        ),
+        (None, Some(archive)) => println!(
+            "the archive was {}, and is forgotten; if that is yours, run `wrenfield archive set`",
+            describe(archive)
+        ),
+        (None, None) => {}
+    }
+    println!("repeat any `quota` or unfinished `drain`, and watch `wrenfield status` for repair");
 }
 
 /// The children that have been closed to, and whose logs are on too few servers to open.

@@ -93,10 +93,18 @@ impl UnsafeRecovery {
                 text::logs(logs),
                 match archive {
                     Some(_) => "only the reports that they had archived can be read",
-                    None =>
-                        "all their reports are lost. If the group had an archive, first run `wrenfield archive set`",
+                    None => "all their reports are lost",
                 }
             ),
+        };
+        let may_be_forgotten = directory.archive.is_none() && directory.signed.recovery.is_some();
+        let forgotten = match may_be_forgotten {
+            true => format!(
+                "\nNo archive is set, so no backup will be read. If the group had one, which `recover` forgets, \
+                 first run `wrenfield recover {} --archive URL`.",
+                Vec::from_iter(lost.iter().map(ServerId::to_string)).join(" ")
+            ),
+            false => String::new(),
         };
         let check = || {
             check_who_answers(&group, &directory, &layout)
@@ -108,7 +116,7 @@ impl UnsafeRecovery {
         }
         self.consent.ask(&format!(
             "Servers {} may have the only copies of some of {}. Abandoning them loses those reports for good, so \
-             go on only if they cannot be brought back with their disks.{given_up}",
+             go on only if they cannot be brought back with their disks.{given_up}{forgotten}",
             text::list(&lost),
             text::logs(&at_stake)
         ))?;

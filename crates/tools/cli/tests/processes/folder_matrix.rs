@@ -500,6 +500,7 @@ fn after_a_recover_that_reached_one_server() {
             recovery: authority.sign(recovery),
             layout,
             blocked_names: Default::default(),
+            archive: None,
         };
         let _begun = wait_for("it to begin", || row.group.api(2).recover(&recover).ok());
     };
