@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use anyhow::ensure;
-use api::{Client, Credentials};
+use api::{Client, Credentials, Revoked};
 use authority::{Authority, Paths};
 use directory::CredentialList;
 use server::Backup;
@@ -70,6 +70,32 @@ pub(super) fn reach(
         text::servers(&refused)
     );
     Ok(group)
+}
+
+/// The folder may be older than the `backups`, whose records the restore publishes. They are kept in the folder, so that
+/// a key which is issued from it outranks them. Returns whether any was news, after which the group must be
+/// [reached](reach) again.
+pub(super) fn note_keys<'a>(
+    args: &Restore,
+    authority: &Authority,
+    paths: &Paths,
+    backups: impl Iterator<Item = &'a Backup>,
+) -> anyhow::Result<bool> {
+    let known = authority.credentials()?;
+    let mut records = known.clone();
+    for backup in backups {
+        records.merge(&authority.verified(&backup.group.signed).credentials);
+    }
+    authority.note_credentials(&records)?;
+    let ours = Credentials::load(&args.target.credentials(paths))?;
+    ensure!(
+        !Revoked::from(&records).refuses(ours.holder()),
+        "the key that this runs with, {}, has been ended since the copies were taken. The group was not changed. Run \
+         `wrenfield credential issue admin NAME` with a name that has never been used, and repeat this with its folder \
+         as --credentials",
+        ours.identity()
+    );
+    Ok(records != known)
 }
 
 /// Servers may have been added and removed away from the root key, and only the `latest` backup then knows of that.
