@@ -89,6 +89,8 @@ pub struct Sweep {
     pub generation: u32,
     /// These are read whole. The rest are only checked to be there, and of the right length.
     pub to_read: Vec<Object>,
+    /// An object is being made again, or soon may be. Its new upload looks like an orphan until that is committed.
+    pub is_mending: bool,
     /// Retention has let go of the reports from before this date. It is for objects that no manifest lists.
     pub expired_until: Option<keys::WallTime>,
 }

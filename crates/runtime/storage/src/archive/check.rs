@@ -45,6 +45,7 @@ fn carry_out(shared: &Shared, check: StoreCheck) -> Result<Transferred, Error> {
                     manifest,
                     generation,
                     to_read,
+                    is_mending: false,
                     expired_until: None,
                 },
             )

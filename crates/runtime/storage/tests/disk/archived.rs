@@ -360,6 +360,7 @@ fn a_server_that_has_not_heard_of_a_purge_sends_nothing_once_that_has_swept_the_
             manifest: Arc::new(manifest.clone()),
             generation: 0,
             to_read: Vec::new(),
+            is_mending: false,
             expired_until: None,
         }));
         (leader.done_soon()).filter(|it| matches!(it, Done::Swept { .. }))
@@ -429,6 +430,7 @@ fn a_log_that_lacks_a_move_does_not_take_the_rightful_logs_objects_for_orphans()
             manifest: manifest.clone(),
             generation,
             to_read: Vec::new(),
+            is_mending: false,
             expired_until: None,
         };
         // An order is dropped while the thread of the last one has yet to end.
@@ -450,4 +452,33 @@ fn a_log_that_lacks_a_move_does_not_take_the_rightful_logs_objects_for_orphans()
     assert!(theirs.exists());
     sweep(9);
     assert!(!theirs.exists());
+}
+
+#[test]
+fn an_upload_that_may_be_about_to_mend_an_object_is_no_orphan() {
+    let mut archived = Archived::new(1);
+    archived.disk.tuning.orphan_grace = Duration::ZERO;
+    archived.restart();
+    let (mut mended, _) = archived.manifest.objects().next().unwrap();
+    mended.upload += 1;
+    let mended = archived.lake.path().join(mended.path(1, SHARD));
+    fs::write(&mended, "the same reports").unwrap();
+
+    for (generation, is_mending) in [(1, true), (2, false)] {
+        let order = || Sweep {
+            shard: SHARD,
+            epoch: 0,
+            manifest: Arc::new(archived.manifest.clone()),
+            generation,
+            to_read: Vec::new(),
+            is_mending,
+            expired_until: None,
+        };
+        eventually(|| {
+            archived.disk.storage().submit(Job::Sweep(order()));
+            let done = archived.disk.done_soon();
+            done.filter(|it| matches!(it, Done::Swept { as_of, .. } if *as_of == order().as_of()))
+        });
+        assert_eq!(mended.exists(), is_mending);
+    }
 }

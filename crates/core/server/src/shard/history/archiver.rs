@@ -437,6 +437,8 @@ impl Archiver {
             manifest: manifest.clone(),
             generation,
             to_read,
+            is_mending: self.bad_objects.damaged(manifest).next().is_some()
+                || self.purges.iter().any(|(it, _)| it.is_mending()),
         }));
         let earlier = self.last_sweep.as_ref().filter(|last| last.as_of == as_of);
         // A purge that one sweep has not ended may be waiting for a backup that went to another store.
