@@ -3,10 +3,15 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     path::PathBuf,
+    thread,
+    time::{Duration, Instant},
 };
 
-use anyhow::{Context, ensure};
-use api::{Client, Credentials, Identity, Refusal, Registration, Summary, vehicles::VehiclesQuery};
+use anyhow::{Context, bail, ensure};
+use api::{
+    Client, Credentials, Identity, Refusal, Registration, Rollback, Summary,
+    vehicles::VehiclesQuery,
+};
 use authority::{Authority, Paths};
 use directory::{LogId, Statements};
 use wire::SessionId;
@@ -19,9 +24,13 @@ use crate::{
     consent::Consent,
     group::{Group, PROBE_TIMEOUT, Target},
     harm,
+    overview::Overview,
     survey::{self, Survey},
     text,
 };
+
+/// Servers that have just started have heard by then which of their peers are on copies.
+const COLD_START: Duration = Duration::from_secs(10);
 
 /// Replace the root key, because it is old, lost or stolen
 ///
@@ -120,17 +129,7 @@ impl Roll {
             );
             return Ok(());
         }
-        let status = self
-            .target
-            .connect(paths)
-            .and_then(|mut it| it.ask(Client::status));
-        let logs = status.into_iter().flat_map(|it| it.logs);
-        if let Some(sign) = logs.filter_map(|(_, seen)| seen?.rolled_back).max() {
-            ensure!(
-                sign != api::Rollback::Unchecked,
-                "the group has yet to follow, since it is waiting for its archive. Do what `wrenfield status` says, and \
-                 then run this again"
-            );
+        if self.awaits_a_restore(paths)? {
             println!("the group is waiting for `wrenfield restore --in-place`, which will tell it");
             return Ok(());
         }
@@ -157,6 +156,31 @@ impl Roll {
             paths.revocations().display()
         );
         Ok(())
+    }
+
+    /// Fails if the group serves nobody for a reason that may pass by itself, since nothing else would then tell it.
+    fn awaits_a_restore(&self, paths: &Paths) -> anyhow::Result<bool> {
+        let deadline = Instant::now() + COLD_START;
+        loop {
+            let group = self.target.connect(paths);
+            let Ok(seen) = group.and_then(|mut it| Overview::gather(&mut it, paths)) else {
+                return Ok(false);
+            };
+            let awaited = match seen.rollback() {
+                None => return Ok(false),
+                Some(_) if seen.needs_a_restore() => return Ok(true),
+                Some(Rollback::Unchecked) => "its archive",
+                Some(_) if Instant::now() > deadline => "more of its servers",
+                Some(_) => {
+                    thread::sleep(Duration::from_millis(200));
+                    continue;
+                }
+            };
+            bail!(
+                "the group has yet to follow, since it is waiting for {awaited}. Do what `wrenfield status` says, and \
+                 then run this again"
+            );
+        }
     }
 
     /// Vehicles follow a rollover wherever they hear of it, and never go back. Returns whether the group must not be told.

@@ -154,12 +154,19 @@ impl Overview {
     }
 
     fn about_rollback(&self, logs: &str) -> String {
-        let sign = match self.logs().filter_map(|log| log.rolled_back).max() {
+        let sign = match self.rollback() {
             Some(Rollback::Unchecked) => {
                 return format!(
                     "After a blackout or an unsafe recovery, the archive cannot be asked what the logs have lost, so nothing \
                      is served: {logs}. They go on as soon as their leaders can reach the store. If it is gone for good, \
                      run `wrenfield restore --in-place --revoked FILE` after a blackout, and then `wrenfield archive set` with another."
+                );
+            }
+            Some(Rollback::CopiedDisk) if !self.needs_a_restore() => {
+                return format!(
+                    "A server has been started on a copy of its data directory, and counts as empty until it has caught up, \
+                     so nothing is served yet: {logs}. Start every other server. They go on by themselves, unless three \
+                     of one shard's are on copies, and `status` will then say so."
                 );
             }
             Some(Rollback::Shut) => "A restore has shut the group, and has yet to open it",

@@ -244,6 +244,21 @@ impl Overview {
         Ok(overview)
     }
 
+    /// The strongest sign that the group may have gone back to copies of its disks.
+    pub fn rollback(&self) -> Option<api::Rollback> {
+        self.logs().filter_map(|log| log.rolled_back).max()
+    }
+
+    /// A copied disk counts as empty, so a group goes on by itself unless some log has too many.
+    pub fn needs_a_restore(&self) -> bool {
+        let has_too_many = |log: &Log| matches!(log.loss, Some(Loss::Emptied | Loss::NotBegun));
+        match self.rollback() {
+            None | Some(api::Rollback::Unchecked) => false,
+            Some(api::Rollback::CopiedDisk) => self.logs().any(has_too_many),
+            Some(api::Rollback::BehindBackup | api::Rollback::Shut) => true,
+        }
+    }
+
     fn logs(&self) -> impl Iterator<Item = &Log> {
         [&self.control].into_iter().chain(&self.shards)
     }
