@@ -1,6 +1,7 @@
 """A backup of the whole folder is from before a root was retired, so the group refuses its admin. Commands
 took that for a group that is out of reach. They made keys that were refused, and wrote over one that
-worked. With `restart` the servers have since restarted, and refuse that admin in the TLS handshake."""
+worked. With `restart` the servers have since restarted, and refuse that admin in the TLS handshake.
+With `again` the root has been replaced a second time."""
 
 import sys
 
@@ -20,6 +21,9 @@ for server in range(1, 6):
     group.start(server)
     group.await_health()
 group.must("root", "retire")
+second = ("root", "roll", f"{group.dir}/successor/root-2.key", "--next", f"{group.root}/third.key")
+if "again" in sys.argv:
+    group.must(*second)
 if "restart" in sys.argv:
     group.stop()
     group.start(1, 2, 3, 4, 5)
@@ -39,6 +43,10 @@ if wrong:
 # Each error's way on.
 assert "--next" in group.run_from(old, *roll).stderr
 roll += ("--next", f"{group.dir}/successor/root-2.key")
+if "again" in sys.argv:
+    if "replaced again" not in group.run_from(old, *roll).stderr:
+        verdict(True, "the folder is not led on to the second roll")
+    roll = second
 assert "credential issue admin" in group.run_from(old, *roll).stderr
 assert not group.run_from(old, *admin).returncode
 for command in [roll, reader, ("enroll", "van")]:

@@ -44,6 +44,14 @@ impl Authority {
                 file: key_file.into(),
                 wanted: rollovers.len() + 1,
             });
+        } else if let Some(file) = next_file.filter(|it| it.exists())
+            && Root::load(0, file)?.public() != roots.successor()
+        {
+            // The roll is being repeated, and its successor has been named.
+            return Err(Error::NotTheSuccessor {
+                file: file.into(),
+                wanted: rollovers.len() + 1,
+            });
         }
         files::write_secret(&paths.root_key(), &files::read(key_file)?)?;
 
@@ -62,6 +70,7 @@ impl Authority {
     /// the one that was named then.
     pub fn check_roll(
         paths: &Paths,
+        key_file: &Path,
         next_file: Option<&Path>,
         seen: &Statements,
     ) -> Result<(), Error> {
@@ -69,13 +78,23 @@ impl Authority {
         let ours: Vec<SignedHandshakeKey> = files::read_json(&paths.rollovers())?;
         let roots = founding.roots().as_of(&ours);
         let is_genuine = seen.are_from(founding.group, &roots, &Statements::default());
-        let Some(theirs) = seen.rollovers.get(ours.len()).filter(|_| is_genuine) else {
+        let is_new_here = Root::load(0, key_file)?.public() == roots.successor();
+        let Some(theirs) = seen
+            .rollovers
+            .get(ours.len())
+            .filter(|_| is_genuine && is_new_here)
+        else {
             return Ok(());
         };
         match next_file.filter(|it| it.exists()) {
             Some(file) if Root::load(0, file)?.public() == theirs.successor => Ok(()),
             _ => Err(Error::RolledElsewhere(ours.len() + 2)),
         }
+    }
+
+    /// Whether `file` has the key that this root has named as its successor.
+    pub fn is_the_successor(&self, file: &Path) -> bool {
+        Root::load(0, file).is_ok_and(|it| it.public() == self.roots().successor())
     }
 
     /// A reader's credentials that last only as long as this process, for a look at a group that refuses the operator's.

@@ -103,10 +103,10 @@ impl Root {
 
 impl Roll {
     fn run(self, paths: &Paths) -> anyhow::Result<()> {
-        let mut must_wait = false;
+        let (mut must_wait, mut seen) = (false, Statements::default());
         if let Some(mut group) = survey::look(&self.target, paths, &self.key)? {
-            let seen = group.latest_directory()?.signed;
-            Authority::check_roll(paths, self.next.as_deref(), &seen)?;
+            seen = group.latest_directory()?.signed;
+            Authority::check_roll(paths, &self.key, self.next.as_deref(), &seen)?;
             must_wait = self.ask_if_a_rehearsal(paths, &seen)?;
         }
         let mut authority = Authority::roll(paths.dir(), &self.key, self.next.as_deref())?;
@@ -118,10 +118,17 @@ impl Roll {
         println!(
             "root {number} is now the root here. Back up the authority's folder, which has its key"
         );
-        println!(
-            "move {} offline, to another place: it is the next successor",
-            next.display()
-        );
+        if authority.is_the_successor(&next) {
+            println!(
+                "move {} offline, to another place: it is the next successor",
+                next.display()
+            );
+        } else {
+            println!(
+                "the next successor is still the key that this roll named when it was first run, so keep that one"
+            );
+        }
+        check_is_the_latest(&authority, &[seen])?;
 
         if must_wait {
             println!(
@@ -205,16 +212,7 @@ impl Roll {
         let mut group = self.target.connect(paths)?;
         // Every server is asked, since a revocation may not have reached them all.
         let survey = Survey::take(authority, &mut group)?;
-        if authority.latest_root_in(&survey.statements()) > authority.root_number() {
-            // It has had the next roll too, and so has retired the root before this one.
-            authority
-                .retirement()
-                .map(|it| authority.note_retirement(&it))
-                .transpose()?;
-            anyhow::bail!(
-                "its root has been replaced again since; give the key of that root this time"
-            );
-        }
+        check_is_the_latest(authority, &survey.statements())?;
         // It may have been out of reach at first.
         ensure!(
             !(Authority::is_rehearsing(paths)? && survey.latest().signed.is_still_a_copy()),
@@ -260,6 +258,19 @@ impl Roll {
         authority.note_prefixes(&signed.prefixes)?;
         rekey_fresh_at(authority, &mut group, signed, &cut_off)
     }
+}
+
+/// Fails if the group has had the next roll too. It has then retired the root before this one, and the folder notes that.
+fn check_is_the_latest(authority: &Authority, seen: &[Statements]) -> anyhow::Result<()> {
+    if authority.latest_root_in(seen) <= authority.root_number() {
+        return Ok(());
+    }
+    if let Some(retirement) = authority.retirement() {
+        authority.note_retirement(&retirement)?;
+    }
+    bail!(
+        "the group's root has been replaced again since; run this again with the key of the next root"
+    )
 }
 
 impl Retire {
