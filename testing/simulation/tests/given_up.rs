@@ -385,12 +385,71 @@ fn a_shard_whose_last_replicas_missed_a_move_is_given_up_and_holds_nothing_up() 
     }
 }
 
-/// The recovery is refused before anything is abandoned, and only a restore is left.
+/// The control group must be whole again, with its settings, and able to make directories.
+fn assert_control_goes_on(world: &mut World) {
+    finish_commands(world);
+    remove_the_drained(world);
+    run_until_healthy(world);
+    let layout = world.directory().layout.clone();
+    assert!(layout.new_control_log().is_none() && layout.unsafe_recoveries.control.is_some());
+    world.inflict(Fault::FreshRekey);
+    finish_commands(world);
+    let is_kept = |it: &usize| !layout.has_given_up(LogId::Shard(world.shard_of(*it)));
+    let kept = Vec::from_iter((0..VEHICLES).filter(is_kept));
+    report(world, kept.clone());
+    assert_eq!(world.readable(kept[0]), [0, 1]);
+}
+
 #[test]
-#[should_panic(expected = "NothingLeft(Control)")]
-fn known_issue_186_a_control_group_whose_last_replicas_missed_a_move_goes_on() {
-    let mut world = running(1, false);
-    let lost = lose_all_that_saw_a_move(&mut world, LogId::Control, 2);
-    world.inflict(Fault::UnsafeRecovery(lost));
-    finish_commands(&mut world);
+fn a_control_group_whose_last_replicas_missed_a_move_goes_on() {
+    for (seed, down) in [(1, 2), (2, 1), (3, 2)] {
+        let mut world = running(seed, false);
+        let lost = lose_all_that_saw_a_move(&mut world, LogId::Control, down);
+        let known = world.directory().layout.clone();
+        world.inflict(Fault::UnsafeRecovery(lost));
+        finish_commands(&mut world);
+        // Only gossip knew of the drain.
+        assert_eq!(world.directory().layout.members, known.members);
+        assert_control_goes_on(&mut world);
+    }
+}
+
+#[test]
+fn the_control_groups_heir_may_restart_lose_its_disk_or_be_lost_itself() {
+    for fate in [Some(OnDisk::Kept), Some(OnDisk::Empty), None] {
+        let mut had_another_heir = false;
+        for after_ms in [0, 100, 300, 600, 1000, 2000, 4000] {
+            eprintln!("{fate:?} after {after_ms} ms");
+            let mut world = running(1, false);
+            (1..=2).for_each(|site| world.inflict(Fault::Add(SiteId(site))));
+            finish_commands(&mut world);
+            let mut lost = lose_all_that_saw_a_move(&mut world, LogId::Control, 2);
+            let mut layout = world.directory().layout.clone();
+            layout.removed.extend(&lost);
+            layout
+                .give_up_the_emptied(&world.replica_reports())
+                .unwrap();
+            let heir = layout.new_control_log().unwrap().voters[0];
+            world.inflict(Fault::UnsafeRecovery(lost.clone()));
+            world.run_for(Duration::from_millis(after_ms));
+
+            match fate {
+                Some(disk) => world.inflict(Fault::Restart(heir, disk)),
+                None => {
+                    world.inflict(Fault::CutPower(heir));
+                    lost.push(heir);
+                }
+            }
+            world.run_for(Duration::from_secs(20));
+            if !matches!(fate, Some(OnDisk::Kept)) {
+                world.inflict(Fault::UnsafeRecovery(lost));
+            }
+
+            assert_control_goes_on(&mut world);
+            let last = &world.directory().layout.unsafe_recoveries.control;
+            had_another_heir |= last.as_ref().is_some_and(|it| it.voters[0] != heir);
+        }
+        // A wiped heir cannot know whether it has begun the log already, so it must never do so.
+        assert_eq!(had_another_heir, !matches!(fate, Some(OnDisk::Kept)));
+    }
 }

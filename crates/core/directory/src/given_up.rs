@@ -5,6 +5,8 @@
 //!
 //! It keeps its history as any shard does. But a backup may be old, so nobody knows which of its vehicles were revoked
 //! or how many reports they had. It therefore never takes a report again.
+//!
+//! A control group whose survivors all missed a move has an heir too. It needs no backup, since gossip has the directory.
 
 use std::collections::BTreeSet;
 
@@ -12,7 +14,8 @@ use serde::{Deserialize, Serialize};
 use wire::ShardId;
 
 use crate::{
-    Candidacy, Layout, LayoutError, LogId, Phase, REPLICAS, ReplicaReports, ReplicaState, ServerId,
+    Candidacy, Layout, LayoutError, LogId, LogPosition, Phase, REPLICAS, ReplicaReports,
+    ReplicaState, ServerId,
 };
 
 /// More changes of membership than a log makes without the directory's hearing of them.
@@ -32,18 +35,27 @@ pub struct GivenUp {
     pub trusts_earlier_backups: bool,
 }
 
+/// The root key's word that the control group's log is to begin again, on a survivor that missed its last move.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct NewControlLog {
+    /// Where that move settled. The new log begins just after.
+    pub after: LogPosition,
+    /// Its heir, and then other holders, of which at least three are lost.
+    pub voters: [ServerId; REPLICAS],
+    /// As for a [shard](GivenUp::generation).
+    pub generation: u32,
+}
+
 impl Layout {
     /// Gives up each shard that has lost five holders, and of which no other has anything. The planner may have named
     /// stand-ins. `replicas` are the answers of the servers that are left. It counts as an unsafe recovery.
     ///
-    /// It also gives up a shard whose survivors all missed a move. It fails if any other log could elect nobody.
+    /// It also gives up a shard whose survivors all missed a move, and names an heir for such a control group. It fails
+    /// if any other log could elect nobody.
     pub fn give_up_the_emptied(
         &mut self,
         replicas: &ReplicaReports,
     ) -> Result<Vec<ShardId>, LayoutError> {
-        if self.has_only_replicas_from_before_a_move(LogId::Control, replicas) {
-            return Err(LayoutError::NothingLeft(LogId::Control));
-        }
         for (log, _) in self.placements() {
             if let Some(server) = self.holder_ahead_of_the_voters(log, replicas) {
                 return Err(LayoutError::AheadOfTheVoters(log, server));
@@ -52,14 +64,48 @@ impl Layout {
         let emptied = self.shard_ids();
         let emptied =
             Vec::from_iter(emptied.filter_map(|id| Some((id, self.give_up(id, replicas)?))));
+        let control = self.name_control_heir(replicas);
         let so_far = &mut self.unsafe_recoveries;
-        if !emptied.is_empty() {
+        if !emptied.is_empty() || control.is_some() {
             let count = so_far.count.checked_add(1);
             so_far.count = count.ok_or(LayoutError::TooManyUnsafeRecoveries)?;
         }
         let ids = Vec::from_iter(emptied.iter().map(|(id, _)| *id));
         so_far.shards.extend(emptied);
+        so_far.control = control.or(so_far.control.take());
         Ok(ids)
+    }
+
+    /// `None` if the control group has a replica that may lead, or an heir that can still begin.
+    fn name_control_heir(&self, replicas: &ReplicaReports) -> Option<NewControlLog> {
+        let (left, before) = (
+            self.survivors(LogId::Control, replicas),
+            self.new_control_log(),
+        );
+        if !self.has_only_replicas_from_before_a_move(LogId::Control, replicas)
+            || before.is_some_and(|new| left.iter().any(|(id, _)| *id == new.voters[0]))
+        {
+            return None;
+        }
+        let (heir, _) = left.into_iter().max_by_key(|(_, it)| it.applied)?;
+        // The lost come first, so that the new log is short.
+        let mut voters = Vec::from_iter(self.control.holders.iter().copied());
+        voters.sort_by_key(|id| (*id != heir, !self.removed.contains(id)));
+        let after = self.control.settled_at;
+        let generation = before.map_or(after.generation, |it| it.generation);
+        Some(NewControlLog {
+            after,
+            voters: *voters.first_chunk()?,
+            generation: generation.saturating_add(GENERATIONS_SKIPPED),
+        })
+    }
+
+    /// How the control group's log is to begin again, until it has settled. A restored log counts its generations
+    /// afresh, so the root key's word holds only for the very move and holders that it was given for.
+    pub fn new_control_log(&self) -> Option<&NewControlLog> {
+        let (new, placement) = (self.unsafe_recoveries.control.as_ref()?, &self.control);
+        let is_held = new.voters.iter().all(|id| placement.holders.contains(id));
+        (is_held && new.after == placement.settled_at).then_some(new)
     }
 
     /// What the holders that are left have of a log, if it has lost three or more and they have all answered.

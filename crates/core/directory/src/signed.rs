@@ -126,7 +126,7 @@ impl Statements {
         if rank(other) > rank(self) {
             self.series = other.series;
         }
-        let rank = |it: UnsafeRecoveries| (it.count, it.servers, it.shards);
+        let rank = |it: UnsafeRecoveries| (it.count, it.servers, it.shards, it.control);
         if rank(other.unsafe_recoveries()) > rank(self.unsafe_recoveries()) {
             self.unsafe_recoveries.clone_from(&other.unsafe_recoveries);
         }

@@ -15,7 +15,7 @@ use directory::{Directory, LoadHistory, LogId, RecentRates, ServerId};
 use keys::Seeds;
 use rand::SeedableRng;
 use rand_chacha::ChaCha12Rng;
-use replication::Replica;
+use replication::{Checkpointed, Replica};
 
 use self::leader::Leader;
 pub(crate) use self::{changes::outstanding, leader::CHECK_IN_INTERVAL};
@@ -33,6 +33,16 @@ fn pause_after(bytes: usize) -> Duration {
     match bytes {
         ..20_000 => Duration::ZERO,
         _ => Duration::from_millis((bytes as u64 / 100).min(1000)),
+    }
+}
+
+fn checkpoint_of(directory: Bytes, at: Checkpointed) -> Checkpoint {
+    Checkpoint {
+        at,
+        flushes: 0,
+        state: directory,
+        session_snapshot: Bytes::new(),
+        names: Default::default(),
     }
 }
 
@@ -91,17 +101,16 @@ impl Control {
         out: &mut Outbox,
     ) {
         self.learn(entry.clone(), gossip, counters);
-        let checkpoint = Checkpoint {
-            at: replica.checkpoint(),
-            flushes: 0,
-            state: entry.clone(),
-            session_snapshot: Bytes::new(),
-            names: Default::default(),
-        };
         out.jobs.push(Job::SaveCheckpoint {
             log: LogId::Control,
-            checkpoint,
+            checkpoint: checkpoint_of(entry.clone(), replica.checkpoint()),
         });
+    }
+
+    /// What we have committed, for a log that begins again `at`. Its leader drafts from gossip's later directory.
+    pub fn checkpoint_as(&self, at: Checkpointed, cx: &Context) -> Checkpoint {
+        let directory = self.committed.as_ref().unwrap_or(cx.directory());
+        checkpoint_of(encoding::to_bytes(directory), at)
     }
 
     pub fn follow_role(&mut self, replica: &Replica, cx: &Context) {

@@ -1,18 +1,21 @@
 //! The heir's part when a shard has been [given up](directory::GivenUp): it begins the log again from the backup.
+//! The [control group's](directory::NewControlLog) begins it from its own replica.
 
 use std::time::Duration;
 
-use directory::{GivenUp, LogId};
+use directory::{Candidacy, GivenUp, LogId, Milestone};
 use keys::ClockOffset;
+use replication::Checkpointed;
 use wire::ShardId;
 
-use super::{RaftGroup, checkpoints::Fetch};
+use super::{RaftGroup, StateMachine, checkpoints::Fetch};
 use crate::{Backup, Job, Outbox, context::Context, shard::state::restore};
 
 const RETRY_AFTER: Duration = Duration::from_secs(2);
 
 impl RaftGroup {
     pub(super) fn inherit_if_named(&mut self, cx: &Context, out: &mut Outbox) {
+        self.inherit_control_if_named(cx);
         let Some((shard, _)) = self.inheritance(cx) else {
             return;
         };
@@ -21,6 +24,27 @@ impl RaftGroup {
         } else if cx.now >= self.next_offer {
             self.next_offer = cx.now + RETRY_AFTER;
             out.jobs.push(Job::ReadBackup { shard });
+        }
+    }
+
+    /// There is no control group to say that the log has yet to begin again. So only a replica of the old log may
+    /// begin it, and doing so replaces that replica. A disk that is wiped later has none.
+    fn inherit_control_if_named(&mut self, cx: &Context) {
+        if let StateMachine::Control(control) = &self.machine
+            && let Some(new) = cx.layout().new_control_log()
+            && new.voters[0] == cx.me
+            && self.replica.applied() > 0
+            && self.replica.candidacy() == Candidacy::Behind
+            && !self.is_fetching()
+        {
+            let at = Milestone {
+                term: new.after.term.saturating_add(1),
+                index: new.after.index.saturating_add(1),
+            };
+            let at = Checkpointed::first(new.voters, at).in_generation(new.generation);
+            if at.is_well_formed() {
+                self.fetch = Fetch::Arrived(Box::new(control.checkpoint_as(at, cx)));
+            }
         }
     }
 

@@ -1,0 +1,39 @@
+"""Two of the control group's voters are down while it moves, and the other three are then lost for good.
+There is no archive. `unsafe-recover` refuses, and nothing else can bring the control group back."""
+
+from group import verdict
+from restore_rig import Fleet, wait_for
+
+group = Fleet([2] * 5).found()
+
+
+def voters():
+    return set(group.status()["control"]["voters"])
+
+
+group.enroll("van")
+assert group.report("van", ["a"])
+*away, drained = sorted(voters())[:3]
+group.power_off(*away)
+group.must("drain", drained)
+lost = sorted(voters() - set(away))
+assert len(lost) == 3 and drained not in lost, lost
+group.power_off(*lost)
+group.start(*away)
+
+command = ["unsafe-recover", *lost, "--server", away[0]]
+wait_for("all to agree", lambda: any(it in group.run(*command).stderr for it in ("--yes", "no replica left")))
+done = group.run(*command, "--yes")
+print(done.stdout, done.stderr)
+if done.returncode == 0:
+    group.must("remove", drained)
+    group.kill(drained)
+    group.add("s1")
+    group.must("rekey", "--fresh")
+    group.power_off(*(running := list(group.servers)))
+    group.start(*running)
+    group.await_health()
+    group.enroll("cab")
+    assert group.report("cab", ["a"]) and group.report("van", ["b"])
+    assert group.query("van")[0] == ["a", "b"]
+verdict(done.returncode != 0, f"`unsafe-recover` ended with {done.returncode} (124: never)")
