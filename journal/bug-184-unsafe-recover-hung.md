@@ -1,6 +1,6 @@
 # Bug 184: `unsafe-recover` hung when the survivors could elect nobody
 
-Status: fixed for shards. For the control group, see [bug 186](bug-186-a-control-group-that-missed-a-move-cannot-go-on.md).
+Status: fixed. For the control group, see [bug 186](bug-186-a-control-group-that-missed-a-move-cannot-go-on.md).
 
 Found by a tester of the operator's tools.
 
@@ -15,6 +15,6 @@ Each replica now tells the command whether it could stand, and with what log.
 | Only replicas of a shard that missed the move | It gives the shard up, as if all five were lost, and says so before it asks. The new log replaces those replicas |
 | A learner that is ahead of every voter | It refuses, and says to name that server as lost too |
 
-Giving up has its cost. The shard keeps only what it had archived, and its vehicles must be enrolled again, although the survivors knew of them. To go on from a survivor would need new rules for who votes, which bug 186 describes.
+Giving up has its cost. The shard keeps only what it had archived, and its vehicles must be enrolled again, although the survivors knew of them. To go on from a survivor would bring back a state from before the move, whose history the former voters have deleted.
 
 `a_shard_whose_last_replicas_missed_a_move_is_given_up_and_holds_nothing_up` and `a_learner_that_is_ahead_of_the_voters_left_must_be_named_as_lost` show it in the simulation.

@@ -1,17 +1,26 @@
-# Bug 186: a control group whose survivors missed a move cannot go on
+# Bug 186: a control group whose survivors missed a move could not go on
 
-Status: open.
+Status: fixed.
 
 Found by following [bug 184](bug-184-unsafe-recover-hung.md) to the control group.
 
-Two of its voters are down while a move settles, and the other three are then lost for good. Neither survivor may lead, and the control group cannot be given up as a shard can.
+Two of its voters were down while a move settled, and the other three were then lost for good. Neither survivor might lead, so `unsafe-recover` refused. A group with no archive and no copies of its disks had no way on.
 
-`unsafe-recover` used to abandon the three and then wait for ever. It now refuses before it has changed anything, and says to bring a server back or to restore. A group with no archive and no copies of its disks has no way on.
+Three ways were weighed. The first two were rejected by reading the code, and were not run.
 
-A fix must let the root key waive the settled move for one log. It was not attempted, since it changes who votes in three ways that the model must check first:
+| Way | Why not, or why |
+|---|---|
+| Waive the settled move | The survivors' membership names former voters, which are alive and blank, so the log is not short. That needs new rules for who votes |
+| `recover` | It rebuilds the directory, and not the log. It would lower the settled point, but a quorum would still need those former voters. They would have to be abandoned too, with their shards' replicas, and every setting would be lost |
+| Name an heir, as for a shard that is given up | It needs no new rule for votes, so the model of quorums is unchanged |
 
-- The survivors' membership names former voters, which are alive and have deleted their replicas. So the log does not count as short, and those servers count as blank.
-- That membership may be the very one to which repair would move, so no change of membership would end the waiver.
-- Directories are ordered by the generation at which the control group last settled, so the revived log must skip past the lost one's.
+The root key now names the survivor that has applied most as the heir. It replaces its replica with a checkpoint just after the settled move, 1,024 generations on. The voters are the heir and other holders, of which at least three are lost. So the log is short, and is elected and repaired as after any unsafe recovery. Its leader drafts from the directory that gossip has, on which the command has already made every server agree. Nothing is lost that another unsafe recovery of the control group would keep.
 
-`known_issue_186_a_control_group_whose_last_replicas_missed_a_move_goes_on` shows it.
+A shard's heir asks the control group whether its log has begun already. This one cannot, so two other things keep it from beginning twice:
+
+- Only a replica of the old log may begin, and beginning replaces it. If the heir is wiped or lost first, the command is run again, and names the other survivor.
+- The root key's word holds only for the settled point and the holders that it was given for. So it lapses once the new log settles, and means nothing to a restored group.
+
+The signed unsafe recoveries have one more field. A control group that has no replica left at all still needs a restore.
+
+`a_control_group_whose_last_replicas_missed_a_move_goes_on` and `the_control_groups_heir_may_restart_lose_its_disk_or_be_lost_itself` show it in the simulation, and `commands/control_group_missed_a_move.py` on real processes.

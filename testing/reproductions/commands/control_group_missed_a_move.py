@@ -4,14 +4,14 @@ There is no archive. `unsafe-recover` refuses, and nothing else can bring the co
 from group import verdict
 from restore_rig import Fleet, wait_for
 
-group = Fleet([2] * 5).found()
+group = Fleet([1] * 12).found()
 
 
 def voters():
     return set(group.status()["control"]["voters"])
 
 
-group.enroll("van")
+group.enroll("van", "s12")
 assert group.report("van", ["a"])
 *away, drained = sorted(voters())[:3]
 group.power_off(*away)
@@ -33,7 +33,7 @@ if done.returncode == 0:
     group.power_off(*(running := list(group.servers)))
     group.start(*running)
     group.await_health()
-    group.enroll("cab")
+    group.enroll("cab", "s12")
     assert group.report("cab", ["a"]) and group.report("van", ["b"])
     assert group.query("van")[0] == ["a", "b"]
 verdict(done.returncode != 0, f"`unsafe-recover` ended with {done.returncode} (124: never)")

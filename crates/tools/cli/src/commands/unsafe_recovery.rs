@@ -155,6 +155,12 @@ impl UnsafeRecovery {
                 "and any recent `add`, `drain` or `remove`; retention is off until you run `retain` again"
             );
         }
+        if layout.new_control_log().is_some() {
+            println!(
+                "the control group's last replicas missed a move, so its log begins again on one of them; if that one \
+                 loses its disk meanwhile, run this again"
+            );
+        }
         let is_in_doubt = |id| (layout.new_log_of(id)).is_some_and(|it| !it.trusts_earlier_backups);
         if directory.archive.is_some()
             && authority.cure()? > (0, 0)
