@@ -2,22 +2,27 @@
 There is no archive. `unsafe-recover` refuses, and nothing else can bring the control group back."""
 
 from group import verdict
+from https import call
 from restore_rig import Fleet, wait_for
 
 group = Fleet([1] * 12).found()
 
 
-def voters():
-    return set(group.status()["control"]["voters"])
+def holders(server):
+    directory = call(group, server, "admin", "GET", "/v1/directory")[1]
+    return set(directory["layout"]["control"]["holders"])
 
 
 group.enroll("van", "s12")
 assert group.report("van", ["a"])
-*away, drained = sorted(voters())[:3]
+*away, drained = sorted(holders(1))[:3]
 group.power_off(*away)
-group.must("drain", drained)
-lost = sorted(voters() - set(away))
+# Some shard may need a server that is away, so this need not end.
+group.run("drain", drained, timeout=10)
+wait_for("the move to settle", lambda: drained not in holders(drained))
+lost = sorted(holders(drained) - set(away))
 assert len(lost) == 3 and drained not in lost, lost
+print("away", away, "drained", drained, "lost", lost)
 group.power_off(*lost)
 group.start(*away)
 
