@@ -2,13 +2,14 @@
 //!
 //! The backups are of different moments, so a split may show in some and not in others. Any sign of a split counts.
 //! A parent whose backup is from before it closed is closed, and a child that has no backup is made from its parent.
+//! A child that has been given up gets back from its parent the sessions that it has forgotten.
 //! An erasure that any backup has holds in every shard that its session has been in.
 
 use std::collections::BTreeMap;
 
 use directory::{
-    Asked, Bucket, Child, Erasure, Layout, LayoutError, Milestone, Object, Phase, Shard, Site,
-    Stretch,
+    Asked, Bucket, Child, Erasure, Layout, LayoutError, LogId, Milestone, Object, Phase, Shard,
+    Site, Stretch,
 };
 use keys::WallTime;
 use wire::{Prefix, SessionId, ShardId};
@@ -231,7 +232,12 @@ impl Tree<'_> {
             (None, None) => Restored::empty(id),
         };
         if let Some(parent) = parent {
-            node.descend_from(&self.nodes[&parent].0);
+            let above = &self.nodes[&parent].0;
+            node.descend_from(above);
+            let own_layout = self.salvage.get(&id).map(|it| &it.backup.group.layout);
+            if own_layout.is_some_and(|it| it.has_given_up(LogId::Shard(id))) {
+                node.recall_sessions(&above.child(parent, id, bucket));
+            }
         }
         let fits = matches!(
             node.stage(),

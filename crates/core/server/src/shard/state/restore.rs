@@ -80,6 +80,29 @@ impl Restored {
         }
     }
 
+    /// For a shard that has been given up. If it had no backup then, it has forgotten the sessions whose earlier reports
+    /// its ancestors have. So it takes those of `opened`, which is itself as its parent would make it. They are revoked,
+    /// like all that such a shard knows of.
+    pub fn recall_sessions(&mut self, opened: &Self) {
+        let (own, inherited) = (&self.checkpoint, &opened.checkpoint);
+        let rows = session_snapshot::rows(&inherited.session_snapshot).iter();
+        let rows = rows.map(revoked);
+        let rows = rows.chain(
+            session_snapshot::rows(&own.session_snapshot)
+                .iter()
+                .copied(),
+        );
+        let rows = BTreeMap::from_iter(rows.map(|row| (session_snapshot::id_in(&row), row)));
+        let names = BTreeMap::from_iter(inherited.names.iter().chain(own.names.iter()));
+        self.checkpoint.names = Arc::new(names.into_iter().collect());
+        self.checkpoint.session_snapshot =
+            Vec::from_iter(rows.into_values()).into_flattened().into();
+        // Without a lost flush to refuse it, a query by date must be sent on to the parent.
+        if self.state.reports_end() == GroupTime(0) {
+            self.state.inherited_until = opened.state.inherited_until;
+        }
+    }
+
     /// Takes on those of `erased` that are of its sessions, and has any that were new to it purged at once.
     pub fn erase(&mut self, erased: &BTreeMap<SessionId, u64>) {
         let known = self.state.manifest.erasures.count();
@@ -281,17 +304,7 @@ pub(crate) fn begin_again(
         state.time = until;
         // So its summaries are true, and a group that is restored from its next backup refuses them too.
         let rows = session_snapshot::rows(&checkpoint.session_snapshot).iter();
-        let rows = rows.map(|&(mut row)| {
-            let (id, inherited) = (
-                session_snapshot::id_in(&row),
-                session_snapshot::inherited_in(&row),
-            );
-            let mut session = session_snapshot::decode(&row);
-            session.revoked = true;
-            session_snapshot::encode(id, &session, inherited, &mut row);
-            row
-        });
-        checkpoint.session_snapshot = Vec::from_iter(rows).into_flattened().into();
+        checkpoint.session_snapshot = Vec::from_iter(rows.map(revoked)).into_flattened().into();
     }
     Arc::make_mut(&mut state.manifest).keep_only_the_archive(voters, &[], &[]);
     if state.timeline.end > state.timeline.last_flush_end() {
@@ -312,6 +325,17 @@ pub(crate) fn begin_again(
         state: state.encode(),
         ..checkpoint
     }
+}
+
+fn revoked(&(mut row): &session_snapshot::Row) -> session_snapshot::Row {
+    let (id, inherited) = (
+        session_snapshot::id_in(&row),
+        session_snapshot::inherited_in(&row),
+    );
+    let mut session = session_snapshot::decode(&row);
+    session.revoked = true;
+    session_snapshot::encode(id, &session, inherited, &mut row);
+    row
 }
 
 /// Who may write to each session at a shard's checkpoint, for those that are revoked or have a key on record.

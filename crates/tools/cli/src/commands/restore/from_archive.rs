@@ -261,8 +261,8 @@ fn describe_loss(
     let given_up = &record.layout.unsafe_recoveries.shards;
     if !given_up.is_empty() {
         loss += &format!(
-            "\nShards {} had been given up. They would refuse the vehicles that they still knew of, but accept any other, \
-             even one that was revoked. Revoke those again.",
+            "\nShards {} had been given up. They would refuse the vehicles that they or their parents still knew of, but \
+             accept any other, even one that was revoked. Revoke those again.",
             text::list(given_up.keys())
         );
     }
