@@ -95,7 +95,8 @@ impl Asked {
         match self.stretch.cmp(&other.stretch) {
             Ordering::Less => false,
             Ordering::Equal => self.below >= other.below && (is_all || !other_is_all),
-            Ordering::Greater => is_all,
+            // A rehearsal ranks later than the real group, but runs beside it.
+            Ordering::Greater => is_all && other.at < self.all_before,
         }
     }
 }
@@ -440,6 +441,19 @@ mod tests {
             });
             assert_eq!(ours.objects().count(), 2 * purged as usize);
         }
+    }
+
+    #[test]
+    fn an_erasure_in_a_later_stretch_includes_only_those_from_before_its_cut() {
+        let asked = |history, all_before, at| Asked {
+            stretch: ((0, history), 0),
+            below: 2,
+            at: GroupTime(at),
+            all_before: GroupTime(all_before),
+        };
+        let rehearsed = asked(1, 10, 30);
+        let included = [5, 20, 40].map(|at| rehearsed.includes(&asked(0, 0, at)));
+        assert_eq!(included, [true, false, false]);
     }
 
     #[test]
