@@ -556,6 +556,7 @@ paths:
         Once this is done, no query and no page of the feed has them. Their bytes are destroyed within 30 days. A session
         that the group does not know is answered with 404, and a `below` that is more than it has saved with 409.
         If its shard has been given up and has forgotten it, give `all`, and the highest possible `below`.
+        If only a history that was lost in a restore or an unsafe recovery knew it, give `all`, and 0 as `below`.
       parameters:
         - $ref: "#/components/parameters/session"
       requestBody:

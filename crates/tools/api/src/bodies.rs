@@ -213,6 +213,13 @@ pub struct PublicDirectory {
     pub redundancy: Redundancy,
 }
 
+impl PublicDirectory {
+    /// Whether a log may have been taken back, so that the store may have reports that no session counts.
+    pub fn has_lost_a_history(&self) -> bool {
+        self.signed.restoration.is_some() || self.layout.unsafe_recoveries.count > 0
+    }
+}
+
 impl From<&Directory> for PublicDirectory {
     fn from(directory: &Directory) -> Self {
         Self {

@@ -484,6 +484,7 @@ async fn erase(api: Api, Session(session): Session, Json(erase): Json<Erase>) ->
         Err(refusal) => return Err(refusal.into()),
         // Only a lost history knew it, and that may have left its reports in the store.
         _ if erase.repeats.is_some() => 0,
+        _ if erase.all && has_lost_a_history(&api).await? => 0,
         _ => return Err(Refusal::UnknownSession(session).into()),
     };
     // Otherwise a repeat, or a late copy of this call, would erase reports that were saved after it.
@@ -505,6 +506,11 @@ async fn erase(api: Api, Session(session): Session, Json(erase): Json<Erase>) ->
         },
     )
     .await
+}
+
+async fn has_lost_a_history(caller: &Caller) -> Result<bool, Failure> {
+    let seen = caller.call(Call::Look).await?;
+    Ok(PublicDirectory::from(&*seen.directory).has_lost_a_history())
 }
 
 async fn reserve(api: Api, Json(request): Json<directory::Reserve>) -> Reply {

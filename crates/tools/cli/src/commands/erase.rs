@@ -6,7 +6,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use anyhow::{Context, ensure};
+use anyhow::ensure;
 use api::{Client, GroupStatus};
 use authority::{Name, Paths};
 use directory::{LogId, ServerId};
@@ -45,15 +45,30 @@ pub struct Erase {
 impl Erase {
     pub fn run(self, paths: &Paths) -> anyhow::Result<()> {
         let (mut group, name) = (self.target.connect(paths)?, &self.name);
-        let session = group.find_session(paths, name)?;
+        let session = match name.as_session() {
+            Some(id)
+                if group.look_up_vehicle(paths, name)?.is_none()
+                    && may_be_forgotten(&mut group, id)? =>
+            {
+                id
+            }
+            _ => group.find_session(paths, name)?,
+        };
         let summary = group.ask(|server| match server.summary(session) {
             answer if is_given_up(&answer) => Ok(None),
             answer => answer.map(Some),
         })?;
         let Some(summary) = summary else {
-            return self.erase_uncounted(&mut group, session);
+            return self.erase_uncounted(&mut group, session, u64::MAX, "whose shard was given up");
         };
-        let summary = summary.with_context(|| unknown_vehicle(name))?;
+        let Some(summary) = summary else {
+            ensure!(
+                may_be_forgotten(&mut group, session)?,
+                unknown_vehicle(name)
+            );
+            let why = "which the group does not know, but a history that it has lost may have";
+            return self.erase_uncounted(&mut group, session, 0, why);
+        };
         // If its shard was silent just now, the look-up had only the files here to go by.
         ensure!(
             name.as_session() == Some(session) || summary.name.as_ref().is_none_or(|it| it == name),
@@ -61,7 +76,13 @@ impl Erase {
         );
         let count = summary.reports.saturating_sub(summary.erased);
         let reports = text::count(count, "report");
-        if count > 0 {
+        let may_have_uncounted = count == 0 && group.latest_directory()?.has_lost_a_history();
+        if may_have_uncounted {
+            self.consent.ask(&format!(
+                "This destroys any reports of {name} (session {session}) that a restore or an unsafe recovery has left \
+                 in the archive, for good. It has no others that are not erased already."
+            ))?;
+        } else if count > 0 {
             self.consent.ask(&format!(
                 "This destroys {reports} of {name} (session {session}), for good: all that it has saved, less any that have expired."
             ))?;
@@ -74,6 +95,9 @@ impl Erase {
         // Even if all are erased already, since the first attempt may have ended before that was safe to say.
         group.finish(|server| server.erase_as(session, &erase))?;
         match count {
+            0 if may_have_uncounted => {
+                println!("erased whatever was left of the reports of {name}")
+            }
             0 => println!("{name} has no reports that are not erased already"),
             _ => println!("erased {reports} of {name}"),
         }
@@ -85,7 +109,7 @@ impl Erase {
                 "their bytes are gone from the servers that hold its shards, and from this group's folder in the archive"
             );
             warn_of_other_copies(&status, session);
-        } else if count > 0 {
+        } else if count > 0 || may_have_uncounted {
             println!(
                 "their bytes will be gone within 30 days; to destroy them now, repeat this with --now"
             );
@@ -98,14 +122,20 @@ impl Erase {
         Ok(())
     }
 
-    /// A shard that was given up may have forgotten a vehicle whose reports are in its parent, or in the store.
-    fn erase_uncounted(&self, group: &mut Group, session: SessionId) -> anyhow::Result<()> {
+    /// A shard whose log was lost or taken back may have forgotten a vehicle whose reports are in its parent, or in the store.
+    fn erase_uncounted(
+        &self,
+        group: &mut Group,
+        session: SessionId,
+        below: u64,
+        why: &str,
+    ) -> anyhow::Result<()> {
         let name = &self.name;
         self.consent.ask(&format!(
-            "This destroys whatever is left of the reports of {name} (session {session}), whose shard was given up."
+            "This destroys whatever is left of the reports of {name} (session {session}), {why}."
         ))?;
         let erase = api::Erase {
-            below: u64::MAX,
+            below,
             all: true,
             repeats: None,
         };
@@ -117,6 +147,12 @@ impl Erase {
         }
         Ok(())
     }
+}
+
+/// Whether a lost history may have known a session that neither the group nor the files here do.
+fn may_be_forgotten(group: &mut Group, session: SessionId) -> anyhow::Result<bool> {
+    let directory = group.latest_directory()?;
+    Ok(directory.has_lost_a_history() && directory.layout.shard_of(session).is_some())
 }
 
 /// Says what holds it up in the archive, since that may be for the operator to mend.
