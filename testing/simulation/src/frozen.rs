@@ -1,6 +1,6 @@
 //! A server with two machines: one that froze, and the one that replaced it. One is in touch at a time.
 
-use std::{collections::BTreeSet, mem::swap};
+use std::{collections::BTreeSet, mem::swap, time::Duration};
 
 use directory::{PieceId, ServerId};
 use server::Proofs;
@@ -50,6 +50,8 @@ impl World {
             self.kill(id);
             self.swap_with_frozen(id);
             self.machine(id).frozen = None;
+            // A replica tells its leader each second what it holds.
+            self.scrap_known_at = self.now() + Duration::from_secs(2);
         }
     }
 
