@@ -25,7 +25,7 @@ use crate::{
 /// It is for when `remove --now` or `rekey --fresh` fails, or `status` shows servers, addresses or removals that
 /// are not yours. It takes the servers from the records beside the root key and from their own answers, and each log's
 /// place from its own replicas. It is also a `rekey --fresh`. Retention, the archive and the quota go back to their defaults, and drains stop.
-/// If an unsafe recovery must follow, the archive is only paused, since that reads its backups.
+/// If an unsafe recovery must follow, or a shard may be waiting for its backup, the archive is only paused.
 #[derive(clap::Args)]
 pub struct Recover {
     /// The ids or names of stolen servers that have not been removed from here yet
@@ -52,6 +52,12 @@ pub struct Recover {
     /// The archive's store, if an unsafe recovery must follow and the group names none, or a thief's. It may be repeated
     #[arg(long, value_name = "[REGION=]URL", value_parser = archiving::parse_store)]
     archive: Vec<(Region, String)>,
+    /// Forget the archive though a shard may be waiting to read it. This is only for a group whose every store is a thief's
+    // It ends a wait for a thief's store. The gain was not measured. Off by default, since a shard then goes on without
+    // its backup. Turn it on when the group has no store of its own. See
+    // journal/bug-207-recover-opened-a-group-that-had-gone-back.md.
+    #[arg(long, conflicts_with = "archive")]
+    forget_archive: bool,
     #[command(flatten)]
     consent: Consent,
     #[command(flatten)]
@@ -84,6 +90,10 @@ impl Recover {
         }
         let ended = &stolen | &authority.plan().retired().collect();
         let mut group = (self.target.connect(paths)?).refusing_servers(ended.iter().copied());
+        // This takes seconds, so it comes before the answers that must be fresh.
+        let is_awaited = !self.forget_archive
+            && self.archive.is_empty()
+            && archiving::is_awaited(&group, &authority.plan().members_in_service()?)?;
 
         let mut roll = RollCall::take(&authority, &mut group, &plans, ended, &reinstated)?;
         authority.check_root(roll.seen.iter().map(|it| &it.signed))?;
@@ -152,8 +162,9 @@ impl Recover {
         let stopped = stopped_logs(&layout, &replicas);
         let waiting = waiting_children(&layout, &replicas);
         // An unsafe recovery reads the backups, and `archive set` cannot come first, since it needs every log.
-        let is_needed = !(stopped.is_empty() && waiting.is_empty() && self.archive.is_empty());
-        let archive = latest.archive.clone().filter(|_| is_needed);
+        let is_needed =
+            is_awaited || !(stopped.is_empty() && waiting.is_empty() && self.archive.is_empty());
+        let archive = (latest.archive.clone()).filter(|_| is_needed && !self.forget_archive);
         let archive = archiving::with_former_stores(&group, &layout, archive, &self.archive)?;
 
         let recover = api::Recover {
@@ -178,6 +189,11 @@ impl Recover {
              `wrenfield unsafe-recover`, which ends it. If some were removed by mistake, run this again with --reinstate",
             text::logs(&stopped)
         );
+        if is_awaited {
+            println!(
+                "a shard may be waiting to read its backup; if this does not end, see `wrenfield status`"
+            );
+        }
         group.finish(|server| server.recover(&recover))?;
         authority.adopt_handshake_key(*recover.secret.handshake_key())?;
         println!(
@@ -368,7 +384,7 @@ fn report_settings(latest: &api::PublicDirectory, recover: &api::Recover) {
     match (&recover.archive, &latest.archive) {
         (Some(kept), _) => println!(
             "the archive is {}, and is paused until you run `wrenfield archive set`; if that is not yours, run this \
-                 again with --archive before any unsafe recovery",
+                 again with --archive, or with --forget-archive if you have none, before any unsafe recovery",
             describe(kept)
         ),
         (None, Some(archive)) => println!(
