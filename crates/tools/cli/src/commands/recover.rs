@@ -49,7 +49,7 @@ pub struct Recover {
     // journal/bug-032-recover-forgot-settings.md.
     #[arg(long)]
     unblock_names: bool,
-    /// The archive's store, if an unsafe recovery must follow and the group names none, or a thief's. It may be repeated
+    /// The archive's store, if an unsafe recovery must follow and the group names none, or a thief's. Repeat it for each region, since any other store is forgotten
     #[arg(long, value_name = "[REGION=]URL", value_parser = archiving::parse_store)]
     archive: Vec<(Region, String)>,
     /// Forget the archive though a shard may be waiting to read it. This is only for a group whose every store is a thief's
@@ -165,7 +165,8 @@ impl Recover {
         let is_needed =
             is_awaited || !(stopped.is_empty() && waiting.is_empty() && self.archive.is_empty());
         let archive = (latest.archive.clone()).filter(|_| is_needed && !self.forget_archive);
-        let archive = archiving::with_former_stores(&group, &layout, archive, &self.archive)?;
+        let archive =
+            archiving::with_former_stores(&group, &layout, archive, &self.archive, &self.consent)?;
 
         let recover = api::Recover {
             secret,
