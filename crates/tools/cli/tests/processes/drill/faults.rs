@@ -16,8 +16,7 @@ fn a_stopped_server_is_gone_until_its_restart() {
     let before = [drill.pid(1).unwrap(), drill.pid(3).unwrap()];
 
     drill.until("server 1.1 was killed");
-    // A signal takes effect only once its process gets a core.
-    wait_until("server 1.1 to be gone", || drill.pid(1).is_none());
+    assert_eq!(drill.pid(1), None);
     drill.until("server 2.1 was told to stop");
     wait_until("server 2.1 to exit", || drill.pid(3).is_none());
     drill.until("server 2.1 restarted");
@@ -98,7 +97,7 @@ fn a_paused_server_is_frozen_until_it_is_resumed() {
     let is_frozen = || fs::read_to_string(&status).unwrap().contains("T (stopped)");
 
     drill.until("server 1.1 paused");
-    wait_until("it to be frozen", is_frozen);
+    assert!(is_frozen());
     drill.until("server 1.1 resumed");
     assert!(!is_frozen());
     drill.passes();

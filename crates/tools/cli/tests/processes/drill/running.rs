@@ -125,8 +125,15 @@ impl Running {
 
     /// The servers and the router, with their command lines.
     pub fn processes(&self) -> Vec<(Pid, String)> {
+        self.processes_named(|_| true)
+    }
+
+    /// Reading a command line waits for that process's memory, which one that is starved of CPU may hold for seconds.
+    fn processes_named(&self, is_wanted: impl Fn(&str) -> bool) -> Vec<(Pid, String)> {
         let ours = |entry: fs::DirEntry| {
             let pid = Pid::from_raw(entry.file_name().to_str()?.parse().ok()?)?;
+            let name = fs::read_to_string(entry.path().join("comm")).ok()?;
+            is_wanted(name.trim()).then_some(())?;
             let line = fs::read_to_string(entry.path().join("cmdline")).ok()?;
             line.contains(self.scratch().to_str()?)
                 .then_some((pid, line))
@@ -140,7 +147,7 @@ impl Running {
 
     pub fn pid(&self, id: u16) -> Option<Pid> {
         let config = self.group().server_config(ServerId(id));
-        self.processes()
+        self.processes_named(|name| name == "wrenfield")
             .into_iter()
             .find(|(_, line)| line.contains(config.to_str().unwrap()))
             .map(|(pid, _)| pid)
