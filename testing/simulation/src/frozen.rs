@@ -50,8 +50,8 @@ impl World {
             self.kill(id);
             self.swap_with_frozen(id);
             self.machine(id).frozen = None;
-            // A replica tells its leader each second what it holds.
-            self.scrap_known_at = self.now() + Duration::from_secs(2);
+            // A leader trusts a replica's inventory for 2.5 s.
+            self.scrap_known_at = self.now() + Duration::from_secs(3);
         }
     }
 
