@@ -104,12 +104,24 @@ impl Root {
 impl Roll {
     fn run(self, paths: &Paths) -> anyhow::Result<()> {
         let (mut must_wait, mut seen) = (false, Statements::default());
-        if let Some(mut group) = survey::look(&self.target, paths, &self.key)? {
+        let group = survey::look(&self.target, paths, &self.key)?;
+        let is_out_of_reach = group.is_none();
+        if let Some(mut group) = group {
             seen = group.latest_directory()?.signed;
             Authority::check_roll(paths, &self.key, self.next.as_deref(), &seen)?;
             must_wait = self.ask_if_a_rehearsal(paths, &seen)?;
         }
-        let mut authority = Authority::roll(paths.dir(), &self.key, self.next.as_deref())?;
+        let roll = || Authority::roll(paths.dir(), &self.key, self.next.as_deref());
+        let mut authority = match roll() {
+            // `retire` needs the group, and a restore needs this roll first.
+            Err(authority::Error::NotRetired)
+                if is_out_of_reach && self.next.as_ref().is_some_and(|it| it.exists()) =>
+            {
+                self.take_as_retired(paths)?;
+                roll()?
+            }
+            rolled => rolled?,
+        };
         let number = authority.root_number();
         let next = self
             .next
@@ -162,6 +174,20 @@ impl Roll {
             "Any copy of {} must be made again.",
             paths.revocations().display()
         );
+        Ok(())
+    }
+
+    /// Whichever copy of the folder first made this roll had to retire the root before last.
+    fn take_as_retired(&self, paths: &Paths) -> anyhow::Result<()> {
+        self.consent.ask(
+            "This folder has no record that the last rollover was ended, and the group does not answer. Go on only if \
+             this repeats a roll that the group has had, with the same --next. Otherwise this would cut the folder off \
+             from servers that have the old root's certificates, so run `wrenfield root retire` first, once they answer.",
+        )?;
+        let authority = Authority::open(paths.dir())?;
+        if let Some(retirement) = authority.retirement() {
+            authority.note_retirement(&retirement)?;
+        }
         Ok(())
     }
 
