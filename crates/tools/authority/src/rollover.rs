@@ -97,7 +97,7 @@ impl Authority {
         Root::load(0, file).is_ok_and(|it| it.public() == self.roots().successor())
     }
 
-    /// A reader's credentials that last only as long as this process, for a look at a group that refuses the operator's.
+    /// Credentials that last only as long as this process, for a look at a group that refuses the operator's.
     /// `key_file` has the key of the folder's root, or of its successor.
     pub fn visitor(paths: &Paths, key_file: &Path) -> Result<Credentials, Error> {
         let founding = paths.read_founding_file()?;
@@ -118,7 +118,12 @@ impl Authority {
         let within = paths.authority();
         let folder = tempfile::tempdir_in(&within).map_err(Error::io("write in", &within))?;
         // A thief could have revoked any name that can be foreseen.
-        let name = Identity::Reader(format!("visitor-{:016x}", rand::random::<u64>()));
+        let name = format!("visitor-{:016x}", rand::random::<u64>());
+        // `enroll` asks whether names are free, which a reader may not.
+        let name = match is_successor {
+            true => Identity::Reader(name),
+            false => Identity::Admin(name),
+        };
         Root::load(number, key_file)?
             .into_certifier(&within, founding.group)?
             .issue(&name, None, folder.path())?;

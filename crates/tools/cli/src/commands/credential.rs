@@ -145,7 +145,10 @@ impl Issue {
                 .map(|mut group| anyhow::Ok(group.latest_directory()?.signed))
                 .transpose()?,
         };
-        match signed.map_or(Ok(()), |it| authority.check_root([&it])) {
+        match signed
+            .as_ref()
+            .map_or(Ok(()), |it| authority.check_root([it]))
+        {
             // A new key may be just what the roll, or a restore that is to tell the group of it, is waiting for.
             Err(authority::Error::RollUnfinished) => how_to_publish = "root roll` again",
             checked => checked?,
@@ -158,7 +161,14 @@ impl Issue {
         }
         let holder = self.holder(&authority)?;
         let is_server = matches!(holder, Identity::Server(_));
-        let earlier = authority.credentials()?.get(&holder).cloned();
+        // A thief may be why our admin is refused, so of what a visitor has read, only this name's records are taken.
+        let theirs = authority.verified(&signed.unwrap_or_default()).credentials;
+        let theirs = theirs.iter().filter(|it| it.holder == holder);
+        let theirs =
+            CredentialList::from(Vec::from_iter(theirs.map(|it| authority.sign(it.clone()))));
+        let mut known = authority.credentials()?;
+        known.merge(&theirs);
+        let earlier = known.get(&holder).cloned();
         ensure!(
             self.replace || is_server || earlier.as_ref().is_none_or(|it| it.revoked),
             "{holder} is in use; choose another name, or end its key and make a new one with --replace"
@@ -179,6 +189,7 @@ impl Issue {
             }
         }
 
+        authority.note_credentials(&theirs)?;
         let record = authority.issue(holder.clone(), &folder)?;
         println!("issued {holder} in {}", folder.display());
         if is_server {

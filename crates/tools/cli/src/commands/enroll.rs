@@ -99,17 +99,19 @@ impl Enroll {
         }
         let mut authority = Authority::open(paths.dir())?;
         let mut group = self.target.connect(paths);
-        if let Some(mut seen) = survey::look(&self.target, paths, &paths.root_key())?
-            && let Ok(survey) = Survey::take(&authority, &mut seen)
+        // It may be open only to a visitor.
+        let mut seen = survey::look(&self.target, paths, &paths.root_key())?;
+        if let Some(seen) = &mut seen
+            && let Ok(survey) = Survey::take(&authority, seen)
         {
-            // `seen` may be open only to a visitor.
-            survey.agree(&mut authority, group.as_mut().unwrap_or(&mut seen))?;
+            survey.agree(&mut authority, group.as_mut().unwrap_or(seen))?;
         }
         let has_enrollers = authority.credentials()?.enrollers().next().is_some();
         // The ledger here lacks what enrollers have done, and may be an old copy. So the group is asked if it is there.
         let check = |vehicles: &[_]| {
-            if let Ok(group) = &mut group
-                && group.ask(api::Client::health).is_ok()
+            let mut ways = group.iter_mut().chain(&mut seen);
+            if let Some(group) =
+                ways.find_map(|it| it.ask(api::Client::health).is_ok().then_some(it))
                 && let Err(error) = check_names_are_free(group, vehicles)
                 && (has_enrollers || error.is::<api::Refusal>())
             {
