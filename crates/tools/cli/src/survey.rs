@@ -248,6 +248,11 @@ pub fn server_ids(text: &str) -> anyhow::Result<BTreeSet<ServerId>> {
 /// What to do when the group refuses the credentials of a command that has the root key.
 pub fn or_a_new_admin(error: anyhow::Error) -> anyhow::Error {
     match refuses_us(&error) {
+        true if error.to_string().contains("fatal alert: UnknownCA") => error.context(
+            "the servers do not trust the root of these credentials. If they are on copies from before it, give each the \
+             root.pem of its folder here, and restart it. Otherwise run `wrenfield credential issue admin NAME` with a \
+             name that has never been used, and repeat this with its folder as --credentials",
+        ),
         true => error.context(
             "the group has another record of these credentials. Run `wrenfield credential issue admin NAME` with a \
              name that has never been used, and repeat this with its folder as --credentials",

@@ -115,7 +115,8 @@ impl Roll {
         let mut authority = match roll() {
             // `retire` needs the group, and a restore needs this roll first.
             Err(authority::Error::NotRetired)
-                if is_out_of_reach && self.next.as_ref().is_some_and(|it| it.exists()) =>
+                if self.next.as_ref().is_some_and(|it| it.exists())
+                    && (is_out_of_reach || self.awaits_a_restore(paths)?) =>
             {
                 self.take_as_retired(paths)?;
                 roll()?
@@ -180,9 +181,9 @@ impl Roll {
     /// Whichever copy of the folder first made this roll had to retire the root before last.
     fn take_as_retired(&self, paths: &Paths) -> anyhow::Result<()> {
         self.consent.ask(
-            "This folder has no record that the last rollover was ended, and the group does not answer. Go on only if \
+            "This folder has no record that the last rollover was ended, and the group is not serving. Go on only if \
              this repeats a roll that the group has had, with the same --next. Otherwise this would cut the folder off \
-             from servers that have the old root's certificates, so run `wrenfield root retire` first, once they answer.",
+             from servers that have the old root's certificates, so run `wrenfield root retire` first, once they serve.",
         )?;
         let authority = Authority::open(paths.dir())?;
         if let Some(retirement) = authority.retirement() {
