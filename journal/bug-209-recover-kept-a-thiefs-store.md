@@ -9,6 +9,6 @@ A thief named a store for a region that had none. `recover --archive` was given 
 `--archive` only added to the stores that the directory named. Those that it gives now replace them all. It asks before it forgets a region's store, since that region would then read no backup.
 `--forget-archive` is for a group that has no store of its own.
 
-A `recover` that pauses the archive without `--archive` still keeps every store that the directory names. It prints them, and the operator must check each one.
+A `recover` that pauses the archive without `--archive` still keeps every store that the directory names. It prints them, and the operator must check each one. That is [bug 214](bug-214-a-paused-archive-keeps-a-thiefs-store.md).
 
 `commands/recover_keeps_a_thiefs_store.py` shows it.
