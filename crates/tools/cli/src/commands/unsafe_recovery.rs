@@ -35,6 +35,9 @@ pub struct UnsafeRecovery {
     history: bool,
     /// Let a shard that is given up begin again from a backup from before the last `rekey --fresh` or `recover`, which a
     /// server that was stolen before then could have forged
+    // It keeps a given-up shard's archived reports when its only backup is from before a cure. The gain was not
+    // measured. Off by default, since a thief could have forged that backup. Turn it on when no thief could write to
+    // the store. See journal/bug-158-an-heir-believed-a-thiefs-backup.md.
     #[arg(long, conflicts_with = "history")]
     trust_earlier_backups: bool,
     #[command(flatten)]
