@@ -90,10 +90,13 @@ impl Replica {
             return;
         };
         let voters = &self.applied.membership.voters;
+        // After an unsafe recovery, fewer than three may be all that there are to reach.
+        let left = || voters.difference(&self.roster.abandoned);
+        let needed = left().count().min(MAJORITY);
         let is_cut_off = |&candidate: &ServerId| {
             let is_reached =
                 |&&voter: &&ServerId| voter == candidate || are_linked(candidate, voter);
-            voters.iter().filter(is_reached).count() < MAJORITY
+            left().filter(is_reached).count() < needed
         };
         leadership.transfer.cut_off = voters.iter().copied().filter(is_cut_off).collect();
     }
