@@ -293,12 +293,16 @@ impl Authority {
     }
 
     pub fn enroller(&self) -> Enroller {
+        self.enroller_in(&self.layout())
+    }
+
+    fn enroller_in(&self, layout: &Layout) -> Enroller {
         Enroller::of_root(
             &self.root,
             self.simulation_secret.clone(),
             self.handshake_key,
             self.directory().pass_key.clone(),
-            &self.layout(),
+            layout,
         )
     }
 
@@ -327,8 +331,13 @@ impl Authority {
 
     /// For a fleet, whose credentials would be too many files. Other enrolments wait until it is over.
     pub fn begin_batch(&self) -> Result<Batch, Error> {
+        self.begin_batch_in(&self.layout())
+    }
+
+    /// Likewise, for a caller that knows more of the shards than [`Self::layout`] does.
+    pub fn begin_batch_in(&self, layout: &Layout) -> Result<Batch, Error> {
         Ok(Batch {
-            enroller: self.enroller(),
+            enroller: self.enroller_in(layout),
             ledger: Ledger::lock(&self.paths().ledger())?,
         })
     }

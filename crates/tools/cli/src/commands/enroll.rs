@@ -99,13 +99,20 @@ impl Enroll {
         }
         let mut authority = Authority::open(paths.dir())?;
         let mut group = self.target.connect(paths);
+        let mut unsafe_recoveries = Default::default();
         // It may be open only to a visitor.
         let mut seen = survey::look(&self.target, paths, &paths.root_key())?;
         if let Some(seen) = &mut seen
             && let Ok(survey) = Survey::take(&authority, seen)
         {
             survey.agree(&mut authority, group.as_mut().unwrap_or(seen))?;
+            unsafe_recoveries = survey.signed(&authority).unsafe_recoveries();
         }
+        // Only the group knows which shards are given up.
+        let layout = Layout {
+            unsafe_recoveries,
+            ..authority.layout()
+        };
         let has_enrollers = authority.credentials()?.enrollers().next().is_some();
         // The ledger here lacks what enrollers have done, and may be an old copy. So the group is asked if it is there.
         let check = |vehicles: &[_]| {
@@ -119,7 +126,7 @@ impl Enroll {
             }
             Ok(())
         };
-        let enrolled = self.enroll(paths, authority.begin_batch()?, &authority.layout(), check)?;
+        let enrolled = self.enroll(paths, authority.begin_batch_in(&layout)?, &layout, check)?;
         register_if_reachable(group, enrolled)
     }
 
