@@ -50,8 +50,8 @@ impl Layout {
     /// Gives up each shard that has lost five holders, and of which no other has anything. The planner may have named
     /// stand-ins. `replicas` are the answers of the servers that are left. It counts as an unsafe recovery.
     ///
-    /// It also gives up a shard whose survivors all missed a move, and names an heir for such a control group. It fails
-    /// if any other log could elect nobody.
+    /// It also gives up a shard whose survivors all missed a move or are empty, and names an heir for a control group
+    /// whose survivors missed a move. It fails if any other log could elect nobody.
     pub fn give_up_the_emptied(
         &mut self,
         replicas: &ReplicaReports,
@@ -60,6 +60,9 @@ impl Layout {
             if let Some(server) = self.holder_ahead_of_the_voters(log, replicas) {
                 return Err(LayoutError::AheadOfTheVoters(log, server));
             }
+        }
+        if self.has_only_empty_disks(LogId::Control, replicas) {
+            return Err(LayoutError::NothingLeft(LogId::Control));
         }
         let emptied = self.shard_ids();
         let emptied =
@@ -133,6 +136,24 @@ impl Layout {
         !left.is_empty() && left.iter().all(|(_, it)| it.candidacy == Candidacy::Behind)
     }
 
+    /// Whether it has lost three or more, and each holder that is left says that it has nothing to go on from.
+    fn has_only_empty_disks(&self, log: LogId, replicas: &ReplicaReports) -> bool {
+        // A replica of its parent may yet make one of a child.
+        let is_a_source = |it: &ReplicaState| match (log, it.log) {
+            (LogId::Shard(id), LogId::Shard(held)) => self.ancestry(id).any(|it| it == held),
+            _ => it.log == log,
+        };
+        let has_begun = |it: &ReplicaState| {
+            it.applied.index > 0 || matches!(it.candidacy, Candidacy::Stands(end) if end.index > 0)
+        };
+        let is_empty = |id| {
+            let states = replicas.get(id);
+            states.is_some_and(|all| !all.iter().any(|it| is_a_source(it) && has_begun(it)))
+        };
+        let placement = self.lost_holders(log).and(self.placement(log));
+        placement.is_some_and(|it| it.holders.difference(&self.removed).all(is_empty))
+    }
+
     /// A survivor that cannot stand itself, and would vote for none that can, since it has committed more than they have.
     fn holder_ahead_of_the_voters(
         &self,
@@ -166,7 +187,9 @@ impl Layout {
                 it.log == log && it.applied.index > 0 && it.candidacy != Candidacy::Behind
             })
         };
-        if lost.len() < REPLICAS && !self.has_only_replicas_from_before_a_move(log, replicas)
+        if lost.len() < REPLICAS
+            && !self.has_only_replicas_from_before_a_move(log, replicas)
+            && !self.has_only_empty_disks(log, replicas)
             || shard.phase == Phase::Pending
             || placement
                 .holders
