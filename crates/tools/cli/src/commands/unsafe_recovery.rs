@@ -1,6 +1,10 @@
 //! `unsafe-recover`: going on after more replicas are lost than a log can spare.
 
-use std::collections::BTreeSet;
+use std::{
+    collections::BTreeSet,
+    thread,
+    time::{Duration, Instant},
+};
 
 use anyhow::{Context, bail, ensure};
 use api::{Gap, HistoryStatus, Progress, PublicDirectory};
@@ -53,7 +57,7 @@ impl UnsafeRecovery {
         }
         let mut authority = Authority::open(paths.dir())?;
         let mut group = survey::reach(&mut authority, &self.target, paths)?;
-        let directory = group.ask(api::Client::directory)?;
+        let directory = settled_directory(&mut group)?;
         let mut layout = directory.layout.clone();
         // It is about to be signed again, and a stolen server could have added to it.
         ensure!(
@@ -255,6 +259,22 @@ fn replicas_left(group: &Group, layout: &Layout) -> ReplicaReports {
         .into_iter()
         .map(|(id, it)| (id, it.replicas))
         .collect()
+}
+
+/// The last directory of a control group that has just been lost may still be spreading, so this gives that 10 s.
+fn settled_directory(group: &mut Group) -> anyhow::Result<PublicDirectory> {
+    let deadline = Instant::now() + Duration::from_secs(10);
+    loop {
+        let seen = group.ask(api::Client::directory)?;
+        let members = seen.layout.servers().map(|(id, it)| (id, it.clone()));
+        let theirs = survey::ask_each(group, &members.collect(), |server| {
+            Ok(server.directory()?.version)
+        });
+        if theirs.values().all(|it| *it == seen.version) || Instant::now() > deadline {
+            return Ok(seen);
+        }
+        thread::sleep(Duration::from_millis(200));
+    }
 }
 
 /// A lost server that still ran could go on as a second copy of its shards. One that is kept but silent
