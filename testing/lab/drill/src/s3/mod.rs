@@ -98,11 +98,15 @@ impl S3Server {
         self.shared.bucket.objects.clone()
     }
 
-    /// How many multipart uploads have been neither completed nor aborted.
+    /// How many multipart uploads have been sent anything, and have been neither completed nor aborted. One whose sender
+    /// died before it could note its id has nothing, and is left to the bucket's lifecycle rule.
     pub fn unfinished_uploads(&self) -> usize {
         let staged = std::fs::read_dir(&self.shared.bucket.staging);
         let staged = staged.into_iter().flatten().flatten();
-        staged.filter(|it| it.path().is_dir()).count()
+        let has_a_part = |it: &std::fs::DirEntry| {
+            std::fs::read_dir(it.path()).is_ok_and(|mut parts| parts.next().is_some())
+        };
+        staged.filter(has_a_part).count()
     }
 
     /// From now on it accepts connections, and never answers what it is asked on them.
