@@ -3,6 +3,7 @@ binary."""
 
 import atexit
 import base64
+import contextlib
 import glob
 import json
 import os
@@ -10,6 +11,7 @@ import random
 import re
 import shutil
 import signal
+import socket
 import subprocess as sp
 import sys
 import tempfile
@@ -28,17 +30,26 @@ def verdict(broken, summary):
     sys.exit(bool(broken))
 
 
+def claim_network():
+    """The first three numbers of loopback addresses that no other group takes until this script has ended.
+    Chance is not enough: some two of a few hundred groups, run ten at a time, would meet in one run of 20."""
+    claim = socket.socket(type=socket.SOCK_DGRAM)
+    atexit.register(claim.close)
+    for _ in range(100):
+        net = f"127.{random.randint(64, 250)}.{random.randint(1, 250)}"
+        with contextlib.suppress(OSError):
+            claim.bind((f"{net}.1", 27099))
+            return net
+    sys.exit("set-up failed: cannot bind in 127.0.0.0/8")
+
+
 class Group:
     """`sites` gives the number of servers in each site. Sites are named s1, s2, ... and servers are
     numbered from 1."""
 
     def __init__(self, sites, flush_bytes=None, **tuning):
         self.root, self.tuning, self.servers = tempfile.mkdtemp(), tuning, {}
-        self.dir, self.net, self.count = (
-            f"{self.root}/group",
-            f"127.{random.randint(64, 250)}.{random.randint(1, 250)}",
-            0,
-        )
+        self.dir, self.net, self.count = f"{self.root}/group", claim_network(), 0
         atexit.register(self.close)
         plan = "".join(
             f'[[site]]\nname = "s{n}"\nlocation = [{n}.0, 0.0]\n' for n in range(1, len(sites) + 1)

@@ -5,7 +5,6 @@ import atexit
 import glob
 import json
 import os
-import random
 import re
 import shutil
 import subprocess as sp
@@ -13,6 +12,7 @@ import sys
 import tempfile
 import time
 
+from group import claim_network
 from rig import Rig
 
 
@@ -148,7 +148,7 @@ class Restored(Fleet):
             None,
             old.lake,
         )
-        self.dir, self.net = f"{self.root}/group", f"127.{random.randint(64, 250)}.{random.randint(1, 250)}"
+        self.dir, self.net = f"{self.root}/group", claim_network()
         atexit.register(self.close)
         self.first = first or old.count + 1
         self.count = self.first - 1

@@ -17,6 +17,7 @@ import time
 import urllib.parse
 from xml.sax.saxutils import escape
 
+from group import claim_network
 from rig import Rig
 
 os.environ.update(AWS_ACCESS_KEY_ID="test", AWS_SECRET_ACCESS_KEY="testsecret")
@@ -230,7 +231,7 @@ class Restored(Fleet):
 
     def __init__(self, old, *urls, sites=(1,) * 5, regions=None, options=("--yes",)):
         self.root, self.tuning, self.servers, self.shim = tempfile.mkdtemp(), old.tuning, {}, None
-        self.dir, self.net = f"{self.root}/group", f"127.{random.randint(64, 250)}.{random.randint(1, 250)}"
+        self.dir, self.net = f"{self.root}/group", claim_network()
         atexit.register(self.close)
         self.count = old.count
         sources = [word for url in urls for word in ("--from", url)]

@@ -2,19 +2,18 @@
 
 use std::{fs, net::Ipv4Addr};
 
-use crate::rig::{Process, Shell, assert_mentions};
+use crate::rig::{Process, Shell, Subnet, assert_mentions};
 
 /// Five servers in three sites. Each machine is a loopback address, so all can use the same ports.
 struct Deployment {
-    network: u32,
+    subnet: Subnet,
     operator: Shell,
 }
 
 impl Deployment {
     fn plan(behind_router: bool) -> Self {
-        let network = rand::random_range(0x7f40_0000..0x7f80_0000) & !0xff;
         let deployment = Self {
-            network,
+            subnet: Subnet::claim(),
             operator: Shell::new(),
         };
         let mut plan = String::new();
@@ -38,7 +37,7 @@ impl Deployment {
     }
 
     fn machine(&self, host: u32) -> Ipv4Addr {
-        Ipv4Addr::from_bits(self.network + host)
+        self.subnet.host(host)
     }
 
     /// A machine that has been given one file or folder of the operator's, as `given`.

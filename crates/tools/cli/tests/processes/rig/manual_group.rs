@@ -1,33 +1,30 @@
 //! One server in each of five sites, started and stopped by hand, and a vehicle called "van".
 
-use std::{collections::BTreeMap, fs, net::Ipv4Addr, process::Command};
+use std::{collections::BTreeMap, fs, process::Command};
 
 use api::Health;
 use authority::Paths;
 use directory::ServerId;
 use serde_json::Value;
 
-use super::{BINARY, Process, Shell, wait_for, wait_until};
+use super::{BINARY, Process, Shell, Subnet, wait_for, wait_until};
 
 pub const INITIAL_VOTERS: [u16; 5] = [1, 2, 3, 4, 5];
 
 pub struct ManualGroup {
     servers: BTreeMap<u16, Process>,
-    network: u32,
+    subnet: Subnet,
     pub paths: Paths,
     pub shell: Shell,
 }
 
 impl ManualGroup {
     pub fn init() -> Self {
-        let (network, shell) = (
-            rand::random_range(0x7f40_0000..0x7f80_0000) & !0xff,
-            Shell::new(),
-        );
+        let shell = Shell::new();
         let paths = Paths::new(shell.path("wrenfield-group"));
         let mut group = Self {
             servers: BTreeMap::new(),
-            network,
+            subnet: Subnet::claim(),
             paths,
             shell,
         };
@@ -65,12 +62,7 @@ impl ManualGroup {
     }
 
     pub fn addresses(&self, id: u16) -> [String; 3] {
-        [17100, 17101, 17102].map(|port| {
-            format!(
-                "{}:{port}",
-                Ipv4Addr::from_bits(self.network + u32::from(id))
-            )
-        })
+        [17100, 17101, 17102].map(|port| format!("{}:{port}", self.subnet.host(id.into())))
     }
 
     pub fn api(&self, id: u16) -> api::Client {

@@ -3,6 +3,7 @@
 mod group;
 mod manual_group;
 mod process;
+mod subnet;
 mod van;
 
 use std::{
@@ -14,6 +15,7 @@ use std::{
 pub use group::Group;
 pub use manual_group::{INITIAL_VOTERS, ManualGroup};
 pub use process::{BINARY, Process, Shell, is_running, lab, signal, watch};
+pub use subnet::Subnet;
 pub use van::{Route, Van};
 
 /// Far longer than anything takes, even on two busy cores.
