@@ -68,12 +68,17 @@ impl<'a> Log<'a> {
             return Ok(None);
         }
         let read = Self::new(self.store, self.definition.clone()).read(&listing);
-        read.map(Some).with_context(|| {
+        let (log, first) = read.with_context(|| {
             format!(
                 "cannot read {}; if it is damaged, delete that folder, and the table is made again",
                 self.folder()
             )
-        })
+        })?;
+        // A keeper that was killed as it trimmed has left these. Nothing will hold their files from here on.
+        for (version, kind) in listing.before(first) {
+            self.store.delete(&self.path(version, kind))?;
+        }
+        Ok(Some(log))
     }
 
     /// Reads the log again if the store has other versions than this knows of, and says whether it did.
@@ -83,14 +88,15 @@ impl<'a> Log<'a> {
     }
 
     /// Begins at the oldest version that can be opened, so as to learn of every file that a reader may want.
-    fn read(mut self, listing: &Listing) -> Result<Self> {
-        let end = listing.next_version();
+    /// Returns that version too.
+    fn read(mut self, listing: &Listing) -> Result<(Self, u64)> {
+        let (mut first, end) = (0, listing.next_version());
         let is_absent = |version: &u64| !listing.commits.contains_key(version);
         if let Some(gap) = (0..end).rev().find(is_absent) {
             let base = listing.checkpoints.range(gap + 1..).next();
             let (&base, _) = base.with_context(|| format!("it lacks version {gap}"))?;
             let bytes = self.store.read_whole(&self.path(base, CHECKPOINT))?;
-            self.next_version = base;
+            (first, self.next_version) = (base, base);
             self.apply(checkpoint::decode(bytes.into())?, Vec::new());
         }
         let fetch = |version| self.store.read_whole(&self.path(version, COMMIT));
@@ -104,7 +110,7 @@ impl<'a> Log<'a> {
             }
             self.apply(added, removed);
         }
-        Ok(self)
+        Ok((self, first))
     }
 
     /// The latest version's files whose paths begin with `start`.
@@ -179,10 +185,7 @@ impl<'a> Log<'a> {
         let Some((&base, _)) = listing.checkpoints.iter().rfind(|it| is_old(it.1)) else {
             return Ok(Vec::new());
         };
-        let commits = listing.commits.range(..base).map(|it| (*it.0, COMMIT));
-        let checkpoints = listing.checkpoints.range(..base);
-        let unneeded =
-            BTreeSet::from_iter(commits.chain(checkpoints.map(|it| (*it.0, CHECKPOINT))));
+        let unneeded = listing.before(base);
         // A keeper that was killed may have left this pointing at a checkpoint that is about to go.
         if !unneeded.is_empty() {
             self.point_at(
@@ -243,6 +246,13 @@ impl<'a> Log<'a> {
 impl Listing {
     fn next_version(&self) -> u64 {
         self.commits.keys().last().map_or(0, |last| last + 1)
+    }
+
+    /// The commits and checkpoints of earlier versions, oldest first.
+    fn before(&self, version: u64) -> BTreeSet<(u64, &'static str)> {
+        let commits = self.commits.range(..version).map(|it| (*it.0, COMMIT));
+        let checkpoints = self.checkpoints.range(..version);
+        BTreeSet::from_iter(commits.chain(checkpoints.map(|it| (*it.0, CHECKPOINT))))
     }
 }
 
@@ -312,6 +322,10 @@ mod tests {
             } = log.list().unwrap();
             let first = commits.get_key_value(&0).or(checkpoints.first_key_value());
             let can_be_opened = first.map_or(0, |it| *it.0)..log.next_version;
+            assert!(
+                can_be_opened.clone().eq(commits.keys().copied()),
+                "after {requests} requests, a version is left whose files would be let go"
+            );
             let named = log.earlier_paths("").chain(log.paths(""));
             assert!(
                 can_be_opened.map(|it| it.to_string()).eq(named.cloned()),
