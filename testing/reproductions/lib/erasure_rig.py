@@ -11,7 +11,7 @@ import subprocess as sp
 import sys
 import time
 
-from group import verdict
+from group import pieces_in, verdict
 
 
 def secrets(count, size=600):
@@ -83,7 +83,7 @@ def objects_in(lake, shard=0):
 def await_archiving(group, reports, servers=None):
     """Returns once no piece of history on a disk has any of them, and the archive has grown."""
     folders = [f"{group.data(it)}/shards" for it in servers or group.servers]
-    is_empty = lambda: not any(glob.glob(f"{it}/*/*.par*") for it in folders)
+    is_empty = lambda: not any(pieces_in(f"{it}/*") for it in folders)
     has_all = lambda: (group.status().get("archive") or {}).get("bytes", 0) >= sum(map(len, reports))
     until(lambda: has_all() and is_empty(), 90, "the reports to be archived")
 

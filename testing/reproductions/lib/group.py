@@ -25,6 +25,11 @@ def noise(count, size=1000):
     return [base64.b64encode(os.urandom(size * 3 // 4)).decode() for _ in range(count)]
 
 
+def pieces_in(folders):
+    """The pieces of history in the folders that match. An abandoned copy of one stays for an hour or more."""
+    return sorted(it for it in glob.glob(f"{folders}/*.par*") if not it.endswith(".partial"))
+
+
 def verdict(broken, summary):
     print(("BROKEN: " if broken else "held: ") + summary)
     sys.exit(bool(broken))

@@ -1,11 +1,10 @@
 """Adds to group.py what the scripts about history share."""
 
-import glob
 import os
 import re
 from concurrent.futures import ThreadPoolExecutor
 
-from group import Group, noise
+from group import Group, noise, pieces_in
 
 
 def new_group(capacity_mib=None, sites=[1] * 5, **options):
@@ -38,7 +37,7 @@ def send_all(group, vans, count, via=1, patience=6):
 
 
 def pieces(group, server, shard=0):
-    return sorted(glob.glob(f"{group.data(server)}/shards/{shard}/*.par*"))
+    return pieces_in(f"{group.data(server)}/shards/{shard}")
 
 
 def mib(paths):

@@ -12,7 +12,7 @@ import sys
 import tempfile
 import time
 
-from group import claim_network
+from group import claim_network, pieces_in
 from rig import Rig
 
 
@@ -70,9 +70,7 @@ class Fleet(Rig):
     def await_archived(self):
         """Until no server has a report on its own disk, and the backups say so."""
         self.must("compact")
-        wait_for(
-            "archiving", lambda: not any(glob.glob(f"{self.data(it)}/shards/*/*.par*") for it in self.servers)
-        )
+        wait_for("archiving", lambda: not any(pieces_in(f"{self.data(it)}/shards/*") for it in self.servers))
         self.await_backups()
 
     def stop(self):

@@ -17,7 +17,7 @@ import time
 import urllib.parse
 from xml.sax.saxutils import escape
 
-from group import claim_network
+from group import claim_network, pieces_in
 from rig import Rig
 
 os.environ.update(AWS_ACCESS_KEY_ID="test", AWS_SECRET_ACCESS_KEY="testsecret")
@@ -201,7 +201,7 @@ class Fleet(Rig):
         """Until no server has a piece of history on its own disk."""
         self.must("compact")
         until(
-            lambda: not any(glob.glob(f"{self.data(it)}/shards/*/*.par*") for it in self.servers),
+            lambda: not any(pieces_in(f"{self.data(it)}/shards/*") for it in self.servers),
             120,
             "archiving",
         )
