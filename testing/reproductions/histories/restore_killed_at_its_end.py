@@ -1,9 +1,11 @@
 """`restore` is killed while it writes the new group's folder, and then refuses to be run again.
 
-A preloaded library kills it at its first sync of a file in the new `authority/`."""
+A preloaded library kills it at its first sync of a file in the new `authority/`. With `authority` or `group`,
+it does so as soon as that folder has its founding.json."""
 
 import os
 import subprocess as sp
+import sys
 
 from group import noise, verdict
 from restore_rig import Fleet, Restored
@@ -16,10 +18,14 @@ KILLER = r"""
 #include <unistd.h>
 int fsync(int fd) {
     char link[40], path[300] = {0}; snprintf(link, sizeof link, "/proc/self/fd/%d", fd);
-    if (readlink(link, path, 299) > 0 && strstr(path, "/authority/")) raise(SIGKILL);
+    if (readlink(link, path, 280) > 0 && IS_DUE) raise(SIGKILL);
     return syscall(SYS_fsync, fd);
 }
 """
+is_due = 'strstr(path, "/authority/")'
+if folder := "".join(sys.argv[1:]):
+    is_due = f'strstr(strcat(path, "/founding.json"), "/{folder}/founding.json") && !access(path, F_OK)'
+KILLER = KILLER.replace("IS_DUE", is_due)
 
 group = Fleet([2, 2, 1]).found().with_archive()
 group.enroll("van")

@@ -138,7 +138,7 @@ impl Paths {
     }
 
     /// So that the authority's folder is all that need be kept for a disaster.
-    pub(crate) fn founding_copy(&self) -> PathBuf {
+    pub fn founding_copy(&self) -> PathBuf {
         self.authority().join(FOUNDING_FILE)
     }
 

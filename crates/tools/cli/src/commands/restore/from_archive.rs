@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, fs, path::Path};
 
 use anyhow::{Context, anyhow, bail, ensure};
 use api::WallTime;
-use authority::{Draft, OldAuthority, OldGroup, Paths, Plan};
+use authority::{Authority, Bootstrap, Draft, OldAuthority, OldGroup, Paths, Plan};
 use directory::{Archive, Directory, Layout, Region, Retention, ServerId};
 use indicatif::{ProgressBar, ProgressStyle};
 use server::{
@@ -21,14 +21,14 @@ use crate::text;
 const UNFINISHED_FILE: &str = "restoring";
 
 pub(super) fn run(args: &Restore, old_dir: &Path, paths: &Paths) -> anyhow::Result<()> {
-    let is_new = matches!(
-        paths.read_founding_file(),
-        Err(authority::Error::NoGroup(_))
-    );
-    // That file is written first, so with it an authority's folder is an earlier run's.
-    let is_ours = !paths.authority().exists() || paths.dir().join(UNFINISHED_FILE).exists();
+    // That file is written first, so with it whatever else is there is an earlier run's.
+    let is_unfinished = paths.dir().join(UNFINISHED_FILE).exists();
+    let is_free = match Authority::open(paths.dir()).and_then(|it| it.bootstrap()) {
+        Err(authority::Error::NoGroup(_)) => is_unfinished || !paths.authority().exists(),
+        bootstrap => is_unfinished && matches!(bootstrap, Ok(Bootstrap::NotBegun)),
+    };
     ensure!(
-        is_new && is_ours,
+        is_free,
         "{} already holds a group; give --dir a new directory for the restored one",
         paths.dir().display()
     );
@@ -106,6 +106,12 @@ pub(super) fn run(args: &Restore, old_dir: &Path, paths: &Paths) -> anyhow::Resu
     let new_id = draft.founding.group;
     for source in stores.values() {
         source.store.mark(new_id)?;
+    }
+    // These go first, since a folder that has either is taken to be whole.
+    for file in [paths.founding_file(), paths.founding_copy()] {
+        if file.exists() {
+            fs::remove_file(file).context("cannot clear what an earlier run left")?;
+        }
     }
     write_servers(paths, &draft, &shards, &stores)?;
     if paths.authority().exists() {
