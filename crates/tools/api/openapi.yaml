@@ -402,6 +402,7 @@ paths:
                 regions: { type: object, additionalProperties: { type: string }, description: The store of each named region. }
                 after_s: { type: integer, minimum: 1, description: History moves once it is this old. }
                 paused: { type: boolean, default: false, description: The store is read but not changed. }
+                unconfirmed: { type: array, items: { type: [string, "null"] }, default: [], description: "The regions whose stores stay paused, since a recovery kept them and they may be a thief's. The unnamed region is null." }
       responses: *command
 
   /v1/archive/probe:

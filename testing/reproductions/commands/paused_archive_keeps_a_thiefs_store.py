@@ -34,4 +34,11 @@ assert not stolen()
 assert group.report("van", ["secret"], patience=90)
 group.must("compact")
 found = until(stolen, 60)
+if not found and "control" not in sys.argv:
+    assert "paused for region us" in group.must("archive")
+    # The way on for a region that does have a store of its own.
+    os.mkdir(real := f"{group.root}/real")
+    group.must("archive", "set", real, "--region", "us", "--yes")
+    assert until(lambda: glob.glob(f"{real}/group-*/shard-*/*.parquet"), 90)
+    found = stolen()
 verdict(bool(found), f"objects written to the thief's store after the recovery: {len(found)}")

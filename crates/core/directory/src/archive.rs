@@ -1,10 +1,13 @@
 //! The group's archive: where it is, and when history goes there.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Directory, Region, ServerId};
+use crate::{Directory, Layout, Region, ServerId};
 
 /// It holds no credentials, since the directory is copied to every server and shown to every reader.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -21,6 +24,9 @@ pub struct Archive {
     /// The store is read, but nothing in it changes, so it can be copied elsewhere.
     #[serde(default)]
     pub paused: bool,
+    /// The regions whose stores a recovery has kept, and which may be a thief's. Each stays paused until it is set again.
+    #[serde(default)]
+    pub unconfirmed: BTreeSet<Region>,
     /// The version of the directory that brought these settings. An upload counts only under the settings
     /// that it began with, so none lands in a store that the group has left.
     #[serde(default)]
@@ -37,6 +43,7 @@ impl Archive {
             regions: BTreeMap::new(),
             after_s,
             paused: false,
+            unconfirmed: BTreeSet::new(),
             epoch: 0,
         }
     }
@@ -48,8 +55,10 @@ impl Archive {
             regions: present.map(|it| it.regions.clone()).unwrap_or_default(),
             after_s: present.map_or(Self::DEFAULT_AFTER_S, |it| it.after_s),
             paused: false,
+            unconfirmed: present.map(|it| it.unconfirmed.clone()).unwrap_or_default(),
             epoch: 0,
         };
+        archive.unconfirmed.remove(region);
         match &region.0 {
             Some(name) => archive.regions.insert(name.clone(), url),
             None => archive.url.replace(url),
@@ -62,6 +71,18 @@ impl Archive {
             Some(name) => self.regions.get(name),
             None => self.url.as_ref(),
         }
+    }
+
+    pub fn is_paused_in(&self, region: &Region) -> bool {
+        self.paused || self.unconfirmed.contains(region)
+    }
+
+    /// The unconfirmed regions that still have a server, and so a use for their store.
+    pub fn unconfirmed_in<'a>(&'a self, layout: &'a Layout) -> impl Iterator<Item = &'a Region> {
+        let has_a_server = |region: &&Region| {
+            (layout.servers()).any(|(_, it)| layout.region_of(it.site) == *region)
+        };
+        self.unconfirmed.iter().filter(has_a_server)
     }
 
     /// Each region that has a store, with its URL.
@@ -84,8 +105,9 @@ impl Archive {
 
     /// Whether two settings are the same but for their epochs.
     pub fn same(a: Option<&Self>, b: Option<&Self>) -> bool {
-        let [a, b] =
-            [a, b].map(|archive| archive.map(|it| (&it.url, &it.regions, it.after_s, it.paused)));
+        let [a, b] = [a, b].map(|archive| {
+            archive.map(|it| (&it.url, &it.regions, it.after_s, it.paused, &it.unconfirmed))
+        });
         a == b
     }
 }
@@ -95,5 +117,14 @@ impl Directory {
     pub fn store_of(&self, server: ServerId) -> Option<&String> {
         let region = self.layout.region_of_server(server)?;
         self.archive.as_ref()?.url_in(region)
+    }
+
+    /// Whether `server` has a store, and may change what is in it.
+    pub fn may_write_to_store(&self, server: ServerId) -> bool {
+        let both = self
+            .archive
+            .as_ref()
+            .zip(self.layout.region_of_server(server));
+        both.is_some_and(|(it, region)| it.url_in(region).is_some() && !it.is_paused_in(region))
     }
 }

@@ -108,7 +108,7 @@ impl Verdict {
         let is_paused = status
             .archive
             .as_ref()
-            .is_some_and(|archive| archive.paused);
+            .is_some_and(|it| it.paused || it.unconfirmed_in(&status.layout).next().is_some());
         let mut epochs = status
             .logs
             .iter()

@@ -251,9 +251,10 @@ fn plan_as_listed(
                     (version, None, Default::default());
                 directory.autosplit = directory.autosplit.at_most_usual();
                 directory.blocked_names = blocked_names;
-                // A thief may have named a store of their own, so nothing is written to any until `archive set`.
+                // A thief may have named a store of their own, so nothing is written to any until `archive set` names it.
                 directory.archive = archive.map(|it| directory::Archive {
                     paused: true,
+                    unconfirmed: it.stores().map(|(region, _)| region).collect(),
                     epoch: version,
                     ..*it
                 });

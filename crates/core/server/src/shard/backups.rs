@@ -189,10 +189,8 @@ impl Backups {
 /// The settings under which this server may write to its store. While a restoration has the group shut, the backups
 /// there are the only record of what it has lost.
 fn archive_for(cx: &Context) -> Option<&Archive> {
-    cx.directory()
-        .store_of(cx.me)
-        .filter(|_| !cx.directory().is_shut())?;
-    cx.directory().archive.as_ref().filter(|it| !it.paused)
+    let may_write = cx.directory().may_write_to_store(cx.me) && !cx.directory().is_shut();
+    cx.directory().archive.as_ref().filter(|_| may_write)
 }
 
 /// Whether a restore would take the same from both. It places the shards afresh.

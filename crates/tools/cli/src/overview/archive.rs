@@ -19,6 +19,8 @@ pub struct Archive {
     stores: String,
     after_s: u64,
     paused: bool,
+    /// The regions whose stores stay paused after a recovery.
+    unconfirmed: Vec<directory::Region>,
     /// Some shard has acted on later settings than these, so the control group must have lost them.
     #[serde(skip)]
     is_outdated: bool,
@@ -44,7 +46,9 @@ impl Archive {
             after_s,
             paused,
             epoch,
+            ..
         } = status.archive.clone()?;
+        let unconfirmed = status.archive.as_ref()?.unconfirmed_in(&status.layout);
         let shards = || {
             status
                 .logs
@@ -63,6 +67,7 @@ impl Archive {
             stores: archiving::describe(status.archive.as_ref()?, &status.layout),
             after_s,
             paused,
+            unconfirmed: unconfirmed.cloned().collect(),
             is_outdated: shards().any(|(_, shard)| shard.epoch > epoch),
             bytes: shards().map(|(_, shard)| shard.bytes).sum(),
             behind_s: shards().map(|(_, shard)| shard.behind_s).max().unwrap_or(0),
@@ -98,7 +103,11 @@ impl Overview {
         } = self.archive.as_ref()?;
         let (after, paused) = (
             humantime::format_duration(Duration::from_secs(*after_s)),
-            if *paused { "paused and " } else { "" },
+            match &archive.unconfirmed[..] {
+                _ if *paused => "paused and ".into(),
+                [] => String::new(),
+                regions => format!("paused for {}, and ", text::list(regions)),
+            },
         );
         Some(format!(
             "{stores} takes history after {after}, holds {}, and is {paused}{}",
@@ -150,6 +159,12 @@ impl Overview {
                 .into()
         } else if archive.paused {
             "The archive is paused until `wrenfield archive set` is run".into()
+        } else if !archive.unconfirmed.is_empty() {
+            format!(
+                "Since `recover`, the archive is paused for {}. Run `wrenfield archive set --region` with your store \
+                 for each. If one has none of yours, run `wrenfield recover --archive` with the others' stores",
+                text::list(&archive.unconfirmed)
+            )
         } else if self.has_doubt(Reason::ArchiveHeldUp) {
             "Uploads are slow, or are waiting for history to be repaired".into()
         } else if self.has_doubt(Reason::CannotUseArchive) {

@@ -105,8 +105,7 @@ impl Archiver {
         };
         let manifest = view.manifest();
         // Our directory may also be older than the last leader's.
-        let has_store = view.directory.store_of(view.me).is_some();
-        if archive.epoch != manifest.archive_epoch || archive.paused || !has_store {
+        if archive.epoch != manifest.archive_epoch || !view.directory.may_write_to_store(view.me) {
             (self.upload, self.obstacle) = (None, None);
             (self.purges, self.purge_check) = Default::default();
             if archive.epoch <= manifest.archive_epoch {
