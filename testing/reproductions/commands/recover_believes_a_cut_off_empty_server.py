@@ -1,7 +1,7 @@
 """A group is started on snapshots, and waits, since the archive has later backups. Server 1 has an empty disk and
 cannot reach its peers, so it knows of no archive. `recover` must not open the group on its word.
 
-With `control`, that server is number 5."""
+With `control`, that server is number 5. With `roll`, `root roll` must leave the group for the restore to tell."""
 
 import shutil
 import sys
@@ -32,6 +32,9 @@ group.delay = lambda a, b: None if empty in (a, b) else 0
 group.start(empty)
 wait_for("the sign again", shows_the_sign)
 wait_for("the empty server", lambda: group.run("status", "--server", empty).stdout)
+if "roll" in sys.argv:
+    done = group.run_from(group.dir, "root", "roll", f"{group.dir}/successor/root-1.key", timeout=60)
+    verdict("restore --in-place" not in done.stdout, f"`root roll` ended with {done.returncode}")
 group.run_from(group.dir, "recover", timeout=60)
 group.delay = lambda a, b: 0
 taken, read = group.report("van", ["b"], patience=60), group.query("car")

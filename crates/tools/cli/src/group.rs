@@ -27,6 +27,8 @@ const RETRY_AFTER: Duration = Duration::from_millis(200);
 const PROGRESS_EVERY: Duration = Duration::from_secs(2);
 /// Far sooner than a group can replace all of its servers.
 const WATCH_MEMBERS_EVERY: Duration = Duration::from_secs(1);
+/// Each status asks every log, so a large group is only sampled. This is twice the servers of a site.
+const MAX_STATUSES: usize = 16;
 
 /// The flags of every command that calls the API.
 #[derive(Default, clap::Args)]
@@ -213,6 +215,15 @@ impl Group {
             .into_values()
             .flatten()
             .fold(first, |a, b| if b.version > a.version { b } else { a }))
+    }
+
+    /// The group's status as several of `members` see it. Any one of them may be empty, or cut off.
+    pub fn statuses(&self, members: &BTreeMap<ServerId, Member>) -> Vec<api::GroupStatus> {
+        let sample = (members.clone().into_iter()).choose_multiple(&mut rand::rng(), MAX_STATUSES);
+        let answers = self.at_each(&sample.into_iter().collect(), |server| {
+            server.with_timeout(TIMEOUT).status()
+        });
+        answers.into_values().flatten().collect()
     }
 
     /// Asks no more the servers that most others have as removed. One that still runs is told nothing, and answers with

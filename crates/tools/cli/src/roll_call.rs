@@ -142,6 +142,11 @@ impl RollCall {
         Ok(roll)
     }
 
+    pub fn latest(&self) -> &PublicDirectory {
+        let latest = self.seen.iter().max_by_key(|it| it.version);
+        latest.expect("some server has answered")
+    }
+
     /// Whether a plan has added this server, and the group has admitted it.
     fn was_added_as(&self, id: ServerId, member: &Member) -> bool {
         let is_same = |it: &Member| it.addresses.api == member.addresses.api;

@@ -1,56 +1,90 @@
-//! Whether a shard is waiting to read its backup. Forgetting the archive would end that wait as if there were none.
+//! Whether a group has gone back, or a shard is waiting to read its backup. Forgetting the archive would end that wait
+//! as if there were none.
+//!
+//! A server that is empty or cut off sees no sign of either, so a shard is cleared only by the word of its own leader.
 
-use std::{collections::BTreeMap, thread, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    thread,
+    time::Duration,
+};
 
-use anyhow::ensure;
-use api::Rollback;
-use directory::{Member, ServerId};
+use api::{GroupStatus, Rollback};
+use directory::{Archive, Member, ServerId};
 
 use super::with_history;
-use crate::group::Group;
+use crate::{group::Group, overview::Overview};
 
 /// A leader says that the store keeps it waiting only after 5 s, and a status may be a little old.
 const LOOK_EVERY: Duration = Duration::from_secs(7);
 /// Enough for one election in each shard.
 const MAX_LOOKS: usize = 4;
 
-/// It is false only once each shard has kept one leader for long enough to have said so. It fails if the group has
-/// gone back to copies of its disks.
-pub fn is_awaited(group: &Group, servers: &BTreeMap<ServerId, Member>) -> anyhow::Result<bool> {
-    let (mut leaders, mut cleared) = (BTreeMap::new(), Vec::new());
-    for look in 0..MAX_LOOKS {
-        if look > 0 {
-            thread::sleep(LOOK_EVERY);
-        }
-        let Some(status) = servers.values().find_map(|it| group.at(it).status().ok()) else {
-            return Ok(true);
-        };
-        if status.archive.is_none() {
-            return Ok(false);
-        }
-        let signs = with_history(&status).filter_map(|(_, seen)| seen.as_ref()?.rolled_back);
-        let signs = Vec::from_iter(signs);
-        ensure!(
-            !signs.contains(&Rollback::BehindBackup),
-            "the archive has later backups than the servers' disks, so to recover now would undo revocations and \
-             erasures. The group was not changed; run `wrenfield restore --in-place` first. If `wrenfield archive` \
-             shows a thief's store, repeat this with --archive and yours, or with --forget-archive if you have none"
-        );
-        let layout = &status.layout;
-        if !signs.is_empty() || with_history(&status).any(|it| layout.is_yet_to_begin_again(it.0)) {
-            return Ok(true);
-        }
-        for (log, seen) in with_history(&status) {
-            if let Some(seen) = seen.as_ref().filter(|it| it.is_leading()) {
-                let leader = (seen.seen_by, seen.replica.term);
-                if leaders.insert(*log, leader) == Some(leader) {
-                    cleared.push(*log);
-                }
+/// What the shards have to say about their backups.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Backups {
+    /// Each has kept one leader for long enough to have said that it is waiting, or there is no archive.
+    NotAwaited,
+    MayBeAwaited,
+    /// They are later than the disks, so the group needs a restore.
+    Later,
+    /// The group needs a restore whatever they hold, since its servers are on copies of their files.
+    OnCopies,
+}
+
+impl Backups {
+    /// `archive` is that of the latest directory.
+    pub fn look(
+        group: &Group,
+        servers: &BTreeMap<ServerId, Member>,
+        archive: Option<&Archive>,
+    ) -> Self {
+        let (mut leaders, mut cleared) = (BTreeSet::new(), BTreeSet::new());
+        for look in 0..MAX_LOOKS {
+            if look > 0 {
+                thread::sleep(LOOK_EVERY);
+            }
+            let mut statuses = group.statuses(servers);
+            match Overview::sign_that_needs_a_restore(&statuses) {
+                Some(Rollback::BehindBackup) => return Self::Later,
+                Some(Rollback::CopiedDisk) => return Self::OnCopies,
+                // A group that a restore has shut can be recovered, and stays shut.
+                _ => {}
+            }
+            // Servers that have just started have yet to find out how many are on copies.
+            if statuses
+                .iter()
+                .flat_map(signs)
+                .any(|it| it == Rollback::CopiedDisk)
+            {
+                continue;
+            }
+            if archive.is_none() {
+                return Self::NotAwaited;
+            }
+            let is_waiting = |status: &GroupStatus| {
+                signs(status).next().is_some()
+                    || with_history(status).any(|it| status.layout.is_yet_to_begin_again(it.0))
+            };
+            if statuses.iter().any(is_waiting) {
+                return Self::MayBeAwaited;
+            }
+            statuses.retain(|it| Archive::same(it.archive.as_ref(), archive));
+            let logs = || statuses.iter().flat_map(with_history);
+            let present = BTreeSet::from_iter(logs().filter_map(|(log, seen)| {
+                let seen = seen.as_ref().filter(|it| it.is_leading())?;
+                Some((*log, seen.seen_by, seen.replica.term))
+            }));
+            cleared.extend(present.intersection(&leaders).map(|it| it.0));
+            leaders.extend(present);
+            if !statuses.is_empty() && logs().all(|(log, _)| cleared.contains(log)) {
+                return Self::NotAwaited;
             }
         }
-        if with_history(&status).all(|(log, _)| cleared.contains(log)) {
-            return Ok(false);
-        }
+        Self::MayBeAwaited
     }
-    Ok(true)
+}
+
+fn signs(status: &GroupStatus) -> impl Iterator<Item = Rollback> {
+    with_history(status).filter_map(|(_, seen)| seen.as_ref()?.rolled_back)
 }

@@ -67,7 +67,7 @@ pub fn note_leaving(
     present: Option<&Archive>,
     wanted: Option<&Archive>,
 ) -> anyhow::Result<()> {
-    let layout = group.ask(api::Client::directory)?.layout;
+    let layout = group.latest_directory()?.layout;
     for (region, url) in present.into_iter().flat_map(Archive::stores) {
         let next = wanted.and_then(|it| it.url_in(&region));
         let probe = ArchiveProbe {

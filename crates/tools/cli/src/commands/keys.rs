@@ -69,7 +69,7 @@ pub fn rekey_fresh_at(
     cut_off: &BTreeMap<ServerId, Member>,
 ) -> anyhow::Result<u16> {
     let (last, removed) = prepare_series(authority, group, KeyId::default())?;
-    let in_use = authority.verified(&group.ask(api::Client::directory)?.signed);
+    let in_use = Survey::take(authority, group)?.signed(authority);
     let rekey = FreshRekey {
         secret: keep_rehearsing(authority, &in_use, authority.curing_series(last)?),
         removed,
@@ -213,7 +213,7 @@ fn ensure_no_other_has_the_hash(
 
 /// A name gives all of a session's id but its prefix.
 fn revoke_under_every_prefix(group: &mut Group, name: &Name) -> anyhow::Result<()> {
-    for root in group.ask(api::Client::directory)?.layout.roots() {
+    for root in group.latest_directory()?.layout.roots() {
         let session = SessionId::of_name(root.prefix(), name.as_str());
         group.finish(|server| server.revoke_unregistered(session))?;
     }

@@ -579,7 +579,7 @@ impl Remove {
     }
 
     fn ask_if_needed(&self, group: &mut Group, id: ServerId) -> anyhow::Result<()> {
-        let mut layout = group.ask(api::Client::directory)?.layout;
+        let mut layout = group.latest_directory()?.layout;
         // A repeat changes nothing, and the servers will refuse a third of five.
         if layout.removed.contains(&id) || layout.remove(id).is_err() {
             return Ok(());

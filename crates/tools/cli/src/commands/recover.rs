@@ -5,7 +5,7 @@ use std::{
     path::PathBuf,
 };
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail, ensure};
 use authority::{Authority, Paths, Plan};
 use directory::{
     BlockedNames, Layout, LogId, Member, Region, ReplicaReports, ReplicaStage, ServerId, Statements,
@@ -13,7 +13,7 @@ use directory::{
 use wire::ShardId;
 
 use crate::{
-    archiving,
+    archiving::{self, Backups},
     consent::Consent,
     group::{Group, PROBE_TIMEOUT, Target, find_server},
     roll_call::RollCall,
@@ -91,9 +91,9 @@ impl Recover {
         let ended = &stolen | &authority.plan().retired().collect();
         let mut group = (self.target.connect(paths)?).refusing_servers(ended.iter().copied());
         // This takes seconds, so it comes before the answers that must be fresh.
-        let is_awaited = !self.forget_archive
-            && self.archive.is_empty()
-            && archiving::is_awaited(&group, &authority.plan().members_in_service()?)?;
+        let roll = RollCall::take(&authority, &mut group, &plans, ended.clone(), &reinstated)?;
+        let looked_under = roll.latest().archive.clone();
+        let may_be_awaited = self.look_for_waits(&group, &roll)?;
 
         let mut roll = RollCall::take(&authority, &mut group, &plans, ended, &reinstated)?;
         authority.check_root(roll.seen.iter().map(|it| &it.signed))?;
@@ -157,8 +157,11 @@ impl Recover {
         }
         let mut group = group.of(&servers);
 
-        let latest = roll.seen.iter().max_by_key(|it| it.version);
-        let latest = latest.expect("some server has answered");
+        let latest = roll.latest();
+        // The servers that know of the archive may have been silent during the look.
+        let is_awaited = latest.archive.is_some()
+            && !self.forget_archive
+            && (may_be_awaited || latest.archive != looked_under);
         let stopped = stopped_logs(&layout, &replicas);
         let waiting = waiting_children(&layout, &replicas);
         // An unsafe recovery reads the backups, and `archive set` cannot come first, since it needs every log.
@@ -215,6 +218,36 @@ impl Recover {
         }
         crate::archiving::advise_new_credentials();
         Ok(())
+    }
+
+    /// Whether a shard may be waiting for its backup. It fails if the group needs a restore, unless the operator has
+    /// said which stores are theirs, since a thief could show any of the signs.
+    fn look_for_waits(&self, group: &Group, roll: &RollCall) -> anyhow::Result<bool> {
+        let is_settled = self.forget_archive || !self.archive.is_empty();
+        let archive = roll.latest().archive.as_ref().filter(|_| !is_settled);
+        let servers = roll.layout.servers().map(|(id, it)| (id, it.clone()));
+        match Backups::look(group, &servers.collect(), archive) {
+            Backups::NotAwaited => Ok(false),
+            Backups::MayBeAwaited => Ok(!is_settled),
+            Backups::Later if is_settled => Ok(false),
+            Backups::Later => bail!(
+                "the archive has later backups than the servers' disks, so to recover now would undo revocations and \
+                 erasures. The group was not changed; run `wrenfield restore --in-place` first. If `wrenfield archive` \
+                 shows a thief's store, repeat this with --archive and yours, or with --forget-archive if you have none"
+            ),
+            Backups::OnCopies if is_settled => {
+                self.consent.ask(
+                    "The servers have been started on copies of their data directories, so this cannot end before \
+                     `wrenfield restore --in-place`. Run that first if you can, or it will need --trust-earlier-backups.",
+                )?;
+                Ok(false)
+            }
+            Backups::OnCopies => bail!(
+                "the servers have been started on copies of their data directories, so a recovery could not end. The \
+                 group was not changed; run `wrenfield restore --in-place` first. If a thief has made that fail, repeat \
+                 this with --archive and your store, or with --forget-archive if you have none, and then restore"
+            ),
+        }
     }
 
     /// `remove` would refuse a third of a log's servers. A thief's lies can add or spare a question, and no more.
@@ -384,7 +417,7 @@ fn report_settings(latest: &api::PublicDirectory, recover: &api::Recover) {
     };
     match (&recover.archive, &latest.archive) {
         (Some(kept), _) => println!(
-            "the archive is {}, and is paused until you run `wrenfield archive set`; if that is not yours, run this \
+            "the archive is {}, and each store is paused until you give it to `wrenfield archive set`; if that is not yours, run this \
                  again with --archive, or with --forget-archive if you have none, before any unsafe recovery",
             describe(kept)
         ),

@@ -196,13 +196,22 @@ impl Roll {
     fn awaits_a_restore(&self, paths: &Paths) -> anyhow::Result<bool> {
         let deadline = Instant::now() + COLD_START;
         loop {
-            let group = self.target.connect(paths);
-            let Ok(seen) = group.and_then(|mut it| Overview::gather(&mut it, paths)) else {
+            let Ok((seen, statuses)) = self.target.connect(paths).and_then(|mut group| {
+                let layout = group.latest_directory()?.layout;
+                let members = layout.servers().map(|(id, it)| (id, it.clone()));
+                let statuses = group.statuses(&members.collect());
+                Ok((Overview::gather(&mut group, paths)?, statuses))
+            }) else {
                 return Ok(false);
             };
+            // The servers' own addresses may all be out of reach from here.
+            if statuses.is_empty() && seen.needs_a_restore()
+                || Overview::sign_that_needs_a_restore(&statuses).is_some()
+            {
+                return Ok(true);
+            }
             let awaited = match seen.rollback() {
                 None => return Ok(false),
-                Some(_) if seen.needs_a_restore() => return Ok(true),
                 Some(Rollback::Unchecked) => "its archive",
                 Some(_) if Instant::now() > deadline => "more of its servers",
                 Some(_) => {
@@ -313,7 +322,7 @@ impl Retire {
             credentials.identity()
         );
         let mut group = survey::reach(&mut authority, &self.target, paths)?;
-        let directory = group.ask(Client::directory)?;
+        let directory = group.latest_directory()?;
 
         authority.note_credentials(&authority.verified(&directory.signed).credentials)?;
         let records = authority.credentials()?;

@@ -251,12 +251,39 @@ impl Overview {
 
     /// A copied disk counts as empty, so a group goes on by itself unless some log has too many.
     pub fn needs_a_restore(&self) -> bool {
-        let has_too_many = |log: &Log| matches!(log.loss, Some(Loss::Emptied | Loss::NotBegun));
-        match self.rollback() {
-            None | Some(api::Rollback::Unchecked) => false,
-            Some(api::Rollback::CopiedDisk) => self.logs().any(has_too_many),
-            Some(api::Rollback::BehindBackup | api::Rollback::Shut) => true,
-        }
+        Self::reason_to_restore(&Vec::from_iter(self.logs())).is_some()
+    }
+
+    fn reason_to_restore(logs: &[&Log]) -> Option<api::Rollback> {
+        let has_too_many = |log: &&Log| matches!(log.loss, Some(Loss::Emptied | Loss::NotBegun));
+        let sign = logs.iter().filter_map(|log| log.rolled_back).max();
+        sign.filter(|sign| match sign {
+            api::Rollback::Unchecked => false,
+            api::Rollback::CopiedDisk => logs.iter().any(has_too_many),
+            api::Rollback::BehindBackup | api::Rollback::Shut => true,
+        })
+    }
+
+    /// A later backup is a fact, whoever has heard of it. The other signs count only if most servers see them, since
+    /// one that is cut off may be the only copy, or have missed the end of a restore.
+    pub fn sign_that_needs_a_restore(statuses: &[GroupStatus]) -> Option<api::Rollback> {
+        let signs = Vec::from_iter(statuses.iter().filter_map(|status| {
+            let roles = Roles::of_group(status);
+            let logs = Vec::from_iter(status.logs.iter().map(|(id, seen)| {
+                Log::new(
+                    (*id, roles.of(*id)),
+                    seen.as_ref(),
+                    status,
+                    Condition::Healthy,
+                )
+            }));
+            Self::reason_to_restore(&Vec::from_iter(&logs))
+        }));
+        let is_common = 2 * signs.len() > statuses.len();
+        let signs = signs.into_iter();
+        signs
+            .filter(|it| is_common || *it == api::Rollback::BehindBackup)
+            .max()
     }
 
     fn logs(&self) -> impl Iterator<Item = &Log> {
