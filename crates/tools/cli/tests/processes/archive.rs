@@ -47,9 +47,7 @@ fn send(group: &Group, saved: &mut Vec<String>, count: usize) {
     }
     let reports =
         Vec::from_iter((0..count).map(|_| Alphanumeric.sample_string(&mut rand::rng(), 1000)));
-    group
-        .start("send lorry", &(reports.join("\n") + "\n"))
-        .succeeds();
+    group.send_many("lorry", &(reports.join("\n") + "\n"));
     saved.extend(reports);
 }
 

@@ -103,9 +103,7 @@ fn a_rebuild_is_throttled_shown_in_status_and_resumed_after_a_crash() {
     let mut group = Group::new();
     let shard = group.enroll("lorry").vehicle.session().prefix().root();
     let noise = |_| Alphanumeric.sample_string(&mut rand::rng(), 1000) + "\n";
-    group
-        .start("send lorry", &(0..8000).map(noise).collect::<String>())
-        .succeeds();
+    group.send_many("lorry", &(0..8000).map(noise).collect::<String>());
     group.flush(1);
     // The last voter holds parity, which is as long as the part that has the lorry's reports.
     let server = group.api(1).directory().unwrap().layout.shards[&shard]

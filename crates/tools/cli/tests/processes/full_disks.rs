@@ -122,9 +122,7 @@ fn a_server_that_has_used_its_last_reserve_deletes_what_expires_and_comes_back()
     group.restart_with(|tuning| tuning.capacity_mib = Some(2 * DISK_MIB));
     let shard = group.van("lorry").vehicle.session().prefix().root();
     let noise = |_| Alphanumeric.sample_string(&mut rand::rng(), 1000) + "\n";
-    group
-        .start("send lorry", &(0..22_000).map(noise).collect::<String>())
-        .succeeds();
+    group.send_many("lorry", &(0..22_000).map(noise).collect::<String>());
     group.flush(1);
     // The last voter holds parity, which is as long as the part that has the lorry's reports.
     let server = group.api(1).directory().unwrap().layout.shards[&shard]

@@ -35,9 +35,7 @@ fn fill(group: &Group) -> (ShardId, Vec<String>) {
     let shard = group.enroll("lorry").vehicle.session().prefix().root();
     let reports =
         Vec::from_iter((0..1000).map(|_| Alphanumeric.sample_string(&mut rand::rng(), 1000)));
-    group
-        .start("send lorry", &(reports.join("\n") + "\n"))
-        .succeeds();
+    group.send_many("lorry", &(reports.join("\n") + "\n"));
     group.run("compact");
     (shard, reports)
 }
@@ -358,9 +356,7 @@ fn a_disk_that_is_about_to_fill_is_named_while_it_still_has_room() {
     group.restart_with(|tuning| tuning.capacity_mib = Some(256));
     group.run("enroll lorry");
     let noise = |_| Alphanumeric.sample_string(&mut rand::rng(), 1000) + "\n";
-    group
-        .start("send lorry", &(0..30_000).map(noise).collect::<String>())
-        .succeeds();
+    group.send_many("lorry", &(0..30_000).map(noise).collect::<String>());
 
     let page = wait_for("advice", || {
         Some(group.run("status")).filter(|it| it.contains("* Disks are filling up"))

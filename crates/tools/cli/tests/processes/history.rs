@@ -39,9 +39,7 @@ fn flush(group: &Group, shard: ShardId) {
 fn fill(group: &Group, kilobytes: usize) -> ShardId {
     let shard = group.enroll("lorry").vehicle.session().prefix().root();
     let noise = |_| Alphanumeric.sample_string(&mut rand::rng(), 1000) + "\n";
-    group
-        .start("send lorry", &(0..kilobytes).map(noise).collect::<String>())
-        .succeeds();
+    group.send_many("lorry", &(0..kilobytes).map(noise).collect::<String>());
     flush(group, shard);
     shard
 }

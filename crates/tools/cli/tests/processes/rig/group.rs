@@ -1,6 +1,9 @@
 //! A group under `up`, seen through the commands that its operator has.
 
-use std::{fs, net::SocketAddr, ops::Deref, path::PathBuf, process::Command, sync::mpsc, thread};
+use std::{
+    fs, net::SocketAddr, ops::Deref, os::unix::fs::symlink, path::PathBuf, process::Command,
+    sync::mpsc, thread,
+};
 
 use authority::Paths;
 use directory::ServerId;
@@ -149,6 +152,17 @@ impl Group {
     pub fn van(&self, name: &str) -> Van {
         let json = fs::read(self.paths.vehicle_credentials(&name.parse().unwrap())).unwrap();
         Van::new(serde_json::from_slice(&json).unwrap())
+    }
+
+    /// Has a vehicle save these lines. An outbox syncs once for each, so on a busy disk the deadline would test that
+    /// disk's speed. Unless the vehicle has an outbox already, it gets one in memory.
+    pub fn send_many(&self, name: &str, lines: &str) {
+        let credentials = self.paths.vehicle_credentials(&name.parse().unwrap());
+        let outbox = credentials.with_extension("outbox");
+        if !outbox.exists() {
+            symlink(self.folder_in_memory(), outbox).unwrap();
+        }
+        self.start(&format!("send {name}"), lines).succeeds();
     }
 
     pub fn query(&self, line: &str) -> Vec<String> {

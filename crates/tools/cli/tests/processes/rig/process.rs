@@ -56,6 +56,11 @@ impl Shell {
         self.dir.path().join(relative)
     }
 
+    /// A new folder whose syncs cost nothing.
+    pub fn folder_in_memory(&self) -> PathBuf {
+        tempfile::tempdir_in(&self.memory).unwrap().keep()
+    }
+
     /// A reboot of that server's machine would lose this file.
     pub fn proof_file(&self, server: u16) -> PathBuf {
         let mut files = fs::read_dir(self.memory.path())
