@@ -26,7 +26,7 @@ def noise(count, size=1000):
 
 
 def pieces_in(folders):
-    """The pieces of history in the folders that match. An abandoned copy of one stays for an hour or more."""
+    """The pieces of history in the folders that match. An unfinished copy of one does not count."""
     return sorted(it for it in glob.glob(f"{folders}/*.par*") if not it.endswith(".partial"))
 
 

@@ -44,6 +44,8 @@ pub struct Folder {
     replacements: Mutex<BTreeSet<PieceId>>,
     /// Other files of listed pieces, which [may yet be wanted](Self::keep_spare).
     spares: Mutex<BTreeSet<(PieceId, PathBuf)>>,
+    /// Those that may have an unfinished copy, and its file.
+    copies: Mutex<BTreeSet<(PieceId, PathBuf)>>,
     /// Held while files are renamed or deleted, which is too slow to do under `pieces`.
     changing: Mutex<OnChange>,
 }
@@ -105,6 +107,7 @@ impl Folder {
             damaged: Mutex::new(damaged),
             replacements: Mutex::default(),
             spares: Mutex::new(of_kind(SPARE)?.into_iter().collect()),
+            copies: Mutex::new(of_kind(PARTIAL)?.into_iter().collect()),
             changing: Mutex::new(on_change),
         })
     }
@@ -253,11 +256,13 @@ impl Folder {
         expected: Description,
     ) -> Result<(NewFile, u64), WriteError> {
         // A fingerprint is not enough, since parity over nothing but lost parts always has the same one.
-        NewFile::resume(self.path.join(format!(
+        let path = self.path.join(format!(
             "{:016x}-{}.{PARTIAL}",
             expected.fingerprint,
             file_name(id)
-        )))
+        ));
+        locked(&self.copies).insert((id, path.clone()));
+        NewFile::resume(path)
     }
 
     /// Adds that file if it proves to be the piece, and deletes it if not, as after a power cut.
@@ -268,10 +273,14 @@ impl Folder {
         file: NewFile,
         pace: Pace<'_>,
     ) -> Result<(), Error> {
+        let begun = (id, file.temporary_path().to_owned());
         let copy = LocalFile::open(file.temporary_path(), id)
             .and_then(|it| CheckedPiece::open(it, self.shard, id));
         match copy.and_then(|copy| copy.verify(pace).map(|()| copy.description() == expected)) {
-            Ok(true) => Ok(self.add(id, expected, file)?),
+            Ok(true) => {
+                locked(&self.copies).remove(&begun);
+                Ok(self.add(id, expected, file)?)
+            }
             Ok(false) | Err(Error::Damaged { .. } | Error::Unreadable { .. }) => {
                 tracing::warn!(
                     "a copy of {id} of shard {} arrived damaged, and is deleted",
@@ -331,6 +340,17 @@ impl Folder {
             Some(Err(_)) => return Err(Error::Unavailable(id)),
         }
         locked(&self.spares).remove(spare);
+        Ok(())
+    }
+
+    pub fn unfinished_copies(&self) -> Vec<(PieceId, PathBuf)> {
+        locked(&self.copies).iter().cloned().collect()
+    }
+
+    /// Nothing may be copying that piece meanwhile.
+    pub fn delete_copy(&self, copy @ (_, path): &(PieceId, PathBuf)) -> Result<(), Error> {
+        unless_gone(fs::remove_file(path)).map_err(WriteError::at(path))?;
+        locked(&self.copies).remove(copy);
         Ok(())
     }
 

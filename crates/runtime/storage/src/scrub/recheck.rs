@@ -42,6 +42,7 @@ pub fn keep_rechecking(shared: &Shared) {
                 }
             };
             tasks::settle_spares(shared, folder);
+            tasks::delete_needless_copies(shared, folder);
             let checked = folder.unreadable().into_iter().try_for_each(|id| {
                 let manifest = shared.manifest(folder.shard());
                 folder.recheck(

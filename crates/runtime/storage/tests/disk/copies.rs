@@ -1,13 +1,14 @@
 //! Fetching checkpoints, and rebuilding pieces of history from peers.
 
 use std::{
+    fs,
     io::{self, Read, Write},
     os::unix::net::UnixStream,
     sync::{atomic::Ordering, mpsc},
     thread,
 };
 
-use directory::{LogId, ServerId};
+use directory::{LogId, ManifestChange, ServerId};
 use rand::{Rng, RngCore, SeedableRng, rngs::StdRng};
 use server::{Done, Job, TaskKind};
 
@@ -137,6 +138,44 @@ fn a_broken_copy_resumes_within_a_piece_after_a_restart_and_from_another_peer() 
     assert!(network.bytes_delivered.load(Ordering::SeqCst) < 400_000);
     drop(second);
     assert!(empty.can_read(16));
+}
+
+#[test]
+fn an_unfinished_copy_is_deleted_once_its_segment_is_archived() {
+    for is_restarted in [false, true] {
+        let (network, [source, mut copier]) = group();
+        let mut manifest = durable_manifest(&[&source], 16);
+        let whole = source.compact(&mut manifest, 0..16);
+        let parts = source.parts(whole.segment);
+        let broken = |delivered| match delivered > 600_000 {
+            true => Err(io::ErrorKind::ConnectionReset.into()),
+            false => Ok(()),
+        };
+        *network.on_read.lock().unwrap() = Some(Box::new(broken));
+        copier.copy_bytes_per_s = 1 << 20;
+        copier.restart();
+        copier.fetch(1);
+        assert!(!copier.make(&manifest, whole, TaskKind::Rebuild(parts)));
+        let folder = copier.path("shards/0");
+        let has_a_copy = || {
+            let mut files = fs::read_dir(&folder).unwrap().flatten();
+            files.any(|it| it.path().extension().is_some_and(|it| it == "partial"))
+        };
+        assert!(has_a_copy());
+        if is_restarted {
+            copier.restart();
+        }
+
+        manifest.apply(ManifestChange::Archived {
+            id: whole.segment,
+            epoch: 0,
+            parts,
+            checksums: [0; 3],
+            uploads: [0; 3],
+        });
+        copier.show(&manifest);
+        eventually(|| (!has_a_copy()).then_some(()));
+    }
 }
 
 #[test]
