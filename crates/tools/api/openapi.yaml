@@ -558,6 +558,7 @@ paths:
         that the group does not know is answered with 404, and a `below` that is more than it has saved with 409.
         If its shard has been given up and has forgotten it, give `all`, and the highest possible `below`.
         If only a history that was lost in a restore or an unsafe recovery knew it, give `all`, and 0 as `below`.
+        If a restore has lost its whole site, that call is done only once the bytes are gone.
       parameters:
         - $ref: "#/components/parameters/session"
       requestBody:

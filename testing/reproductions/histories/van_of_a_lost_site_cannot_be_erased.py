@@ -1,6 +1,6 @@
 """A site is added after a cold copy, and a van's 10 reports are archived there. The group goes back to the copy.
-`erase --now` must take them out of the store, or say that the site must be added again.
-With `control`, the site is added again first."""
+`erase` must take them out of the store, and leave those of another van. With `split`, the root that looks after
+that site's folder has closed. With `control`, the site is added again first."""
 
 import sys
 
@@ -15,9 +15,15 @@ group.must("add", "--site", "s6", "--location", "6,0", "--listen", ",".join(grou
 group.tune(6), group.start(6)
 group.must("add", "--resume", 6)
 group.await_health()
-group.enroll("van", "s6")
-sent = send(group, "van", secrets(10))
-until(lambda: files_with(sent, group.lake), 120, "the reports to be archived")
+group.enroll("van", "s6"), group.enroll("other", "s6")
+sent, others = send(group, "van", secrets(10)), send(group, "other", secrets(10))
+
+
+def count(reports):
+    return sum(bool(files_with([it], group.lake)) for it in reports)
+
+
+until(lambda: count(sent + others) == 20, 120, "the reports to be archived")
 group.await_backups()
 
 group.return_to_cold_copy()
@@ -26,11 +32,12 @@ if "control" in sys.argv:
     group.start(6)
     group.must("add", "--resume", 6)
 group.await_health()
-done = group.run("erase", "van", "--yes", "--now")
+if "split" in sys.argv:
+    group.must("split", 0)
+done = group.run("erase", "van", "--yes", "--now", timeout=240)
 print("erase:", done.returncode, done.stdout, done.stderr)
-stored = files_with(sent, group.lake)
-names_the_way_on = done.returncode and "site" in done.stderr
+left, kept = count(sent), count(others)
 verdict(
-    bool(stored) and not names_the_way_on,
-    f"`erase --now` exits {done.returncode}, and the store has {stored}",
+    bool(done.returncode or left) or kept < 10,
+    f"`erase --now` exits {done.returncode}, and the store has {left} of its reports, and {kept} of the other's 10",
 )

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
-use wire::{KeyId, ShardId};
+use wire::{KeyId, Prefix, ShardId};
 
 use crate::{
     Directory, Layout, LayoutError, Placement, Site, SiteId, Statement, Statements,
@@ -77,6 +77,25 @@ impl Directory {
             self.signed.history_rank(),
             self.layout.unsafe_recoveries.count,
         )
+    }
+
+    /// The roots that look after the folders of `prefix`, if a restore in place has lost its site: the first of each
+    /// region. It gives none if they would leave a store unsearched, since nothing here says which region that site was in.
+    pub fn keepers_of(&self, prefix: Prefix) -> Vec<ShardId> {
+        let layout = &self.layout;
+        let is_lost = self.restoration().is_some()
+            && self.signed.prefixes.is_reserved(prefix)
+            && !layout.shards.contains_key(&prefix.root());
+        let mut keepers = BTreeMap::new();
+        for root in layout.roots().filter(|_| is_lost) {
+            let home = layout.shards[&root].placement.home;
+            keepers.entry(layout.region_of(home)).or_insert(root);
+        }
+        let searches_all = self.archive.iter().all(|archive| {
+            let is_searched = |url| keepers.keys().any(|it| archive.url_in(it) == Some(url));
+            archive.stores().all(|(_, url)| is_searched(url))
+        });
+        keepers.into_values().filter(|_| searches_all).collect()
     }
 
     /// Whether a restoration still keeps vehicles and readers out.

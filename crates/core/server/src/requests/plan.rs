@@ -190,22 +190,30 @@ fn plan_as_listed(
             session,
             below,
             scope,
-        } => log_of(session).map(|_| {
-            let root = LogId::Shard(session.prefix().root());
-            (
-                Call::Erase {
-                    session,
-                    below,
-                    scope,
-                },
-                [root].into(),
-            )
-        }),
-        Request::Purge { session } => log_of(session).map(|_| {
-            let latest = layout.shard_of(session).unwrap_or(session.prefix().root());
-            let logs = layout.ancestry(latest).map(LogId::Shard);
-            (Call::Purge { session }, logs.collect())
-        }),
+        } => {
+            let roots = match gossip.directory().keepers_of(session.prefix()) {
+                keepers if !keepers.is_empty() => keepers,
+                _ => log_of(session).map(|_| vec![session.prefix().root()])?,
+            };
+            let call = Call::Erase {
+                session,
+                below,
+                scope,
+            };
+            Ok((call, roots.into_iter().map(LogId::Shard).collect()))
+        }
+        Request::Purge { session } => {
+            let shards = match gossip.directory().keepers_of(session.prefix()) {
+                keepers if !keepers.is_empty() => keepers,
+                _ => {
+                    log_of(session)?;
+                    let latest = layout.shard_of(session).unwrap_or(session.prefix().root());
+                    layout.ancestry(latest).collect()
+                }
+            };
+            let logs = shards.into_iter().map(LogId::Shard);
+            Ok((Call::Purge { session }, logs.collect()))
+        }
         Request::InitialVoters | Request::Bootstrap { .. } => {
             unreachable!("a server answers these by itself")
         }

@@ -481,6 +481,8 @@ async fn erase(api: Api, Session(session): Session, Json(erase): Json<Erase>) ->
         Ok(Answer::Summary(Some(summary))) => summary.reports,
         // Its shard has forgotten it, and will save no more of its reports.
         Err(Refusal::Layout(directory::LayoutError::GivenUp(_))) if erase.all => u64::MAX,
+        // A restore may have lost its site. If not, the erasure is refused in the same way.
+        Err(Refusal::NoSuchShard(_)) if erase.all => 0,
         Err(refusal) => return Err(refusal.into()),
         // Only a lost history knew it, and that may have left its reports in the store.
         _ if erase.repeats.is_some() => 0,

@@ -6,8 +6,8 @@ use std::{
     time::{Duration, Instant},
 };
 
-use anyhow::ensure;
-use api::{Client, GroupStatus};
+use anyhow::{anyhow, ensure};
+use api::{Client, GroupStatus, Progress, Refusal};
 use authority::{Name, Paths};
 use directory::{LogId, ServerId};
 use wire::SessionId;
@@ -45,6 +45,9 @@ pub struct Erase {
 impl Erase {
     pub fn run(self, paths: &Paths) -> anyhow::Result<()> {
         let (mut group, name) = (self.target.connect(paths)?, &self.name);
+        if let Some(session) = of_a_lost_site(&mut group, paths, name)? {
+            return self.erase_in_a_lost_site(&mut group, session);
+        }
         let session = match name.as_session() {
             Some(id)
                 if group.look_up_vehicle(paths, name)?.is_none()
@@ -102,7 +105,7 @@ impl Erase {
             _ => println!("erased {reports} of {name}"),
         }
         if self.now {
-            purge(&mut group, session)?;
+            purge(&mut group, |server| server.purge(session))?;
             let status = await_former_holders(&mut group, session)?;
             // The store may have folders that no note leads to, such as an operator's own copy.
             println!(
@@ -142,11 +145,63 @@ impl Erase {
         group.finish(|server| server.erase_as(session, &erase))?;
         println!("erased whatever was left of the reports of {name}");
         if self.now {
-            purge(group, session)?;
+            purge(group, |server| server.purge(session))?;
             warn_of_other_copies(&await_former_holders(group, session)?, session);
         }
         Ok(())
     }
+
+    /// No shard has its prefix, so the group answers only once the bytes are gone.
+    fn erase_in_a_lost_site(&self, group: &mut Group, session: SessionId) -> anyhow::Result<()> {
+        let name = &self.name;
+        self.consent.ask(&format!(
+            "This destroys whatever the archive has of the reports of {name} (session {session}), whose site a restore \
+             has lost. It does so now, and waits for that."
+        ))?;
+        let erase = api::Erase {
+            below: 0,
+            all: true,
+            repeats: None,
+        };
+        purge(group, |server| server.erase_as(session, &erase)).map_err(|error| {
+            match error.downcast_ref() {
+                Some(api::Error::Refused(Refusal::NoSuchShard(_))) => anyhow!(
+                    "no shard looks after what that site left in the archive; add the site again, and repeat this"
+                ),
+                _ => error,
+            }
+        })?;
+        println!("erased whatever was left of the reports of {name}");
+        // The site may have been added again meanwhile, and its own shard then has the erasure.
+        purge(group, |server| server.purge(session))?;
+        println!(
+            "their bytes are gone from this group's folder in the archive; wipe the disks of any server that the restore left out"
+        );
+        Ok(())
+    }
+}
+
+/// The vehicle's session, if its prefix is kept for a site that has yet to be added again.
+fn of_a_lost_site(
+    group: &mut Group,
+    paths: &Paths,
+    name: &Name,
+) -> anyhow::Result<Option<SessionId>> {
+    let Some(session) = paths.look_up(name)?.or(name.as_session()) else {
+        return Ok(None);
+    };
+    let (seen, prefix) = (group.ask(Client::directory)?, session.prefix());
+    if !seen.signed.prefixes.is_reserved(prefix) || seen.layout.shards.contains_key(&prefix.root())
+    {
+        return Ok(None);
+    }
+    // To this history the name was free.
+    if name.as_session() != Some(session)
+        && let Some(theirs) = group.look_up_by_hash(paths, name, None)?
+    {
+        return Err(Refusal::AmbiguousName(vec![session, theirs]).into());
+    }
+    Ok(Some(session))
 }
 
 /// Whether a lost history may have known a session that neither the group nor the files here do.
@@ -156,10 +211,13 @@ fn may_be_forgotten(group: &mut Group, session: SessionId) -> anyhow::Result<boo
 }
 
 /// Says what holds it up in the archive, since that may be for the operator to mend.
-fn purge(group: &mut Group, session: SessionId) -> anyhow::Result<()> {
+fn purge(
+    group: &mut Group,
+    call: impl Fn(&Client) -> Result<Progress, api::Error>,
+) -> anyhow::Result<()> {
     let (mut said, mut looked_at) = (BTreeSet::new(), Instant::now());
     group.finish(|server| {
-        let progress = server.purge(session)?;
+        let progress = call(server)?;
         if !progress.is_done() && looked_at.elapsed() > LOOK_EVERY {
             looked_at = Instant::now();
             let logs = server.status()?.logs.into_iter();

@@ -49,6 +49,21 @@ impl Leader {
             } if self.stage.has_had(session) => {
                 return self.erase(session, below, scope, view, cx);
             }
+            // The caller has found that we look after the folders of that site, which a restore has lost. If the site is
+            // added again, its new log will not know of the erasure. So it is done only once the bytes have gone.
+            Call::Erase { session, scope, .. }
+                if !cx.directory().keepers_of(session.prefix()).is_empty() =>
+            {
+                let is_known = self.draft_erasure(session, 0, scope, view, cx);
+                let erasures = &view.state.manifest.erasures;
+                let count = erasures.count_through(session);
+                if erasures.due() < count {
+                    self.command(Command::Purge, view);
+                }
+                if !is_known || !(1..=erasures.finished()).contains(&count) {
+                    return None;
+                }
+            }
             _ => return None,
         }
         Some(Reply::Done)
@@ -141,6 +156,22 @@ impl Leader {
         view: &LeaderView<'_>,
         cx: &Context,
     ) -> Option<Reply> {
+        self.draft_erasure(session, below, scope, view, cx);
+        (view.now >= self.since + LEASE).then(|| match self.stage.children() {
+            Some(children) => Reply::Closed { children },
+            None => Reply::Done,
+        })
+    }
+
+    /// Returns whether it had been applied already.
+    fn draft_erasure(
+        &mut self,
+        session: SessionId,
+        below: u64,
+        scope: ErasureScope,
+        view: &LeaderView<'_>,
+        cx: &Context,
+    ) -> bool {
         let last_cut = view.state.manifest.cuts.last().map(|it| it.at);
         let asked = match scope {
             ErasureScope::Repeated(asked) => asked,
@@ -167,11 +198,9 @@ impl Leader {
             if cx.directory().is_shut() {
                 self.command(Command::Purge, view);
             }
+            return false;
         }
-        (view.now >= self.since + LEASE).then(|| match self.stage.children() {
-            Some(children) => Reply::Closed { children },
-            None => Reply::Done,
-        })
+        true
     }
 
     /// The lost entries may have said that the bytes were gone, so it is purged at once.
