@@ -8,6 +8,6 @@ Three of the control group's voters were lost, and the other two ran on empty di
 
 A log counted as wholly lost only if every holder had been removed. It now also counts so if three or more have been, and each of the rest answers that it has nothing of the log. For the control group the command then refuses before it changes anything, and points to `restore`. A shard is given up, which the command says before it asks.
 
-A child is not given up on this ground while one of its holders has a replica of an ancestor, since that may yet make a replica of the child.
+As first written, the fix spared a child while one of its holders had a replica of an ancestor. That was [bug 226](bug-226-unsafe-recover-waited-for-a-child-with-empty-disks.md).
 
 `commands/only_empty_disks_left.py` and `commands/shard_with_only_empty_disks_left.py` show it on real processes.

@@ -1,6 +1,6 @@
 """Three of one shard's voters are lost for good. Another shard had two of them, and a third voter of it comes back on an
-empty disk. `unsafe-recover` of the three should refuse or end, but it abandons them and then waits for ever.
-With `control`, that voter keeps its disk. With `named`, it is then stopped and named too, which is the way on."""
+empty disk. `unsafe-recover` of the three must refuse before it abandons them, and end once that voter is named too.
+With `copied`, it comes back on a copy of its files, which counts as empty."""
 
 import shutil
 import sys
@@ -16,21 +16,32 @@ assert layout["shards"]["3"]["placement"]["holders"] == [2, 3, 4, 5, 6]
 group.enroll("van", "s4")
 assert group.report("van", ["a"], patience=90)
 group.power_off(*lost, emptied)
-if "control" not in sys.argv:
-    shutil.rmtree(group.data(emptied))
+copy = shutil.copytree(group.data(emptied), f"{group.root}/copy")
+shutil.rmtree(group.data(emptied))
+if "copied" in sys.argv:
+    shutil.copytree(copy, group.data(emptied))
 group.start(emptied)
+wait_for(
+    "the disk to be named", lambda: any(emptied in it["blank"] for it in group.status().get("shards", []))
+)
 
 
 def recover(*servers):
     command = ["unsafe-recover", *servers, "--server", witness]
     wait_for("an answer", lambda: any(it in group.run(*command).stderr for it in ("--yes", "empty")))
-    done = group.run(*command, "--yes", timeout=60)
+    done = group.run(*command, "--yes", timeout=120)
     print(done.stdout, done.stderr)
-    return done.returncode, group.show("afterwards").get("condition")
+    return done
 
 
-code, condition = recover(*lost)
-if "named" in sys.argv:
-    group.power_off(emptied)
-    code, condition = recover(emptied)
-verdict(code == 124, f"`unsafe-recover` ended with {code} (124: never), and the group is {condition}")
+done = recover(*lost)
+abandoned = call(group, witness, "admin", "GET", "/v1/directory")[1]["layout"]["removed"]
+if abandoned or f"disks of server {emptied}." not in done.stderr:
+    verdict(True, f"`unsafe-recover` ended with {done.returncode} (124: never), and abandoned {abandoned}")
+group.power_off(emptied)
+done = recover(*lost, emptied)
+reports = group.query("van")
+verdict(
+    done.returncode or reports[0] != ["a"],
+    f"the way on ends with {done.returncode}, and a query gives {reports}",
+)

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use directory::{Archive, LayoutError, LogId, ServerId, SiteId};
+use directory::{Archive, LayoutError, LogId, ReplicaState, ServerId, SiteId};
 use server::{Answer, Cursor, Query, Refusal, Request, Start};
 use wire::ShardId;
 use wrenfield_simulation::{Fault, OnDisk, Shape, StoreFault, World};
@@ -171,6 +171,41 @@ fn a_child_that_had_opened_goes_on_and_the_feed_leads_to_all_its_reports() {
         .unwrap();
     let seqs = reports.iter().filter(|it| it.0 == session).map(|it| it.1);
     assert_eq!(Vec::from_iter(seqs), [0, 2, 3]);
+}
+
+#[test]
+fn a_child_with_only_empty_disks_left_is_given_up_though_they_have_its_parent_again() {
+    // The parent must be able to repair the empty disks, so it may share no other server with the child.
+    let split = |seed| {
+        let mut world = running(seed, true);
+        let parent = world.shard_of(0);
+        world.split(parent);
+        finish_commands(&mut world);
+        let layout = &world.directory().layout;
+        let holders = |id: ShardId| &layout.shards[&id].placement.holders;
+        let is_apart = |it: &ShardId| matches!((holders(*it) & holders(parent)).len(), 1 | 2);
+        let child = world.children_of(parent)?.into_iter().find(is_apart)?;
+        let mut servers = Vec::from_iter(holders(child).iter().copied());
+        servers.sort_by_key(|it| holders(parent).contains(it));
+        Some((world, parent, child, servers))
+    };
+    let (mut world, parent, child, servers) = (1..100).find_map(split).unwrap();
+    world.run_until_whole(TIMEOUT);
+    world.is_reading = false;
+    let (lost, emptied) = servers.split_at(3);
+    lost.iter()
+        .for_each(|&id| world.inflict(Fault::CutPower(id)));
+    for &id in emptied {
+        world.inflict(Fault::Restart(id, OnDisk::Empty));
+        world.run_for(Duration::from_secs(10));
+    }
+    let has_parent = |it: &ReplicaState| it.log == LogId::Shard(parent) && it.applied.index > 0;
+    assert!(world.replica_reports()[&emptied[1]].iter().any(has_parent));
+
+    world.inflict(Fault::UnsafeRecovery(lost.into()));
+
+    finish_commands(&mut world);
+    assert!(world.directory().layout.has_given_up(LogId::Shard(child)));
 }
 
 #[test]

@@ -15,7 +15,7 @@ use wire::ShardId;
 
 use crate::{
     Candidacy, Layout, LayoutError, LogId, LogPosition, Phase, REPLICAS, ReplicaReports,
-    ReplicaState, ServerId,
+    ReplicaState, SPARE_REPLICAS, ServerId,
 };
 
 /// More changes of membership than a log makes without the directory's hearing of them.
@@ -138,20 +138,43 @@ impl Layout {
 
     /// Whether it has lost three or more, and each holder that is left says that it has nothing to go on from.
     fn has_only_empty_disks(&self, log: LogId, replicas: &ReplicaReports) -> bool {
-        // A replica of its parent may yet make one of a child.
-        let is_a_source = |it: &ReplicaState| match (log, it.log) {
-            (LogId::Shard(id), LogId::Shard(held)) => self.ancestry(id).any(|it| it == held),
-            _ => it.log == log,
-        };
-        let has_begun = |it: &ReplicaState| {
-            it.applied.index > 0 || matches!(it.candidacy, Candidacy::Stands(end) if end.index > 0)
-        };
         let is_empty = |id| {
             let states = replicas.get(id);
-            states.is_some_and(|all| !all.iter().any(|it| is_a_source(it) && has_begun(it)))
+            states.is_some_and(|all| !all.iter().any(|it| it.log == log && has_begun(it)))
         };
         let placement = self.lost_holders(log).and(self.placement(log));
         placement.is_some_and(|it| it.holders.difference(&self.removed).all(is_empty))
+    }
+
+    /// The voters that are empty, if they and the removed ones are more than `log` can spare, and the removed ones alone are not.
+    /// No unsafe recovery helps such a log until they are lost too. Those in `blank` count as empty whatever they have.
+    pub fn empty_voters_that_stop(
+        &self,
+        log: LogId,
+        replicas: &ReplicaReports,
+        blank: &[ServerId],
+    ) -> Option<Vec<ServerId>> {
+        let holders = &self.placement(log)?.holders;
+        if !self.is_lasting(log)
+            || self.is_yet_to_begin_again(log)
+            || self.lost_holders(log).is_some()
+        {
+            return None;
+        }
+        let state = |id: &ServerId| {
+            replicas
+                .get(id)?
+                .iter()
+                .find(|it| it.log == log && has_begun(it))
+        };
+        let latest = holders.iter().filter_map(state).max_by_key(|it| it.applied);
+        // A holder that is about to join has nothing either, and stops nobody.
+        let voters = latest.map_or(holders.clone(), |it| &it.voters & holders);
+        let left = &voters - &self.removed;
+        let is_empty =
+            |id: &&ServerId| blank.contains(id) || replicas.contains_key(id) && state(id).is_none();
+        let empty = Vec::from_iter(left.iter().filter(is_empty).copied());
+        (voters.len() - left.len() + empty.len() > SPARE_REPLICAS).then_some(empty)
     }
 
     /// A survivor that cannot stand itself, and would vote for none that can, since it has committed more than they have.
@@ -300,4 +323,9 @@ impl Layout {
             }
         }
     }
+}
+
+fn has_begun(replica: &ReplicaState) -> bool {
+    replica.applied.index > 0
+        || matches!(replica.candidacy, Candidacy::Stands(end) if end.index > 0)
 }

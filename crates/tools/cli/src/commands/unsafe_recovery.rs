@@ -1,7 +1,7 @@
 //! `unsafe-recover`: going on after more replicas are lost than a log can spare.
 
 use std::{
-    collections::BTreeSet,
+    collections::{BTreeMap, BTreeSet},
     thread,
     time::{Duration, Instant},
 };
@@ -79,6 +79,7 @@ impl UnsafeRecovery {
         }
         let replicas = replicas_left(&group, &layout);
         let emptied = layout.give_up_the_emptied(&replicas)?;
+        check_for_empty_disks(&mut group, &layout, &replicas)?;
         ensure!(
             !at_stake.is_empty() || !emptied.is_empty(),
             "that loses no more than two of any five replicas; use `wrenfield remove`"
@@ -312,6 +313,36 @@ fn check_who_answers(
             "server {id} has another directory than its peers; mend the network, and try again"
         );
     }
+    Ok(())
+}
+
+/// The command waits for every log, so it must not leave one that can elect nobody.
+fn check_for_empty_disks(
+    group: &mut Group,
+    layout: &Layout,
+    replicas: &ReplicaReports,
+) -> anyhow::Result<()> {
+    // Only this shows the disks that are damaged or copied.
+    let status = group.ask(api::Client::status).map(|it| it.logs);
+    let status = BTreeMap::from_iter(status.unwrap_or_default());
+    let (mut stopped, mut empty) = (Vec::new(), BTreeSet::new());
+    for (log, _) in layout.placements() {
+        let seen = status.get(&log).and_then(Option::as_ref);
+        let blank = seen.map_or(&[][..], |it| &it.replica.blank);
+        if let Some(voters) = layout.empty_voters_that_stop(log, replicas, blank)
+            && !seen.is_some_and(|it| it.is_leading())
+        {
+            stopped.push(log);
+            empty.extend(voters);
+        }
+    }
+    ensure!(
+        stopped.is_empty(),
+        "that would leave {} stopped, with three or more replicas lost, counting the empty, damaged or copied disks of {}. \
+         Nothing was changed. Unless `wrenfield status` has a better way, stop those servers, and name them as lost too",
+        text::logs(&stopped),
+        text::servers(&Vec::from_iter(empty))
+    );
     Ok(())
 }
 
