@@ -10,11 +10,11 @@ use std::{
 use anyhow::{Context, bail, ensure};
 use api::Registration;
 use authority::{Applicant, Authority, Batch, Delegate, Name, Paths, PlanError};
-use directory::{Layout, SiteId};
+use directory::{BlockedNames, Layout, LogId, SiteId};
 use hex::FromHex;
 use indicatif::{ProgressBar, ProgressStyle};
 use serde::Deserialize;
-use wire::PublicKey;
+use wire::{Prefix, PublicKey, SessionId};
 
 use super::register::{
     TAKEN_MEANWHILE, check_names_are_free, ensure_none, register_all_that_may_be,
@@ -89,33 +89,42 @@ impl Enroll {
             delegate.check(&directory)?;
             let _known_there = group.ask(|server| server.publish(delegate.record()))?;
             let batch = delegate.begin_batch(&directory)?;
-            let check = |vehicles: &[_]| check_names_are_free(&mut group, vehicles);
+            let check = |vehicles: &[_]| {
+                check_none_is_given_up(&directory.layout, vehicles)?;
+                check_names_are_free(&mut group, vehicles)
+            };
             let enrolled = self.enroll(paths, batch, &directory.layout, check)?;
+            let blocked = check_none_is_blocked(&directory.blocked_names, &enrolled);
             let refused = register_all_that_may_be(&mut group, enrolled, Default::default())
                 .context(
                     "they cannot report until they are registered; run `wrenfield register`",
                 )?;
-            return ensure_none(&refused).context(TAKEN_MEANWHILE);
+            return ensure_none(&refused).context(TAKEN_MEANWHILE).and(blocked);
         }
         let mut authority = Authority::open(paths.dir())?;
         let mut group = self.target.connect(paths);
-        let mut unsafe_recoveries = Default::default();
+        let (mut theirs, mut blocked_names) = (authority.layout(), BlockedNames::default());
         // It may be open only to a visitor.
         let mut seen = survey::look(&self.target, paths, &paths.root_key())?;
         if let Some(seen) = &mut seen
             && let Ok(survey) = Survey::take(&authority, seen)
         {
             survey.agree(&mut authority, group.as_mut().unwrap_or(seen))?;
-            unsafe_recoveries = survey.signed(&authority).unsafe_recoveries();
+            theirs = Layout {
+                unsafe_recoveries: survey.signed(&authority).unsafe_recoveries(),
+                ..survey.latest().layout.clone()
+            };
+            blocked_names.merge(&survey.latest().blocked_names);
         }
         // Only the group knows which shards are given up.
         let layout = Layout {
-            unsafe_recoveries,
+            unsafe_recoveries: theirs.unsafe_recoveries.clone(),
             ..authority.layout()
         };
         let has_enrollers = authority.credentials()?.enrollers().next().is_some();
         // The ledger here lacks what enrollers have done, and may be an old copy. So the group is asked if it is there.
         let check = |vehicles: &[_]| {
+            check_none_is_given_up(&theirs, vehicles)?;
             let mut ways = group.iter_mut().chain(&mut seen);
             if let Some(group) =
                 ways.find_map(|it| it.ask(api::Client::health).is_ok().then_some(it))
@@ -127,7 +136,8 @@ impl Enroll {
             Ok(())
         };
         let enrolled = self.enroll(paths, authority.begin_batch_in(&layout)?, &layout, check)?;
-        register_if_reachable(group, enrolled)
+        let blocked = check_none_is_blocked(&blocked_names, &enrolled);
+        register_if_reachable(group, enrolled).and(blocked)
     }
 
     fn replace_key(&self, paths: &Paths) -> anyhow::Result<()> {
@@ -225,6 +235,36 @@ impl Enroll {
     }
 }
 
+/// A shard that is given up is chosen only if its region has no prefix that is wholly sound.
+fn check_none_is_given_up(layout: &Layout, vehicles: &[Registration]) -> anyhow::Result<()> {
+    for Registration { name, session, .. } in vehicles {
+        if let Some(shard) = layout.shard_of(*session)
+            && layout.has_given_up(LogId::Shard(shard))
+        {
+            bail!(
+                "{name} would go to shard {shard}, which has been given up, and no sound shard is known that may keep its \
+                 reports. The name is still free. Add a server in a site with a new name, in the same region, and give \
+                 that site a shard with `wrenfield add --resume SERVER`"
+            );
+        }
+    }
+    Ok(())
+}
+
+/// Such a vehicle is enrolled all the same, since a new key for it is the one way to end a block.
+fn check_none_is_blocked(blocked: &BlockedNames, vehicles: &[Registration]) -> anyhow::Result<()> {
+    let is_blocked =
+        |it: &&Registration| blocked.contains(SessionId::new(Prefix(0), it.session.0).0);
+    let names = Vec::from_iter(vehicles.iter().filter(is_blocked).map(|it| &it.name));
+    ensure!(
+        names.is_empty(),
+        "`revoke --unregistered` has blocked {}, so no report will be saved with those credentials. Use another name, or \
+         end the block with `wrenfield enroll NAME --replace`, which makes new ones",
+        text::list(&names)
+    );
+    Ok(())
+}
+
 /// Finds vehicles' home sites. A session is for life, so no vehicle goes to a far shard in silence.
 struct Homes<'a> {
     layout: &'a Layout,
@@ -264,7 +304,12 @@ impl Homes<'_> {
              in 3 sites, {NEXT_STEP}",
             layout.region_of(site)
         );
-        if nearest != site {
+        let is_its_own = |root| layout.shards[&root].placement.home == site;
+        if nearest != site && layout.roots().any(is_its_own) {
+            eprintln!(
+                "warning: the shards of site {name} have been given up, wholly or in part, so its vehicles go to one in {other}"
+            );
+        } else if nearest != site {
             eprintln!(
                 "warning: no shard is known in site {name}, so its vehicles go to one in {other}; {NEXT_STEP}"
             );

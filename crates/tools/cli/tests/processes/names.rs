@@ -133,8 +133,9 @@ fn a_blocked_name_is_blocked_in_the_shard_of_a_site_that_is_added_later() {
     let group = Group::new();
     group.run("revoke ghost --unregistered");
     group.run("add --site north --location 2,1");
-    let said = group.run("enroll ghost --home north");
-    assert_mentions(&said, &["under shard 6"]);
+    let said = group.refuse("enroll ghost --home north");
+    assert_mentions(&said, &["has blocked ghost", "--replace"]);
+    assert_mentions(&group.run("vehicle ghost"), &["shard 6"]);
     assert_revoked(&group, "ghost");
 }
 
