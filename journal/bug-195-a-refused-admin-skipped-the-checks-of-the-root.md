@@ -13,6 +13,6 @@ A refusal is a 403, or an alert in the TLS handshake from a server that has rest
 
 As first written, the fix left a folder that had missed two rolls with no way on: it could issue no admin, and needed one to learn of the second roll. `roll` now learns of that from its first look.
 
-A folder that is so old that it knows no root of the servers' certificates cannot tell them from another group's. It still takes the group to be out of reach, which is [bug 213](bug-213-a-very-old-folder-takes-the-group-to-be-out-of-reach.md).
+A folder that is so old that it knows no root of the servers' certificates cannot tell them from another group's. It went on taking the group to be out of reach, which was [bug 213](bug-213-a-very-old-folder-takes-the-group-to-be-out-of-reach.md).
 
 `commands/retired_folder_with_a_refused_admin.py` and `commands/backup_with_a_refused_admin_repeats_a_roll.py`, in `testing/reproductions`, show it. They also take each step that the errors name.

@@ -244,6 +244,24 @@ impl Group {
         Ok(self.servers.len() < before)
     }
 
+    /// The address of a server whose certificate is from no root that our credentials trust.
+    pub fn find_a_stranger(&self) -> Option<String> {
+        let probe = |server: &Client| match server.with_timeout(PROBE_TIMEOUT).health() {
+            Err(api::Error::Unreachable { address, cause })
+                if cause.contains("invalid peer certificate")
+                    && (cause.contains("UnknownIssuer") || cause.contains("BadSignature")) =>
+            {
+                Some(address)
+            }
+            _ => None,
+        };
+        thread::scope(|scope| {
+            let probes = self.servers.iter().map(|it| scope.spawn(|| probe(it)));
+            let mut probes = Vec::from_iter(probes).into_iter();
+            probes.find_map(|it| it.join().expect("a call does not panic"))
+        })
+    }
+
     /// Makes the next call at another server, if there is one.
     pub fn move_on(&mut self) {
         self.servers.rotate_left(1);

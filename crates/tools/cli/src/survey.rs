@@ -9,6 +9,7 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    fmt,
     path::Path,
 };
 
@@ -168,13 +169,15 @@ pub fn reach(authority: &mut Authority, target: &Target, paths: &Paths) -> anyho
 /// For a command that can do without the group, but must not contradict one that is there. `None` if it is out of reach.
 ///
 /// A group that refuses the operator's credentials is there, and that is the usual lot of an old copy of the folder. It is
-/// then read as a [visitor](Authority::visitor) that the root in `key_file` certifies.
+/// then read as a [visitor](Authority::visitor) that the root in `key_file` certifies. It fails with
+/// [`Stranger`] if the copy is too old even to trust the servers.
 pub fn look(target: &Target, paths: &Paths, key_file: &Path) -> anyhow::Result<Option<Group>> {
     let Ok(mut group) = target.connect(paths) else {
         return Ok(None);
     };
     match group.ask(Client::directory) {
         Err(error) if refuses_us(&error) => {}
+        Err(_) if group.find_a_stranger().is_some() => {}
         answer => return Ok(answer.ok().map(|_| group)),
     }
     let mut group = group.showing(&Authority::visitor(paths, key_file)?);
@@ -183,7 +186,27 @@ pub fn look(target: &Target, paths: &Paths, key_file: &Path) -> anyhow::Result<O
             "the group refuses even a new certificate from this root, so nothing was changed. If the root was replaced \
              after this copy of the authority's folder was made, first run `wrenfield root roll` on it, as was done then",
         )),
+        Err(_) if let Some(address) = group.find_a_stranger() => Err(Stranger(address).into()),
         answer => answer.map(|_| Some(group)),
+    }
+}
+
+/// Nothing tells a group that has replaced its root twice from another group that has been given its addresses.
+#[derive(Debug)]
+pub struct Stranger(String);
+
+impl std::error::Error for Stranger {}
+
+impl fmt::Display for Stranger {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(
+            f,
+            "the server at {} has a certificate from no root that this folder knows, so nothing was changed. If the root \
+             was replaced after this copy of the authority's folder was made, first repeat each `wrenfield root roll` on it, \
+             with the key that it named then as --next. If that server is another group's, give --api with an address of \
+             yours, or with one where nothing listens",
+            self.0
+        )
     }
 }
 

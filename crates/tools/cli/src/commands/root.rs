@@ -104,7 +104,12 @@ impl Root {
 impl Roll {
     fn run(self, paths: &Paths) -> anyhow::Result<()> {
         let (mut must_wait, mut seen) = (false, Statements::default());
-        let group = survey::look(&self.target, paths, &self.key)?;
+        let names_a_successor = self.next.as_ref().is_some_and(|it| it.exists());
+        let group = match survey::look(&self.target, paths, &self.key) {
+            // This is how such a folder comes to know them. It must not make up a successor that the group never had.
+            Err(error) if error.is::<survey::Stranger>() && names_a_successor => None,
+            group => group?,
+        };
         let is_out_of_reach = group.is_none();
         if let Some(mut group) = group {
             seen = group.latest_directory()?.signed;
@@ -113,10 +118,12 @@ impl Roll {
         }
         let roll = || Authority::roll(paths.dir(), &self.key, self.next.as_deref());
         let mut authority = match roll() {
-            // `retire` needs the group, and a restore needs this roll first.
+            // `retire` needs the group to be under this folder's root, and a restore needs this roll first.
             Err(authority::Error::NotRetired)
-                if self.next.as_ref().is_some_and(|it| it.exists())
-                    && (is_out_of_reach || self.awaits_a_restore(paths)?) =>
+                if names_a_successor
+                    && (is_out_of_reach
+                        || is_behind(paths, &seen)?
+                        || self.awaits_a_restore(paths)?) =>
             {
                 self.take_as_retired(paths)?;
                 roll()?
@@ -181,7 +188,7 @@ impl Roll {
     /// Whichever copy of the folder first made this roll had to retire the root before last.
     fn take_as_retired(&self, paths: &Paths) -> anyhow::Result<()> {
         self.consent.ask(
-            "This folder has no record that the last rollover was ended, and the group is not serving. Go on only if \
+            "This folder has no record that the last rollover was ended, and cannot end it now. Go on only if \
              this repeats a roll that the group has had, with the same --next. Otherwise this would cut the folder off \
              from servers that have the old root's certificates, so run `wrenfield root retire` first, once they serve.",
         )?;
@@ -464,4 +471,10 @@ fn pin_keys(
         }
     }
     Ok(taken)
+}
+
+/// Whether the group is under a later root than the folder.
+fn is_behind(paths: &Paths, seen: &Statements) -> anyhow::Result<bool> {
+    let authority = Authority::open(paths.dir())?;
+    Ok(authority.latest_root_in([seen]) > authority.root_number())
 }
