@@ -45,6 +45,18 @@ pub struct Erase {
 impl Erase {
     pub fn run(self, paths: &Paths) -> anyhow::Result<()> {
         let (mut group, name) = (self.target.connect(paths)?, &self.name);
+        // A group that is founded from the archive numbers its servers after the former group's.
+        if !group
+            .ask(Client::directory)?
+            .layout
+            .members
+            .contains_key(&ServerId(1))
+        {
+            eprintln!(
+                "note: if this group was restored from the archive, the former group's folder there may have reports of \
+                 {name}, even if this group knows of none. No erasure reaches that, so delete it, as `restore` said"
+            );
+        }
         if let Some(session) = of_a_lost_site(&mut group, paths, name)? {
             return self.erase_in_a_lost_site(&mut group, session);
         }
