@@ -13,7 +13,7 @@ use wire::{SessionId, ShardId};
 
 use crate::lock;
 
-/// Each takes a few kilobytes, however long its history. Beyond this, a search keeps its findings only for one try.
+/// Each takes a few kilobytes, and some 40 bytes for each term that it has passed. Beyond this, a search keeps its findings only for one try.
 const MAX_SEARCHES: usize = 4096;
 /// Longer than a caller waits between tries.
 const KEEP_FOR: Duration = Duration::from_secs(60);
@@ -24,24 +24,18 @@ const MAX_AGE: Duration = Duration::from_secs(3600);
 pub struct Findings {
     /// The numbers of the session's reports in the segments that have any.
     held: Mutex<BTreeMap<SegmentId, Range<u64>>>,
-    /// The runs of flushes that have none, by their first. A compaction leaves that true.
-    gaps: Mutex<BTreeMap<u64, Gap>>,
+    /// The ends of the runs of flushes that have none, by their segments' term and their first. Only segments of one
+    /// term are surely of one log: a flush of another may never have been committed. A compaction leaves that true.
+    gaps: Mutex<BTreeMap<(u64, u64), u64>>,
     /// The positions of some of those reports.
     positions: Mutex<BTreeMap<(SegmentId, u64), u64>>,
 }
 
-#[derive(Clone, Copy)]
-struct Gap {
-    end: u64,
-    /// Of its last flush. One of a later term is of another history.
-    term: u64,
-}
-
 impl Findings {
     pub fn held_in(&self, segment: SegmentId) -> Option<Option<Range<u64>>> {
-        let gaps = lock(&self.gaps);
-        match gaps.range(..=segment.first).next_back() {
-            Some((_, gap)) if segment.last < gap.end && segment.term <= gap.term => Some(None),
+        let (gaps, term) = (lock(&self.gaps), segment.term);
+        match gaps.range((term, 0)..=(term, segment.first)).next_back() {
+            Some((_, &end)) if segment.last < end => Some(None),
             _ => lock(&self.held).get(&segment).cloned().map(Some),
         }
     }
@@ -51,19 +45,15 @@ impl Findings {
             lock(&self.held).insert(segment, held);
             return;
         }
-        let (mut gaps, Range { mut start, end }) = (lock(&self.gaps), segment.flushes());
-        let mut new = Gap {
-            end,
-            term: segment.term,
-        };
-        while let Some((&first, &gap)) = gaps.range(..=new.end).next_back()
-            && gap.end >= start
+        let (mut gaps, term) = (lock(&self.gaps), segment.term);
+        let Range { mut start, mut end } = segment.flushes();
+        while let Some((&(_, first), &until)) = gaps.range((term, 0)..=(term, end)).next_back()
+            && until >= start
         {
-            gaps.remove(&first);
-            start = start.min(first);
-            new = if gap.end > new.end { gap } else { new };
+            gaps.remove(&(term, first));
+            (start, end) = (start.min(first), end.max(until));
         }
-        gaps.insert(start, new);
+        gaps.insert((term, start), end);
     }
 
     pub fn position_of(
@@ -163,5 +153,22 @@ mod tests {
             ]
         );
         assert_eq!(lock(&findings.gaps).len(), 2);
+    }
+
+    #[test]
+    fn a_flush_that_was_never_committed_says_nothing_of_the_one_that_took_its_place() {
+        let flush = |flush, term| SegmentId {
+            first: flush,
+            last: flush,
+            term,
+            purged: 0,
+        };
+        let findings = Findings::default();
+        findings.note_held(flush(5, 3), None);
+        findings.note_held(flush(6, 4), None);
+
+        // After a cut, the next term may be the lower.
+        let known = [2, 3, 4].map(|term| findings.held_in(flush(5, term)));
+        assert_eq!(known, [None, Some(None), None]);
     }
 }
