@@ -154,7 +154,7 @@ pub(crate) enum RequestBody {
     },
 }
 
-/// Leave to give a command. A caller keeps the greatest that it has been given. The default is good for nothing.
+/// Leave to give a command. A caller keeps one until a later [renews](Self::renews) it. The default is good for nothing.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct Permit {
     pub term: u64,
@@ -165,6 +165,12 @@ pub(crate) struct Permit {
 impl Permit {
     /// Longer than any useful round trip. A call may last this much longer, which must be within the API's 8 s.
     pub const GOOD_FOR: Duration = Duration::from_millis(3500);
+
+    /// Whether it was given after `held` had run out. Otherwise it answers a copy that was sent without that.
+    pub fn renews(self, held: Self) -> bool {
+        let until = held.until + Self::GOOD_FOR;
+        self >= Self { until, ..held }
+    }
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]

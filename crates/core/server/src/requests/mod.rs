@@ -222,13 +222,17 @@ impl Requests {
             }
             (Reply::Permit(permit), _) => {
                 let held = open.permits.entry(log).or_default();
-                if permit > *held
+                if permit.renews(*held)
                     && open.unanswered.contains(&log)
                     && cx.now < open.takes_permits_until
                 {
-                    *held = permit;
+                    let is_first = mem::replace(held, permit) == Permit::default();
                     // Whatever its caller is told, no copy may act after that.
                     open.give_up_at = open.give_up_at.max(cx.now + Permit::GOOD_FOR);
+                    // No earlier copy can act, so the id stays, and other logs' permits are still taken.
+                    if is_first {
+                        return open.send(id, cx, rpc, |to| to == log);
+                    }
                     // Only a reply under the new permit shows that no copy can still use it.
                     let mut open = self.open.remove(&id).expect("it was found above");
                     self.last_call += 1;
@@ -441,7 +445,12 @@ impl Call {
     fn can_undo_another(&self) -> bool {
         matches!(
             self,
-            Self::Revoke { .. } | Self::ReplaceKey { .. } | Self::Erase { .. } | Self::Change(_)
+            Self::Revoke { .. }
+                | Self::ReplaceKey { .. }
+                | Self::Erase { .. }
+                | Self::Change(_)
+                | Self::Reinstate(_)
+                | Self::MarkHistoryLost
         )
     }
 

@@ -1,5 +1,7 @@
 //! Takes each request that reaches a shard's leader to its write path, its history or its reads.
 
+use std::mem;
+
 use replication::Replica;
 
 use super::{
@@ -153,8 +155,12 @@ impl Shard {
                 return Ok(());
             }
             Call::MarkHistoryLost => {
-                if self.mark_history_lost(replica, cx, rpc) {
-                    rpc.reply(log, requester, id, done);
+                let (reign, mut permits) = ((log, replica.term()), mem::take(&mut rpc.permits));
+                let mark = || self.mark_history_lost(replica, cx, rpc).then_some(done);
+                let reply = permits.carry_out(reign, requester.origin, once, cx.now, mark);
+                rpc.permits = permits;
+                if let Some(reply) = reply.unwrap_or_else(|permit| Some(Reply::Permit(permit))) {
+                    rpc.reply(log, requester, id, reply);
                 }
                 return Ok(());
             }
