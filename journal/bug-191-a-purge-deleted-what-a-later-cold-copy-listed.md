@@ -12,6 +12,6 @@ The rule is now that a purge leaves a version of whatever a lost history may lis
 
 To mend from an object of more flushes would have kept less in the store. But there is no such object while the reports are only on the disks, and those go with the second restore.
 
-It costs a second copy in the store of the reports that were on the disks at the cut and that the lost history had archived, until the shard archives the same flushes or they expire. After a purge, each sweep reads the indexes of those copies. No format changes. Such a copy is still deleted unasked if it reads as damaged, since the shard has its reports.
+It costs a second copy in the store of the reports that were on the disks at the cut and that the lost history had archived, until the shard archives the same flushes or they expire. After a purge, each sweep reads the indexes of those copies. No format changes. Such a copy was deleted unasked if it read as damaged, which was [bug 230](bug-230-a-purge-deleted-a-kept-copy-that-it-misread.md).
 
 `purge_between_two_cold_copies.py` shows it with `local`, `compacted` and `emptied`, and all three failed without the fix. `a_lost_historys_objects_stay_though_they_are_empty_for_as_long_as_their_reports_would_have` covers retention, and failed with its old rule.

@@ -25,7 +25,7 @@ use super::{
     Connection, connect, fence,
     object::Remote,
     purge::is_whole,
-    transfer::READ_BYTES,
+    transfer::{READ_BYTES, draw_upload},
     vouchers::{self, Voucher},
 };
 use crate::{backups, shared::Shared};
@@ -274,8 +274,9 @@ impl Stray {
             Ok(Left::All) => return Ok(()),
             Err(segments::Error::Damaged { .. }) if unfinished.is_empty() => return Ok(()),
             Err(damaged @ segments::Error::Damaged { .. }) => {
-                let is_given_up =
-                    self.shard == sweep.shard && sweep.manifest.has_given_up(self.object);
+                let is_given_up = self.shard == sweep.shard
+                    && sweep.manifest.has_given_up(self.object)
+                    && !self.is_kept_for_a_cold_copy(sweep);
                 if !is_given_up && !self.has_a_stand_in(connection, others, read)? {
                     return Err(format!("{damaged}; put a good copy back, or delete it").into());
                 }
@@ -299,10 +300,19 @@ impl Stray {
         // The archive may have been paused since, to be copied.
         connect(shared, Some(sweep.epoch))?;
         if let Left::Some(file, lacks) = left {
-            self.upload(shared, connection, sweep, &file, lacks)?;
+            let copy = self.upload(shared, connection, sweep, &file, lacks, others)?;
+            // An earlier try's copy now stands in for this, so this must not stand in for that.
+            if others.iter().any(|it| it.object == copy) {
+                read.remove(&(self.shard, self.object));
+            }
         }
         store.delete(&self.object.path(*group, self.shard))?;
         Ok(store.delete(&vouchers::path(*group, self.shard, self.object))?)
+    }
+
+    /// The shard has its reports, but the group may go back to a copy that has them nowhere else.
+    fn is_kept_for_a_cold_copy(&self, sweep: &Sweep) -> bool {
+        self.is_spare && sweep.manifest.has_no_version_of(self.object)
     }
 
     /// Whether it has a part that the shard has lost.
@@ -323,7 +333,12 @@ impl Stray {
         others: &[Self],
         read: &Read,
     ) -> Result<bool, Error> {
-        let stands_in = |it: &&Self| it.shard == self.shard && it.object.stands_in_for(self.object);
+        // A spare one matters only to a cold copy, which can use no object of other flushes.
+        let stands_in = |it: &&Self| {
+            it.shard == self.shard
+                && it.object.stands_in_for(self.object)
+                && (!self.is_spare || it.object.is_version_of(self.object))
+        };
         for other in others.iter().filter(stands_in) {
             let path = other.object.path(connection.group, other.shard);
             if read.contains(&(other.shard, other.object))
@@ -336,7 +351,8 @@ impl Stray {
         Ok(false)
     }
 
-    /// The log will never hear of it, so only reading it back shows that the store has it.
+    /// The log will never hear of it, so only reading it back shows that the store has it. Each try has a name of its own,
+    /// since an earlier one may be unfinished, or yet to arrive. One that has arrived among the `others` is not repeated.
     fn upload(
         &self,
         shared: &Shared,
@@ -344,41 +360,62 @@ impl Stray {
         sweep: &Sweep,
         file: &NewFile,
         lacks: Option<Vec<Lack>>,
-    ) -> Result<(), Box<dyn std::error::Error>> {
-        let piece = CheckedPiece::open(file.source(self.object.id)?, self.shard, self.object.id)?;
-        // It has fewer reports, and so another fingerprint.
-        let (fingerprint, store) = (piece.description().fingerprint, &connection.store);
-        let object = Object {
-            fingerprint,
-            ..self.object
+        others: &[Self],
+    ) -> Result<Object, Box<dyn std::error::Error>> {
+        let (shard, id, store) = (self.shard, self.object.id, &connection.store);
+        let piece = CheckedPiece::open(file.source(id)?, shard, id)?;
+        let chunks = || {
+            let offsets = (0..piece.bytes()).step_by(READ_BYTES as usize);
+            offsets.map(|it| piece.read_at(it, READ_BYTES.min(piece.bytes() - it) as usize))
         };
-        let path = object.path(connection.group, self.shard);
-        let (sender, cleared_by) = ((sweep.shard, sweep.epoch), || Some(sweep.manifest.clone()));
-        let mut upload = fence::begin(shared, connection, sender, &path, cleared_by)?;
         let (mut checksum, mut digest) = (Xxh3::new(), blake3::Hasher::new());
-        for offset in (0..piece.bytes()).step_by(READ_BYTES as usize) {
-            let bytes = piece.read_at(offset, READ_BYTES.min(piece.bytes() - offset) as usize)?;
+        for bytes in chunks() {
+            let bytes = bytes?;
             checksum.update(&bytes);
             digest.update(&bytes);
-            upload.write(&bytes)?;
         }
-        if let Some(lacks) = lacks {
-            let (shard, id, digest) = (self.shard, object.id, digest.finalize().into());
-            Voucher {
-                shard,
-                id,
-                digest,
-                lacks,
+        let voucher = lacks.map(|lacks| Voucher {
+            shard,
+            id,
+            digest: digest.finalize().into(),
+            lacks,
+        });
+        let vouch_for =
+            |object| (voucher.iter()).try_for_each(|it| it.write(shared, connection, object));
+        let is_intact = |object: Object| {
+            let path = object.path(connection.group, shard);
+            let pace = |bytes| shared.archive.throttle.spend(bytes);
+            connection.call(|store| match store.checksum(&path, pace) {
+                Err(Error::Missing(_)) => Ok(false),
+                read => Ok(read? == checksum.digest()),
+            })
+        };
+        // It has fewer reports, and so another fingerprint.
+        let fingerprint = piece.description().fingerprint;
+        for Self { object, .. } in others.iter().filter(|it| it.shard == shard) {
+            if (object.id, object.fingerprint) == (id, fingerprint) && is_intact(*object)? {
+                vouch_for(*object)?;
+                return Ok(*object);
             }
-            .write(shared, connection, object)?;
         }
+        let object = Object {
+            id,
+            fingerprint,
+            upload: draw_upload(self.object.upload.into()),
+        };
+        let path = object.path(connection.group, shard);
+        let (sender, cleared_by) = ((sweep.shard, sweep.epoch), || Some(sweep.manifest.clone()));
+        let mut upload = fence::begin(shared, connection, sender, &path, cleared_by)?;
+        for bytes in chunks() {
+            upload.write(&bytes?)?;
+        }
+        vouch_for(object)?;
         upload.finish()?;
-        let pace = |bytes| shared.archive.throttle.spend(bytes);
-        if connection.call(|store| store.checksum(&path, pace))? != checksum.digest() {
+        if !is_intact(object)? {
             store.delete(&path)?;
             return Err("the store garbled what was left of it".into());
         }
-        Ok(())
+        Ok(object)
     }
 
     fn what_is_left(
@@ -426,7 +463,7 @@ impl Stray {
         }
         if found.is_empty() {
             return Ok(Left::All);
-        } else if self.is_spare && !sweep.manifest.has_no_version_of(object) {
+        } else if self.is_spare && !self.is_kept_for_a_cold_copy(sweep) {
             return Ok(Left::Nothing);
         } else if !shared.data_dir.has_room_for(bytes.saturating_mul(2)) {
             return Err(segments::Error::NoRoom(bytes.saturating_mul(2)));

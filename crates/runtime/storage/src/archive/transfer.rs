@@ -185,6 +185,11 @@ pub(super) fn receipted_by(name: &str) -> Option<(Object, SystemTime)> {
     ))
 }
 
+/// For [`Object::upload`]. The `seed` would not do alone, since a server that restarts is given the same one again.
+pub(super) fn draw_upload(seed: u64) -> u32 {
+    (xxh3_64_with_seed(&since_1970().as_nanos().to_le_bytes(), seed) as u32).max(1)
+}
+
 fn since_1970() -> Duration {
     let date = host::time::date().duration_since(SystemTime::UNIX_EPOCH);
     date.unwrap_or_default()
@@ -251,12 +256,10 @@ fn upload(
     lacks.retain(|it| !known.contains(it));
     lacks.extend(known);
     let (description, store) = (piece.description(), &connection.store);
-    // The transfer's id would not do alone, since a server that restarts is asked for the same one again.
-    let drawn = xxh3_64_with_seed(&since_1970().as_nanos().to_le_bytes(), transfer.id);
     let object = Object {
         id,
         fingerprint: description.fingerprint,
-        upload: (drawn as u32).max(1),
+        upload: draw_upload(transfer.id),
     };
     let path = object.path(connection.group, transfer.shard);
     // So that no part is sent into an outage.
