@@ -55,6 +55,11 @@ impl Statements {
         let serves_nobody = self.series.is_some_and(|it| it.is_for_servers_only());
         (self.restoration.as_ref()).is_some_and(|it| !it.value.is_open || serves_nobody)
     }
+
+    /// Whether a restoration has opened the group as a rehearsal.
+    pub fn is_a_rehearsal(&self) -> bool {
+        self.is_still_a_copy() && (self.restoration.as_ref()).is_some_and(|it| it.value.is_open)
+    }
 }
 
 impl Statement for Restoration {

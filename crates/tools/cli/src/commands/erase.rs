@@ -45,6 +45,14 @@ pub struct Erase {
 impl Erase {
     pub fn run(self, paths: &Paths) -> anyhow::Result<()> {
         let (mut group, name) = (self.target.connect(paths)?, &self.name);
+        let directory = group.latest_directory()?;
+        let is_rehearsed = directory.signed.is_a_rehearsal();
+        if is_rehearsed {
+            eprintln!(
+                "This is a rehearsal, so it erases only the reports that these servers have. If they take the real \
+                 group's place, repeat it then, for the reports that were saved after the copies."
+            );
+        }
         // A group that is founded from the archive numbers its servers after the former group's.
         if !group
             .ask(Client::directory)?
@@ -91,7 +99,7 @@ impl Erase {
         );
         let count = summary.reports.saturating_sub(summary.erased);
         let reports = text::count(count, "report");
-        let may_have_uncounted = count == 0 && group.latest_directory()?.has_lost_a_history();
+        let may_have_uncounted = count == 0 && directory.has_lost_a_history() && !is_rehearsed;
         if may_have_uncounted {
             self.consent.ask(&format!(
                 "This destroys any reports of {name} (session {session}) that a restore or an unsafe recovery has left \
@@ -219,7 +227,9 @@ fn of_a_lost_site(
 /// Whether a lost history may have known a session that neither the group nor the files here do.
 fn may_be_forgotten(group: &mut Group, session: SessionId) -> anyhow::Result<bool> {
     let directory = group.latest_directory()?;
-    Ok(directory.has_lost_a_history() && directory.layout.shard_of(session).is_some())
+    Ok(directory.has_lost_a_history()
+        && !directory.signed.is_a_rehearsal()
+        && directory.layout.shard_of(session).is_some())
 }
 
 /// Says what holds it up in the archive, since that may be for the operator to mend.

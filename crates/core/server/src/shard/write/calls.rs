@@ -173,18 +173,25 @@ impl Leader {
         cx: &Context,
     ) -> bool {
         let last_cut = view.state.manifest.cuts.last().map(|it| it.at);
+        let saved = self.session(session, view).position.next;
+        // A rehearsal ranks later than the real group, which goes on saving. So it speaks only for the reports that it has.
+        let is_rehearsed = cx.directory().signed.is_a_rehearsal();
         let asked = match scope {
             ErasureScope::Repeated(asked) => asked,
             _ => Asked {
                 stretch: cx.directory().stretch(),
-                below,
+                below: if is_rehearsed {
+                    below.min(saved)
+                } else {
+                    below
+                },
                 at: view.time.max(view.state.time),
                 all_before: last_cut
-                    .filter(|_| scope == ErasureScope::All)
+                    .filter(|_| scope == ErasureScope::All && !is_rehearsed)
                     .unwrap_or_default(),
             },
         };
-        let below = below.min(self.session(session, view).position.next);
+        let below = below.min(saved);
         if view.state.manifest.would_erase(session, below, &asked) {
             self.command(
                 Command::Erase {
