@@ -439,7 +439,7 @@ pub enum Refusal {
     NotCurrent,
     /// Worth retrying too, though not at once.
     #[error(
-        "those reports are in the archive, which cannot be read just now; `wrenfield status` says why"
+        "those reports are in the archive, which cannot be read just now; if that lasts, `wrenfield status` says why"
     )]
     ArchiveUnavailable,
     /// An archived object that the read needs is missing, or fails its checksum.

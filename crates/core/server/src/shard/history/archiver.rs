@@ -225,6 +225,13 @@ impl Archiver {
             .collect()
     }
 
+    /// A lost history may have replaced any object from before its cut, and only a sweep can tell.
+    pub fn may_mend(&self, object: Object, manifest: &Manifest) -> bool {
+        let is_before_a_cut = (manifest.cuts.iter()).any(|it| object.id.segment.last < it.flush);
+        let has_swept = self.purged.is_some();
+        self.bad_objects.replaced.contains(&object) || is_before_a_cut && !has_swept
+    }
+
     /// The oldest segment that `is_waiting`, and has lost parts that are in the store.
     fn next_salvage(
         &self,

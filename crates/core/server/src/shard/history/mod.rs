@@ -41,8 +41,8 @@ mod upload;
 use std::{mem, sync::Arc, time::Duration};
 
 use directory::{
-    Description, Layout, Manifest, ManifestChange, Milestone, ObjectFault, PieceId, REPLICAS,
-    SegmentId, ServerId,
+    Description, Layout, Manifest, ManifestChange, Milestone, Object, ObjectFault, PieceId,
+    REPLICAS, SegmentId, ServerId,
 };
 use rand::Rng;
 use replication::Replica;
@@ -346,6 +346,11 @@ impl History {
                 .note(*object, Some(ObjectFault::Damaged));
         }
         leader.sampler.on_read(id, found);
+    }
+
+    /// Whether an object that a read has missed may yet be made again, with no help from an operator.
+    pub fn may_mend(&self, object: Object, manifest: &Manifest) -> bool {
+        (self.leader.as_ref()).is_some_and(|it| it.archiver.may_mend(object, manifest))
     }
 
     /// Whether these may be proposed now. If so they must be, and nothing is given up until they have been applied.
