@@ -284,30 +284,37 @@ impl Stray {
             }
             left => left.inspect(|_| _ = read.insert((self.shard, self.object)))?,
         };
-        let names_it = |backup: Backup| {
-            backup
-                .manifest()
-                .is_some_and(|it| it.checksum_of(self.object).is_some())
+        let is_needed = |object| -> Result<bool, Error> {
+            let names_it =
+                |it: Backup| (it.manifest()).is_some_and(|it| it.checksum_of(object).is_some());
+            Ok(self.shard == sweep.shard
+                && backups::read(store, *group, self.shard)?.is_some_and(names_it)
+                || backups::held(store, *group, self.shard)?.contains(&object))
+        };
+        let delete = |object: Object| {
+            store.delete(&object.path(*group, self.shard))?;
+            store.delete(&vouchers::path(*group, self.shard, object))
         };
         if !may_change {
             return Err("it is still there".into());
-        } else if self.shard == sweep.shard
-            && backups::read(store, *group, self.shard)?.is_some_and(names_it)
-            || backups::held(store, *group, self.shard)?.contains(&self.object)
-        {
+        } else if is_needed(self.object)? {
             return Err("a backup or the table still has it".into());
         }
         // The archive may have been paused since, to be copied.
         connect(shared, Some(sweep.epoch))?;
         if let Left::Some(file, lacks) = left {
-            let copy = self.upload(shared, connection, sweep, &file, lacks, others)?;
+            let (copy, garbled) = self.upload(shared, connection, sweep, &file, lacks, others)?;
             // An earlier try's copy now stands in for this, so this must not stand in for that.
             if others.iter().any(|it| it.object == copy) {
                 read.remove(&(self.shard, self.object));
             }
+            for object in garbled {
+                if !is_needed(object)? {
+                    delete(object)?;
+                }
+            }
         }
-        store.delete(&self.object.path(*group, self.shard))?;
-        Ok(store.delete(&vouchers::path(*group, self.shard, self.object))?)
+        Ok(delete(self.object)?)
     }
 
     /// The shard has its reports, but the group may go back to a copy that has them nowhere else.
@@ -353,6 +360,7 @@ impl Stray {
 
     /// The log will never hear of it, so only reading it back shows that the store has it. Each try has a name of its own,
     /// since an earlier one may be unfinished, or yet to arrive. One that has arrived among the `others` is not repeated.
+    /// Returns the copy, and the earlier tries that arrived garbled.
     fn upload(
         &self,
         shared: &Shared,
@@ -361,7 +369,7 @@ impl Stray {
         file: &NewFile,
         lacks: Option<Vec<Lack>>,
         others: &[Self],
-    ) -> Result<Object, Box<dyn std::error::Error>> {
+    ) -> Result<(Object, Vec<Object>), Box<dyn std::error::Error>> {
         let (shard, id, store) = (self.shard, self.object.id, &connection.store);
         let piece = CheckedPiece::open(file.source(id)?, shard, id)?;
         let chunks = || {
@@ -392,11 +400,18 @@ impl Stray {
         };
         // It has fewer reports, and so another fingerprint.
         let fingerprint = piece.description().fingerprint;
-        for Self { object, .. } in others.iter().filter(|it| it.shard == shard) {
-            if (object.id, object.fingerprint) == (id, fingerprint) && is_intact(*object)? {
-                vouch_for(*object)?;
-                return Ok(*object);
+        let (mut arrived, mut garbled) = (None, Vec::new());
+        for &Self { object, .. } in others.iter().filter(|it| it.shard == shard) {
+            if (object.id, object.fingerprint) == (id, fingerprint) && object != self.object {
+                match is_intact(object)? {
+                    true => arrived = Some(object),
+                    false => garbled.push(object),
+                }
             }
+        }
+        if let Some(object) = arrived {
+            vouch_for(object)?;
+            return Ok((object, garbled));
         }
         let object = Object {
             id,
@@ -415,7 +430,7 @@ impl Stray {
             store.delete(&path)?;
             return Err("the store garbled what was left of it".into());
         }
-        Ok(object)
+        Ok((object, garbled))
     }
 
     fn what_is_left(
