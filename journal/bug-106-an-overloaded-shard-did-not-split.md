@@ -16,4 +16,4 @@ The old comparison had hidden two false alarms, which are mended too. A backlog'
 `a_shard_that_is_deeply_overloaded_splits_by_itself`, in `simulation/tests/growth.rs`, shows it on twelve seeds.
 
 Seeds 13 to 24 then showed two more that did not split. An overload lets so few vehicles through that a sample may miss one half, and the least of the lesser halves was then nothing for a whole window.
-Their median now counts, and `a_load_can_be_divided_if_most_of_its_samples_have_both_halves` shows it. One seed of 48 still did not split in the test's 30 s. We did not trace it, and [bug 107](bug-107-three-overloads-outlast-their-causes.md) has the likely cause.
+Their median now counts, and `a_load_can_be_divided_if_most_of_its_samples_have_both_halves` shows it. One seed of 48 still did not split in the test's 30 s. [Bug 107](bug-107-three-overloads-outlast-their-causes.md) has the cause and its fix.

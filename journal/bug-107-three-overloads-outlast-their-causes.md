@@ -2,12 +2,29 @@
 
 Status: open. Found by the review of 7bb62ac.
 
-Hung reads of the archive are fixed. The other two parts are open. None loses a report or gives a wrong answer.
+Hung reads of the archive are fixed, and so is the shard that did not split. Narrow uplinks and the surge are open. None loses a report or gives a wrong answer.
 
 We found a cure for most of each, and undid both, because they kept overloaded shards from splitting. With the scenario of `a_shard_that_is_deeply_overloaded_splits_by_itself`,
-1 seed of 48 did not split without them, 5 with the cure for narrow links, 7 with that for surges, and 10 with both. An overload makes vehicles into backlogs, which the measure of a shard's load leaves out,
-and both cures seem to hasten that. To count backlogs in the ratio of a shard's halves, or as one report a packet, changed little. That measure must be mended first, and the cures can then return.
-At four times that load, 11 seeds of 12 do not split, as `known_issue_107_a_shard_whose_vehicles_have_all_fallen_behind_splits_by_itself` shows.
+1 seed of 48 did not split without them, 5 with the cure for narrow links, 7 with that for surges, and 10 with both.
+
+**A shard whose vehicles are all behind, fixed.** An overload makes vehicles into backlogs, which the measure of a shard's load left out. In one trace, the busiest shard's rate was measured as nothing.
+
+A backlog that is clearing comes in the same packets as one that never will, so no server can tell them apart. The vehicle can, and now says in an extra of 2 bytes that its backlog is growing
+(`vehicle/src/trend.rs`). Those packets count. There was a second cause. An overloaded group saves in fits and starts, and one dip hid a shard for a whole window, as did a last sample that missed one half.
+While its vehicles are falling behind, a sample now counts as no less than the median of such samples.
+
+| | Did not split in 30 s, at 400 reports a second | At 1,600 | Split for a surge that lasts several windows |
+|---|---|---|---|
+| Before | 1 of 48 | 11 of 12 | 2 of 12 |
+| Count a backlog that servers are holding back, unless it follows a silence | 1 of 64 | 3 of 64 | |
+| That, and the median | 0 of 64 | 0 of 64 | 12 of 12, or 5 of 12 after a silence, which a new leader forgets |
+| **Count a backlog that its vehicle says is growing, and the median** | **0 of 256** | **0 of 64** | **2 of 12** |
+
+In that surge, each of one shard's vehicles had 500 reports, the window was 12 s, and a shard could split at 20 reports a second. Of 32 seeds, the same 6 split whether or not the vehicles' word was counted.
+In the one that we traced, the backlogs' short packets and those that were ranked as catching up were enough.
+
+`a_shard_whose_vehicles_have_all_fallen_behind_splits_by_itself`, in `simulation/tests/growth.rs`, shows the bug. `a_dip_is_no_lull_while_a_shards_vehicles_are_falling_behind` and
+`a_vehicle_says_that_it_is_falling_behind_only_while_its_backlog_grows` show the two rules. The costs are those 2 bytes, one more in each forwarded packet, and that a vehicle which never says so is measured as before.
 
 **Narrow uplinks.** In a simulated group of 60, every uplink had 75% of the mean need for 3 s, and then 125% of the greatest. A minute later, the group's own reaction still kept its links full:
 the mean output of a server had risen from 16 kB/s to about 25, against a link of 28.

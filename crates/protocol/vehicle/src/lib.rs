@@ -52,6 +52,7 @@ mod memory;
 mod outbox;
 mod path;
 mod timing;
+mod trend;
 mod vehicle;
 
 #[cfg(feature = "std")]

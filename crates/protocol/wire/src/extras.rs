@@ -28,6 +28,7 @@ pub struct Extra<'a> {
 
 impl<'a> Extra<'a> {
     const SUPPORTS: u8 = 1;
+    const FALLING_BEHIND: u8 = 2;
 
     /// A vehicle's declaration, as big-endian bits. It goes in the packet that commits a ticket and not in the
     /// hello, since only that packet is known to be fresh, and changes anything in the shard.
@@ -44,6 +45,9 @@ impl<'a> Extra<'a> {
 pub struct Extras<'a>(&'a [u8]);
 
 impl<'a> Extras<'a> {
+    /// Says that the vehicle makes reports faster than the group saves them.
+    pub const FALLING_BEHIND: Self = Self(&[EXTRA + Extra::FALLING_BEHIND, 0]);
+
     /// Takes as many whole extras as `fields` starts with.
     pub(crate) fn read(fields: &mut Reader<'a>) -> Self {
         let mut rest = Self(fields.0);
@@ -61,7 +65,13 @@ impl<'a> Extras<'a> {
             .map_or(0, |bits| u16::from_be_bytes(*bits))
     }
 
-    pub(crate) fn bytes(&self) -> &'a [u8] {
+    /// Whether they include [`Self::FALLING_BEHIND`].
+    pub fn is_falling_behind(&self) -> bool {
+        self.clone().any(|it| it.kind == Extra::FALLING_BEHIND)
+    }
+
+    /// As they are encoded.
+    pub fn bytes(&self) -> &'a [u8] {
         self.0
     }
 }

@@ -28,11 +28,13 @@ const OWN_SAMPLES_TO_SPLIT: u32 = 2;
 /// After each split that is dropped the wait doubles, from one window to 64.
 const MAX_DOUBLINGS: u32 = 6;
 
-/// What a shard's leader has saved in the last few seconds, backlogs aside.
+/// What a shard's leader has saved in the last few seconds, apart from backlogs that will pass.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LoadSample {
     /// From each half of its bucket.
     pub reports_per_min: [u32; 2],
+    /// Some came from vehicles that an overload keeps behind, so more were offered than were saved.
+    pub is_behind: bool,
     /// The sites that received at least half as many of them as any other did.
     pub sites: Vec<SiteId>,
     /// Its home received under a quarter as many as some other site.
@@ -76,6 +78,7 @@ pub struct RecentRates(Vec<(ShardId, VecDeque<Sampled>, u32)>);
 struct Sampled {
     whole: u32,
     lesser_half: u32,
+    is_behind: bool,
 }
 
 #[derive(Clone, Default)]
@@ -184,15 +187,20 @@ impl Watched {
         self.rates.len() > Autosplit::SAMPLES_IN_A_WINDOW as usize
     }
 
+    fn latest(&self) -> Sampled {
+        let [first, second] = self.latest.reports_per_min;
+        Sampled {
+            whole: first.saturating_add(second),
+            lesser_half: first.min(second),
+            is_behind: self.latest.is_behind,
+        }
+    }
+
     fn take_sample(&mut self, now: Duration) {
         if self.has_a_whole_window() {
             self.rates.pop_front();
         }
-        let [first, second] = self.latest.reports_per_min;
-        self.rates.push_back(Sampled {
-            whole: first.saturating_add(second),
-            lesser_half: first.min(second),
-        });
+        self.rates.push_back(self.latest());
         self.own_samples = self.own_samples.saturating_add(1);
         let since = |&site| (site, self.sites_since.get(&site).copied().unwrap_or(now));
         self.sites_since = self.latest.sites.iter().map(since).collect();
@@ -208,7 +216,11 @@ impl Watched {
             let rates = self.rates.iter().map(|it| {
                 let whole = (f64::from(it.whole) * share) as u32;
                 let lesser_half = whole / 2;
-                Sampled { whole, lesser_half }
+                Sampled {
+                    whole,
+                    lesser_half,
+                    ..*it
+                }
             });
             Self {
                 latest: LoadSample {
@@ -223,27 +235,28 @@ impl Watched {
     }
 
     fn load(&self, settings: Autosplit, now: Duration) -> ShardLoad {
-        let rates = || {
-            self.rates
-                .iter()
-                .map(|it| it.whole.into())
-                .chain([self.latest_rate()])
-        };
-        let least = rates().min().filter(|_| self.has_a_whole_window());
+        let samples = || self.rates.iter().copied().chain([self.latest()]);
+        // An overloaded group saves in fits and starts. While a shard's vehicles are behind, a dip is no lull.
+        let while_behind = median(samples().filter(|it| it.is_behind).map(|it| it.whole));
+        let offered = samples().map(|it| match while_behind {
+            Some(usual) if it.is_behind => usual.max(it.whole.into()),
+            _ => it.whole.into(),
+        });
+        let least = offered.min().filter(|_| self.has_a_whole_window());
         let has_lasted = |since| now >= since + settings.window() * WINDOWS_TO_CHANGE_HOME;
         let sites = self.sites_since.iter().filter(|(_, it)| has_lasted(**it));
         let halves = self.latest.reports_per_min.map(u64::from);
-        let lesser_half = least.unwrap_or(0) * halves[0].min(halves[1]) / self.latest_rate().max(1);
+        let lesser_half = match self.latest.is_behind {
+            true => least.unwrap_or(0) / 2,
+            false => least.unwrap_or(0) * halves[0].min(halves[1]) / self.latest_rate().max(1),
+        };
         // A window of one hot vehicle and a moment of many do not add up to a load that can be divided. But an overload
         // lets so few vehicles through that a sample may miss a half, so this goes by the median.
-        let mut lesser_halves =
-            Vec::from_iter(self.rates.iter().map(|it| u64::from(it.lesser_half)));
-        lesser_halves.sort_unstable();
-        let usual_lesser_half = lesser_halves.get(lesser_halves.len() / 2).copied();
+        let usual_lesser_half = median(self.rates.iter().map(|it| it.lesser_half));
         ShardLoad {
             rate: Rate {
                 least: least.unwrap_or(0),
-                most: rates().max().unwrap_or(0),
+                most: samples().map(|it| it.whole.into()).max().unwrap_or(0),
             },
             may_split: self.has_a_whole_window()
                 && self.own_samples >= OWN_SAMPLES_TO_SPLIT
@@ -255,6 +268,12 @@ impl Watched {
             has_left_home: self.left_home_since.is_some_and(has_lasted),
         }
     }
+}
+
+fn median(rates: impl Iterator<Item = u32>) -> Option<u64> {
+    let mut rates = Vec::from_iter(rates);
+    rates.sort_unstable();
+    rates.get(rates.len() / 2).map(|&it| it.into())
 }
 
 impl Rate {

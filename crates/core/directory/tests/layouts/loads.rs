@@ -94,6 +94,7 @@ impl Group {
         let sites = sites.unwrap_or_else(|| vec![home_of(id.prefix().root())]);
         LoadSample {
             reports_per_min: self.halves(id).map(|it| (60.0 * it * noise) as u32),
+            is_behind: false,
             has_left_home: !sites.contains(&home_of(id)),
             sites,
         }
@@ -342,6 +343,30 @@ fn a_load_can_be_divided_if_most_of_its_samples_have_both_halves() {
         group.history.loads(group.autosplit, group.now)[&shard].lesser_half
     };
     assert_eq!([2, 10].map(lesser_half), [1000, 0]);
+}
+
+#[test]
+fn a_dip_is_no_lull_while_a_shards_vehicles_are_falling_behind() {
+    let load = |is_behind, dips: u32| {
+        let (mut group, shard) = (usual(), Prefix(0).root());
+        for nth in (0..13).rev() {
+            let sample = LoadSample {
+                reports_per_min: if nth < dips { [100, 0] } else { [1000; 2] },
+                is_behind,
+                ..LoadSample::default()
+            };
+            group.now += group.autosplit.sample_interval();
+            group.history.hear(shard, &sample, group.now);
+            group
+                .history
+                .tick(&group.layout, group.autosplit, group.now);
+        }
+        let load = &group.history.loads(group.autosplit, group.now)[&shard];
+        (load.rate.least, load.lesser_half)
+    };
+    assert_eq!(load(true, 2), (2000, 1000));
+    assert_eq!(load(false, 2), (100, 0));
+    assert_eq!(load(true, 10), (100, 0));
 }
 
 #[test]

@@ -36,6 +36,8 @@ pub(crate) struct Packet<'a> {
     pub supports: u16,
     /// As its receiver ranked it.
     pub class: Class,
+    /// Its vehicle says that its backlog is growing.
+    pub is_falling_behind: bool,
     #[serde(borrow)]
     pub reports: Run<'a>,
 }

@@ -43,6 +43,7 @@ pub(super) struct OpenedPacket {
     pub generation: Generation,
     pub first: ShortSeq,
     pub supports: u16,
+    pub is_falling_behind: bool,
     /// Where its reports are in the batch's `runs`.
     pub run: Range<usize>,
 }
@@ -120,6 +121,7 @@ fn open_packet(
         bytes: sealed.bytes.len() as u16,
     };
     let (first, supports) = (body.first, body.extras.supports());
+    let is_falling_behind = body.extras.is_falling_behind();
     let start = batch.runs.len();
     Run::append(body.reports, &mut batch.runs);
     Arrival::Packet(OpenedPacket {
@@ -127,6 +129,7 @@ fn open_packet(
         generation,
         first,
         supports,
+        is_falling_behind,
         run: start..batch.runs.len(),
     })
 }

@@ -28,6 +28,8 @@ pub struct Group {
     /// What the packet that opened the last ticket declared, and the extras in the last packet.
     pub supports: u16,
     pub extras: ExtrasBuf,
+    /// The reports in packets that said that the vehicle was falling behind.
+    pub sent_while_falling_behind: usize,
     /// Of the last ticket granted.
     pub ticket_secret: Option<Secret>,
     pub root: RootKey,
@@ -120,6 +122,7 @@ impl Group {
             supports: 0,
             ticket_secret: None,
             extras: ExtrasBuf::default(),
+            sent_while_falling_behind: 0,
             issuers: vec![root.public()],
             rollovers: Vec::new(),
             root,
@@ -283,6 +286,9 @@ impl Group {
         };
         let (epoch, reports) = (opened.epoch, opened.body.reports.len() as u8);
         self.extras = ExtrasBuf::new(opened.body.extras.clone()).unwrap();
+        if opened.body.extras.is_falling_behind() {
+            self.sent_while_falling_behind += usize::from(reports);
+        }
         if opened.generation.succeeds(self.session.generation) {
             self.supports = opened.body.extras.supports();
         }

@@ -152,3 +152,36 @@ fn a_busy_that_comes_late_is_obeyed_but_its_copies_are_not() {
     assert!(!world.waits.is_empty());
     world.assert_all_saved_once();
 }
+
+/// A shard splits for such packets. Two of these reports would fill one to its last byte.
+#[test]
+fn a_vehicle_says_that_it_is_falling_behind_only_while_its_backlog_grows() {
+    let mut world = World::connected(1, HOUR);
+    let slow = || Link {
+        extra: ms(200),
+        ..Link::default()
+    };
+    for (link, reports_a_second, seconds) in [
+        (slow(), 2000, 1),
+        (slow(), 2, 60),
+        (Link::DOWN, 20, 60),
+        (slow(), 2, 120),
+    ] {
+        world.link = link;
+        for _ in 0..seconds {
+            (0..reports_a_second).for_each(|_| world.push(579));
+            world.run_for(secs(1));
+        }
+    }
+    assert!(world.vehicle.outbox().len() <= 2);
+    assert_eq!(world.group.sent_while_falling_behind, 0);
+
+    for _ in 0..200 {
+        (0..60).for_each(|_| world.push(579));
+        world.run_for(ms(100));
+    }
+    let saved = 12_000 - world.vehicle.outbox().len();
+    let said = world.group.sent_while_falling_behind;
+    assert!(2 * said > saved, "{said} of {saved}");
+    world.assert_all_saved_once();
+}

@@ -345,6 +345,7 @@ impl Leader {
             first,
             supports,
             class,
+            is_falling_behind,
             mut reports,
         } = packet;
         let mut session = self.session(id, view);
@@ -395,8 +396,14 @@ impl Leader {
             self.saw_stop_and_wait |= view.time <= session.heard_by();
             self.meter.charge(id, reports, view.now);
             if let Stage::Open { bucket, .. } = self.stage {
-                self.traffic
-                    .count(id, bucket.half_of(id), new, class, view.now);
+                self.traffic.count(
+                    id,
+                    bucket.half_of(id),
+                    new,
+                    class,
+                    is_falling_behind,
+                    view.now,
+                );
             }
             self.admission
                 .charge(view.headroom.rank(class), reports.0.len(), view.now);

@@ -29,6 +29,7 @@ pub(crate) struct Held {
     first: ShortSeq,
     supports: u16,
     class: Class,
+    is_falling_behind: bool,
     reports: Vec<u8>,
 }
 
@@ -41,6 +42,7 @@ impl Held {
             first: self.first,
             supports: self.supports,
             class: self.class,
+            is_falling_behind: self.is_falling_behind,
             reports: Run(&self.reports),
         }
     }
@@ -74,6 +76,7 @@ impl Reorder {
             first,
             supports,
             class,
+            is_falling_behind,
             reports,
         } = packet;
         let Some(first_seq) = first.nearest(next) else {
@@ -97,6 +100,7 @@ impl Reorder {
                 first,
                 supports,
                 class,
+                is_falling_behind,
                 reports: reports.0.to_vec(),
             },
         );

@@ -1,6 +1,8 @@
 //! Measures the reports that a leader saves, for the planner: how many, from which half of its bucket, and through which sites.
 //!
-//! Backlogs are left out. They pass, and a shard that split for one would stay split.
+//! Backlogs are left out. They pass, and a shard that split for one would stay split. But one that is growing does not
+//! pass, and an overload makes such a backlog of every vehicle. So a packet counts if its vehicle says that it is falling
+//! behind, which it does only while it makes reports as fast as they are saved.
 
 use std::{cmp::Reverse, collections::BTreeMap, mem, time::Duration};
 
@@ -29,6 +31,7 @@ pub(crate) struct Traffic {
 struct Span {
     began: Duration,
     by_half: [u64; 2],
+    is_behind: bool,
     by_receiver: BTreeMap<ServerId, u64>,
 }
 
@@ -52,14 +55,23 @@ impl Traffic {
     }
 
     /// A backlog has some short packets, which are classed as fresh. They are known by the full ones before them.
-    pub fn count(&mut self, id: SessionId, half: usize, reports: u8, class: Class, now: Duration) {
+    pub fn count(
+        &mut self,
+        id: SessionId,
+        half: usize,
+        reports: u8,
+        class: Class,
+        is_falling_behind: bool,
+        now: Duration,
+    ) {
         let slot = &mut self.backlogs[slot_of(id) % BACKLOG_SLOTS];
         if class == Class::Backlog {
             *slot = (id, now + BACKLOG_LINGERS);
         }
-        if slot.0 == id && now < slot.1 {
+        if slot.0 == id && now < slot.1 && !is_falling_behind {
             return;
         }
+        self.current.is_behind |= is_falling_behind;
         self.current.by_half[half] += u64::from(reports);
         self.uncredited += u64::from(reports);
     }
@@ -95,6 +107,7 @@ impl Traffic {
                 let reports: u64 = spans.iter().map(|it| it.by_half[half]).sum();
                 (reports as f64 * 60.0 / seconds) as u32
             }),
+            is_behind: spans.iter().any(|it| it.is_behind),
             sites: sites.into_iter().map(|(site, _)| site).collect(),
             has_left_home: 4 * at_home < most,
         })
