@@ -2,10 +2,10 @@
 
 Status: open. Found by the review of 7bb62ac.
 
-Hung reads of the archive are fixed, and so is the shard that did not split. Narrow uplinks and the surge are open. None loses a report or gives a wrong answer.
+Hung reads of the archive are fixed, and so is the shard that did not split, but for about one seed in 500. Narrow uplinks and the surge are open. None loses a report or gives a wrong answer.
 
 We found a cure for most of each, and undid both, because they kept overloaded shards from splitting. With the scenario of `a_shard_that_is_deeply_overloaded_splits_by_itself`,
-1 seed of 48 did not split without them, 5 with the cure for narrow links, 7 with that for surges, and 10 with both.
+1 seed of 48 did not split without them, 5 with the cure for narrow links, 7 with that for surges, and 10 with both. [A second attempt](#the-second-attempt-at-both-cures) was not kept either.
 
 **A shard whose vehicles are all behind, fixed.** An overload makes vehicles into backlogs, which the measure of a shard's load left out. In one trace, the busiest shard's rate was measured as nothing.
 
@@ -18,7 +18,9 @@ While its vehicles are falling behind, a sample now counts as no less than the m
 | Before | 1 of 48 | 11 of 12 | 2 of 12 |
 | Count a backlog that servers are holding back, unless it follows a silence | 1 of 64 | 3 of 64 | |
 | That, and the median | 0 of 64 | 0 of 64 | 12 of 12, or 5 of 12 after a silence, which a new leader forgets |
-| **Count a backlog that its vehicle says is growing, and the median** | **0 of 256** | **0 of 64** | **2 of 12** |
+| **Count a backlog that its vehicle says is growing, and the median** | **0 of 256** | **1 of 256** | **2 of 12** |
+
+We did not trace the one that is left, which was seed 140. The second attempt has its likely cause.
 
 In that surge, each of one shard's vehicles had 500 reports, the window was 12 s, and a shard could split at 20 reports a second. Of 32 seeds, the same 6 split whether or not the vehicles' word was counted.
 In the one that we traced, the backlogs' short packets and those that were ranked as catching up were enough.
@@ -77,3 +79,25 @@ A leader now tells the caller of any read that has been at its disk for 100 ms, 
 A refusal by the archive's queue is a reply of its own, which the throttle ignores. The costs are one small message for each slow read, a new format of frames, and that a flood of reads for the archive is refused at the leader and not before it.
 
 `reads_that_hang_in_the_archive_keep_no_others_out`, in `simulation/tests/queries.rs`, shows both. Without the first, 399 of 500 other reads were answered beside 100 hung ones a second. Without the second, 314 were, beside 1,000 a second.
+
+## The second attempt at both cures
+
+With the measure of load mended, we brought both cures back. Each still mends most of its part, and neither makes its test pass.
+
+| Tried | Result |
+|---|---|
+| The cure for narrow links, on links of 150% of the need | 4 servers were out from 20 to 30 s after the squeeze, against 22. The worst second's p99 was 1.5 s, against 3.4 |
+| The same at 125%, on two seeds | 4 and 3 were out, nearly all ejected over 10 s after the squeeze |
+| That, holding frames from 50 ms, with or without a quarter of the padding | 3 were out on both |
+| The cure for surges | 2 seeds of 32 were out of bounds, against 8 |
+| That, and a share that falls below its least as the wait passes 100 ms | The same 2 seeds, which then took 34 and 35 s to clear |
+| That cure, but starting the share over from 50 ms | 1 of 32 |
+
+The cures had three side effects. We mended two, and the third kept them out.
+
+- **A slow server was hidden** by a moment of congestion every few seconds, since the waits of 5 s joined up. A tester of the fixes found that. It ended once the wait was only as long as the congestion had lasted, and was given only in the first 15 s of each minute.
+- **An overload cleared later.** In `so_does_four_times_the_capacity`, the last long wait began at 65 s with the cure for surges and 71 s with that for links, against 60, and the test failed.
+  It passed once a busy loop held no frames, and a growing queue counted only in the first 2 s of shedding. 3 surges of 32 were then out of bounds.
+- **Some shards still did not split** in 30 s: 4 runs of 192 with the cure for surges, and 1 of 96 with that for links, against 1 of 512 with neither. We traced two runs that had both. The shard's rate was high enough in each.
+  But it had only 9 or 11 vehicles, and few of one half got through, so its load looked as if it could not be divided. With the mean of the lesser halves as a floor, 3 runs of 192 still failed.
+  The next thing to try is to divide such a shard's rate by how many of each half's sessions are falling behind, and not by what each half has saved.
