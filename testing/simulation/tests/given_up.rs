@@ -488,3 +488,40 @@ fn the_control_groups_heir_may_restart_lose_its_disk_or_be_lost_itself() {
         assert_eq!(had_another_heir, !matches!(fate, Some(OnDisk::Kept)));
     }
 }
+
+/// Each is given the restore's checkpoint again, which has nothing that the shard has archived since.
+#[test]
+fn empty_disks_count_as_lost_in_a_group_that_was_restored_too() {
+    let mut world = running(1, true);
+    let new = world.restore_from(world.backups());
+    world.start_new_group(new);
+    world.run_until_whole(TIMEOUT);
+    let layout = world.directory().layout.clone();
+    let is_spared = |id: &ServerId| !layout.control.holders.contains(id);
+    let spared = |vehicle: &usize| {
+        let placement = &layout.shards[&world.shard_of(*vehicle)].placement;
+        placement.target.into_iter().filter(is_spared).count()
+    };
+    let vehicle = (0..VEHICLES).max_by_key(spared).unwrap();
+    report(&mut world, [vehicle]);
+    world.run_until(TIMEOUT, |world| {
+        (world.archived_of(vehicle) < 2).then(|| "its new report is not archived".into())
+    });
+    world.run_for(Duration::from_secs(10));
+
+    let shard = world.shard_of(vehicle);
+    let mut lost = lose(&mut world, shard);
+    lost.sort_by_key(is_spared);
+    for id in lost.split_off(3) {
+        world.inflict(Fault::Restart(id, OnDisk::Empty));
+    }
+    world.run_for(Duration::from_secs(10));
+    world.inflict(Fault::UnsafeRecovery(lost));
+    finish_commands(&mut world);
+    run_until_healthy(&mut world);
+
+    let new = read_from(&mut world, vehicle, 1);
+    assert!(matches!(new, Ok(Answer::Reports(page)) if page.reports.len() == 1));
+    assert_eq!(world.readable(vehicle), [0, 1]);
+    assert_is_refused(&mut world, vehicle);
+}

@@ -35,7 +35,7 @@ pub struct ReplicaState {
 pub enum Candidacy {
     /// It leads already, or is not running.
     Moot,
-    /// Its log ends before the point at which the last move settled.
+    /// Its log ends before the point at which the last move settled, or is only what a restore gives an empty disk.
     Behind,
     NotAVoter,
     /// It stands with a log that ends here.

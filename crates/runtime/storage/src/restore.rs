@@ -248,14 +248,16 @@ impl DataDir {
     /// Gives a directory that has no checkpoint those with which a restored group's logs begin. Its server may have
     /// been started before they were copied to its machine.
     ///
-    /// A disk that is wiped later gets them again. That is harmless, since each is a true beginning of its log, and
-    /// the replica is blank all the same.
+    /// A disk that is wiped later gets them again. Each is a true beginning of its log, but the replica is blank,
+    /// and no unsafe recovery goes on from it.
     pub fn begin_from(&self, checkpoints: &[(ShardId, Checkpoint)]) -> Result<(), Failure> {
         let is_new = self.has_yet_to_begin()?;
         for (shard, checkpoint) in checkpoints.iter().filter(|_| is_new) {
-            let folder = replica_folder(self.path(), LogId::Shard(*shard));
+            let log = LogId::Shard(*shard);
+            let folder = replica_folder(self.path(), log);
             create_folder(&folder)?;
-            checksummed::save(&folder.join(CHECKPOINT), checkpoint, drop)?;
+            let saved = (checkpoint, (self.group(), log));
+            checksummed::save(&folder.join(CHECKPOINT), &saved, drop)?;
             sync_folder(self.path())?;
         }
         Ok(())

@@ -181,7 +181,7 @@ impl Shared {
             }
         };
         let opened =
-            || Replica::open(self.data_dir.path(), log, give_up, Box::new(on_change)).map(Arc::new);
+            || Replica::open(&self.data_dir, log, give_up, Box::new(on_change)).map(Arc::new);
         let replica = self.replica(log).map_or_else(opened, Ok)?;
         lock(&self.replicas).insert(log, replica.clone());
         Ok(replica)

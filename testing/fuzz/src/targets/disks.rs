@@ -29,7 +29,7 @@ pub const COPY_REQUEST: Target = Target {
             write_in(
                 &folder,
                 "shards/0/checkpoint",
-                &with_checksum(&postcard(&checkpoint())),
+                &with_checksum(&postcard(&checkpoint_file())),
             );
             write_in(
                 &folder,
@@ -146,8 +146,8 @@ pub const CHECKSUMMED_FILES: Target = Target {
     seeds: || {
         vec![
             postcard(&(&FOUNDING.directory, 0u8)),
-            postcard(&checkpoint()),
-            with_checksum(&postcard(&checkpoint())),
+            postcard(&checkpoint_file()),
+            with_checksum(&postcard(&checkpoint_file())),
         ]
     },
 };
@@ -240,6 +240,10 @@ fn no_peers() -> Dial {
 }
 
 /// A shard's, with one flush under it.
+fn checkpoint_file() -> (Checkpoint, (u64, LogId)) {
+    (checkpoint(), (1, LogId::Shard(SHARD)))
+}
+
 fn checkpoint() -> Checkpoint {
     Group::transcript()
         .checkpoints

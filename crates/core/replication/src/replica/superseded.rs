@@ -12,6 +12,7 @@ use crate::Checkpointed;
 use crate::adapter::Role;
 use crate::memory_log::EntryId;
 use crate::message::{Body, Header};
+use crate::quorum::RecoveryState;
 
 /// How long a peer's word keeps us from leading. It lapses, since that peer may have been a stolen server.
 const REBUFF_TICKS: u32 = 600;
@@ -48,9 +49,13 @@ impl Replica {
     /// For an operator who is about to accept the loss of the other replicas.
     pub fn candidacy(&self) -> Candidacy {
         let end = position(self.log().generation(), self.last_entry());
+        // Every empty disk of a restored group is given the log's first checkpoint, however long ago that was made.
+        let has_only_its_start = end == self.roster.settled_at
+            && (end.generation == 0 && end.index > 0)
+            && self.recovery() == RecoveryState::Blank;
         if self.raft.role() == Role::Leader {
             Candidacy::Moot
-        } else if end < self.roster.settled_at {
+        } else if end < self.roster.settled_at || has_only_its_start {
             Candidacy::Behind
         } else if self.raft.is_voter() {
             Candidacy::Stands(end)

@@ -30,6 +30,7 @@ pub struct DataDir {
     path: PathBuf,
     /// The empty file whose name says whose it is.
     mark: PathBuf,
+    group: u64,
     server: ServerId,
     was_empty: bool,
     /// The most that it may hold, if that is less than its filesystem.
@@ -65,6 +66,7 @@ impl DataDir {
         Ok(Self {
             path: path.to_owned(),
             mark,
+            group,
             server,
             was_empty,
             capacity_bytes: None,
@@ -196,6 +198,10 @@ impl DataDir {
     /// Whether it had no log when it was locked.
     pub fn was_empty(&self) -> bool {
         self.was_empty
+    }
+
+    pub(crate) fn group(&self) -> u64 {
+        self.group
     }
 
     pub(crate) fn server(&self) -> ServerId {

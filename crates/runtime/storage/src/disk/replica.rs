@@ -15,9 +15,14 @@ use segments::{Folder, NewFile, OnChange, create_folder, sync_folder};
 use server::Checkpoint;
 
 use super::{checksummed, data_dir::replica_folder, unreadable::GiveUp};
-use crate::{Failure, error::is_unreadable, lock};
+use crate::{DataDir, Failure, error::is_unreadable, lock};
 
+/// It holds a checkpoint and then its [`Owner`].
 pub const CHECKPOINT: &str = "checkpoint";
+const FOREIGN: &str = "it is another log's";
+
+/// A group and one of its logs. A file that has landed in the wrong place passes its checksum, so only this can tell.
+type Owner = (u64, LogId);
 
 pub struct Replica {
     pub log: LogId,
@@ -25,6 +30,7 @@ pub struct Replica {
     /// How many are under way.
     pub fetches: AtomicUsize,
     path: PathBuf,
+    owner: Owner,
     /// The durable checkpoint. Peers are served from this copy, and a damaged file is rewritten from it.
     checkpoint: Mutex<Option<Checkpoint>>,
     /// Held while the checkpoint's file is written or checked, which is too slow to do under `checkpoint`.
@@ -36,12 +42,12 @@ pub struct Replica {
 impl Replica {
     /// Opens or creates the folder.
     pub fn open(
-        data_dir: &Path,
+        data_dir: &DataDir,
         log: LogId,
         give_up: GiveUp,
         on_change: OnChange,
     ) -> Result<Self, Failure> {
-        let path = replica_folder(data_dir, log);
+        let path = replica_folder(data_dir.path(), log);
         let folder = match log {
             LogId::Shard(shard) => Some(Folder::open(&path, shard, on_change)?),
             LogId::Control => {
@@ -50,14 +56,18 @@ impl Replica {
                 None
             }
         };
+        let (file, owner) = (path.join(CHECKPOINT), (data_dir.group(), log));
+        let mut saved: Option<(Checkpoint, Owner)> =
+            checksummed::load_or_give_up(&file, give_up == GiveUp::Anything)?;
+        if saved.take_if(|(_, found)| *found != owner).is_some() {
+            checksummed::set_aside(&file, FOREIGN)?;
+        }
         Ok(Self {
             log,
+            owner,
             folder,
             fetches: AtomicUsize::new(0),
-            checkpoint: Mutex::new(checksummed::load_or_give_up(
-                &path.join(CHECKPOINT),
-                give_up == GiveUp::Anything,
-            )?),
+            checkpoint: Mutex::new(saved.map(|(checkpoint, _)| checkpoint)),
             saving: Mutex::default(),
             path,
             retired: AtomicBool::new(false),
@@ -88,7 +98,11 @@ impl Replica {
             .checkpoint()
             .is_none_or(|saved| saved.at.index < checkpoint.at.index)
         {
-            checksummed::save(&self.path.join(CHECKPOINT), &checkpoint, pace)?;
+            checksummed::save(
+                &self.path.join(CHECKPOINT),
+                &(&checkpoint, self.owner),
+                pace,
+            )?;
             *lock(&self.checkpoint) = Some(checkpoint);
         }
         Ok(())
@@ -100,8 +114,10 @@ impl Replica {
         let (path, Some(checkpoint)) = (self.path.join(CHECKPOINT), self.checkpoint()) else {
             return Ok(());
         };
-        let why = match fs::read_uncached(&path).map(|it| checksummed::decode::<Checkpoint>(&it)) {
-            Ok(Ok(_)) => return Ok(()),
+        let decode = |it: Vec<u8>| checksummed::decode::<(Checkpoint, Owner)>(&it);
+        let why = match fs::read_uncached(&path).map(decode) {
+            Ok(Ok((_, found))) if found == self.owner => return Ok(()),
+            Ok(Ok(_)) => FOREIGN.into(),
             Ok(Err(damaged)) => damaged.to_string(),
             Err(error) if error.kind() == ErrorKind::NotFound || is_unreadable(&error) => {
                 error.to_string()
@@ -109,7 +125,7 @@ impl Replica {
             Err(error) => return Err(Failure::reading(&path)(error)),
         };
         tracing::error!(file = %path.display(), "a checkpoint is written again ({why})");
-        checksummed::save(&path, &checkpoint, drop)
+        checksummed::save(&path, &(checkpoint, self.owner), drop)
     }
 
     /// Keeps the folder from being deleted, unless it is about to be. Flushes and checkpoints need not
