@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use directory::Redundancy;
+use directory::{LogId, Redundancy};
 use server::Request;
 use wrenfield_simulation::{Fault, OnDisk, Shape, World};
 
@@ -97,6 +97,25 @@ fn a_leap_of_one_monotonic_clock_leaves_dates_right() {
     world.run_for(3 * CORRECTED_WITHIN);
 
     assert!(error_of_a_new_date_s(&mut world).abs() <= 2);
+}
+
+/// Readings of the wall clocks that are on their way seem to be older by the leap.
+#[test]
+fn a_small_leap_of_group_time_moves_no_date() {
+    let mut world = running();
+    let logs = [LogId::Control, LogId::Shard(world.shard_of(0))];
+    let leaders = logs.map(|log| world.leader_of(log));
+    let mut servers = world.servers().into_iter();
+    let other = servers.find(|id| !leaders.contains(&Some(*id))).unwrap();
+
+    for _ in 0..5 {
+        world.run_for(CORRECTED_WITHIN + Duration::from_millis(170));
+        world.inflict(Fault::ClockLeap(other, Duration::from_millis(1300)));
+        for _ in 0..10 {
+            world.run_for(Duration::from_millis(200));
+            assert_eq!(error_of_a_new_date_s(&mut world), 0);
+        }
+    }
 }
 
 /// The frames carry the time at which they were sent, so the blackout that followed them would go uncounted.

@@ -90,6 +90,8 @@ pub(crate) struct Clock {
     heard_ns: u64,
     /// Likewise, from sources that may belong to another era.
     foreign_ns: u64,
+    /// Where it last landed, when it moved up by more than a round trip explains.
+    leapt_to: GroupTime,
     /// Later times than this are not believed.
     ceiling_ns: u64,
     /// Our own wall clock, as of this turn.
@@ -129,10 +131,16 @@ impl Clock {
     pub fn set_date(&mut self, agreed: Reading, now: Duration) {
         if let Some(date) = self
             .read(now)
+            .filter(|_| self.can_age(&agreed))
             .and_then(|stamp| agreed.date_at(stamp.time()))
         {
             self.date = Some((date, now));
         }
+    }
+
+    /// A reading from before a leap would seem older than it is, and put the date ahead by as much.
+    pub fn can_age(&self, reading: &Reading) -> bool {
+        reading.time >= self.leapt_to
     }
 
     fn nanos(&self, now: Duration) -> u64 {
@@ -244,7 +252,11 @@ impl Clock {
         if self.era.is_some() && jump > MAX_CLOCK_ERROR {
             self.enter(Era(self.foreign_ns.saturating_add(self.salt_ns)));
         }
-        (self.reached_ns, self.reached_at) = (measured_ns.max(self.foreign_ns), now);
+        let reached_ns = measured_ns.max(self.foreign_ns);
+        if Duration::from_nanos(reached_ns - self.nanos(now)) > MAX_ROUND_TRIP {
+            self.leapt_to = GroupTime(reached_ns / 1_000_000);
+        }
+        (self.reached_ns, self.reached_at) = (reached_ns, now);
     }
 
     /// A peer is ahead of our monotonic clock, which may have run slow and taken the date with it. Or the peer's
