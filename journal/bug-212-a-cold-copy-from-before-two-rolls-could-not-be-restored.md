@@ -12,4 +12,4 @@ After two whole replacements of the root, `restore --in-place` could not open an
 
 `commands/cold_copy_from_before_two_rolls.py`, in `testing/reproductions`, shows each, by following the errors. The storms have no copy that is two roots behind.
 
-`Ledger::has_reached` still looks only one root ahead. So a leader whose log has the new series before its directory does would not know that series for a later one. It would take the shard back to its own series, at a later step, until its directory caught up. It cannot simply wait, since a stolen leader can claim any root that nobody can check, and would stop the shard for good. That was seen in the code and in no run.
+`Ledger::has_reached` also looked only one root ahead, which is [bug 252](bug-252-a-leader-two-roots-behind-went-back-to-an-old-series.md).

@@ -30,6 +30,8 @@ pub(crate) struct Network {
     pub cuts: Vec<Cut>,
     /// Added to every frame that enters or leaves the site.
     pub site_delays: BTreeMap<SiteId, Duration>,
+    /// Frames to this server are lost if they have any of these secrets, and so the directory that goes with it.
+    pub withheld: Option<(ServerId, Vec<[u8; 32]>)>,
     /// When each link's last frame arrives. The next cannot overtake it.
     busy_until: BTreeMap<(ServerId, ServerId), Duration>,
     traffic: BTreeMap<ServerId, Traffic>,
@@ -130,6 +132,12 @@ impl World {
             Some(Cut { until, .. }) => *until,
             None => now,
         };
+        if let Some((server, secrets)) = &self.network.withheld
+            && *server == to
+            && (secrets.iter()).any(|it| memchr::memmem::find(&frame, it).is_some())
+        {
+            return;
+        }
         self.network.count(from, to, &frame, now);
         let uplink = &mut self
             .machines

@@ -2,10 +2,10 @@
 
 use std::time::Duration;
 
-use directory::{Directory, Layout, ReplicaReports, ServerId, Signed};
+use directory::{Directory, Layout, ReplicaReports, ServerId, Signed, Statements};
 use server::Request;
 
-use crate::World;
+use crate::{World, world::root_key};
 
 impl World {
     /// Starts `stolen` on an empty disk, with the group's present directory as `lie` leaves it. The operator
@@ -51,6 +51,31 @@ impl World {
             .into_iter()
             .for_each(|id| self.command_once_at(id, request.clone()));
         self.command(request);
+    }
+
+    /// Replaces the root with its successor, in a group that has no other statement for the new one to sign again.
+    pub fn roll_root(&mut self) {
+        let mut signed = Statements {
+            rollovers: self.directory().signed.rollovers.clone(),
+            ..Statements::default()
+        };
+        let number = signed.root_number() + 1;
+        (self.root, self.series) = (root_key(number), u16::from(number) << 8);
+        let secret = self.curing_series();
+        if let Some((_, secrets)) = &mut self.network.withheld {
+            secrets.push(*secret.secret.0.expose());
+        }
+        signed.rollovers.push(*secret.handshake_key());
+        self.command(Request::FreshRekey {
+            secret,
+            signed: Box::new(signed),
+            removed: Default::default(),
+        });
+    }
+
+    /// Loses every directory on its way to this server that tells of a later roll of the root.
+    pub fn withhold_rolls_from(&mut self, server: Option<ServerId>) {
+        self.network.withheld = server.map(|it| (it, Vec::new()));
     }
 
     /// The secret is saved with the directory, which may wait behind other files while the log goes on.

@@ -335,3 +335,32 @@ fn a_server_that_has_a_certificate_but_was_never_added_learns_nothing() {
     assert_eq!(world.directory().layout.members.len(), 10);
     assert_eq!(world.oldest_directory_version(), 0);
 }
+
+/// Its log has the new series, and it is elected while every copy of the directory is lost on its way.
+#[test]
+fn a_leader_that_has_missed_rolls_of_the_root_does_not_take_its_shard_back_to_an_old_series() {
+    for rolls in 1..=3 {
+        let mut world = World::new(1, Shape::calm(5, 1, 6));
+        world.run_until_whole(TIMEOUT);
+        report(&mut world);
+        let log = LogId::Shard(world.session_of(0).prefix().root());
+        let behind = world.initial_voters_of(0)[0];
+        world.withhold_rolls_from(Some(behind));
+        world.inflict(Fault::Kill(behind));
+        for _ in 0..rolls {
+            world.roll_root();
+            world.run_until(TIMEOUT, |world| {
+                (!world.has_done_all_commands()).then(|| "it has yet to roll".into())
+            });
+        }
+        let rolled = world.status_of(log).epoch;
+        assert!(rolled.is_some());
+
+        world.inflict(Fault::Restart(behind, OnDisk::Kept));
+        world.run_for(TIMEOUT);
+        assert_eq!(world.status_of(log).seen_by, behind);
+        world.withhold_rolls_from(None);
+        world.run_until_whole(TIMEOUT);
+        assert_eq!(world.status_of(log).epoch, rolled, "after {rolls} rolls");
+    }
+}

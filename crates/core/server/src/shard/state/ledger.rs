@@ -29,6 +29,8 @@ pub(crate) struct Ledger {
     /// No key of another series or step is accepted, but for the grace that only a leader's memory holds.
     /// A series after the first is known by its signed key, which a stolen leader cannot make up.
     series: Option<SignedHandshakeKey>,
+    /// Those of the directory that `series` came from. They prove it to a leader that has missed several roots.
+    rollovers: Vec<SignedHandshakeKey>,
     pub step: u16,
     /// By this era's time, no live key is older than it seems.
     pub era: Era,
@@ -78,6 +80,8 @@ pub(crate) enum Command {
     /// Moves the step beyond the reach of every ticket issued so far, and perhaps begins a series.
     EndTickets {
         series: Option<SignedHandshakeKey>,
+        /// Empty without a `series`.
+        rollovers: Vec<SignedHandshakeKey>,
         era: Era,
     },
     GrantNonces,
@@ -172,7 +176,19 @@ impl Ledger {
             return key.series == 0;
         };
         // A signature is checked only in the moment before this leader's directory catches up.
-        ours == key || ours.series > key.series && ours.may_begin_a_series_after(key)
+        ours == key || ours.series > key.series && self.leads_from(key, ours)
+    }
+
+    /// Whether each root after that of `key` was named by the one before, up to the one that signed `ours`.
+    fn leads_from(&self, key: &SignedHandshakeKey, ours: &SignedHandshakeKey) -> bool {
+        let [first, last] = [key, ours].map(|it| usize::from(it.id().root_number()));
+        // The first rollover is root 1's.
+        let between = self.rollovers.iter().take(last.saturating_sub(1));
+        let mut chain = between.skip(first).chain([ours]);
+        let end = chain.try_fold(key, |trusted, next| {
+            next.may_begin_a_series_after(trusted).then_some(next)
+        });
+        end.is_some()
     }
 
     /// Whether it is in a later series than that of `key`.
@@ -208,8 +224,10 @@ impl Ledger {
     fn inherit(&mut self, parent: &Ledger) {
         // An unsafe recovery has lost our first `Open`, and whatever keys were retired after it.
         let later = self.series.filter(|ours| !parent.has_reached(ours));
+        let rollovers = std::mem::take(&mut self.rollovers);
         *self = Self {
             series: parent.series,
+            rollovers: parent.rollovers.clone(),
             step: parent.step,
             era: parent.era,
             retirement: parent.retirement,
@@ -222,6 +240,7 @@ impl Ledger {
         if later.is_some() {
             self.apply(&Command::EndTickets {
                 series: later,
+                rollovers,
                 era: self.era,
             });
         }
@@ -231,7 +250,14 @@ impl Ledger {
         match *command {
             Command::NameLog(number) => _ = self.log_number.get_or_insert(number),
             Command::Open(ref handover) => self.inherit(&handover.ledger),
-            Command::EndTickets { series, era } => {
+            Command::EndTickets {
+                series,
+                ref rollovers,
+                era,
+            } => {
+                if series.is_some() {
+                    self.rollovers.clone_from(rollovers);
+                }
                 (self.series, self.era) = (series.or(self.series), era);
                 self.step = self.step.wrapping_add(MAX_STEPS_PER_TICKET + 1);
                 self.retirement = None;
@@ -316,6 +342,7 @@ mod tests {
             let mut ledger = Ledger::default();
             ledger.apply(&Command::EndTickets {
                 series: Some(series),
+                rollovers: Vec::new(),
                 era: Era(0),
             });
             ledger.has_reached(&key(&root, 1))
@@ -336,6 +363,39 @@ mod tests {
             of_the_next_root.map(has_reached_the_first),
             [false, false, true]
         );
+    }
+
+    #[test]
+    fn a_series_of_a_root_further_ahead_counts_only_if_true_rollovers_lead_to_it() {
+        let root = |number| RootKey::from_seed(&[number; 32]);
+        let key = |signer, successor, number: u16| {
+            let id = KeyId {
+                series: number << 8,
+                date: 0,
+            };
+            root(signer).sign_handshake_key(id, PublicKey([2; 32]), root(successor).public())
+        };
+        let [first, second, third] = [key(0, 1, 0), key(1, 2, 1), key(2, 3, 2)];
+        let [thiefs_second, thiefs_third] = [key(9, 9, 1), key(9, 9, 2)];
+        let has_reached_the_first = |series, rollovers: &[_]| {
+            let mut ledger = Ledger::default();
+            ledger.apply(&Command::EndTickets {
+                series: Some(series),
+                rollovers: rollovers.into(),
+                era: Era(0),
+            });
+            ledger.has_reached(&first)
+        };
+        assert!(has_reached_the_first(third, &[second, third]));
+        assert!(!has_reached_the_first(third, &[]));
+        assert!(!has_reached_the_first(
+            thiefs_third,
+            &[second, thiefs_third]
+        ));
+        assert!(!has_reached_the_first(
+            thiefs_third,
+            &[thiefs_second, thiefs_third]
+        ));
     }
 
     #[test]

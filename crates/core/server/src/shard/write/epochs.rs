@@ -119,6 +119,7 @@ mod tests {
         let mut ledger = Ledger::default();
         ledger.apply(&Command::EndTickets {
             series: None,
+            rollovers: Vec::new(),
             era: Era(1),
         });
         // Not even in the grace of a later rekey.

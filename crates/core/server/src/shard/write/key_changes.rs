@@ -52,7 +52,7 @@ impl Leader {
             .retirement
             .is_some_and(|it| it.cannot_wait(offset));
         if !has_begun || are_too_old || !self.ledger.has_reached(key) {
-            self.end_tickets(key, stamp.era);
+            self.end_tickets(key, stamp.era, cx);
         }
     }
 
@@ -79,17 +79,22 @@ impl Leader {
         }
     }
 
-    fn end_tickets(&mut self, key: &SignedHandshakeKey, era: Era) {
+    fn end_tickets(&mut self, key: &SignedHandshakeKey, era: Era, cx: &Context) {
         let series = Some(*key).filter(|key| !self.ledger.has_reached(key));
+        let rollovers = series.map_or_else(Vec::new, |_| cx.directory().signed.rollovers.clone());
         self.grace = Grace::default();
-        self.draft_command(Command::EndTickets { series, era });
+        self.draft_command(Command::EndTickets {
+            series,
+            rollovers,
+            era,
+        });
     }
 
     /// After an unsafe recovery, skips every grant and every key that the lost entries could have got to.
     pub fn allow_for_loss(&mut self, view: &LeaderView<'_>, cx: &Context) {
         let count = cx.layout().unsafe_recoveries.count;
         if count > self.ledger.unsafe_recoveries() {
-            self.end_tickets(cx.directory().latest_key(), self.ledger.era);
+            self.end_tickets(cx.directory().latest_key(), self.ledger.era, cx);
             let history = cx.directory().history();
             self.command(Command::UnsafeRecovery { count, history }, view);
         }
