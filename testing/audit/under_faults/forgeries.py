@@ -110,7 +110,11 @@ def forgeries(truth):
             gone = next(row for row in e["rows"] if kept(row, e))
             yield promise, e, [{**e, "rows": [row for row in e["rows"] if row[:2] != gone[:2]]}]
     if e := last("purged", lambda e: True):
-        yield "a purge destroys the bytes", e, [{**e, "out": "", "found": [[1, "shards/0/piece.parquet"]]}]
+        yield (
+            "a purge destroys the bytes",
+            e,
+            [{**e, "out": "", "found": [[1, "shards/0/piece.parquet"]], "removed": [2]}],
+        )
 
 
 def examine(folder, doctor=True):

@@ -689,7 +689,8 @@ class Judge:
         if found := [
             [server, path]
             for server, path in e["found"]
-            if not path.startswith("log/") or server in e["holders"]
+            if (not path.startswith("log/") or server in e["holders"])
+            and server not in e["removed"]  # erasure leaves those disks for the operator to wipe
         ]:
             if not all(
                 f" {server}" in e["out"].split("their bytes are gone")[-1] for server, _ in found

@@ -62,7 +62,7 @@ class Stage(Faults, Rough):
             set(),
             0,
         )
-        self.copies, self.moves = {}, 0
+        self.copies, self.moves, self.told_to_leave = {}, 0, set()
         self.clients, self.followers, self.purges, self.unmounted, self.next_host = [], {}, [], False, 30
         atexit.register(self.close)
         self.world.set(vans=[], flaps=0, loaded=True, began=now(), target=0, store="", far_store=None)
@@ -365,6 +365,7 @@ class Stage(Faults, Rough):
                 out=done.stdout + done.stderr,
                 found=self.search(van, samples, below),
                 holders=self.holders(van),
+                removed=self.removed(),
             )
         elif purge and done.returncode:
             self.purges.append(van)
@@ -380,6 +381,12 @@ class Stage(Faults, Rough):
             if root(shard["id"]["shard"]) == int(van["session"][:4], 16)
         ]
         return sorted(set.intersection(*voters)) if voters else []
+
+    def removed(self):
+        """Servers that we have asked to remove, and that `status` no longer lists. One that is draining is still listed."""
+        leaving = self.told_to_leave.copy()
+        listed = {server["id"] for server in self.g.status().get("servers", [])} if leaving else set()
+        return sorted(leaving - listed)
 
     def search(self, van, samples, below):
         needles, found = [base64.b64decode(report["payload"])[12:28] for report in samples], []
@@ -518,6 +525,7 @@ class Stage(Faults, Rough):
                     self.losses + 1,
                     1,
                 )  # in case it is down, and so cannot be drained
+            self.told_to_leave.add(server)
             self.insist("remove", server)
             while server in self.members:
                 with self.lock:
