@@ -99,6 +99,10 @@ fn settle(world: &mut World) {
             );
             panic!("status still says {:?}: {shards:?}", world.verdict());
         }
+        // By then the group has had time to do all that it can by itself.
+        if world.now() + WHOLE_WITHIN / 2 >= until {
+            world.delete_damaged_objects_as_told();
+        }
         world.run_for(Duration::from_secs(1));
     }
     world.run_until_whole(WHOLE_WITHIN);
