@@ -390,3 +390,44 @@ fn a_vehicle_that_was_parked_for_most_of_a_long_history_is_read_with_any_two_ser
         world.run_until_whole(seconds(600));
     }
 }
+
+/// `inspect` counts none of a disk's history if it lacks a piece of any flush, so here it would count two disks.
+#[test]
+fn history_outlives_the_only_two_disks_that_have_a_piece_of_every_flush() {
+    let (mut world, [a, b, c, d, e]) = with_history(5);
+    let shard = world.session_of(BUSY).prefix().root();
+    for id in world.servers() {
+        world.inflict(Fault::SlowReads(id, Duration::from_millis(300)));
+    }
+    for away in [&[a][..], &[d, e]] {
+        away.iter().for_each(|&id| world.inflict(Fault::Kill(id)));
+        world.run_for(seconds(30));
+        (away.iter()).for_each(|&id| world.inflict(Fault::Restart(id, OnDisk::Kept)));
+        world.run_for(seconds(5));
+    }
+    world.is_reporting = false;
+    for id in world.servers() {
+        world.inflict(Fault::CutPower(id));
+        world.inflict(Fault::SlowReads(id, Duration::ZERO));
+    }
+    let has_a_gap = |id| {
+        let pieces = world.pieces_on(id).into_iter().filter(|it| it.0 == shard);
+        let flushes = BTreeSet::from_iter(pieces.flat_map(|(_, it)| it.segment.flushes()));
+        flushes.last() != Some(&(flushes.len() as u64 - 1))
+    };
+    assert_eq!(
+        [a, b, c, d, e].map(has_a_gap),
+        [true, false, false, true, true]
+    );
+
+    for id in world.servers() {
+        let is_lost = [b, c].contains(&id);
+        world.inflict(Fault::Restart(
+            id,
+            if is_lost { OnDisk::Empty } else { OnDisk::Kept },
+        ));
+    }
+    world.run_until_whole(seconds(120));
+    world.run_until_acked(seconds(60));
+    assert_eq!(world.readable(BUSY).len() as u64, world.acked(BUSY));
+}
