@@ -127,11 +127,16 @@ impl<'a> Keeper<'a> {
     }
 
     fn follow(&mut self, prefix: Prefix, ranks: &Ranks) -> Result<()> {
-        let shards = ranks
-            .keys()
-            .filter_map(|shard| self.follow_reports(*shard).transpose());
-        let shards = shards.collect::<Result<Vec<_>>>()?;
-        self.vehicles.follow(prefix, &shards)
+        let (mut shards, mut lost) = (Vec::new(), Vec::new());
+        for &id in ranks.keys() {
+            match self.read_and_hold(id)? {
+                Some(shard) => shards.push(shard),
+                None => lost.push(id),
+            }
+        }
+        // Erasures and revocations need no object, so they wait for none.
+        let reports = self.reports.follow(&shards, &lost);
+        reports.and(self.vehicles.follow(prefix, &shards))
     }
 
     fn read(&mut self, id: ShardId) -> Result<Backup> {
@@ -141,12 +146,12 @@ impl<'a> Keeper<'a> {
         Ok(backup)
     }
 
-    /// `None` for a shard of a lost history. Its parent must have been followed.
-    fn follow_reports(&mut self, id: ShardId) -> Result<Option<Shard>> {
+    /// `None` for a shard of a lost history. Its parent must have been read.
+    fn read_and_hold(&mut self, id: ShardId) -> Result<Option<Shard>> {
         for _ in 0..MAX_TRIES {
             let backup = self.read(id)?;
             if pedigree::lost_among(&self.pedigrees).contains(&id) {
-                return self.reports.forget(id).map(|()| None);
+                return Ok(None);
             }
             let shard = Shard {
                 id,
@@ -154,7 +159,7 @@ impl<'a> Keeper<'a> {
                 manifest: backup.manifest().expect("it was checked as it was read"),
                 checkpoint: backup.checkpoint,
             };
-            if self.reports.follow(&shard)? {
+            if self.reports.hold_new(&shard)? {
                 return Ok(Some(shard));
             }
         }

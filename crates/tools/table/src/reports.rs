@@ -7,6 +7,7 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    io::ErrorKind,
     time::{Duration, Instant},
 };
 
@@ -77,41 +78,65 @@ impl<'a> Reports<'a> {
         Ok(has_changed)
     }
 
-    /// Makes the shard's files those that its backup names, in one commit.
+    /// Holds the objects that the shard's backup names, if the table lacks any.
     /// Returns false if a later backup has come, which may no longer name them.
-    pub fn follow(&mut self, shard: &Shard) -> Result<bool> {
-        // An empty file has no least and greatest values, so no reader could skip it.
-        let has_reports = |(_, bytes): &(Object, u64)| *bytes > MAX_EMPTY_PART_BYTES;
-        let (id, wanted) = (shard.id, shard.manifest.objects().filter(has_reports));
-        let wanted = BTreeMap::from_iter(wanted);
-        let present = BTreeSet::from_iter(objects(self.log.paths(&folder(id))));
-        let new = Vec::from_iter(wanted.iter().filter(|it| !present.contains(it.0)));
-        if !new.is_empty() {
-            self.held.remove(&id);
-            self.hold(id, wanted.keys().copied())?;
-            if backups::latest_of(self.store, self.group, id)? != Some(shard.rank) {
-                return Ok(false);
-            }
+    pub fn hold_new(&mut self, shard: &Shard) -> Result<bool> {
+        if self.new_objects(shard).is_empty() {
+            return Ok(true);
         }
-        let added = new.par_iter().map(|&(&object, &bytes)| {
-            self.describe(id, object, bytes)
-                .with_context(|| format!("cannot read {}", object.path(self.group, id)))
-        });
-        let added = added.collect::<Result<_>>()?;
-        let gone = present.iter().filter(|it| !wanted.contains_key(it));
-        self.log
-            .commit(added, gone.map(|it| path(id, *it)).collect())?;
-        self.holds_up_a_purge |= objects(self.log.earlier_paths(&folder(id)))
-            .any(|it| shard.manifest.has_purged(it) || !shard.manifest.is_own(it));
-        Ok(true)
+        self.held.remove(&shard.id);
+        self.hold(shard.id, wanted(shard).into_keys())?;
+        Ok(backups::latest_of(self.store, self.group, shard.id)? == Some(shard.rank))
     }
 
-    /// Takes a lost history's shard out of every version, since no backup says when a purge needs its objects.
-    pub fn forget(&mut self, shard: ShardId) -> Result<()> {
-        let paths = Vec::from_iter(self.log.paths(&folder(shard)).cloned());
-        self.log.commit(Vec::new(), paths)?;
-        self.holds_up_a_purge |= self.log.earlier_paths(&folder(shard)).next().is_some();
-        Ok(())
+    /// Makes a prefix's files those that the backups of its `shards` name, which must have been [held](Self::hold_new).
+    /// It is one commit, since after a restore the two histories may have one report's number in different shards.
+    ///
+    /// An object that is missing or damaged may stay so for good. So the rest is committed, and then this fails.
+    pub fn follow(&mut self, shards: &[Shard], lost: &[ShardId]) -> Result<()> {
+        let (mut added, mut removed, mut left_out) = (Vec::new(), Vec::new(), Vec::new());
+        for shard in shards {
+            let (id, wanted) = (shard.id, wanted(shard));
+            let new = self.new_objects(shard).into_par_iter();
+            let new = new.map(|(object, bytes)| (object, self.describe(id, object, bytes)));
+            for (object, file) in new.collect::<Vec<_>>() {
+                match file.with_context(|| format!("cannot read {}", object.path(self.group, id))) {
+                    Ok(file) => added.push(file),
+                    Err(error) if may_pass(&error) => return Err(error),
+                    Err(error) => left_out.push(error),
+                }
+            }
+            let folder = folder(id);
+            let gone = objects(self.log.paths(&folder)).filter(|it| !wanted.contains_key(it));
+            removed.extend(gone.map(|it| path(id, it)));
+        }
+        for &id in lost {
+            removed.extend(self.log.paths(&folder(id)).cloned());
+        }
+        self.log.commit(added, removed)?;
+
+        for Shard { id, manifest, .. } in shards {
+            self.holds_up_a_purge |= objects(self.log.earlier_paths(&folder(*id)))
+                .any(|it| manifest.has_purged(it) || !manifest.is_own(it));
+        }
+        // No backup says when a purge needs the objects of a lost history's shard.
+        for &id in lost {
+            self.holds_up_a_purge |= self.log.earlier_paths(&folder(id)).next().is_some();
+        }
+        let count = left_out.len();
+        left_out.pop().map_or(Ok(()), |error| {
+            Err(error.context(format!(
+                "it leaves out missing or damaged objects ({count}); see `wrenfield status`"
+            )))
+        })
+    }
+
+    fn new_objects(&self, shard: &Shard) -> BTreeMap<Object, u64> {
+        let mut new = wanted(shard);
+        for present in objects(self.log.paths(&folder(shard.id))) {
+            new.remove(&present);
+        }
+        new
     }
 
     /// Deletes old versions, and lets go of their objects. Renews the holds of `shards`.
@@ -173,6 +198,20 @@ impl<'a> Reports<'a> {
     }
 }
 
+/// With their sizes. An empty file has no least and greatest values, so no reader could skip it.
+fn wanted(shard: &Shard) -> BTreeMap<Object, u64> {
+    let has_reports = |(_, bytes): &(Object, u64)| *bytes > MAX_EMPTY_PART_BYTES;
+    shard.manifest.objects().filter(has_reports).collect()
+}
+
+/// Whether the store failed, and so nothing is known of the object. To leave that out would give a short answer.
+fn may_pass(error: &anyhow::Error) -> bool {
+    matches!(
+        error.downcast_ref(),
+        Some(segments::Error::Unreadable { source, .. }) if source.kind() == ErrorKind::Other
+    )
+}
+
 fn folder(shard: ShardId) -> String {
     format!("shard-{shard}/")
 }
@@ -200,7 +239,8 @@ impl ReadAt for InStore<'_> {
     fn read_at(&self, offset: u64, len: usize) -> Result<Bytes, segments::Error> {
         let source = match self.store.read(&self.path, offset..offset + len as u64) {
             Ok(bytes) if bytes.len() == len => return Ok(bytes),
-            Ok(_) => std::io::ErrorKind::UnexpectedEof.into(),
+            Ok(_) => ErrorKind::UnexpectedEof.into(),
+            Err(archive::Error::Missing(_)) => ErrorKind::NotFound.into(),
             Err(error) => std::io::Error::other(error),
         };
         Err(segments::Error::Unreadable {
@@ -217,6 +257,28 @@ mod tests {
     use object_store::memory::InMemory;
 
     use super::*;
+
+    #[test]
+    fn an_object_is_left_out_if_it_is_missing_or_damaged_but_not_if_the_store_is_down() {
+        let memory = Arc::new(InMemory::new());
+        let up = Store::in_memory(move || Ok(memory.clone()), |_| SystemTime::now());
+        let outage = || Err(archive::Error::Unavailable("it is down".into()));
+        let down = Store::in_memory(outage, |_| SystemTime::now());
+        let name = "0000000000-0000000000-1-0-00000000000000ab.parquet";
+        let object = Object::from_name(name).unwrap();
+        let is_left_out = |store| {
+            let file = Reports::new(store, 1).describe(ShardId(0), object, 9000);
+            !may_pass(&file.err().unwrap().context("cannot read it"))
+        };
+
+        assert!(!is_left_out(&down));
+        assert!(is_left_out(&up));
+        for bytes in [10, 9000] {
+            up.put(&object.path(1, ShardId(0)), &vec![7; bytes])
+                .unwrap();
+            assert!(is_left_out(&up));
+        }
+    }
 
     #[test]
     fn a_keeper_that_was_paused_lets_go_of_no_object_that_another_has_committed_meanwhile() {

@@ -47,15 +47,22 @@ impl Table {
         }
         let keys = self.archive_env.clone().unwrap_or_default();
         let store = Store::new(&location.to_string(), &keys)?;
-        let mut groups = backups::groups(&store)?;
-        groups.retain(|group| self.group.is_none_or(|only| only == *group));
+        let chosen_groups = || {
+            let mut groups = backups::groups(&store)?;
+            groups.retain(|group| self.group.is_none_or(|only| only == *group));
+            anyhow::Ok(groups)
+        };
+        let mut groups = chosen_groups()?;
         ensure!(
             !groups.is_empty(),
             "no such group has used {location}; `wrenfield archive` says which store a group uses"
         );
-        let keeper = |group| (group, (Keeper::new(&store, group, self.keep), false));
-        let mut keepers = BTreeMap::from_iter(groups.into_iter().map(keeper));
+        let mut keepers = BTreeMap::new();
         loop {
+            for &group in &groups {
+                let keeper = || (Keeper::new(&store, group, self.keep), false);
+                keepers.entry(group).or_insert_with(keeper);
+            }
             let mut failure = None;
             for (group, (keeper, is_announced)) in &mut keepers {
                 let table = root_of(&location, *group);
@@ -75,6 +82,11 @@ impl Table {
                 }
                 None if self.once => return Ok(()),
                 None => thread::sleep(self.every),
+            }
+            // `restore` founds a new group in the same store.
+            match chosen_groups() {
+                Ok(listed) => groups = listed,
+                Err(error) => tracing::warn!("cannot look for new groups: {error:#}"),
             }
         }
     }
