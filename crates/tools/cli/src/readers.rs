@@ -64,7 +64,7 @@ pub enum Until {
 }
 
 /// One server's directory may be old, and a reader that went by it would leave out a whole site without a word.
-fn layout_with_every_root(server: &api::Client) -> Result<Layout, api::Error> {
+pub fn layout_with_every_root(server: &api::Client) -> Result<Layout, api::Error> {
     server.begin_feed()?;
     Ok(server.directory()?.layout)
 }
@@ -101,11 +101,22 @@ impl Selection {
         }
     }
 
-    /// The layout to begin from. A reader that follows the feed finds any other roots as it goes.
-    pub fn layout(&self, group: &mut Group, until: Until) -> anyhow::Result<Layout> {
-        match until == Until::Now && self.shards.is_empty() {
-            true => group.ask(layout_with_every_root),
-            false => Ok(group.ask(api::Client::directory)?.layout),
+    /// The layout to begin from. A reader that follows the feed finds any other roots as it goes, but takes them for
+    /// ones that have come since its first run. So that run must have them all.
+    pub fn layout(
+        &self,
+        group: &mut Group,
+        until: Until,
+        saved: &BTreeMap<ShardId, Cursor>,
+    ) -> anyhow::Result<Layout> {
+        if self.shards.is_empty() && until != Until::Stopped {
+            return group.ask(layout_with_every_root);
+        }
+        // A follower waits out an outage only once it has connected.
+        let any = group.ask(api::Client::directory)?.layout;
+        match self.shards.is_empty() && saved.is_empty() {
+            true => group.insist(layout_with_every_root),
+            false => Ok(any),
         }
     }
 

@@ -220,19 +220,23 @@ pub async fn feed_cursors(
     Extension(caller): Api,
     Parameters(CursorsQuery { since_ms, shard }): Parameters<CursorsQuery>,
 ) -> Reply {
+    let roots = async || {
+        let ask = |responder| Call::Ask(Request::Query(Query::Roots), responder);
+        let Answer::Roots(roots) = caller.call(ask).await?? else {
+            unreachable!("the roots were asked for")
+        };
+        Ok::<_, Failure>(roots)
+    };
     let shards = if let Some(shard) = shard {
         let directory = caller.call(Call::Look).await?.directory;
-        if !directory.layout.shards.contains_key(&shard) {
+        // A server that has missed a new site is refused the roots, and must not deny that site's.
+        if !directory.layout.shards.contains_key(&shard) && !roots().await?.contains(&shard) {
             let why = format!("this server knows of no shard {shard}");
             return Err(Failure::new(StatusCode::NOT_FOUND, why));
         }
         vec![shard]
     } else {
-        let ask = |responder| Call::Ask(Request::Query(Query::Roots), responder);
-        let Answer::Roots(roots) = caller.call(ask).await?? else {
-            unreachable!("the roots were asked for")
-        };
-        roots
+        roots().await?
     };
     let cursor = |shard| CursorText(Cursor::since(shard, since_ms.unwrap_or_default()));
     let cursors = shards.into_iter().map(cursor).collect();

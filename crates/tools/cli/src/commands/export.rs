@@ -35,7 +35,9 @@ impl Export {
         let style = ProgressStyle::with_template("{spinner} {human_pos} reports in {elapsed}")?;
         let progress = ProgressBar::no_length().with_style(style);
         let mut group = self.target.connect(paths)?;
-        let layout = self.selection.layout(&mut group, Until::Now)?;
+        let layout = self
+            .selection
+            .layout(&mut group, Until::Now, &Default::default())?;
         let cursors = self.selection.cursors(&layout, &Default::default())?;
         let until = self.until.map_or(Until::Now, Until::Date);
         let pages = self.selection.read(&group, &layout, &cursors, until);

@@ -81,7 +81,9 @@ impl Feed {
             true => Until::Stopped,
             false => Until::Now,
         };
-        let layout = self.selection.layout(&mut group, until)?;
+        let layout = self
+            .selection
+            .layout(&mut group, until, &progress.confirmed)?;
         let starts = self.selection.cursors(&layout, &progress.confirmed)?;
         // Or a rerun would take `--since 15min` for a later time.
         progress.save(starts.iter().map(|it| (it.shard, Some(*it))))?;

@@ -28,7 +28,7 @@ pub use self::{
 };
 use crate::{
     group::Group,
-    readers::{Selection, Until, cursor_moves},
+    readers::{Selection, Until, cursor_moves, layout_with_every_root},
 };
 
 /// Consumers see a report only once it is committed, and a commit costs several round trips.
@@ -62,7 +62,11 @@ impl Sink {
         let (mut helper, committed) = Helper::start(&mut self.helper)?;
         let selection =
             Selection::of_lane(self.lane, self.since, self.skip_lost, committed.is_some());
-        let layout = self.group.insist(api::Client::directory)?.layout;
+        // A root that the first commit lacks is taken for one that came later.
+        let layout = match committed {
+            Some(_) => self.group.insist(api::Client::directory)?.layout,
+            None => self.group.insist(layout_with_every_root)?,
+        };
         let starts = selection.cursors(&layout, &by_shard(committed.unwrap_or_default()))?;
         let pages = selection.read(&self.group, &layout, &starts, Until::Stopped);
 
