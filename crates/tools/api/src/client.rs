@@ -195,8 +195,7 @@ impl Client {
                 .client(self)
                 .page_async(session, start.into())
                 .await?;
-            paging.advance(&page);
-            reports.extend(page.reports);
+            reports.extend(paging.advance(page).reports);
         }
         Ok(reports)
     }
@@ -226,7 +225,7 @@ impl Client {
                 ..paging.next.take()?.into()
             };
             let page = paging.client(self).page(session, query);
-            Some(page.inspect(|page| paging.advance(page)))
+            Some(page.map(|page| paging.advance(page)))
         })
     }
 
@@ -695,13 +694,16 @@ impl Paging {
         }
     }
 
-    fn advance(&mut self, page: &Page) {
+    /// Gives the page back, without any reports beyond that end.
+    fn advance(&mut self, mut page: Page) -> Page {
         let end = page.end.min(*self.first_end.get_or_insert(page.end));
+        page.reports.retain(|report| report.seq < end);
         let after = page
             .reports
             .last()
             .and_then(|report| report.seq.checked_add(1));
         self.next = after.filter(|&after| after < end).map(Start::From);
+        page
     }
 }
 
@@ -728,4 +730,30 @@ fn is_revocation(error: &(dyn std::error::Error + 'static)) -> bool {
         == Some(&rustls::Error::InvalidCertificate(
             rustls::CertificateError::Revoked,
         ))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_newest_reports_are_no_more_than_were_asked_for_though_the_vehicle_goes_on() {
+        let report = |seq| Report {
+            seq,
+            received: WallTime(0),
+            payload: Bytes::new(),
+        };
+        let page = |seqs: std::ops::Range<u64>, end| Page {
+            reports: seqs.map(report).collect(),
+            end,
+            kept_from: None,
+            erased: false,
+        };
+        let mut paging = Paging::from(Start::Last(6));
+
+        let given = [page(4..8, 10), page(8..12, 15)].map(|it| paging.advance(it).reports);
+
+        assert_eq!(given.concat(), page(4..10, 10).reports);
+        assert!(paging.next.is_none());
+    }
 }

@@ -59,7 +59,8 @@ impl Query {
             printed: false,
         };
 
-        // If a server fails half way, the next one carries on from the last report printed.
+        // If a server fails half way, the next one carries on from the last report given, and up to the same end.
+        let mut first_end = None;
         let mut start = self.last.map_or(Start::From(self.from), Start::Last);
         group.ask(|server| {
             for page in server.pages_between(session, start, self.since, self.until) {
@@ -75,8 +76,11 @@ impl Query {
                         self.name
                     );
                 }
-                for report in page.reports.iter().filter(|report| report.seq >= self.from) {
-                    if let Err(unwritten) = printer.print(report) {
+                let end = *first_end.get_or_insert(page.end);
+                for report in &page.reports {
+                    if (self.from..end).contains(&report.seq)
+                        && let Err(unwritten) = printer.print(report)
+                    {
                         return Ok(Err(unwritten));
                     }
                     start = Start::From(report.seq + 1);
