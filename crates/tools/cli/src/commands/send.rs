@@ -1,6 +1,7 @@
 //! `send`: a vehicle whose reports are lines of standard input.
 
 use std::{
+    fmt::Display,
     fs,
     io::{self, BufRead},
     net::{SocketAddr, ToSocketAddrs},
@@ -12,7 +13,7 @@ use std::{
 
 use anyhow::{Context, anyhow, ensure};
 use authority::{Name, Paths};
-use vehicle::{Client, ClientError, Credentials, DiskOutbox, MAX_REPORT_BYTES, Outbox};
+use vehicle::{Client, ClientError, Credentials, DiskOutbox, MAX_REPORT_BYTES, Outbox, PushError};
 
 use super::seconds;
 use crate::{group::local_members, text::count};
@@ -152,10 +153,8 @@ impl Sender {
                 Ok(line) => line,
                 Err(RecvTimeoutError::Disconnected) => return Ok(()),
                 Err(RecvTimeoutError::Timeout) => {
-                    match self.carry_on(|client| client.step(Duration::ZERO)) {
-                        Err(error @ ClientError::Outbox(_)) => return Err(self.say_where(error)),
-                        stepped => stepped?,
-                    };
+                    self.carry_on(|client| client.step(Duration::ZERO))
+                        .map_err(|error| self.say_where(error))?;
                     continue;
                 }
             };
@@ -169,7 +168,13 @@ impl Sender {
                 anyhow::Ok(())
             });
             // The lines before a bad one are good reports.
-            self.flush()?;
+            let flushed = self.flush();
+            if let Err(error) = &pushed
+                && let Some(PushError::<io::Error>::Storage(_)) = error.downcast_ref()
+            {
+                return Err(self.say_roughly_where(error));
+            }
+            flushed?;
             pushed.with_context(|| {
                 let rest = if self.lost == 0 {
                     ", with all before it saved"
@@ -183,18 +188,23 @@ impl Sender {
 
     fn flush(&mut self) -> anyhow::Result<()> {
         let patience = self.patience;
-        self.carry_on(|client| client.flush(patience)).map_err(|error| match error {
-            ClientError::Stalled { .. } => anyhow!(
-                "{error}. The next `send` delivers them first, so do not repeat the {} that this one took",
+        self.carry_on(|client| client.flush(patience))
+            .map_err(|error| self.say_where(error))
+    }
+
+    /// Whatever has failed, the lines that were taken would be saved twice if they were sent again.
+    fn say_where(&self, error: ClientError) -> anyhow::Error {
+        match error {
+            ClientError::Outbox(_) => self.say_roughly_where(error),
+            _ => anyhow!(
+                "{error}. The next `send` first delivers what is left in the outbox, so do not repeat the {} that this one took",
                 count(self.taken, "line")
             ),
-            error @ ClientError::Outbox(_) => self.say_where(error),
-            error => error.into(),
-        })
+        }
     }
 
     /// A push that failed may have been written all the same.
-    fn say_where(&self, error: ClientError) -> anyhow::Error {
+    fn say_roughly_where(&self, error: impl Display) -> anyhow::Error {
         anyhow!(
             "{error}. This run took {}, which you must not repeat, and may have taken the next",
             count(self.taken, "line")
