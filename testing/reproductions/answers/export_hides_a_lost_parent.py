@@ -1,8 +1,11 @@
 """data.md: "reports that an unsafe recovery took from a shard after it had split" stop `feed` and `export`
 with an error. They do so only for a reader that has no --since, and only once the child has a report of
 its own. Otherwise both exit with 0 and leave those reports out. The controls are a query, and a plain
-export after the child has taken a report: both are refused."""
+export after the child has taken a report: both are refused.
 
+With `listing` it asks instead whether `unsafe-recover` and `status` name that loss."""
+
+import sys
 import time
 
 from group import verdict
@@ -27,8 +30,11 @@ assert any(group.run("split", 0).returncode == 0 for _ in range(2))
 group.power_off(*lost)
 group.start(*kept)
 time.sleep(3)
-print(group.must("unsafe-recover", *lost, "--yes"), end="")
+print(said := group.must("unsafe-recover", *lost, "--yes"), end="")
 assert "abandoned" in group.run("query", "van").stderr, "the control failed"
+if "listing" in sys.argv:
+    gaps = [gap for it in group.status()["shards"] if it["id"]["shard"] == 0 for gap in it["history"]["lost"]]
+    verdict("shard 0: the reports of" not in said or not gaps, f"`status` lists {gaps} as lost")
 
 
 def export(*flags):

@@ -146,6 +146,10 @@ pub struct LogStatus {
     pub sessions: u64,
     /// How many reports it has saved, apart from those that its ancestors did.
     pub reports: u64,
+    /// Where its reports and its ancestors' end, and the date of that.
+    pub reports_end: (GroupTime, keys::WallTime),
+    /// Likewise for its ancestors' alone, as it was told when it opened. `None` once those count as expired.
+    pub inherited_until: Option<(GroupTime, keys::WallTime)>,
     /// The id of the last forced rekey that it has applied.
     pub last_rekey: Option<u64>,
     /// When it committed that or, if it has had none, its first report.
@@ -246,7 +250,7 @@ pub struct HistoryStatus {
     pub spare_disks: Option<u8>,
     /// What no server has any longer, although every holder has answered.
     pub unreadable: Vec<Gap>,
-    /// What an operator has abandoned.
+    /// What an operator has abandoned. In a [`GroupStatus`], that includes any that only its children know of.
     pub lost: Vec<Gap>,
     /// The erased reports whose bytes may still be somewhere.
     pub erasures: ErasureStatus,

@@ -32,8 +32,8 @@ pub use trust::{Ended, Holder, Revoked, group_name, serial_number};
 pub use types::{
     ArchiveProbe, BadName, BatchedReport, Cursor, Dropped, ErasureStatus, FeedPage, Gap,
     GroupStatus, Health, HistoryStatus, InitialVoters, KeyRecord, LogStatus, Missing, Name, Names,
-    ProbeStep, Probed, Refusal, Rollback, Scrub, ServerStatus, Slowness, Start, Summary,
-    TurnedAway,
+    ProbeStep, Probed, Refusal, Rollback, Scrub, ServerStatus, ShardStage, Slowness, Start,
+    Summary, TurnedAway,
 };
 
 /// The API's description, which every server gives at `/v1/openapi.yaml`.

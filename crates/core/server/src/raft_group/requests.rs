@@ -89,6 +89,8 @@ impl RaftGroup {
             epoch: None,
             sessions: 0,
             reports: 0,
+            reports_end: Default::default(),
+            inherited_until: None,
             last_rekey: None,
             keys_since: None,
             out_of_space: false,

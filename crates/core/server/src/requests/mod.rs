@@ -526,6 +526,7 @@ impl Open {
     /// The answer, once every log has replied or time is up.
     fn conclude(mut self, cx: &Context) -> Result<Answer, Refusal> {
         let directory = cx.directory();
+        crate::shard::list_lost_ends(&mut self.logs);
         match (&self.call, self.unanswered.first()) {
             (Call::Status, _) => Ok(Answer::Status(Box::new(GroupStatus {
                 seen_by: cx.me,

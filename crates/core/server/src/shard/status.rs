@@ -1,6 +1,9 @@
 //! What a shard's replica says of itself in `status`.
 
-use directory::LoadSample;
+use std::collections::BTreeMap;
+
+use directory::{LoadSample, LogId};
+use keys::{GroupTime, WallTime};
 use replication::Replica;
 use wire::{SessionId, ShardId};
 
@@ -11,9 +14,31 @@ use super::{
     write::epochs::Epochs,
 };
 use crate::{
-    ArchiveProgress, LogStatus, Name, Rollback, ShardEvidence, ShardStage, TurnedAway,
+    ArchiveProgress, Gap, LogStatus, Name, Rollback, ShardEvidence, ShardStage, TurnedAway,
     context::Context,
 };
+
+/// Adds to each closed shard's losses the end of its log, if an unsafe recovery has taken reports that its children count.
+/// Neither can tell that alone.
+pub(crate) fn list_lost_ends(logs: &mut BTreeMap<LogId, LogStatus>) {
+    for log in Vec::from_iter(logs.keys().copied()) {
+        let (LogId::Shard(shard), Some(ShardStage::Closed { children })) = (log, logs[&log].stage)
+        else {
+            continue;
+        };
+        let counted = children.map(|it| logs.get(&LogId::Shard(it))?.inherited_until);
+        let parent = logs.get_mut(&log).expect("it is one of the keys");
+        let (end, from) = parent.reports_end;
+        if let Some((_, until)) = counted.into_iter().flatten().find(|it| it.0 > end) {
+            parent.history.lost.push(Gap {
+                first_session: SessionId::new(shard.prefix(), 0),
+                last_session: SessionId::new(shard.prefix(), u64::MAX),
+                from,
+                until,
+            });
+        }
+    }
+}
 
 impl Shard {
     pub fn describe(&self, status: &mut LogStatus, replica: &Replica, cx: &Context) {
@@ -33,6 +58,14 @@ impl Shard {
         }
         status.out_of_space = self.low_disk.refuses_reports;
         status.reports = self.state.reports;
+        let dated = |position| match position {
+            GroupTime(0) => (position, WallTime(0)),
+            _ => (position, self.state.calendar.date_of(position)),
+        };
+        let (end, inherited) = (self.state.reports_end(), self.state.inherited_until);
+        let is_kept = inherited > ledger.expire_before && !self.state.timeline.has_expired_any();
+        status.reports_end = dated(end);
+        status.inherited_until = is_kept.then_some(dated(inherited));
         status.last_rekey = ledger.rekeys.back().copied();
         status.keys_since = ledger.keys_since;
         let view = history_view(&self.state, &self.memtable, replica, cx);

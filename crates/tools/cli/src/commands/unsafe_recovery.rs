@@ -7,9 +7,9 @@ use std::{
 };
 
 use anyhow::{Context, bail, ensure};
-use api::{Gap, HistoryStatus, Progress, PublicDirectory};
+use api::{Gap, HistoryStatus, Progress, PublicDirectory, ShardStage};
 use authority::{Authority, Paths};
-use directory::{Layout, LogId, ReplicaReports, ServerId};
+use directory::{Layout, LogId, Phase, ReplicaReports, ServerId};
 
 use super::membership::note_removal;
 use crate::{
@@ -220,7 +220,8 @@ fn list_lost_history(group: &mut Group) -> anyhow::Result<()> {
         [] => println!("all the history that the remaining servers knew of can be read"),
         lost => println!(
             "this history is gone, and queries that need it are refused:\n{}\n\
-             whatever of it the lost servers had archived is salvaged from the store, and then leaves `wrenfield status`",
+             whatever of it the lost servers had archived is salvaged from the store, and then leaves `wrenfield status`; \
+             but a split shard's last reports, if none of its remaining replicas had them, only stay in its objects there",
             lost.join("\n")
         ),
     }
@@ -239,6 +240,10 @@ fn history_where(
         logs.retain(|(log, _)| !status.layout.is_yet_to_begin_again(*log));
         lines.clear();
         for (log, seen) in logs.into_iter().filter(|(log, _)| *log != LogId::Control) {
+            // A parent that has lost its `Close` cannot say where its reports end until it has closed again.
+            let has_split =
+                matches!(log, LogId::Shard(id) if status.layout.phase(id) == Some(Phase::Closed));
+            let seen = seen.filter(|it| !has_split || it.stage != Some(ShardStage::Open));
             match seen.filter(|seen| seen.replica.leader == Some(seen.seen_by)) {
                 Some(seen) => lines.extend(
                     gaps(&seen.history)
