@@ -8,7 +8,7 @@ In the control group's place, the same file stopped the server at every start.
 
 The file passed its checksum, and did not say whose it was.
 
-Now it ends with the group and the log. One that names any other is set aside as damaged, and the scrubber writes it again. It costs about 12 bytes a file, within
-the format of files that had already risen to 10.
+Now it ends with the group and the log. One that names any other is set aside as damaged, and the scrubber writes it again. It costs about 12 bytes a file, and
+changes the format of those files.
 
 `a_checkpoint_that_is_another_logs_counts_as_damaged`, in `storage/tests/disk/log.rs`, fails without the fix.

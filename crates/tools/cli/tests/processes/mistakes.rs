@@ -4,7 +4,7 @@ use std::{fs, net::UdpSocket};
 
 use rustix::process::Signal;
 
-use crate::rig::{Group, Shell, assert_mentions, signal};
+use crate::rig::{Group, Shell, Subnet, assert_mentions, signal};
 
 #[test]
 fn a_group_too_small_for_the_promise_is_not_created() {
@@ -96,8 +96,14 @@ fn a_name_is_enrolled_once_and_before_it_is_used() {
 
 #[test]
 fn a_public_key_that_anyone_could_use_is_not_enrolled_and_takes_no_name() {
-    let shell = Shell::new();
-    fs::write(shell.path("plan.toml"), shell.run("init --example")).unwrap();
+    let (shell, subnet) = (Shell::new(), Subnet::claim());
+    // `enroll` tries to reach the group, so the plan must name no address beyond this machine.
+    let first = subnet.host(0).to_string();
+    let plan = shell
+        .run("init --example")
+        .replace("192.0.2.", first.strip_suffix('0').unwrap())
+        .replace("lisbon-2.example", &subnet.host(12).to_string());
+    fs::write(shell.path("plan.toml"), plan).unwrap();
     shell.run("init plan.toml");
     // Points of order 2, 4 and 8, and the first again as 2^255 - 19 and with the ignored top bit set.
     for key in [
