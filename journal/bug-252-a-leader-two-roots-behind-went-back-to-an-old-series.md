@@ -9,6 +9,6 @@ A leader believes a later series in its log only if a root has signed it, since 
 
 The entry that begins a series now carries the directory's rollovers, and the ledger keeps them. A leader follows them from its own root. If they lead to the series it waits for its directory, as one that is a single root behind always did.
 
-**What it costs.** That entry and each shard's checkpoint grow by one signed key for each roll of the root. This changes log entries of format 10, checkpoints of format 20 and frames of format 19, none of which has been released.
+**What it costs.** That entry and each shard's checkpoint grow by one signed key for each roll of the root. This changes the formats of log entries, checkpoints and frames.
 
 `a_leader_that_has_missed_rolls_of_the_root_does_not_take_its_shard_back_to_an_old_series`, in `simulation/tests/theft.rs`, failed without the fix. A test in `ledger.rs` has the forged chains. The storms do not roll the root.

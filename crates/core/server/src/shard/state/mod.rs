@@ -58,7 +58,7 @@ pub(crate) use self::{
 use crate::{Gap, Summary, encoding};
 
 /// It covers the session snapshot too.
-const CHECKPOINT_VERSION: u8 = 20;
+const CHECKPOINT_VERSION: u8 = 21;
 
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct State {
