@@ -81,6 +81,8 @@ pub(super) fn take_step(
         }
         _ => {
             let present = connect(shared, directory.archive.as_ref().map(|it| it.epoch))?;
+            // A folder that is not mounted would take the note, and hide it once the store is back.
+            present.store.ping(group, PING_TIMEOUT)?;
             let to = if probe.url == present.url {
                 ""
             } else {
