@@ -237,6 +237,7 @@ class Restored(Fleet):
         sources = [word for url in urls for word in ("--from", url)]
         self.said = self.run(
             "restore",
+            "--trust-clock",  # That of a Bucket stands still.
             "--old-dir",
             old.dir,
             *sources,

@@ -87,6 +87,11 @@ pub(super) fn run(args: &Restore, old_dir: &Path, paths: &Paths) -> anyhow::Resu
         .ask(&describe_loss(&foreseen, &unknown, &record))?;
 
     draft.founding.group = new_group_id(paths, draft.founding.group)?;
+    let new_id = draft.founding.group;
+    let last_backup = backups().map(|it| it.date).max().unwrap_or_default();
+    let agreed_date =
+        || super::clock::agreed_date(args, stores.values().copied(), new_id, last_backup);
+    agreed_date()?;
     let salvage = copy_objects(&found, draft.founding.group)?;
     // A backup may have been replaced meanwhile.
     let salvaged = || salvage.values().map(|it| &it.backup);
@@ -100,10 +105,9 @@ pub(super) fn run(args: &Restore, old_dir: &Path, paths: &Paths) -> anyhow::Resu
         ))?;
     }
     // Readers are given it in whole seconds. It must be after every lost report, and before every new one.
-    let restored_at = WallTime(now().0.next_multiple_of(1000));
+    let restored_at = WallTime(agreed_date()?.0.next_multiple_of(1000));
     std::thread::sleep(restored_at.since(now()));
     let shards = restore_shards(&salvage, restored_at, &mut draft.founding.layout)?;
-    let new_id = draft.founding.group;
     for source in stores.values() {
         source.store.mark(new_id)?;
     }

@@ -1,5 +1,6 @@
 //! `restore`: going on after every disk has been lost, from the archive or from copies of the disks.
 
+mod clock;
 mod copies;
 mod from_archive;
 mod in_place;
@@ -81,6 +82,12 @@ pub struct Restore {
     // See journal/bug-128-stolen-backup-key-outlives-the-cure.md.
     #[arg(long)]
     trust_earlier_backups: bool,
+    /// Believe this machine's clock, even if the store's differs or a backup is dated later
+    // It restores from a store whose clock is wrong. The gain was not measured. Off by default, since a wrong clock here
+    // misplaces the span that is lost. Turn it on once this machine's clock is known to agree with the new servers'.
+    // See journal/bug-246-restore-believed-the-operators-clock.md.
+    #[arg(long, conflicts_with = "in_place")]
+    trust_clock: bool,
     /// With --in-place: take back these servers, which were removed after the copies were taken
     #[arg(long, value_name = "ID,...", value_parser = crate::survey::server_ids, requires = "in_place")]
     reinstate: Option<std::collections::BTreeSet<directory::ServerId>>,
