@@ -68,6 +68,11 @@ pub fn claim(
     store.put(&path, &tag.expect("a vector never fills"))
 }
 
+/// What `server` writes to try a store.
+pub fn probe_path(group: u64, token: u64, server: ServerId) -> String {
+    format!("group-{group:016x}/probe-{token:016x}-{server}")
+}
+
 pub(crate) struct RollCall {
     pub group: u64,
     pub history: u64,

@@ -77,7 +77,7 @@ fn carry_out(
 ) -> Result<Probed, Error> {
     let group = group(shared)?;
     let store = shared.archive.open(url)?;
-    let path = |server: ServerId| format!("group-{group:016x}/probe-{token:016x}-{server}");
+    let path = |server: ServerId| crate::ownership::probe_path(group, *token, server);
     let (contents, mut probed) = (token.to_le_bytes(), Probed::default());
     match *step {
         ProbeStep::Write => {

@@ -1,9 +1,9 @@
 //! Holds the copies of the disks against the authority's folder, which has gone on changing since they were taken.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, time::Duration};
 
 use anyhow::ensure;
-use api::{Client, Credentials, Revoked};
+use api::{Client, Credentials, GroupStatus, Health, PublicDirectory, Revoked, Rollback};
 use authority::{Authority, Paths};
 use directory::CredentialList;
 use server::Backup;
@@ -12,9 +12,73 @@ use super::Restore;
 use crate::{
     group::Group,
     harm,
+    overview::Overview,
     survey::{self, Survey},
     text,
+    waiting::{Look, Waiting},
 };
+
+/// Servers that have just started take a few seconds to find that they are on copies.
+const SIGN_TIMEOUT: Duration = Duration::from_secs(30);
+
+/// [Reaches](reach) the servers of a rehearsal. A copy of the folder lists the real servers' addresses, and so do the
+/// copies of the disks, so whoever answers must first show that it is not the running group.
+pub(super) fn reach_spares(
+    args: &Restore,
+    authority: &mut Authority,
+    paths: &Paths,
+) -> anyhow::Result<Group> {
+    // This publishes no key, as `reach` may.
+    if let Ok(Some(mut group)) = survey::look(&args.target, paths, &paths.root_key()) {
+        check_are_copies(authority, &mut group)?;
+        return reach(args, authority, paths);
+    }
+    let mut group = reach(args, authority, paths)?;
+    check_are_copies(authority, &mut group)?;
+    Ok(group)
+}
+
+fn check_are_copies(authority: &Authority, group: &mut Group) -> anyhow::Result<()> {
+    let ask = |server: &Client| Ok((server.directory()?, server.health()?));
+    let show_it = |answers: &[(PublicDirectory, Health)], statuses: &[GroupStatus]| {
+        let most = |count| 2 * count > answers.len();
+        let signed = answers.iter().map(|it| authority.verified(&it.0.signed));
+        match Overview::sign_that_needs_a_restore(statuses) {
+            _ if most(signed.filter(|it| it.is_still_a_copy()).count()) => true,
+            // A real server's status may pass on the word of a spare machine that has reached it.
+            Some(Rollback::CopiedDisk) => {
+                most(answers.iter().filter(|it| it.1 == Health::NoTime).count())
+            }
+            sign => sign.is_some(),
+        }
+    };
+    let are_copies = Waiting::up_to(SIGN_TIMEOUT).until_clear(|| {
+        group.move_on();
+        let (first, status) = group.ask(|it| Ok((ask(it)?, it.status()?)))?;
+        authority.check_group(first.0.group)?;
+        // With --api, other servers may answer at the addresses that are listed.
+        let members = first.0.layout.servers().map(|(id, it)| (id, it.clone()));
+        let members = members.collect();
+        let listed = survey::ask_each(group, &members, ask);
+        let listed = Vec::from_iter(listed.into_values());
+        let seen = show_it(&[first], &[status])
+            && (listed.is_empty() || show_it(&listed, &group.statuses(&members)));
+        Ok(Look {
+            seen,
+            obstacle: (!seen).then(|| "for the servers to show that they are on copies".into()),
+            age_of_evidence: Duration::ZERO,
+        })
+    })?;
+    ensure!(
+        are_copies,
+        "the servers that answer show no sign of being on copies, so they may be the running group, which a rehearsal \
+         would take out of service. Nothing was changed. Give the spare machines the real ones' addresses, in a network \
+         that is cut off from the real group, and run this from inside it. If that is so already, and their disks are \
+         snapshots, stop every spare server, run `cp origin new && mv new origin` in its data directory, and boot them \
+         all afresh"
+    );
+    Ok(())
+}
 
 /// Reaches the group, unless telling it what the folder has ended would leave it shut for good.
 pub(super) fn reach(
