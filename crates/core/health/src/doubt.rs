@@ -80,6 +80,8 @@ pub enum Reason {
     HoldersSilent,
     ReadFailed,
     ObjectDamaged,
+    /// A lost history's purge has replaced some objects, and the shard has yet to make them again.
+    RemakingObjects,
     ArchiveUnreadable,
     PiecesMissing,
     /// A replica holds entries that its group does not, and has fallen silent.

@@ -129,6 +129,7 @@ fn can_be_read(seen: &LogStatus, evidence: &ShardEvidence) -> Shown {
         seen.history.unreadable.is_empty(),
         failing.map_or(Reason::HistoryLost, |it| Reason::ReadErrors(it.server)),
     )?;
+    require(seen.archive.to_remake == 0, Reason::RemakingObjects)?;
     let census = census_of(evidence).and_then(|census| {
         require(
             census.unreadable_segments == 0 || census.silent.is_empty(),

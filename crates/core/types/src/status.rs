@@ -233,6 +233,8 @@ pub struct ArchiveProgress {
     pub obstacle: Option<String>,
     /// The paths of some objects that are missing or damaged.
     pub damaged: Vec<String>,
+    /// How many objects a lost history's purge has replaced. They cannot be read until the shard has made them again.
+    pub to_remake: u64,
     /// The path of one that the store would not give, and has not given since.
     pub refused: Option<String>,
     /// The date of the last backup that its present leader has made.

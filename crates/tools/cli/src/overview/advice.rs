@@ -96,6 +96,10 @@ impl Overview {
             Reason::ObjectDamaged => {
                 return self.about_damaged_objects().into_iter().chain(self.about_lost_history()).collect();
             }
+            Reason::RemakingObjects => format!(
+                "Making archived objects again, which a lost history had purged: {logs}. Reads that need them fail \
+                 until that ends by itself. Put back no earlier version, since it has the erased reports."
+            ),
             Reason::ArchiveUnreadable => {
                 return self
                     .about_archiving()

@@ -232,6 +232,14 @@ impl Archiver {
         self.bad_objects.replaced.contains(&object) || is_before_a_cut && !has_swept
     }
 
+    /// Whether such a sweep is on its way. Until then, a sample of one object says nothing of the rest.
+    pub fn has_yet_to_look_for_replaced(&self, view: &View<'_>) -> bool {
+        let manifest = view.manifest();
+        self.purged.is_none()
+            && view.directory.may_write_to_store(view.me)
+            && (manifest.objects().next()).is_some_and(|(it, _)| self.may_mend(it, manifest))
+    }
+
     /// The oldest segment that `is_waiting`, and has lost parts that are in the store.
     fn next_salvage(
         &self,

@@ -68,6 +68,14 @@ impl BadObjects {
             .filter(|it| !self.replaced.contains(it))
     }
 
+    /// How many the shard has yet to make again.
+    pub fn to_remake(&self, manifest: &Manifest) -> u64 {
+        let replaced = self.replaced.iter();
+        replaced
+            .filter(|it| manifest.checksum_of(**it).is_some())
+            .count() as u64
+    }
+
     /// The parts that an operator may abandon, if their objects cannot be put back.
     pub fn damaged_parts(&self, manifest: &Manifest) -> Vec<(SegmentId, Pieces)> {
         self.beyond_mending(manifest)

@@ -75,6 +75,7 @@ impl History {
                 .take(MAX_DAMAGED_SHOWN)
                 .map(|object| object.path(directory.group, self.shard))
                 .collect(),
+            to_remake: archiver.map_or(0, |it| it.bad_objects.to_remake(manifest)),
             refused: refused.map(|(object, _)| object.path(directory.group, self.shard)),
             ..ArchiveProgress::default()
         }
@@ -82,11 +83,15 @@ impl History {
 
     pub fn evidence(&self, view: &View<'_>) -> Option<Evidence> {
         let leader = self.leader.as_ref()?;
+        let archive_read = match (leader.sampler).archive_read(&leader.archiver.bad_objects, view) {
+            (Check::Passed, at) if leader.archiver.has_yet_to_look_for_replaced(view) => {
+                (Check::Pending, at)
+            }
+            sampled => sampled,
+        };
         Some(Evidence {
             local_read: leader.sampler.local_read(view.now),
-            archive_read: leader
-                .sampler
-                .archive_read(&leader.archiver.bad_objects, view),
+            archive_read,
             census: leader.coordinator.census(view),
         })
     }
