@@ -1,7 +1,7 @@
 //! Finding a running group, and asking whichever of its servers will answer.
 
 use std::{
-    collections::{BTreeMap, VecDeque},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     net::{Ipv4Addr, Ipv6Addr, SocketAddr},
     path::PathBuf,
     sync::{Arc, Mutex, PoisonError},
@@ -271,6 +271,12 @@ impl Group {
         self.servers[0].at(&member.addresses.api)
     }
 
+    /// Whether it is server `id` that answers at the address of `member`. A removed server's may have gone to a new one.
+    pub fn is_running(&self, id: ServerId, member: &Member) -> bool {
+        let answer = self.at(member).with_timeout(PROBE_TIMEOUT).replicas();
+        answer.is_ok_and(|it| it.server == id)
+    }
+
     /// Makes `call` at each of `members` at once.
     pub fn at_each<T: Send>(
         &self,
@@ -321,6 +327,17 @@ impl Group {
             self.servers
                 .retain(|server| server.address() != member.addresses.api);
         }
+    }
+
+    /// Likewise for each server that `layout` has as removed, unless another has its address by now.
+    pub fn avoid_removed_in(&mut self, layout: &directory::Layout) {
+        let in_use = BTreeSet::from_iter(layout.servers().map(|(_, it)| &it.addresses.api));
+        let gone = layout
+            .removed
+            .iter()
+            .filter_map(|id| layout.members.get(id));
+        gone.filter(|it| !in_use.contains(&it.addresses.api))
+            .for_each(|it| self.avoid(it));
     }
 
     /// Makes `call` at one server after another, for as long as a failover could explain its failing.
@@ -382,15 +399,8 @@ impl Group {
             return;
         };
         if other.with_timeout(PROBE_TIMEOUT).health().is_ok() {
-            let removed = || {
-                layout
-                    .removed
-                    .iter()
-                    .filter_map(|id| layout.members.get(id))
-            };
-            self.servers
-                .retain(|server| !removed().any(|member| is_at(server, member)));
             self.servers.push_front(other);
+            self.avoid_removed_in(&layout);
         }
     }
 

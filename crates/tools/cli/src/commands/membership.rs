@@ -533,6 +533,7 @@ impl Remove {
         let health = || group.at(member).with_timeout(PROBE_TIMEOUT).health();
         let retires = !self.now
             && has_begun
+            && group.is_running(id, member)
             && matches!(
                 health(),
                 Ok(Health::Healthy

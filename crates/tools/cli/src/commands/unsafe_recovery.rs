@@ -135,9 +135,7 @@ impl UnsafeRecovery {
         for id in lost.difference(&directory.layout.removed) {
             note_removal(paths, *id, &layout)?;
         }
-        let gone = layout.removed.iter();
-        gone.filter_map(|id| layout.members.get(id))
-            .for_each(|it| group.avoid(it));
+        group.avoid_removed_in(&layout);
         let mut group = group.refusing_servers(layout.removed.iter().copied());
         authority.note_cure(&directory.store_certificate)?;
         let signed = authority.verified(&directory.signed);
@@ -263,6 +261,7 @@ fn replicas_left(group: &Group, layout: &Layout) -> ReplicaReports {
     let answers = survey::ask_each(group, &servers, api::Client::replicas);
     answers
         .into_iter()
+        .filter(|(id, it)| it.server == *id)
         .map(|(id, it)| (id, it.replicas))
         .collect()
 }
@@ -302,7 +301,7 @@ fn check_who_answers(
         .difference(&seen.layout.unsafe_recoveries.servers)
     {
         ensure!(
-            ask(id).is_err(),
+            !group.is_running(id, &afterwards.members[&id]),
             "server {id} is still running; if it really is to be abandoned, stop it first"
         );
     }
