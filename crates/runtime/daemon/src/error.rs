@@ -1,4 +1,4 @@
-//! Why a server could not start.
+//! Why a server could not start, or go on.
 
 use std::{io, net::SocketAddr, path::PathBuf};
 
@@ -30,6 +30,12 @@ pub enum Error {
     },
     #[error(transparent)]
     Storage(#[from] storage::OpenError),
+    #[error(
+        "the group has been restored in place without this server, so {0} may be of the history that was lost, and \
+         would stop shards. Nothing in it has been deleted. Move what it holds aside, and start this server on an empty \
+         directory. Keep what you moved until `wrenfield status` is healthy, and wipe it then, since no erasure reaches it"
+    )]
+    MissedRestore(PathBuf),
     #[error(
         "the operating system failed us: {0}; check the limits on open files, threads and memory"
     )]

@@ -138,6 +138,9 @@ impl Process {
                     has_served = true;
                     match service.run()? {
                         Ended::Stopped => break,
+                        Ended::MissedRestore => {
+                            return Err(Error::MissedRestore(self.data_dir.path().into()));
+                        }
                         Ended::DiskFailed(failure, storage) => {
                             (failure.to_string(), Some(*storage))
                         }

@@ -30,6 +30,7 @@ const MAX_PEER_ROUNDS: usize = 20;
 
 pub enum Ended {
     Stopped,
+    MissedRestore,
     DiskFailed(storage::Failure, Box<Storage>),
 }
 
@@ -142,6 +143,7 @@ impl<'p> Service<'p> {
             if has_ended {
                 return Ok(match self.failure.filter(|_| self.stop_by.is_none()) {
                     Some(failure) => Ended::DiskFailed(failure, Box::new(self.storage)),
+                    None if self.server.has_missed_a_restoration() => Ended::MissedRestore,
                     None => Ended::Stopped,
                 });
             }
@@ -352,6 +354,7 @@ impl<'p> Service<'p> {
 
     fn has_ended(&self) -> bool {
         self.failure.is_some()
+            || self.server.has_missed_a_restoration()
             || self
                 .stop_by
                 .is_some_and(|limit| self.server.has_stopped() || clock::now() >= limit)

@@ -76,6 +76,12 @@ impl Gossip {
     pub fn describe(&self, header: &mut Header) {
         header.directory_version = self.directory.version;
         header.gossip_digest = self.digest;
+        header.history = self.directory.restoration().map(|it| it.history);
+    }
+
+    /// Whether this process began with no directory but the founding one.
+    pub fn started_empty(&self) -> bool {
+        self.started_empty
     }
 
     pub fn differs_from(&self, header: &Header) -> bool {

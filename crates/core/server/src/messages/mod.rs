@@ -39,6 +39,8 @@ pub(crate) struct Header {
     pub stamp: Option<Stamp>,
     pub directory_version: u64,
     pub gossip_digest: u32,
+    /// That of the sender's last restoration, if it knows of any.
+    pub history: Option<u64>,
     pub disk_level: DiskLevel,
 }
 

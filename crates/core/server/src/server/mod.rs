@@ -10,6 +10,7 @@ mod bootstrap;
 mod disk;
 #[cfg(test)]
 mod forgeries;
+mod histories;
 mod messages;
 mod replicas;
 mod status;
@@ -64,6 +65,8 @@ pub struct Server {
     ingress: Ingress,
     disk_key: Secret,
     saved_series: u16,
+    /// The directory that its replicas last went by.
+    followed: Arc<Directory>,
     raft_groups: BTreeMap<LogId, RaftGroup>,
     /// What the disk had of children that the directory does not list. It may be older than they are, or false.
     unlisted: BTreeMap<LogId, SavedReplica>,
@@ -117,6 +120,7 @@ impl Server {
         cx.disk.began_empty = saved.was_empty || saved.replicas.is_empty();
         let mut server = Self {
             ingress: Ingress::new(&cx, &mut rng),
+            followed: cx.directory().clone(),
             cx,
             rpc: Rpc::new(me, now, &mut rng),
             load: Load::default(),
@@ -141,6 +145,8 @@ impl Server {
             rng,
         };
         server.host_saved_replicas();
+        // The control group's checkpoint may have a later one.
+        server.followed = server.cx.directory().clone();
         server.rpc.refresh_header(&server.cx);
         server
     }
@@ -226,12 +232,14 @@ impl Server {
 
     /// Nobody would notice if the process ended now.
     pub fn has_stopped(&self) -> bool {
-        self.stopping_since
+        let has_handed_over = self
+            .stopping_since
             .is_some_and(|since| self.cx.now >= since + LINGER)
             && self
                 .raft_groups
                 .values()
-                .all(|raft_group| raft_group.replica.leading().is_none())
+                .all(|raft_group| raft_group.replica.leading().is_none());
+        has_handed_over || self.has_missed_a_restoration()
     }
 
     fn shards(&self) -> impl Iterator<Item = &Shard> {
@@ -239,9 +247,13 @@ impl Server {
     }
 
     fn follow_directory(&mut self, out: &mut Outbox) {
+        if self.has_missed_a_restoration() {
+            return;
+        }
         let Some(directory) = self.cx.gossip.take_change() else {
             return;
         };
+        self.followed = directory.clone();
         if let Some(secret) = self.cx.gossip.secret_of(directory.latest_key()) {
             out.jobs.push(Job::UseStoreKey(secret.store_key().into()));
         }

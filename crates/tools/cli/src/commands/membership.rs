@@ -140,6 +140,11 @@ impl Add {
                 paths.server_config(id).display()
             );
         }
+        if self.resume.is_some() && directory.signed.restoration.is_some() {
+            println!(
+                "if it ran before the last `restore --in-place`, and had no part in that, first move its data aside"
+            );
+        }
         tell_router(paths, |router| {
             Ok(router.add_server(authority::routed(member)?)?)
         });
