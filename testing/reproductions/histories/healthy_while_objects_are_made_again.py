@@ -10,8 +10,11 @@ store, group = Bucket(), Fleet().found()
 group.must("archive", "set", store.url, "--after", "1s")
 part = enroll(group, "van")
 other = next(name for name in (f"other{n}" for n in range(99)) if enroll(group, name) == part)
+# The oldest object, which is the first to be sampled, stays as it is.
+kept = send(group, other, secrets(5))
+group.await_archived()
 send(group, "van", secrets(5))
-kept = send(group, other, secrets(20))
+kept += send(group, other, secrets(20))
 group.await_archived()
 group.take_cold_copy()
 until(lambda: group.run("erase", "van", "--now", "--yes", timeout=60).returncode == 0, 120, "the purge")
@@ -23,9 +26,13 @@ group.must("restore", "--in-place", "--yes")
 seen = []
 
 
+def reads():
+    return seen[-1].get("claims", {}).get("reads", {}).get("standing")
+
+
 def has_spoken():
     seen.append(group.status())
-    return seen[-1].get("condition") == "healthy" or "remaking_objects" in str(seen[-1])
+    return reads() == "holds" or "remaking_objects" in str(seen[-1])
 
 
 until(has_spoken, 90)
@@ -33,6 +40,8 @@ is_unreadable = query(group, other) != kept
 store.hook = lambda *_: None
 group.await_health()
 verdict(
-    is_unreadable and "remaking_objects" not in str(seen[-1]) or query(group, other) != kept,
-    f"while the objects were missing, status was {seen[-1].get('condition')}: {seen[-1].get('advice')}",
+    (is_unreadable and reads() == "holds")
+    or "remaking_objects" not in str(seen[-1])
+    or query(group, other) != kept,
+    f"while the objects were missing, a query failed: {is_unreadable}; `reads` {reads()}, with {seen[-1].get('advice')}",
 )

@@ -638,3 +638,31 @@ fn a_report_that_only_a_lost_purge_had_erased_is_refused_as_lost_and_no_other_is
     let mut lost = seen.iter().flat_map(|it| &it.history.lost);
     assert!(lost.any(|it| (it.first_session, it.last_session) == (session, session)));
 }
+
+/// Nothing shows which history its logs are of.
+#[test]
+fn a_server_that_missed_a_restore_stops_until_it_has_an_empty_disk() {
+    for (seed, keeps_running) in [(40, false), (41, true)] {
+        let (mut world, absent) = (group(seed, shape(), None), ServerId(3));
+        report_for(&mut world, seconds(5));
+        world.inflict(match keeps_running {
+            true => Fault::Pause(absent),
+            false => Fault::CutPower(absent),
+        });
+        world.sign_restoration(77, false);
+        world.sign_restoration(77, true);
+        if keeps_running {
+            world.inflict(Fault::Resume(absent));
+            world.run_for(seconds(10));
+            assert_eq!(world.time_of(absent), None);
+        }
+        for _ in 0..2 {
+            world.inflict(Fault::Restart(absent, OnDisk::Kept));
+            report_for(&mut world, seconds(10));
+            assert_eq!(world.time_of(absent), None);
+        }
+
+        world.inflict(Fault::Restart(absent, OnDisk::Empty));
+        assert_eq!(assert_goes_on(&mut world, &[]), 0);
+    }
+}
