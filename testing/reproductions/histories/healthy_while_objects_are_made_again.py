@@ -10,7 +10,6 @@ store, group = Bucket(), Fleet().found()
 group.must("archive", "set", store.url, "--after", "1s")
 part = enroll(group, "van")
 other = next(name for name in (f"other{n}" for n in range(99)) if enroll(group, name) == part)
-# The oldest object, which is the first to be sampled, stays as it is.
 kept = send(group, other, secrets(5))
 group.await_archived()
 send(group, "van", secrets(5))
@@ -20,8 +19,11 @@ group.take_cold_copy()
 until(lambda: group.run("erase", "van", "--now", "--yes", timeout=60).returncode == 0, 120, "the purge")
 group.return_to_cold_copy()
 
-# The mending cannot end until `status` has spoken of it, or has called history readable.
-store.hook = lambda method, key, _: (403, b"") if method == "POST" and key.endswith(".parquet") else None
+# The mending cannot end until `status` has spoken of it, or has called history readable. Only the oldest
+# segment may be made again, since every other sample is of that.
+store.hook = lambda method, key, _: (
+    (403, b"") if method == "POST" and key.endswith(".parquet") and "/0000000000-" not in key else None
+)
 group.must("restore", "--in-place", "--yes")
 seen = []
 
