@@ -36,4 +36,4 @@ def has_answered():
 # It refuses until the new servers have started, and have the directory.
 until(has_answered, 120, "unsafe-recover")
 is_recovered = said[-1].returncode == 0 and all(group.report(van, ["b"], patience=60) for van in vans)
-verdict(not is_recovered, f"unsafe-recover exits {said[-1].returncode}: {said[-1].stderr[-200:]}")
+verdict(not is_recovered, f"unsafe-recover exits {said[-1].returncode}: {said[-1].stderr[-200:]!r}")
