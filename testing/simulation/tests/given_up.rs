@@ -516,6 +516,8 @@ fn empty_disks_count_as_lost_in_a_group_that_was_restored_too() {
         world.inflict(Fault::Restart(id, OnDisk::Empty));
     }
     world.run_for(Duration::from_secs(10));
+    // The heir has to wait, and meanwhile those two must elect nobody.
+    world.inflict(Fault::Store(StoreFault::Down, Duration::from_secs(20)));
     world.inflict(Fault::UnsafeRecovery(lost));
     finish_commands(&mut world);
     run_until_healthy(&mut world);

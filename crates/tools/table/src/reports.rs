@@ -95,6 +95,12 @@ impl<'a> Reports<'a> {
     /// An object that is missing or damaged may stay so for good. So the rest is committed, and then this fails.
     pub fn follow(&mut self, shards: &[Shard], lost: &[ShardId]) -> Result<()> {
         let (mut added, mut removed, mut left_out) = (Vec::new(), Vec::new(), Vec::new());
+        // A table that has a lost history's reports answers wrongly, so it waits for no object.
+        let has_lost = |id: &ShardId| self.log.paths(&folder(*id)).next().is_some();
+        let is_wrong = lost.iter().any(has_lost)
+            || shards.iter().any(|Shard { id, manifest, .. }| {
+                objects(self.log.paths(&folder(*id))).any(|it| !manifest.is_own(it))
+            });
         for shard in shards {
             let (id, wanted) = (shard.id, wanted(shard));
             let new = self.new_objects(shard).into_par_iter();
@@ -102,7 +108,7 @@ impl<'a> Reports<'a> {
             for (object, file) in new.collect::<Vec<_>>() {
                 match file.with_context(|| format!("cannot read {}", object.path(self.group, id))) {
                     Ok(file) => added.push(file),
-                    Err(error) if may_pass(&error) => return Err(error),
+                    Err(error) if may_pass(&error) && !is_wrong => return Err(error),
                     Err(error) => left_out.push(error),
                 }
             }

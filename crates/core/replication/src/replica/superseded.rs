@@ -46,16 +46,20 @@ impl Replica {
             && !self.rebuffs.is_contradicted
     }
 
+    /// Every empty disk of a restored group is given the log's first checkpoint, however long ago that was made.
+    pub(super) fn has_only_a_restores_start(&self) -> bool {
+        let end = position(self.log().generation(), self.last_entry());
+        end == self.roster.settled_at
+            && (end.generation == 0 && end.index > 0)
+            && self.recovery() == RecoveryState::Blank
+    }
+
     /// For an operator who is about to accept the loss of the other replicas.
     pub fn candidacy(&self) -> Candidacy {
         let end = position(self.log().generation(), self.last_entry());
-        // Every empty disk of a restored group is given the log's first checkpoint, however long ago that was made.
-        let has_only_its_start = end == self.roster.settled_at
-            && (end.generation == 0 && end.index > 0)
-            && self.recovery() == RecoveryState::Blank;
         if self.raft.role() == Role::Leader {
             Candidacy::Moot
-        } else if end < self.roster.settled_at || has_only_its_start {
+        } else if end < self.roster.settled_at || self.has_only_a_restores_start() {
             Candidacy::Behind
         } else if self.raft.is_voter() {
             Candidacy::Stands(end)

@@ -63,6 +63,8 @@ impl Table {
                 let keeper = || (Keeper::new(&store, group, self.keep), false);
                 keepers.entry(group).or_insert_with(keeper);
             }
+            // A former group's folder is deleted after a restore. But an empty listing may be of a store that is away.
+            keepers.retain(|group, _| groups.is_empty() || groups.contains(group));
             let mut failure = None;
             for (group, (keeper, is_announced)) in &mut keepers {
                 let table = root_of(&location, *group);
