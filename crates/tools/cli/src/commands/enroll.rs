@@ -87,14 +87,17 @@ impl Enroll {
             group.avoid_the_removed()?;
             let directory = group.ask(api::Client::directory)?;
             delegate.check(&directory)?;
+            // That server may be empty. Any one may claim to be the latest, so this can only make us refuse.
+            let latest = group.latest_directory()?;
             let _known_there = group.ask(|server| server.publish(delegate.record()))?;
             let batch = delegate.begin_batch(&directory)?;
             let check = |vehicles: &[_]| {
-                check_none_is_given_up(&directory.layout, vehicles)?;
+                check_none_is_given_up(&latest.layout, vehicles)?;
+                self.check_no_row_is_blocked(&latest.blocked_names, vehicles)?;
                 check_names_are_free(&mut group, vehicles)
             };
             let enrolled = self.enroll(paths, batch, &directory.layout, check)?;
-            let blocked = check_none_is_blocked(&directory.blocked_names, &enrolled);
+            let blocked = check_none_is_blocked(&latest.blocked_names, &enrolled);
             let refused = register_all_that_may_be(&mut group, enrolled, Default::default())
                 .context(
                     "they cannot report until they are registered; run `wrenfield register`",
@@ -125,6 +128,7 @@ impl Enroll {
         // The ledger here lacks what enrollers have done, and may be an old copy. So the group is asked if it is there.
         let check = |vehicles: &[_]| {
             check_none_is_given_up(&theirs, vehicles)?;
+            self.check_no_row_is_blocked(&blocked_names, vehicles)?;
             let mut ways = group.iter_mut().chain(&mut seen);
             if let Some(group) =
                 ways.find_map(|it| it.ask(api::Client::health).is_ok().then_some(it))
@@ -138,6 +142,22 @@ impl Enroll {
         let enrolled = self.enroll(paths, authority.begin_batch_in(&layout)?, &layout, check)?;
         let blocked = check_none_is_blocked(&blocked_names, &enrolled);
         register_if_reachable(group, enrolled).and(blocked)
+    }
+
+    /// A file is enrolled whole or not at all.
+    fn check_no_row_is_blocked(
+        &self,
+        blocked: &BlockedNames,
+        vehicles: &[Registration],
+    ) -> anyhow::Result<()> {
+        let names = blocked_among(blocked, vehicles);
+        ensure!(
+            self.csv.is_none() || names.is_empty(),
+            "`revoke --unregistered` has blocked {}. Take those rows out. To end a block, run `wrenfield enroll NAME` \
+             and then `wrenfield enroll NAME --replace`",
+            text::list(&names)
+        );
+        Ok(())
     }
 
     fn replace_key(&self, paths: &Paths) -> anyhow::Result<()> {
@@ -253,9 +273,7 @@ fn check_none_is_given_up(layout: &Layout, vehicles: &[Registration]) -> anyhow:
 
 /// Such a vehicle is enrolled all the same, since a new key for it is the one way to end a block.
 fn check_none_is_blocked(blocked: &BlockedNames, vehicles: &[Registration]) -> anyhow::Result<()> {
-    let is_blocked =
-        |it: &&Registration| blocked.contains(SessionId::new(Prefix(0), it.session.0).0);
-    let names = Vec::from_iter(vehicles.iter().filter(is_blocked).map(|it| &it.name));
+    let names = blocked_among(blocked, vehicles);
     ensure!(
         names.is_empty(),
         "`revoke --unregistered` has blocked {}, so no report will be saved with those credentials. Use another name, or \
@@ -263,6 +281,12 @@ fn check_none_is_blocked(blocked: &BlockedNames, vehicles: &[Registration]) -> a
         text::list(&names)
     );
     Ok(())
+}
+
+fn blocked_among<'a>(blocked: &BlockedNames, vehicles: &'a [Registration]) -> Vec<&'a String> {
+    let is_blocked =
+        |it: &&Registration| blocked.contains(SessionId::new(Prefix(0), it.session.0).0);
+    Vec::from_iter(vehicles.iter().filter(is_blocked).map(|it| &it.name))
 }
 
 /// Finds vehicles' home sites. A session is for life, so no vehicle goes to a far shard in silence.
