@@ -86,6 +86,7 @@ impl Directory {
 
     /// The roots that look after the folders of `prefix`, if a restore in place has lost its site: the first of each
     /// region. It gives none if they would leave a store unsearched, since nothing here says which region that site was in.
+    /// Nor does it while no archive is set, since they would search nothing.
     pub fn keepers_of(&self, prefix: Prefix) -> Vec<ShardId> {
         let layout = &self.layout;
         let is_lost = self.restoration().is_some()
@@ -96,7 +97,7 @@ impl Directory {
             let home = layout.shards[&root].placement.home;
             keepers.entry(layout.region_of(home)).or_insert(root);
         }
-        let searches_all = self.archive.iter().all(|archive| {
+        let searches_all = self.archive.as_ref().is_some_and(|archive| {
             let is_searched = |url| keepers.keys().any(|it| archive.url_in(it) == Some(url));
             archive.stores().all(|(_, url)| is_searched(url))
         });

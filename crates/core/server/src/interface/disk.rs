@@ -359,6 +359,8 @@ pub enum Done {
         held: Vec<Object>,
         /// How many erasures the store has no report of, and the shard's backup knows of.
         purged: u32,
+        /// The erasures that other roots took for this one while a restore had lost its site, and that it lacks.
+        to_repeat: Vec<directory::Erasure>,
     },
     Wiped {
         shard: ShardId,

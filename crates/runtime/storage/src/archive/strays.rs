@@ -174,6 +174,45 @@ fn finish_erasures_of(
     }))
 }
 
+/// What the [keepers](directory::Directory::keepers_of) of a lost site's folders erased, if this is that site's new root
+/// and has yet to repeat it. They no longer look there, so their purge may have been cut short, or may miss a later store.
+pub(super) fn erasures_taken_for(
+    sweep: &Sweep,
+    shared: &Shared,
+    connection: &Connection,
+) -> Vec<Erasure> {
+    let Some(directory) = shared.directory() else {
+        return Vec::new();
+    };
+    let was_lost = |it: ShardId| it.is_root() && directory.signed.prefixes.is_reserved(it.prefix());
+    if !was_lost(sweep.shard) {
+        return Vec::new();
+    }
+    let layout = &directory.layout;
+    let region_of = |shard| Some(layout.region_of(layout.shards.get(&shard)?.placement.home));
+    let mut taken = Vec::new();
+    for root in
+        (layout.roots()).filter(|it| *it != sweep.shard && region_of(*it) == region_of(sweep.shard))
+    {
+        // One that cannot be read, or has yet to come, is looked for again at the next sweep.
+        let backup = backups::read(&connection.store, connection.group, root)
+            .ok()
+            .flatten();
+        let trusted = backup.filter(|it| it.trust(&directory) == Trust::Current);
+        if let Some(theirs) = trusted.and_then(|it| it.manifest()) {
+            taken.extend(theirs.erasures.all().iter().filter(|it| {
+                it.session.prefix() == sweep.shard.prefix()
+                    && sweep.manifest.would_erase(it.session, 0, &it.asked)
+            }));
+        }
+        // It has been there all along, so no later root was ever the region's first.
+        if !was_lost(root) {
+            break;
+        }
+    }
+    taken
+}
+
 /// Takes every object for a lost history's.
 fn strays_in(shard: ShardId, listed: &[Listed]) -> impl Iterator<Item = Stray> {
     listed.iter().filter_map(move |it| {

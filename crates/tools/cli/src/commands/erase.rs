@@ -186,7 +186,8 @@ impl Erase {
         purge(group, |server| server.erase_as(session, &erase)).map_err(|error| {
             match error.downcast_ref() {
                 Some(api::Error::Refused(Refusal::NoSuchShard(_))) => anyhow!(
-                    "no shard looks after what that site left in the archive; add the site again, and repeat this"
+                    "no shard looks after what that site left in the archive; run `wrenfield archive set` if no store is \
+                     set, or add the site again, and repeat this"
                 ),
                 _ => error,
             }

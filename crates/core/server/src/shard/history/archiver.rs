@@ -9,7 +9,7 @@
 use std::{collections::BTreeSet, hash::BuildHasher, time::Duration};
 
 use directory::{
-    Archive, Manifest, ManifestChange, Object, ObjectFault, Piece, Segment, SegmentId,
+    Archive, Erasure, Manifest, ManifestChange, Object, ObjectFault, Piece, Segment, SegmentId,
 };
 use keys::GroupTime;
 use rand::Rng;
@@ -42,6 +42,8 @@ const PURGES_AT_ONCE: usize = 4;
 /// Those that are stuck do not count against that, so that a bad object holds up no other. If this many are, the
 /// fault is the store's.
 const MAX_PURGES: usize = 64;
+/// Keeps an entry small. The rest wait for the next tick.
+const MAX_REPEATED_AT_ONCE: usize = 16;
 
 pub(super) struct Archiver {
     shard: ShardId,
@@ -61,6 +63,8 @@ pub(super) struct Archiver {
     pub bad_objects: BadObjects,
     /// The lost parts that the last sweep found in the store, each by its segment's last flush.
     pub salvageable: BTreeSet<(u64, Piece)>,
+    /// The erasures that the last sweep found other roots to have taken for this one.
+    pub to_repeat: Vec<Erasure>,
     last_sweep: Option<LastSweep>,
 }
 
@@ -88,6 +92,7 @@ impl Archiver {
             compaction_wait: compaction::Wait::default(),
             bad_objects: BadObjects::in_manifest(manifest),
             salvageable: BTreeSet::new(),
+            to_repeat: Vec::new(),
             last_sweep: None,
         }
     }
@@ -129,6 +134,18 @@ impl Archiver {
             && self.flush_asked_at.replace(manifest.flushes()) != Some(manifest.flushes())
         {
             out.commands.push(Command::Flush);
+        }
+        // They came before this log, so they mean none of its own reports.
+        let count = self.to_repeat.len().min(MAX_REPEATED_AT_ONCE);
+        for Erasure { session, asked, .. } in self.to_repeat.drain(..count) {
+            out.commands.push(Command::Erase {
+                session,
+                below: 0,
+                asked,
+            });
+        }
+        if count > 0 && self.to_repeat.is_empty() {
+            out.commands.push(Command::Purge);
         }
         self.sweep_if_due(archive, view, rng, out);
         self.salvageable.retain(|&(last, part)| {

@@ -138,10 +138,12 @@ impl History {
                     purged,
                     replaced,
                     salvageable,
+                    to_repeat,
                     ..
                 },
                 Some(leader),
             ) => {
+                leader.archiver.to_repeat = to_repeat;
                 leader.archiver.salvageable = salvageable.into_iter().collect();
                 leader.archiver.bad_objects.replaced = replaced.into_iter().collect();
                 leader

@@ -50,7 +50,7 @@ impl Leader {
                 return self.erase(session, below, scope, view, cx);
             }
             // The caller has found that we look after the folders of that site, which a restore has lost. If the site is
-            // added again, its new log will not know of the erasure. So it is done only once the bytes have gone.
+            // added again, its new log learns of the erasure only at a sweep. So it is done only once the bytes have gone.
             Call::Erase { session, scope, .. }
                 if !cx.directory().keepers_of(session.prefix()).is_empty() =>
             {

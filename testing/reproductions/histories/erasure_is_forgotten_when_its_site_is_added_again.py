@@ -1,0 +1,72 @@
+"""A site is added after a cold copy, and a van's 10 reports are archived there. The group goes back to the copy, the van
+is erased, and the site is added again. Then the group sets a store that still has those reports, and they must leave it.
+
+unset: the copy is from before any archive was set. `erase` may refuse, and must then work once the site is back.
+moved: the erasure has searched one store, and the group moves to another."""
+
+import shutil
+import sys
+
+from erasure_rig import files_with, secrets, send, until
+from group import verdict
+from restore_rig import Fleet
+
+is_moved = "moved" in sys.argv
+group = Fleet([1] * 5).found()
+if is_moved:
+    group.with_archive()
+group.take_cold_copy()
+if not is_moved:
+    group.with_archive()
+group.count += 1
+group.must("add", "--site", "s6", "--location", "6,0", "--listen", ",".join(group.addresses(6)))
+group.tune(6), group.start(6)
+group.must("add", "--resume", 6)
+group.await_health()
+group.enroll("van", "s6"), group.enroll("other", "s6")
+sent, others = send(group, "van", secrets(10)), send(group, "other", secrets(10))
+
+
+def count(reports):
+    return sum(bool(files_with([it], group.lake)) for it in reports)
+
+
+def erase():
+    return group.run("erase", "van", "--yes", "--now", timeout=240)
+
+
+def copy_the_store():
+    """A backup may be replaced meanwhile."""
+    try:
+        return shutil.copytree(group.lake, second, dirs_exist_ok=True)
+    except shutil.Error:
+        return None
+
+
+until(lambda: count(sent + others) == 20, 120, "the reports to be archived")
+group.await_backups()
+group.return_to_cold_copy()
+second = f"{group.root}/second"
+group.must("restore", "--in-place", "--yes", "--from", group.lake)
+group.await_health()
+if is_moved:
+    until(copy_the_store, 60, "a copy of the store")
+done = erase()
+print("erase:", done.returncode, done.stdout, done.stderr)
+group.start(6)
+group.must("add", "--resume", 6)
+group.await_health()
+if not is_moved and "add the site again" in done.stderr:
+    done = erase()
+if is_moved:
+    group.must("archive", "pause")
+    until(copy_the_store, 60, "a copy of the store")
+    group.lake = second
+assert count(sent) == 10
+group.with_archive()
+until(lambda: not count(sent), 120)
+left, kept = count(sent), count(others)
+verdict(
+    bool(done.returncode or left) or kept < 10,
+    f"`erase --now` exited {done.returncode}, and the store in use has {left} of its reports, and {kept} of the other's 10",
+)
