@@ -62,8 +62,19 @@ fn compare(shared: &Shared, url: &str, shard: ShardId) -> Result<u64, Error> {
     let listed = shared.archive.open(url)?.list(&folder)?;
     // What has expired or been replaced during the listing is not needed.
     let needed = BTreeSet::from_iter(manifest()?.objects().map(|(object, _)| object));
-    let lacking = sweep::lacking(&before, &listed).into_iter();
-    Ok(lacking.filter(|it| needed.contains(it)).count() as u64)
+    let mut lacking = sweep::lacking(&before, &listed);
+    // The shard makes again what a lost history's purge has replaced in its own store.
+    if (shared.directory()).is_some_and(|it| {
+        it.store_of(shared.data_dir.server())
+            .is_some_and(|ours| ours == url)
+    }) {
+        let is_before_a_cut =
+            |it: &Object| before.cuts.iter().any(|cut| it.id.segment.last < cut.flush);
+        let replaced = sweep::replaced_among(&lacking, &listed).into_iter();
+        let replaced = BTreeSet::from_iter(replaced.filter(is_before_a_cut));
+        lacking.retain(|it| !replaced.contains(it));
+    }
+    Ok(lacking.iter().filter(|it| needed.contains(it)).count() as u64)
 }
 
 fn group(shared: &Shared) -> Result<u64, Error> {

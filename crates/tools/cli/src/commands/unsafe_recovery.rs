@@ -19,6 +19,9 @@ use crate::{
     survey, text,
 };
 
+/// Several times what a leader takes to notice that it has lost its quorum.
+const STEP_DOWN_TIMEOUT: Duration = Duration::from_secs(15);
+
 /// Go on without three or more of a shard's five replicas. This may lose acknowledged reports
 ///
 /// It is for servers whose disks are gone for good, when `remove` refuses or `status` asks for it. Each
@@ -80,6 +83,7 @@ impl UnsafeRecovery {
         let replicas = replicas_left(&group, &layout);
         let emptied = layout.give_up_the_emptied(&replicas)?;
         check_for_empty_disks(&mut group, &layout, &replicas)?;
+        let before = layout.clone();
         ensure!(
             !at_stake.is_empty() || !emptied.is_empty(),
             "that loses no more than two of any five replicas; use `wrenfield remove`"
@@ -130,6 +134,8 @@ impl UnsafeRecovery {
         ))?;
         // The answer may have been long in coming.
         check()?;
+        let replicas = replicas_left(&group, &layout);
+        check_for_empty_disks(&mut group, &before, &replicas)?;
 
         // First, so that wherever this is interrupted, no command trusts one of them that comes back.
         for id in lost.difference(&directory.layout.removed) {
@@ -198,6 +204,9 @@ impl UnsafeRecovery {
             status.archive.is_some() || shards.all(|it| it.archive.damaged.is_empty()),
             "archived history is given up only once two sites have failed to read it; run `wrenfield archive set` first"
         );
+        if let Some(doubt) = crate::archiving::doubt_about_missing_objects(&mut group, &status) {
+            bail!("objects are missing from the archive, and none was given up. {doubt}");
+        }
         self.consent.ask(&format!(
             "No server can read these:\n{}\nAbandoning them is for good, so go on only if their files cannot be put back, \
              and no disk that `wrenfield status` names for its errors can be mended. Archived objects are read again first, and any that can be read are kept.",
@@ -326,20 +335,35 @@ fn check_for_empty_disks(
     layout: &Layout,
     replicas: &ReplicaReports,
 ) -> anyhow::Result<()> {
-    // Only this shows the disks that are damaged or copied.
-    let status = group.ask(api::Client::status).map(|it| it.logs);
-    let status = BTreeMap::from_iter(status.unwrap_or_default());
-    let (mut stopped, mut empty) = (Vec::new(), BTreeSet::new());
-    for (log, _) in layout.placements() {
-        let seen = status.get(&log).and_then(Option::as_ref);
-        let blank = seen.map_or(&[][..], |it| &it.replica.blank);
-        if let Some(voters) = layout.empty_voters_that_stop(log, replicas, blank)
-            && !seen.is_some_and(|it| it.is_leading())
-        {
-            stopped.push(log);
-            empty.extend(voters);
+    let deadline = Instant::now() + STEP_DOWN_TIMEOUT;
+    let (mut replicas, mut suspects) = (replicas.clone(), BTreeMap::new());
+    loop {
+        // Only this shows the disks that are damaged or copied.
+        let status = group.ask(api::Client::status).map(|it| it.logs);
+        let status = BTreeMap::from_iter(status.unwrap_or_default());
+        let mut leading = BTreeSet::new();
+        for (log, _) in layout.placements() {
+            let seen = status.get(&log).and_then(Option::as_ref);
+            let blank = seen.map_or(&[][..], |it| &it.replica.blank);
+            let is_leading = seen.is_some_and(|it| it.is_leading());
+            match layout.empty_voters_that_stop(log, &replicas, blank) {
+                Some(voters) => drop(suspects.insert(log, voters)),
+                None if is_leading => drop(suspects.remove(&log)),
+                None => {}
+            }
+            leading.extend(is_leading.then_some(log));
         }
+        // A leader that has lost its quorum goes on claiming to lead for some seconds.
+        let is_stopped = suspects.keys().any(|it| !leading.contains(it));
+        if is_stopped || suspects.is_empty() || Instant::now() > deadline {
+            suspects.retain(|log, _| !leading.contains(log));
+            break;
+        }
+        thread::sleep(Duration::from_millis(500));
+        replicas = replicas_left(group, layout);
     }
+    let stopped = Vec::from_iter(suspects.keys().copied());
+    let empty = BTreeSet::from_iter(suspects.into_values().flatten());
     ensure!(
         stopped.is_empty(),
         "that would leave {} stopped, with three or more replicas lost, counting the empty, damaged or copied disks of {}. \

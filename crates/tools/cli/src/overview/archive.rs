@@ -117,10 +117,12 @@ impl Overview {
     }
 
     pub(super) fn about_damaged_objects(&self) -> Option<String> {
+        let remedy = self.doubt_about_missing_objects.unwrap_or(
+            "First check that every server sees the whole store. Then put them back from a backup, or from an earlier \
+             version in the bucket",
+        );
         Some(format!(
-            "Missing from the archive, or damaged there: {}. Reads that need them fail. First check that \
-             every server sees the whole store. Then put them back from a backup, or from an earlier \
-             version in the bucket.",
+            "Missing from the archive, or damaged there: {}. Reads that need them fail. {remedy}.",
             text::list(&self.archive.as_ref()?.damaged)
         ))
     }

@@ -11,15 +11,21 @@ impl Overview {
     pub(super) fn about_lost_history(&self) -> Vec<String> {
         let mut advice = Vec::new();
         let remedy = match self.archive {
-            Some(_) => {
-                "Check the archive's store first. Then put its files back (restart a server that gets any)"
+            _ if self.doubt_about_missing_objects.is_some() => {
+                "See first to the objects that are missing from the archive"
             }
-            None => "Put its files back and restart their server",
+            Some(_) => {
+                "Check the archive's store first. Then put its files back (restart a server that gets any), or give it \
+                 up with `wrenfield unsafe-recover --history`"
+            }
+            None => {
+                "Put its files back and restart their server, or give it up with `wrenfield unsafe-recover --history`"
+            }
         };
         for shard in &self.shards {
             advice.extend(shard.history.unreadable.iter().map(|gap| {
                 format!(
-                    "No server has {} of {}. {remedy}, or give it up with `wrenfield unsafe-recover --history`.",
+                    "No server has {} of {}. {remedy}.",
                     reports_in(gap),
                     shard.id
                 )

@@ -52,6 +52,8 @@ pub struct Overview {
     control: Log,
     shards: Vec<Log>,
     archive: Option<archive::Archive>,
+    #[serde(skip)]
+    doubt_about_missing_objects: Option<&'static str>,
     /// Those with too few running servers for repair.
     #[serde(skip)]
     cramped_regions: Vec<directory::Region>,
@@ -231,6 +233,9 @@ impl Overview {
             date_skew_ms,
             cramped_regions: cramped_regions(&status),
             archive: archive::Archive::new(&status, &servers),
+            doubt_about_missing_objects: crate::archiving::doubt_about_missing_objects(
+                group, &status,
+            ),
             servers,
             control: control
                 .into_iter()
