@@ -13,7 +13,7 @@ use api::{GroupStatus, Rollback};
 use directory::{Archive, Member, ServerId};
 
 use super::with_history;
-use crate::{group::Group, overview::Overview};
+use crate::{consent::Consent, group::Group, overview::Overview};
 
 /// A leader says that the store keeps it waiting only after 5 s, and a status may be a little old.
 const LOOK_EVERY: Duration = Duration::from_secs(7);
@@ -83,6 +83,26 @@ impl Backups {
         }
         Self::MayBeAwaited
     }
+
+    /// A cure must not begin unasked in a group that needs a restore. It only asks, since a thief could show either sign.
+    pub fn ask_before_a_cure(self, consent: &Consent) -> anyhow::Result<()> {
+        let sign = match self {
+            Self::NotAwaited | Self::MayBeAwaited => return Ok(()),
+            Self::Later => "The archive has later backups than the servers' disks",
+            Self::OnCopies => "The servers have been started on copies of their data directories",
+        };
+        consent.ask(&format!(
+            "{sign}. Unless a thief has made it seem so, run `wrenfield restore --in-place` first. Otherwise this may not \
+             end, that will need --trust-earlier-backups, and to forget the archive would undo revocations and erasures."
+        ))
+    }
+}
+
+/// As [`Backups::ask_before_a_cure`], for a cure that leaves the archive as it is.
+pub fn ask_if_gone_back(group: &mut Group, consent: &Consent) -> anyhow::Result<()> {
+    let layout = group.latest_directory()?.layout;
+    let servers = layout.servers().map(|(id, it)| (id, it.clone()));
+    Backups::look(group, &servers.collect(), None).ask_before_a_cure(consent)
 }
 
 fn signs(status: &GroupStatus) -> impl Iterator<Item = Rollback> {

@@ -11,6 +11,8 @@ use wire::{KeyId, Prefix, PublicKey, SessionId};
 
 use super::register::check_names_are_free;
 use crate::{
+    archiving,
+    consent::Consent,
     group::{Group, Target, unknown_vehicle},
     survey::{self, Survey},
 };
@@ -28,6 +30,8 @@ pub struct Rekey {
     #[arg(long)]
     fresh: bool,
     #[command(flatten)]
+    consent: Consent,
+    #[command(flatten)]
     target: Target,
 }
 
@@ -43,11 +47,12 @@ impl Rekey {
 
         let mut authority = Authority::open(paths.dir())?;
         let mut group = survey::reach(&mut authority, &self.target, paths)?;
+        archiving::ask_if_gone_back(&mut group, &self.consent)?;
         let series = rekey_fresh(&mut authority, &mut group, Statements::default())?;
         println!(
             "rekeyed: the group secret and every seed are new (series {series}), and vehicles are handshaking again"
         );
-        crate::archiving::advise_new_credentials();
+        archiving::advise_new_credentials();
         Ok(())
     }
 }

@@ -229,19 +229,12 @@ impl Recover {
         match Backups::look(group, &servers.collect(), archive) {
             Backups::NotAwaited => Ok(false),
             Backups::MayBeAwaited => Ok(!is_settled),
-            Backups::Later if is_settled => Ok(false),
+            sign if is_settled => sign.ask_before_a_cure(&self.consent).map(|()| false),
             Backups::Later => bail!(
                 "the archive has later backups than the servers' disks, so to recover now would undo revocations and \
                  erasures. The group was not changed; run `wrenfield restore --in-place` first. If `wrenfield archive` \
                  shows a thief's store, repeat this with --archive and yours, or with --forget-archive if you have none"
             ),
-            Backups::OnCopies if is_settled => {
-                self.consent.ask(
-                    "The servers have been started on copies of their data directories, so this cannot end before \
-                     `wrenfield restore --in-place`. Run that first if you can, or it will need --trust-earlier-backups.",
-                )?;
-                Ok(false)
-            }
             Backups::OnCopies => bail!(
                 "the servers have been started on copies of their data directories, so a recovery could not end. The \
                  group was not changed; run `wrenfield restore --in-place` first. If a thief has made that fail, repeat \

@@ -362,6 +362,8 @@ impl Retire {
             ))?;
         }
 
+        crate::archiving::ask_if_gone_back(&mut group, &self.consent)?;
+
         // The authority's comes last, since only it has the keys that have been replaced.
         let own_list = Some(paths.ledger()).filter(|it| it.exists());
         let (mut ours, mut replacements) = (BTreeMap::new(), BTreeMap::new());
