@@ -473,7 +473,7 @@ pub enum Refusal {
     #[error(
         "that cursor is from another history: this group has been restored from a backup, or is not the one that gave \
          it. Reports that you have read may be gone, and their sequence numbers may now belong to others. Begin again \
-         with no cursor, or from the date that `wrenfield restore` gave"
+         with no cursor, or, only if you had caught up, from the date that `wrenfield restore` gave"
     )]
     OtherHistory,
 }

@@ -155,7 +155,8 @@ fn explain(lane: Lane, error: anyhow::Error) -> anyhow::Error {
         Some(api::Error::Refused(refusal @ (Refusal::Expired { .. } | Refusal::OtherHistory))) => {
             anyhow::anyhow!(
                 "lane {lane} has stopped, since it cannot go on exactly once: {refusal}.\n\
-                 To begin again, give a new --cursor-topic, and --since. Read \"When the sink stops\" in docs/kafka.md first"
+                 To begin again, give a new --cursor-topic. With --since it would skip whatever is older and was not delivered. \
+                 Read \"When the sink stops\" in docs/kafka.md first"
             )
         }
         _ => error.context(format!("lane {lane} has stopped")),

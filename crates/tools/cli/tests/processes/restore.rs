@@ -114,7 +114,7 @@ fn restore_beside_the_old_group(url: &str, credentials: &str) {
     fs::copy(old.path("cursors"), new.path("cursors")).unwrap();
     assert_mentions(
         &new.refuse("feed --cursors cursors --exec cat"),
-        &["another history"],
+        &["another history", "only if you had caught up"],
     );
 
     let [was, is] = [old.api(1), new.api(7)].map(|it| it.directory().unwrap());
