@@ -12,6 +12,9 @@ use std::{
 
 use anyhow::{Context, ensure};
 
+/// `PIPE_BUF` on Linux: a pipe takes a write of up to this much whole, or not at all. A line has under 2,000 bytes.
+const ATOMIC_WRITE_BYTES: usize = 4096;
+
 pub enum Delivery {
     /// Standard output is a pipe, a terminal or the like, which can confirm nothing.
     Stream(File),
@@ -56,13 +59,14 @@ impl Delivery {
     pub fn write(&mut self, lines: &[u8]) -> anyhow::Result<()> {
         match self {
             _ if lines.is_empty() => Ok(()),
-            Self::Stream(out) | Self::File(out) => Ok(out.write_all(lines)?),
+            Self::Stream(out) => Ok(write_whole_lines(out, lines)?),
+            Self::File(out) => Ok(out.write_all(lines)?),
             Self::Command { line, running } => {
                 let child = match running {
                     Some(child) => child,
                     None => running.insert(start(line)?),
                 };
-                let written = child.stdin.as_mut().expect("it is piped").write_all(lines);
+                let written = write_whole_lines(child.stdin.as_mut().expect("it is piped"), lines);
                 written
                     .ok()
                     .with_context(|| format!("`{line}` did not read all its reports; {RERUN}"))
@@ -87,6 +91,18 @@ impl Delivery {
 }
 
 const RERUN: &str = "no cursor has passed that batch, so the next run gives it again";
+
+/// If we are killed, the reader sees an ordinary end of its input, so that must never come within a line.
+fn write_whole_lines(pipe: &mut impl Write, mut lines: &[u8]) -> io::Result<()> {
+    while !lines.is_empty() {
+        let most = &lines[..lines.len().min(ATOMIC_WRITE_BYTES)];
+        let last_end = most.iter().rposition(|&byte| byte == b'\n');
+        let (whole, rest) = lines.split_at(last_end.map_or(most.len(), |it| it + 1));
+        pipe.write_all(whole)?;
+        lines = rest;
+    }
+    Ok(())
+}
 
 fn start(line: &str) -> anyhow::Result<Child> {
     let started = Command::new("/bin/sh")
