@@ -41,6 +41,13 @@ pub fn latest(store: &Store, group: u64) -> Result<BTreeMap<ShardId, Rank>, Erro
     Ok(found.into_iter().collect())
 }
 
+/// The shards that have a folder of backups. Unlike a backup's name, that stays while the backup is replaced.
+pub fn shards(store: &Store, group: u64) -> Result<Vec<ShardId>, Error> {
+    let folders = store.folders_in(&format!("group-{group:016x}/backups"))?;
+    let shard = |name: &String| name.parse().ok().map(ShardId);
+    Ok(folders.iter().filter_map(shard).collect())
+}
+
 /// The rank of one shard's.
 pub fn latest_of(store: &Store, group: u64, shard: ShardId) -> Result<Option<Rank>, Error> {
     Ok(ranks(store, group, shard)?.pop_last())

@@ -74,10 +74,7 @@ impl<'a> Keeper<'a> {
         if self.vehicles.refresh()? {
             self.followed.clear();
         }
-        for (shard, rank) in backups::latest(self.store, self.group)? {
-            let ranks = self.latest.entry(shard.prefix()).or_default();
-            ranks.insert(shard, rank);
-        }
+        self.list_backups()?;
 
         self.reports.create()?;
         self.vehicles.create()?;
@@ -108,6 +105,26 @@ impl<'a> Keeper<'a> {
             Some(only) if count == 1 => Err(only),
             Some(first) => Err(first.context(format!("the first of {count} failures"))),
         }
+    }
+
+    /// Without a child's backup, its vehicles would go back to what its parent knew. A keeper that has just started
+    /// remembers none, so it looks again in each folder that the listing shows nothing of.
+    fn list_backups(&mut self) -> Result<()> {
+        let shards = backups::shards(self.store, self.group)?;
+        let mut listed = backups::latest(self.store, self.group)?;
+        for shard in shards {
+            for _ in 0..MAX_TRIES {
+                if !listed.contains_key(&shard) {
+                    let rank = backups::latest_of(self.store, self.group, shard)?;
+                    listed.extend(rank.map(|it| (shard, it)));
+                }
+            }
+        }
+        for (shard, rank) in listed {
+            let ranks = self.latest.entry(shard.prefix()).or_default();
+            ranks.insert(shard, rank);
+        }
+        Ok(())
     }
 
     /// A root that a restore has undone makes no more backups, so only another's can show that.
