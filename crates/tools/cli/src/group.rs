@@ -313,6 +313,26 @@ impl Group {
         }
     }
 
+    /// Asks last the servers whose directories are behind most others'. One that is empty and cut off knows no setting.
+    pub fn put_off_the_outdated(&mut self) {
+        let version = |server: &Client| {
+            let seen = server.with_timeout(PROBE_TIMEOUT).directory();
+            seen.ok().map(|it| it.version)
+        };
+        let versions = thread::scope(|scope| {
+            let calls = Vec::from_iter(self.servers.iter().map(|it| scope.spawn(|| version(it))));
+            let calls = calls.into_iter();
+            Vec::from_iter(calls.map(|it| it.join().expect("a call does not panic")))
+        });
+        // Not the latest, which a thief could claim to have.
+        let mut known = Vec::from_iter(versions.iter().flatten().copied());
+        known.sort_unstable();
+        let usual = known.get(known.len() / 2).copied();
+        let mut servers = Vec::from_iter(self.servers.drain(..).zip(versions));
+        servers.sort_by_key(|(_, version)| *version < usual);
+        self.servers = servers.into_iter().map(|(server, _)| server).collect();
+    }
+
     /// Prefers the server that should lead `log`. Pages then need not cross the links between servers, which reports need.
     pub fn near(&self, log: directory::LogId, layout: &directory::Layout) -> Self {
         match layout.placement(log) {

@@ -66,6 +66,7 @@ impl Archive {
             None => &self.target,
         };
         let group = &mut target.connect(paths)?;
+        group.put_off_the_outdated();
         match &self.verb {
             None => {}
             Some(Verb::Set {
