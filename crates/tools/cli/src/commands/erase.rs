@@ -66,6 +66,10 @@ impl Erase {
             );
         }
         if let Some(session) = of_a_lost_site(&mut group, paths, name)? {
+            ensure!(
+                !is_rehearsed,
+                "nothing was erased, since the reports of {name} are only in the archive, which a rehearsal does not change"
+            );
             return self.erase_in_a_lost_site(&mut group, session);
         }
         let session = match name.as_session() {
