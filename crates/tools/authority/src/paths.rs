@@ -255,7 +255,7 @@ impl Paths {
         self.dir.join("authority")
     }
 
-    pub(crate) fn plan(&self) -> PathBuf {
+    pub fn plan(&self) -> PathBuf {
         self.authority().join(PLAN_FILE)
     }
 

@@ -65,6 +65,9 @@ pub(super) fn run(args: &Restore, old_dir: &Path, paths: &Paths) -> anyhow::Resu
 
     let last_server = record.layout.members.keys().chain(&record.layout.removed);
     let plan = args.plan.as_deref().map(Plan::load).transpose()?;
+    if plan.is_none() {
+        check_plan_is_current(&Paths::new(old_dir), &record.layout)?;
+    }
     let plan = old.plan_after(last_server.max().copied().unwrap_or(ServerId(0)), plan)?;
     let mut draft = old.draft(&old_group(&record), plan)?;
     let stores = stores_by_region(&found)?;
@@ -150,6 +153,31 @@ pub(super) fn run(args: &Restore, old_dir: &Path, paths: &Paths) -> anyhow::Resu
          cannot finish an erasure. Without --rehearse, its vehicles trust these servers, so run `wrenfield rekey --fresh` there too."
     );
     advise_readers(restored_at);
+    Ok(())
+}
+
+/// Servers are added and removed away from the root key. A backup's word for them may be a thief's, and lacks their
+/// settings, so only the operator can say what the new group has.
+fn check_plan_is_current(old: &Paths, layout: &Layout) -> anyhow::Result<()> {
+    let plan = old.read_plan()?;
+    let (ours, mut news) = (plan.members_in_service()?, String::new());
+    for (id, member) in &layout.members {
+        let api = &member.addresses.api;
+        let is_planned = ours.values().any(|it| it.addresses.api == *api);
+        let change = match layout.has_server(*id) {
+            true if !is_planned && plan.retired().all(|it| it != *id) => "added",
+            false if is_planned && ours.contains_key(id) => "removed",
+            _ => continue,
+        };
+        let line = format!("server {id} ({}, at {api}) was {change}", member.name);
+        news += &format!("* {}\n", line.escape_debug());
+    }
+    ensure!(
+        news.is_empty(),
+        "the latest backup has changes that the authority's folder lacks:\n{news}Nothing was changed. Copy {}, list in it \
+         the servers that the new group should have, and give it as --plan",
+        old.plan().display()
+    );
     Ok(())
 }
 
