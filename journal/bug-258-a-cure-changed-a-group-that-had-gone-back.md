@@ -10,7 +10,8 @@ Each had recorded a cure by then, so `restore --in-place` refused every backup u
 `rekey --fresh` never looked for the signs of a group that needs a restore. `recover` looked, but with `--archive` or `--forget-archive` it passed over a later backup in silence.
 
 They now share one question, which `root retire` asks too, with no test of its own. It is not a refusal, since a thief could show either sign. `rekey` has gained `--yes`.
-`unsafe-recover` is left as it was. It always asks, records no cure, and has to come before a restore when a log has lost three servers.
+`unsafe-recover` is left as it was, since it has to come before a restore when a log has lost three servers. Tried by hand with three of eight lost, it refused on copies. On snapshots it asked and then waited,
+and the restore worked without that flag, since it records no cure.
 
 The cost to `rekey --fresh` and `root retire` is a directory from each server and up to 16 statuses. That takes up to 12 s if a server hangs, and 21 s more while any disk is a copy that has yet to catch up.
 A group on snapshots shows no sign until it has reached its store, so a cure that is begun before then is not asked about.
