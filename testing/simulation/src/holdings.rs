@@ -447,7 +447,9 @@ impl World {
     /// as the promise still covers, whichever they were, or else of any one site. One that is intact in the
     /// archive needs no disk.
     pub(crate) fn check_copies(&self, shard: ShardId) {
-        self.check_copies_except_in(shard, &BTreeSet::new());
+        if !self.has_liars() {
+            self.check_copies_except_in(shard, &BTreeSet::new());
+        }
     }
 
     /// Likewise, but for the reports that the disks show to lie in one of the `excused` shards.

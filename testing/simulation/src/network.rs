@@ -25,6 +25,9 @@ pub(crate) struct Cut {
     pub stalls: bool,
 }
 
+/// Given a real frame with its sender and receiver, makes those that arrive ahead of it.
+type Forger = dyn FnMut(ServerId, ServerId, &[u8]) -> Vec<(ServerId, ServerId, Bytes)>;
+
 #[derive(Default)]
 pub(crate) struct Network {
     pub cuts: Vec<Cut>,
@@ -32,6 +35,7 @@ pub(crate) struct Network {
     pub site_delays: BTreeMap<SiteId, Duration>,
     /// Frames to this server are lost if they have any of these secrets, and so the directory that goes with it.
     pub withheld: Option<(ServerId, Vec<[u8; 32]>)>,
+    pub forger: Option<Box<Forger>>,
     /// When each link's last frame arrives. The next cannot overtake it.
     busy_until: BTreeMap<(ServerId, ServerId), Duration>,
     traffic: BTreeMap<ServerId, Traffic>,
@@ -77,6 +81,25 @@ impl World {
     /// All since the last call.
     pub fn take_traffic(&mut self) -> BTreeMap<ServerId, Traffic> {
         std::mem::take(&mut self.network.traffic)
+    }
+
+    /// From now on any server may lie, so acks and disks are no longer held to the promises.
+    pub fn forge_frames(
+        &mut self,
+        forger: impl FnMut(ServerId, ServerId, &[u8]) -> Vec<(ServerId, ServerId, Bytes)> + 'static,
+    ) {
+        self.network.forger = Some(Box::new(forger));
+    }
+
+    pub(crate) fn has_liars(&self) -> bool {
+        self.network.forger.is_some()
+    }
+
+    pub(crate) fn deliver_frame(&mut self, from: ServerId, to: ServerId, frame: Bytes) {
+        let forged = self.network.forger.as_mut().map(|it| it(from, to, &frame));
+        for (from, to, frame) in forged.into_iter().flatten().chain([(from, to, frame)]) {
+            self.feed(to, Input::Frame(from, frame));
+        }
     }
 
     /// One way. No site is further than 35 ms, unless neighbours are.

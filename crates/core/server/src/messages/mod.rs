@@ -170,7 +170,7 @@ impl Permit {
 
     /// Whether it was given after `held` had run out. Otherwise it answers a copy that was sent without that.
     pub fn renews(self, held: Self) -> bool {
-        let until = held.until + Self::GOOD_FOR;
+        let until = held.until.saturating_add(Self::GOOD_FOR);
         self >= Self { until, ..held }
     }
 }

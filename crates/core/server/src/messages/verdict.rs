@@ -8,6 +8,9 @@ use wire::{Epoch, Fingerprint, Generation, Position, SessionId, ShortSeq};
 
 use crate::{Dropped, overload::Class, shard::state::Run};
 
+/// More than one datagram's reports take, with their lengths. A forged packet could otherwise make an entry that no frame can carry.
+const MAX_RUN_BYTES: usize = 2 * wire::MAX_DATAGRAM_BYTES;
+
 /// `id` is the receiver's, and comes back with the verdict.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(crate) enum Forwarded<'a> {
@@ -49,6 +52,7 @@ impl<'a> Forwarded<'a> {
             (forwarded, bytes) = postcard::take_from_bytes(bytes).ok()?;
             Some(forwarded)
         })
+        .filter(|it| !matches!(it, Self::Packet { packet, .. } if packet.reports.0.len() > MAX_RUN_BYTES))
     }
 
     pub fn id(&self) -> u64 {
@@ -165,5 +169,35 @@ impl<Proof> Verdict<Proof> {
             Self::Superseded => Some(Dropped::Superseded),
             Self::Revoked => Some(Dropped::Revoked),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_packet_that_no_datagram_could_hold_is_never_judged() {
+        let is_read = |reports: usize, report_bytes: usize| {
+            let (report, mut run, mut batch) = (vec![7; report_bytes], Vec::new(), Vec::new());
+            let packet = Packet {
+                session: SessionId(1),
+                generation: Generation(1),
+                epoch: Epoch {
+                    series: 0,
+                    step: 0,
+                    period: 0,
+                },
+                first: ShortSeq(0),
+                supports: 0,
+                class: Class::Fresh,
+                is_falling_behind: false,
+                reports: Run::append(std::iter::repeat_n(&report[..], reports), &mut run),
+            };
+            crate::encoding::put(&Forwarded::Packet { id: 0, packet }, &mut batch);
+            Forwarded::all_in(&batch).count() == 1
+        };
+        assert!(is_read(1, wire::MAX_REPORT_BYTES) && is_read(wire::MAX_REPORTS_PER_PACKET, 4));
+        assert!(!is_read(1, 1 << 20));
     }
 }

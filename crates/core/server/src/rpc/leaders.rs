@@ -22,6 +22,8 @@ const VIA_NEIGHBOUR_FOR: Duration = Duration::from_secs(30);
 const STALE_MESSAGES_LAST: Duration = Duration::from_secs(3);
 /// A log that refuses requests for longer than this is not just changing its leader.
 const FAILOVER_TIMEOUT: Duration = Duration::from_secs(1);
+/// Twice the logs that a group can have. A peer can name any log, and routes that are forgotten are found again.
+const MAX_ROUTES: usize = 1 << 16;
 
 /// After this, a request that has had no answer takes another way.
 pub(crate) fn request_timeout(cx: &Context) -> Duration {
@@ -90,6 +92,13 @@ impl Route {
 }
 
 impl Leaders {
+    fn of(&mut self, log: LogId) -> &mut Route {
+        if self.0.len() > MAX_ROUTES {
+            self.0.clear();
+        }
+        self.0.entry(log).or_default()
+    }
+
     /// Where to send a request now. After silence it moves on to the log's next replica. After a majority
     /// of those it tries a `neighbour`, in case it is only our own links that are at fault.
     pub fn route(
@@ -99,7 +108,7 @@ impl Leaders {
         cx: &Context,
         neighbour: impl FnOnce() -> Option<ServerId>,
     ) -> ServerId {
-        let (route, now) = (self.0.entry(log).or_default(), cx.now);
+        let (route, now) = (self.of(log), cx.now);
         let mut to = route
             .to
             .filter(|to| placement.holders.contains(to))
@@ -129,7 +138,7 @@ impl Leaders {
         through: ServerId,
         now: Duration,
     ) -> bool {
-        let route = self.0.entry(log).or_default();
+        let route = self.of(log);
         route.answered_at = Some(now);
         if route
             .deposed
@@ -153,7 +162,7 @@ impl Leaders {
 
     /// A replica says that `leader` leads in `term`. Returns whether to resend.
     pub fn hinted(&mut self, log: LogId, leader: ServerId, term: u64, now: Duration) -> bool {
-        let route = self.0.entry(log).or_default();
+        let route = self.of(log);
         if route
             .hinted
             .is_some_and(|(later, at)| term < later && now < at + STALE_MESSAGES_LAST)
@@ -170,13 +179,7 @@ impl Leaders {
 
     /// A replica knew of no leader that could take a request. Returns whether there may yet be one soon.
     pub fn refused(&mut self, log: LogId, now: Duration) -> bool {
-        now < *self
-            .0
-            .entry(log)
-            .or_default()
-            .refused_since
-            .get_or_insert(now)
-            + FAILOVER_TIMEOUT
+        now < *self.of(log).refused_since.get_or_insert(now) + FAILOVER_TIMEOUT
     }
 
     /// Gives the requests that wait for a new connection to `peer` time for its handshakes. To move on
@@ -215,5 +218,19 @@ impl Leaders {
             .get(&log)
             .and_then(|route| route.answered_at)
             .is_some_and(|at| now < at + span)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn hints_about_logs_that_do_not_exist_use_bounded_memory() {
+        let mut leaders = Leaders::default();
+        for shard in (0..1 << 18).map(wire::ShardId) {
+            leaders.hinted(LogId::Shard(shard), ServerId(1), 1, Duration::ZERO);
+        }
+        assert!(leaders.0.len() < 1 << 17);
     }
 }

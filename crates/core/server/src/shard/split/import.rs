@@ -18,7 +18,7 @@ use crate::{
     rpc::{Rpc, request_timeout},
     shard::{
         Shard,
-        state::{Command, Stage, stage::Handover},
+        state::{Command, Stage, session_snapshot, stage::Handover},
     },
 };
 
@@ -129,7 +129,7 @@ impl Shard {
         cx: &Context,
         counters: &mut Counters,
     ) {
-        if !self.wants_pages(replica) {
+        if !self.wants_pages(replica) || !leaves_room(&page, cx) {
             return;
         }
         let Some((leader, _)) = self.as_leader(replica, cx) else {
@@ -171,4 +171,17 @@ impl Shard {
         leader.propose(replica, cx, counters);
         self.split.import.has_unsent = true;
     }
+}
+
+/// Whether the child could count on from the page's times and numbers. No honest parent's are near where they overflow.
+fn leaves_room(page: &SessionPage, cx: &Context) -> bool {
+    let latest = page
+        .handover
+        .as_ref()
+        .map(|it| it.time.max(it.reports_until));
+    let rows = session_snapshot::rows(&page.rows);
+    latest.is_none_or(|it| !cx.clock.is_above_ceiling(it))
+        && rows
+            .iter()
+            .all(|row| session_snapshot::decode(row).position.next < u64::MAX / 2)
 }

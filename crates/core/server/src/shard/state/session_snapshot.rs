@@ -50,7 +50,7 @@ pub(super) fn encode(id: SessionId, session: &Session, inherited: u64, row: &mut
 }
 
 #[inline]
-pub(super) fn decode(row: &Row) -> Session {
+pub fn decode(row: &Row) -> Session {
     decode_fields(fields_in(row))
 }
 
