@@ -56,7 +56,7 @@ pub const FRAME: Target = Target {
         let message = postcard::to_stdvec(&(5u8, &crate::group::FOUNDING.directory, 0u8)).unwrap();
         let version = Group::transcript().frames[0][0];
         let directory = [
-            &[version, 0, 0, 0, 0, 1][..],
+            &[version, 0, 0, 0, 0, 0, 1][..],
             &(message.len() as u32).to_le_bytes(),
             &message,
         ]
