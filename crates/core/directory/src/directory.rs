@@ -105,7 +105,10 @@ impl Directory {
     pub fn merged(&self, other: &Directory) -> Directory {
         let mut merged = self.clone();
         merged.learn_without_quorum(other);
-        if other.recency() > self.recency() && other.latest_series() >= self.latest_series() {
+        if other.recency() > self.recency()
+            && other.latest_series() >= self.latest_series()
+            && !self.has_ended_history_of(other)
+        {
             let Directory {
                 signed,
                 layout:
@@ -141,8 +144,15 @@ impl Directory {
     /// Takes on what the root has signed in a valid `other`, and its removals.
     pub fn learn_without_quorum(&mut self, other: &Directory) {
         // An earlier root may be in a thief's hands.
-        if other.signed.root_number() < self.signed.root_number() {
+        if other.signed.root_number() < self.signed.root_number()
+            || self.has_ended_history_of(other)
+        {
             return;
+        }
+        // Whom a lost history gave up may be sound in the one that goes on.
+        if other.has_ended_history_of(self) {
+            (self.signed.unsafe_recoveries, self.signed.recovery) = (None, None);
+            self.layout.removed.clone_from(&other.layout.removed);
         }
         match other.signed.recovered_in().cmp(&self.signed.recovered_in()) {
             Ordering::Greater => self.layout.removed.clone_from(&other.layout.removed),

@@ -76,6 +76,16 @@ impl Directory {
         self.restoration().map_or(self.group, |it| it.history)
     }
 
+    /// Whether this is of a restoration that has opened, and `other` of a history before it. A later root is still
+    /// heard, since the one that signed the restoration may be in a thief's hands.
+    pub(crate) fn has_ended_history_of(&self, other: &Self) -> bool {
+        let rank = |it: &Self| it.restoration().map(|it| (it.key.series, it.history));
+        self.restoration().is_some_and(|it| it.is_open)
+            && self.history() != other.history()
+            && rank(self) > rank(other)
+            && self.signed.root_number() >= other.signed.root_number()
+    }
+
     /// While a restoration has the group shut, it is still that of the copies.
     pub fn stretch(&self) -> crate::Stretch {
         (
