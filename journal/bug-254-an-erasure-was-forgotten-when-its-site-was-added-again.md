@@ -10,6 +10,6 @@ Now no root takes such an erasure while no archive is set, and `erase` says to s
 And at each sweep, the root of a site that was added again reads the backup of its region's first root. It repeats in its own log, and purges at once, the erasures that it finds there for its prefix.
 It believes only a backup from since the last fresh rekey. That costs such a root one more read of a backup at each sweep. No format changes.
 
-If the first root's backup is not yet in a new store, the repetition waits for a later sweep, which is at most 6 hours on. `status` does not list the erasure meanwhile.
+If the first root's backup is not yet in a new store, the repetition waits for a later sweep. See [bug 270](bug-270-a-site-that-was-added-again-waited-hours-to-repeat-an-erasure.md).
 
 `histories/erasure_is_forgotten_when_its_site_is_added_again.py` shows both ways.

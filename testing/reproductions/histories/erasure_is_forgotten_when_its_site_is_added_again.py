@@ -2,16 +2,20 @@
 is erased, and the site is added again. Then the group sets a store that still has those reports, and they must leave it.
 
 unset: the copy is from before any archive was set. `erase` may refuse, and must then work once the site is back.
-moved: the erasure has searched one store, and the group moves to another."""
+moved: the erasure has searched one store, and the group moves to another.
+moved late: the first root's backup is in neither store until the new one has been swept, with `--after 1day`."""
 
+import contextlib
+import os
 import shutil
 import sys
+import time
 
 from erasure_rig import files_with, secrets, send, until
 from group import verdict
 from restore_rig import Fleet
 
-is_moved = "moved" in sys.argv
+is_moved, is_late = "moved" in sys.argv, "late" in sys.argv
 group = Fleet([1] * 5).found()
 if is_moved:
     group.with_archive()
@@ -43,6 +47,14 @@ def copy_the_store():
         return None
 
 
+def block_the_first_roots_backups(store):
+    """Puts a file where they go. One may be on its way."""
+    path = f"{store}/group-{group.id}/backups/0"
+    shutil.rmtree(path, ignore_errors=True)
+    with contextlib.suppress(IsADirectoryError), open(path, "w"):
+        return path
+
+
 until(lambda: count(sent + others) == 20, 120, "the reports to be archived")
 group.await_backups()
 group.return_to_cold_copy()
@@ -53,17 +65,30 @@ if is_moved:
     until(copy_the_store, 60, "a copy of the store")
 done = erase()
 print("erase:", done.returncode, done.stdout, done.stderr)
+if is_late:
+    until(lambda: block_the_first_roots_backups(group.lake), 60, "a store without that backup")
 group.start(6)
 group.must("add", "--resume", 6)
-group.await_health()
+if not is_late:
+    group.await_health()
 if not is_moved and "add the site again" in done.stderr:
     done = erase()
 if is_moved:
     group.must("archive", "pause")
+    if is_late:
+        shutil.rmtree(f"{second}/group-{group.id}/backups/0")
     until(copy_the_store, 60, "a copy of the store")
     group.lake = second
 assert count(sent) == 10
-group.with_archive()
+if is_late:
+    backups = block_the_first_roots_backups(second)
+    group.with_archive("1day")
+    time.sleep(20)
+    group.show("without that backup")
+    os.remove(backups)
+    until(lambda: os.path.isdir(backups), 400, "the first root's backup")
+else:
+    group.with_archive()
 until(lambda: not count(sent), 120)
 left, kept = count(sent), count(others)
 verdict(

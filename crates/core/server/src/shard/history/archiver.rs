@@ -71,6 +71,8 @@ pub(super) struct Archiver {
 struct LastSweep {
     began: Duration,
     as_of: SweptAsOf,
+    /// When this leader first swept in that epoch of the archive.
+    first_began: Duration,
     /// How many in a row, up to this one, have not been heard of.
     unanswered: u32,
     is_heard: bool,
@@ -425,6 +427,14 @@ impl Archiver {
         let usual = archive
             .after()
             .clamp(MIN_SWEEP_INTERVAL, MAX_SWEEP_INTERVAL);
+        // The root of a site that was added again finds erasures in another root's backup, which a new store may lack
+        // at first. So its waits start short, and double.
+        let was_lost = self.shard.is_root()
+            && view
+                .directory
+                .signed
+                .prefixes
+                .is_reserved(self.shard.prefix());
         let is_due = self.last_sweep.as_ref().is_none_or(|last| {
             let is_clean =
                 self.undeleted.is_none() && self.bad_objects.damaged(manifest).next().is_none();
@@ -435,7 +445,11 @@ impl Archiver {
                 0 => SWEEP_RETRY,
                 tries => SWEEP_RETRY.min(MIN_SWEEP_INTERVAL * (1 << tries.min(16))),
             };
-            view.now >= last.began + interval.min(usual)
+            let longest = match was_lost {
+                true => (last.began - last.first_began).clamp(MIN_SWEEP_INTERVAL, usual),
+                false => usual,
+            };
+            view.now >= last.began + interval.min(longest)
         });
         if !is_due {
             return;
@@ -477,8 +491,13 @@ impl Archiver {
             out.commands.push(Command::BackUp);
         }
         let unanswered = 1 + earlier.map_or(0, |last| last.unanswered);
+        let in_this_epoch = self
+            .last_sweep
+            .as_ref()
+            .filter(|last| last.as_of.0 == as_of.0);
         self.last_sweep = Some(LastSweep {
             began: view.now,
+            first_began: in_this_epoch.map_or(view.now, |last| last.first_began),
             as_of,
             unanswered,
             is_heard: false,
