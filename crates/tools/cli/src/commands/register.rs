@@ -2,10 +2,11 @@
 
 use std::path::PathBuf;
 
-use anyhow::{Context, bail, ensure};
+use anyhow::{Context, anyhow, bail, ensure};
 use api::{Refusal, RegisterQuery, Registration};
 use authority::{Delegate, Paths};
 use directory::{LayoutError, LogId};
+use wire::{Prefix, SessionId};
 
 use crate::{
     group::{Group, Target},
@@ -44,16 +45,46 @@ impl Register {
             over_revoked: self.over_revoked,
             dry_run: false,
         };
+        let blocked = blocked_and_unregistered(&mut group, &vehicles)?;
         let refused = register_all_that_may_be(&mut group, vehicles, query)?;
-        ensure_none(&refused).with_context(|| {
+        let mut outcome = ensure_none(&refused).with_context(|| {
             format!(
                 "the rest are registered; delete these from {}",
                 ledger.display()
             )
-        })?;
+        });
+        if !blocked.is_empty() {
+            let why = format!(
+                "`revoke --unregistered` has blocked {}, so no report will be saved with those credentials. Unless that \
+                 was meant, end the block with `wrenfield enroll NAME --replace`. Repeating this will not say so again",
+                text::list(&blocked)
+            );
+            outcome = match outcome {
+                Ok(()) => Err(anyhow!("registered {registered}, but {why}")),
+                Err(error) => Err(error.context(why)),
+            };
+        }
+        outcome?;
         println!("registered {registered}");
         Ok(())
     }
+}
+
+/// A name stays on the list once its block has ended, and a block may be meant. So only the first registration tells of it.
+fn blocked_and_unregistered(
+    group: &mut Group,
+    vehicles: &[Registration],
+) -> anyhow::Result<Vec<String>> {
+    let (blocked, mut names) = (group.latest_directory()?.blocked_names, Vec::new());
+    for it in vehicles {
+        if blocked.contains(SessionId::new(Prefix(0), it.session.0).0)
+            && (group.summary_if_known(it.session)?)
+                .is_some_and(|it| it.revoked && it.name.is_none())
+        {
+            names.push(it.name.clone());
+        }
+    }
+    Ok(names)
 }
 
 /// The enrolment stands if the group is out of reach, so that is only a warning. A refusal is an error.
