@@ -34,7 +34,10 @@ print(said := group.must("unsafe-recover", *lost, "--yes"), end="")
 assert "abandoned" in group.run("query", "van").stderr, "the control failed"
 if "listing" in sys.argv:
     gaps = [gap for it in group.status()["shards"] if it["id"]["shard"] == 0 for gap in it["history"]["lost"]]
-    verdict("shard 0: the reports of" not in said or not gaps, f"`status` lists {gaps} as lost")
+    is_shown = all("shard 0: the reports of" in it for it in (said, group.run("status").stdout))
+    verdict(
+        not (is_shown and gaps), f"`status --json` lists {gaps} as lost; both commands say so: {is_shown}"
+    )
 
 
 def export(*flags):

@@ -7,7 +7,24 @@ use api::Gap;
 use super::Overview;
 use crate::text;
 
+/// A restore from the archive leaves some losses in every shard.
+const MAX_LOSSES_SHOWN: usize = 5;
+
 impl Overview {
+    /// What has been given up. It needs no attention, so it is no advice.
+    pub(super) fn lost_lines(&self) -> Vec<String> {
+        let mut lost = self.shards.iter().flat_map(|shard| {
+            (shard.history.lost.iter()).map(|gap| format!("{}: {}", shard.id, reports_in(gap)))
+        });
+        let mut lines = Vec::from_iter(lost.by_ref().take(MAX_LOSSES_SHOWN));
+        if let more @ 1.. = lost.count() {
+            lines.push(format!(
+                "and {more} more, which `status --json` has under `history.lost`"
+            ));
+        }
+        lines
+    }
+
     pub(super) fn about_lost_history(&self) -> Vec<String> {
         let mut advice = Vec::new();
         let remedy = match self.archive {

@@ -109,6 +109,11 @@ impl Overview {
         lines.extend(self.claim_lines());
         lines.push(("saved".into(), format!("{reports} from {sessions}")));
         lines.extend(
+            self.lost_lines()
+                .into_iter()
+                .map(|line| ("lost".into(), line)),
+        );
+        lines.extend(
             self.turned_away_line()
                 .map(|line| ("refusing".into(), line)),
         );
