@@ -20,7 +20,7 @@ While its vehicles are falling behind, a sample now counts as no less than the m
 | That, and the median | 0 of 64 | 0 of 64 | 12 of 12, or 5 of 12 after a silence, which a new leader forgets |
 | **Count a backlog that its vehicle says is growing, and the median** | **0 of 256** | **1 of 256** | **2 of 12** |
 
-We did not trace the one that is left, which was seed 140. The second attempt has its likely cause.
+We did not trace the one that is left, which was seed 140. The second attempt has its likely cause. It has no test. Later changes have shifted the seeds, and 140 now splits, as do 137 to 144. At so low a rate, a test would need over a thousand seeds to fail for sure.
 
 In that surge, each of one shard's vehicles had 500 reports, the window was 12 s, and a shard could split at 20 reports a second. Of 32 seeds, the same 6 split whether or not the vehicles' word was counted.
 In the one that we traced, the backlogs' short packets and those that were ranked as catching up were enough.

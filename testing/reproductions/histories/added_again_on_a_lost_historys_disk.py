@@ -1,8 +1,12 @@
 """Server 6 is added after a cold copy, and takes the place of server 1. After `restore --in-place` it is added again,
-as the guide says, but it still has its disk. It must stop, keep that disk, say what to do, and harm no shard."""
+as the guide says, but it still has its disk. It must stop, keep that disk, say what to do, and harm no shard.
+
+copied: that disk has been copied file by file. no-directory: it has lost its directory."""
 
 import glob
 import os
+import shutil
+import sys
 
 from erasure_rig import until
 from group import verdict
@@ -31,6 +35,10 @@ group.return_to_cold_copy()
 group.must("restore", "--in-place", "--yes")
 assert each_sends("restored")
 
+if "copied" in sys.argv:
+    shutil.copytree(shutil.move(group.data(6), f"{group.root}/original"), group.data(6))
+if "no-directory" in sys.argv:
+    os.remove(f"{group.data(6)}/directory")
 group.must("add", "--resume", 6)
 for _ in range(2):  # A service manager would start it again.
     group.start(6)
@@ -40,6 +48,8 @@ for _ in range(2):  # A service manager would start it again.
         )
     group.kill(6)
 said = open(f"{group.root}/server6.log").read().splitlines()[-1]
+if "aside" not in said:
+    verdict(True, f"server 6 stopped, but said {said!r}")
 is_kept = glob.glob(f"{group.data(6)}/log/*.raftlog")
 is_served = each_sends("later")
 
