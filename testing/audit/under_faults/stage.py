@@ -386,7 +386,7 @@ class Stage(Faults, Rough):
         """Servers that we have asked to remove, and that `status` no longer lists. One that is draining is still listed."""
         leaving = self.told_to_leave.copy()
         listed = {server["id"] for server in self.g.status().get("servers", [])} if leaving else set()
-        return sorted(leaving - listed)
+        return sorted(leaving - listed) if listed else []  # A `status` that fails shows no removal.
 
     def search(self, van, samples, below):
         needles, found = [base64.b64decode(report["payload"])[12:28] for report in samples], []
