@@ -121,6 +121,11 @@ pub enum ProbeStep {
     Claim,
     /// Notes in the present archive that the group is leaving it for this store, or for none if they are the same.
     Leave,
+    /// Like [`Self::Compare`], but it also reads every object, and counts those with the wrong bytes as lacking.
+    Verify {
+        /// One that this server holds.
+        shard: ShardId,
+    },
 }
 
 /// What a step of an [`ArchiveProbe`] found.

@@ -25,7 +25,7 @@ pub fn probe(
     probe: ArchiveProbe,
     answer: impl FnOnce(Result<Probed, String>) + Send + 'static,
 ) {
-    if let ProbeStep::Compare { shard } = probe.step {
+    if let ProbeStep::Compare { shard } | ProbeStep::Verify { shard } = probe.step {
         return answer(poll_comparison(shared, probe, shard).map_err(|error| error.to_string()));
     }
     spawn(shared, Work::Probe, move |shared| {
@@ -43,7 +43,7 @@ fn poll_comparison(
     let lacking = ended.filter(|(token, _)| *token == probe.token);
     if lacking.is_none() {
         spawn(shared, Work::Compare(shard), move |shared| {
-            let lacking = compare(shared, &probe.url, shard);
+            let lacking = compare(shared, &probe, shard);
             lock(&shared.archive.comparisons).insert(shard, (probe.token, lacking));
         });
     }
@@ -53,16 +53,28 @@ fn poll_comparison(
     })
 }
 
-fn compare(shared: &Shared, url: &str, shard: ShardId) -> Result<u64, Error> {
+fn compare(shared: &Shared, probe: &ArchiveProbe, shard: ShardId) -> Result<u64, Error> {
     let manifest = || {
         let held = shared.manifest(shard);
         held.ok_or_else(|| Error::Invalid(format!("it does not hold shard {shard}")))
     };
-    let (before, folder) = (manifest()?, Object::folder(group(shared)?, shard));
-    let listed = shared.archive.open(url)?.list(&folder)?;
+    let (before, group, url) = (manifest()?, group(shared)?, probe.url.as_str());
+    let store = shared.archive.open(url)?;
+    let listed = store.list(&Object::folder(group, shard))?;
+    let mut lacking = sweep::lacking(&before, &listed);
+    if let ProbeStep::Verify { .. } = probe.step {
+        let unlisted = BTreeSet::from_iter(lacking.iter().copied());
+        for (object, _) in before.objects().filter(|(it, _)| !unlisted.contains(it)) {
+            let pace = |bytes| shared.archive.throttle.spend(bytes);
+            match store.checksum(&object.path(group, shard), pace) {
+                Ok(read) if Some(read) == before.checksum_of(object) => {}
+                Ok(_) | Err(Error::Missing(_)) => lacking.push(object),
+                Err(other) => return Err(other),
+            }
+        }
+    }
     // What has expired or been replaced during the listing is not needed.
     let needed = BTreeSet::from_iter(manifest()?.objects().map(|(object, _)| object));
-    let mut lacking = sweep::lacking(&before, &listed);
     // The shard makes again what a lost history's purge has replaced in its own store.
     if (shared.directory()).is_some_and(|it| {
         it.store_of(shared.data_dir.server())
@@ -118,7 +130,9 @@ fn carry_out(
         }
         ProbeStep::Delete => store.delete(&path(shared.data_dir.server()))?,
         ProbeStep::Mark => store.mark(group)?,
-        ProbeStep::Compare { .. } => unreachable!("it is answered at once"),
+        ProbeStep::Compare { .. } | ProbeStep::Verify { .. } => {
+            unreachable!("it is answered at once")
+        }
     }
     Ok(probed)
 }
