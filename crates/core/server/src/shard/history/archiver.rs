@@ -31,6 +31,8 @@ const MAX_SWEEP_INTERVAL: Duration = Duration::from_secs(6 * 3600);
 /// After one that found damage, so that `status` soon shows a repair. The wait after one that has not been heard
 /// of, because it failed or the disk was busy with another, doubles up to this.
 const SWEEP_RETRY: Duration = Duration::from_secs(300);
+/// By the time that this many have been begun, the first has had at least 10 s.
+const OVERDUE_SWEEPS: u32 = 3;
 /// While another site finds what the last one did not. This server may see the right store by now.
 const DISPUTED_SWEEP_INTERVAL: Duration = Duration::from_secs(30);
 /// Making a segment durable and compacting it take a minute or two. Without room neither happens, and it is the
@@ -257,6 +259,17 @@ impl Archiver {
         self.purged.is_none()
             && view.directory.may_write_to_store(view.me)
             && (manifest.objects().next()).is_some_and(|(it, _)| self.may_mend(it, manifest))
+    }
+
+    /// A sweep that fails says nothing, so this is all that an operator would learn of it.
+    pub fn why_it_has_not_looked(&self, view: &View<'_>) -> Option<String> {
+        let is_overdue = self.last_sweep.as_ref()?.unanswered >= OVERDUE_SWEEPS;
+        (is_overdue && self.has_yet_to_look_for_replaced(view)).then(|| {
+            format!(
+                "its leader's sweeps of the store fail or are slow, so check that the servers may list and read {}/",
+                Object::folder(view.directory.group, self.shard)
+            )
+        })
     }
 
     /// The oldest segment that `is_waiting`, and has lost parts that are in the store.

@@ -70,7 +70,8 @@ impl History {
             epoch: manifest.archive_epoch,
             bytes: manifest.archived_bytes(),
             behind_s: behind().unwrap_or_default().as_secs(),
-            obstacle: archiver.and_then(|it| it.obstacle()),
+            obstacle: archiver
+                .and_then(|it| it.obstacle().or_else(|| it.why_it_has_not_looked(view))),
             damaged: damaged
                 .take(MAX_DAMAGED_SHOWN)
                 .map(|object| object.path(directory.group, self.shard))
