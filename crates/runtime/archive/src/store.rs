@@ -224,6 +224,11 @@ impl Store {
         }
     }
 
+    /// Whether [`Self::mark`] has been called for `group`.
+    pub fn is_marked(&self, group: u64) -> Result<bool, Error> {
+        Ok(self.size(&mark_of(group))?.is_some())
+    }
+
     /// Finds out whether the store works, and is the one that was marked for `group`.
     pub fn ping(&self, group: u64, timeout: Duration) -> Result<(), Error> {
         self.block_on(self.check_mark(group, timeout))

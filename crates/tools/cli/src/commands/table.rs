@@ -50,6 +50,9 @@ impl Table {
         let chosen_groups = || {
             let mut groups = backups::groups(&store)?;
             groups.retain(|group| self.group.is_none_or(|only| only == *group));
+            if groups.len() > 1 {
+                groups.retain(|group| !is_unfounded(&store, *group));
+            }
             anyhow::Ok(groups)
         };
         let mut groups = chosen_groups()?;
@@ -92,6 +95,13 @@ impl Table {
             }
         }
     }
+}
+
+/// A restore that is refused, interrupted or still copying has a folder with no marker and no backup. A group that has
+/// only lost its marker is not passed over, nor is one that cannot be looked at.
+fn is_unfounded(store: &Store, group: u64) -> bool {
+    store.is_marked(group).is_ok_and(|it| !it)
+        && backups::shards(store, group).is_ok_and(|it| it.is_empty())
 }
 
 /// As a reader would name it.
