@@ -39,6 +39,13 @@ impl Restoration {
 pub type HistoryRank = (u8, u32);
 
 impl Statements {
+    /// Orders restorations by date. Their series cannot, since a restore from a copy of the authority's folder may give
+    /// out those of a lost history again.
+    pub(crate) fn restoration_rank(&self) -> Option<(HistoryRank, u16, u64)> {
+        let it = self.restoration.as_ref()?.value;
+        Some((it.key.rank(), it.key.series, it.history))
+    }
+
     /// While a restoration has the group shut, it is still that of the copies.
     pub fn history_rank(&self) -> HistoryRank {
         match self.restoration.as_ref().map(|it| it.value) {
@@ -79,10 +86,9 @@ impl Directory {
     /// Whether this is of a restoration that has opened, and `other` of a history before it. A later root is still
     /// heard, since the one that signed the restoration may be in a thief's hands.
     pub(crate) fn has_ended_history_of(&self, other: &Self) -> bool {
-        let rank = |it: &Self| it.restoration().map(|it| (it.key.series, it.history));
         self.restoration().is_some_and(|it| it.is_open)
             && self.history() != other.history()
-            && rank(self) > rank(other)
+            && self.signed.restoration_rank() > other.signed.restoration_rank()
             && self.signed.root_number() >= other.signed.root_number()
     }
 

@@ -133,12 +133,7 @@ impl Statements {
         if other.recovered_in() > self.recovered_in() {
             self.recovery.clone_from(&other.recovery);
         }
-        let rank = |it: &Self| {
-            it.restoration
-                .as_ref()
-                .map(|it| (it.value.key.series, it.value.history))
-        };
-        if rank(other) > rank(self) {
+        if other.restoration_rank() > self.restoration_rank() {
             self.restoration.clone_from(&other.restoration);
         }
         self.credentials.merge(&other.credentials);

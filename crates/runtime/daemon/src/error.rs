@@ -32,8 +32,10 @@ pub enum Error {
     Storage(#[from] storage::OpenError),
     #[error(
         "the group has been restored in place without this server, so {0} may be of the history that was lost, and \
-         would stop shards. Nothing in it has been deleted. Move what it holds aside, and start this server on an empty \
-         directory. Keep what you moved until `wrenfield status` is healthy, and wipe it then, since no erasure reaches it"
+         would stop shards. Nothing in it has been deleted. If this server did take part in the last restore, move \
+         nothing: a peer is of a lost history, so stop the servers that took no part, and start this one again. \
+         Otherwise move what it holds aside, and start this server on an empty directory. Keep what you moved until \
+         `wrenfield status` is healthy, and wipe it then, since no erasure reaches it"
     )]
     MissedRestore(PathBuf),
     #[error(
