@@ -3,7 +3,8 @@ that was made with it. So both histories open in one series, or with `rekey` the
 servers then boot on the lost history's disks: 6, which only that history added, and 5, which the restored group lists.
 The restored servers must go on as they were, and server 5 must stop.
 
-Without the fix, the histories' random ids decided which one prevailed. With `rekey` the lost one always did."""
+Without the fix, the histories' random ids decided which one prevailed. With `rekey` the lost one always did.
+With `roll` the lost history has a later root, which the copy of the folder has missed."""
 
 import os
 import shutil
@@ -43,6 +44,9 @@ if "rekey" in sys.argv:
 restore()
 group.add("s1")
 group.await_health()
+if "roll" in sys.argv:
+    group.must("root", "roll", f"{group.dir}/successor/root-1.key")
+    group.await_health()
 group.power_off(5, 6)
 os.rename(group.data(5), f"{group.root}/lost5")
 shutil.rmtree(f"{group.dir}/authority")
