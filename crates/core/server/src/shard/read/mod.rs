@@ -417,7 +417,16 @@ impl Reads {
                 limit,
             } => {
                 let count = index.session(session).unwrap_or_default().position.next;
-                let seqs = lineage::page_of(start, limit, self.end_after(count, cx));
+                let (mut read, end) = (read, self.end_after(count, cx));
+                let mut seqs = lineage::page_of(start, limit, end);
+                // The session may have grown while the disk was finding that its last few had expired.
+                if let (Start::Last(_), Some(first)) = (start, read.kept_from) {
+                    if seqs.start < first {
+                        seqs = lineage::page_of(Start::From(first), limit, end);
+                    } else {
+                        (read.kept_from, read.erased) = (None, false);
+                    }
+                }
                 self.serve_reports(read, (session, seqs), index, feed, cx, rpc, out);
             }
             Query::Summary { session: id, .. } => {
@@ -699,7 +708,10 @@ impl Reads {
                     ..read
                 };
                 match &mut read.wanted {
-                    Wanted::Query(Query::Reports { start, .. }) => *start = Start::From(first),
+                    Wanted::Query(Query::Reports {
+                        start: Start::From(seq),
+                        ..
+                    }) => *seq = first,
                     Wanted::Inherited(wanted) => wanted.from = first,
                     _ => {}
                 }
