@@ -30,6 +30,8 @@ pub enum Backups {
     Later,
     /// The group needs a restore whatever they hold, since its servers are on copies of their files.
     OnCopies,
+    /// Most of the servers that answer are on copies, but too few have started to tell whether a log has lost too many.
+    MayBeOnCopies,
 }
 
 impl Backups {
@@ -51,12 +53,13 @@ impl Backups {
                 // A group that a restore has shut can be recovered, and stays shut.
                 _ => {}
             }
+            let is_a_copy = |it: &&GroupStatus| signs(it).any(|it| it == Rollback::CopiedDisk);
+            let copies = statuses.iter().filter(is_a_copy).count();
+            if look + 1 == MAX_LOOKS && 2 * copies > statuses.len() {
+                return Self::MayBeOnCopies;
+            }
             // Servers that have just started have yet to find out how many are on copies.
-            if statuses
-                .iter()
-                .flat_map(signs)
-                .any(|it| it == Rollback::CopiedDisk)
-            {
+            if copies > 0 {
                 continue;
             }
             if archive.is_none() {
@@ -90,6 +93,9 @@ impl Backups {
             Self::NotAwaited | Self::MayBeAwaited => return Ok(()),
             Self::Later => "The archive has later backups than the servers' disks",
             Self::OnCopies => "The servers have been started on copies of their data directories",
+            Self::MayBeOnCopies => {
+                "Most of the servers that answer have been started on copies of their data directories, so start the rest and see `wrenfield status`. The group may need a restore"
+            }
         };
         consent.ask(&format!(
             "{sign}. Unless a thief has made it seem so, run `wrenfield restore --in-place` first. Otherwise this may not \

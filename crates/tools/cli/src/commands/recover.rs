@@ -229,6 +229,9 @@ impl Recover {
         match Backups::look(group, &servers.collect(), archive) {
             Backups::NotAwaited => Ok(false),
             Backups::MayBeAwaited => Ok(!is_settled),
+            sign @ Backups::MayBeOnCopies => {
+                sign.ask_before_a_cure(&self.consent).map(|()| !is_settled)
+            }
             sign if is_settled => sign.ask_before_a_cure(&self.consent).map(|()| false),
             Backups::Later => bail!(
                 "the archive has later backups than the servers' disks, so to recover now would undo revocations and \
