@@ -55,6 +55,10 @@ impl Leader {
                 if !cx.directory().keepers_of(session.prefix()).is_empty() =>
             {
                 let is_known = self.draft_erasure(session, 0, scope, view, cx);
+                // The lost history has said that already, and the restore must not wait for a store.
+                if matches!(scope, ErasureScope::Repeated(_)) && cx.directory().is_shut() {
+                    return Some(Reply::Done);
+                }
                 let erasures = &view.state.manifest.erasures;
                 let count = erasures.count_through(session);
                 if erasures.due() < count {

@@ -1,0 +1,86 @@
+"""A site is added after a cold copy, and a van's 10 reports are archived there. The group moves to another store, and
+the van is erased. The group then goes back to the copy, and so to the first store. The restore reads the erasure in the
+second store's backups, and the reports must leave the first, as do those of a van of an older site.
+
+again: the group stays with one store. It goes back to the copy, the van is erased, and it goes back once more. It then
+moves to a store that still has the reports.
+added: the site is then added again.
+control: the van's home is an older site too."""
+
+import shutil
+import sys
+
+from erasure_rig import files_with, secrets, send, until
+from group import verdict
+from restore_rig import Fleet
+
+group = Fleet([1] * 5).found().with_archive()
+group.take_cold_copy()
+group.count += 1
+group.must("add", "--site", "s6", "--location", "6,0", "--listen", ",".join(group.addresses(6)))
+group.tune(6), group.start(6)
+group.must("add", "--resume", 6)
+group.await_health()
+group.enroll("van", "s2" if "control" in sys.argv else "s6"), group.enroll("older", "s1")
+sent, older = send(group, "van", secrets(10)), send(group, "older", secrets(10))
+first, second = group.lake, f"{group.root}/second"
+
+
+def count(reports):
+    return sum(bool(files_with([it], group.lake)) for it in reports)
+
+
+def copy_the_store():
+    """A backup may be replaced meanwhile."""
+    try:
+        return shutil.copytree(first, second, dirs_exist_ok=True)
+    except shutil.Error:
+        return None
+
+
+def erase():
+    for name in ("van", "older"):
+        print(group.must("erase", name, "--yes", "--now", timeout=240), flush=True)
+    assert not count(sent + older)
+    group.await_backups()
+
+
+def go_back():
+    group.return_to_cold_copy()
+    print(group.must("restore", "--in-place", "--yes", "--from", group.lake), flush=True)
+    group.await_health()
+
+
+def move():
+    group.must("archive", "pause")
+    until(copy_the_store, 60, "a copy of the store")
+    group.lake = second
+    group.with_archive()
+
+
+until(lambda: count(sent + older) == 20, 120, "the reports to be archived")
+group.await_backups()
+if "again" in sys.argv:
+    go_back()
+    until(copy_the_store, 60, "a copy of the store")
+    erase()
+    go_back()
+    move()
+else:
+    move()
+    erase()
+    go_back()
+    group.lake = first
+if "added" in sys.argv:
+    group.start(6)
+    group.must("add", "--resume", 6)
+    group.await_health()
+in_use = group.must("archive")
+assert group.lake in in_use, in_use
+until(lambda: not count(older), 120, "the older site's erasure to be repeated")
+until(lambda: not count(sent), 60)
+status = group.show("at the end")
+verdict(
+    count(sent) > 0,
+    f"the store in use has {count(sent)} of the erased van's 10 reports, and the group is {status['condition']}",
+)
