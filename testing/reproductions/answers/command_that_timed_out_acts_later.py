@@ -34,9 +34,9 @@ def lag(seconds):
 
 
 def cli(*args):
-    began, done = time.time(), group.run(*args, timeout=40)
+    began, done = time.monotonic(), group.run(*args, timeout=40)
     print(
-        f"{args}: exit {done.returncode} after {time.time() - began:.1f} s: {(done.stdout + done.stderr)[:150]!r}"
+        f"{args}: exit {done.returncode} after {time.monotonic() - began:.1f} s: {(done.stdout + done.stderr)[:150]!r}"
     )
     return done.returncode == 0
 

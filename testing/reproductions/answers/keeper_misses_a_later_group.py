@@ -25,7 +25,7 @@ wait_for("the table", lambda: has_table(old))
 old.lose_every_disk()
 new = Restored(old).found()
 new.await_backups()
-deadline = time.time() + 60
-while not has_table(new) and time.time() < deadline:
+deadline = time.monotonic() + 60
+while not has_table(new) and time.monotonic() < deadline:
     time.sleep(0.3)
 verdict(not has_table(new), f"the new group has a table: {has_table(new)}")

@@ -10,12 +10,12 @@ from restore_rig import Fleet, wait_for
 
 COMMAND = """
 import fcntl, os, sys, termios, time
-root, deadline = sys.argv[1], time.time() + 120
+root, deadline = sys.argv[1], time.monotonic() + 120
 waiting = lambda: int.from_bytes(fcntl.ioctl(0, termios.FIONREAD, bytes(4)), sys.byteorder)
-while waiting() < 30_000 and time.time() < deadline:
+while waiting() < 30_000 and time.monotonic() < deadline:
     time.sleep(0.05)
 open(f"{root}/full", "w")
-while not os.path.exists(f"{root}/killed") and time.time() < deadline:
+while not os.path.exists(f"{root}/killed") and time.monotonic() < deadline:
     time.sleep(0.05)
 open(f"{root}/draft", "wb").write(sys.stdin.buffer.read())
 os.rename(f"{root}/draft", f"{root}/given")

@@ -55,9 +55,9 @@ for attempt in range(4 if mode == "revoke" else 40):
     if mode == "cli":
         names = [f"van{attempt}-{n}" for n in range(3)]
         sessions = [enroll(it) for it in names]
-        began = time.time()
+        began = time.monotonic()
         group.must("vehicle", names[0], "--server", VIA)
-        takes = time.time() - began
+        takes = time.monotonic() - began
 
         def replace(name):
             group.must("revoke", name, "--server", VIA)
@@ -95,9 +95,9 @@ for attempt in range(4 if mode == "revoke" else 40):
         command("PUT", f"{session}/key", key_of(a))
     else:
         # The server first looks the session up, so the lag must begin between that and the command.
-        began = time.time()
+        began = time.monotonic()
         command("PUT", f"{session}/key", key_of(b))
-        threading.Timer(random.uniform(0.3, 1) * (time.time() - began), lag, [leader]).start()
+        threading.Timer(random.uniform(0.3, 1) * (time.monotonic() - began), lag, [leader]).start()
         command("PUT", f"{session}/key", key_of(a))
         time.sleep(3 * control)
         command("PUT", f"{session}/key", key_of(b))

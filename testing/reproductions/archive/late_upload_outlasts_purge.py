@@ -69,7 +69,7 @@ sent, kept = send(group, van, secrets(20)), send(group, other, secrets(20))
 group.must("compact")
 group.must("archive", "set", url, "--after", "1s")
 until(lambda: not os.path.exists(armed), 60, "the upload")
-began = time.time()
+began = time.monotonic()
 if "s3" in sys.argv:
     group.kill(*range(1, 6)), group.start(*range(1, 6))
 await_archiving(group, sent)
@@ -82,5 +82,6 @@ until(lambda: query(group, other) == kept, 30, "another vehicle's reports")
 open(released, "w").close()
 until(lambda: not os.path.exists(released), 30, "the request to arrive")
 verdict(
-    bool(left()), f"after a request that was {time.time() - began:.0f} s late, erased reports are in {left()}"
+    bool(left()),
+    f"after a request that was {time.monotonic() - began:.0f} s late, erased reports are in {left()}",
 )

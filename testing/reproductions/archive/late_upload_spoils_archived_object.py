@@ -39,14 +39,14 @@ if "control" in sys.argv:
     release.set()
 group.must("archive", "set", s3.URL, "--after", "1s")
 until(arrived.is_set, 60, "the upload")
-began = time.time()
+began = time.monotonic()
 group.kill(holder), group.start(holder)
 await_archiving(group, sent)
 if "erased" in sys.argv:
     group.must("archive", "set", s3.URL, "--after", "1day")
     print(group.must("erase", van, "--now", "--yes").splitlines()[1])
 release.set(), landed.wait()
-print(f"the PUT was {time.time() - began:.0f} s late")
+print(f"the PUT was {time.monotonic() - began:.0f} s late")
 
 if "erased" in sys.argv:
     left = lambda: [key for key, body in list(store.items()) if count_in(body, sent)]

@@ -31,8 +31,8 @@ def short_logs():
 
 
 def await_repair(seconds):
-    deadline = time.time() + seconds
-    while (short := short_logs()) and time.time() < deadline:
+    deadline = time.monotonic() + seconds
+    while (short := short_logs()) and time.monotonic() < deadline:
         time.sleep(1)
     for log, replica in short:
         print(log, {key: replica[key] for key in ("leader", "term", "voters", "outgoing")})

@@ -26,8 +26,8 @@ if "no-backup" not in sys.argv:
         until(lambda seen=seen: group.backups()[0] - seen, 30, "a backup")
         seen, before = group.backups()[0], objects()
         late = send(group, "van", secrets(20))
-        sent, deadline = sent + late, time.time() + 30
-        while time.time() < deadline and not (objects() - before and files_with(late[-1:], group.lake)):
+        sent, deadline = sent + late, time.monotonic() + 30
+        while time.monotonic() < deadline and not (objects() - before and files_with(late[-1:], group.lake)):
             time.sleep(0.002)
         if "control" in sys.argv:
             group.await_archived()

@@ -22,9 +22,9 @@ group.await_backups()
 group.lose_every_disk()
 if "--mounted" not in sys.argv:
     os.rename(group.lake, f"{group.lake}.unmounted")
-began = time.time()
+began = time.monotonic()
 group.return_to_cold_copy()
-time.sleep(max(0, began + 3 - time.time()))
+time.sleep(max(0, began + 3 - time.monotonic()))
 if "--mounted" not in sys.argv:
     os.rename(f"{group.lake}.unmounted", group.lake)
 time.sleep(60)  # The operator walks to the machine with the root key.

@@ -17,9 +17,9 @@ from rig import Rig
 
 
 def wait_for(what, is_true, seconds=90):
-    deadline = time.time() + seconds
+    deadline = time.monotonic() + seconds
     while not is_true():
-        if time.time() > deadline:
+        if time.monotonic() > deadline:
             sys.exit(f"set-up failed: timed out waiting for {what}")
         time.sleep(0.3)
 

@@ -25,8 +25,8 @@ os.environ.update(AWS_ACCESS_KEY_ID="test", AWS_SECRET_ACCESS_KEY="testsecret")
 
 def until(condition, seconds, what=None):
     """With `what`, it is part of the set-up, and must come true."""
-    deadline = time.time() + seconds
-    while not (met := condition()) and time.time() < deadline:
+    deadline = time.monotonic() + seconds
+    while not (met := condition()) and time.monotonic() < deadline:
         time.sleep(0.3)
     if what and not met:
         sys.exit(f"set-up failed: waited in vain for {what}")

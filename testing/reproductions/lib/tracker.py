@@ -122,8 +122,8 @@ class Tracker:
 
     def drain(self, seconds=20):
         """Runs until all is acknowledged, or the power is cut."""
-        end, buffer = time.time() + seconds, C.create_string_buffer(1200)
-        while self.pending() and self.has_power and time.time() < end:
+        end, buffer = time.monotonic() + seconds, C.create_string_buffer(1200)
+        while self.pending() and self.has_power and time.monotonic() < end:
             try:
                 while length := L.wrenfield_poll_transmit(self.vehicle, self.now(), buffer):
                     self.link.send(buffer.raw[:length])

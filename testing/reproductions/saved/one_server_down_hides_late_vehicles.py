@@ -24,7 +24,7 @@ holder, parity = (
     next(s for s in range(1, 6) if pieces(group, s)[0].endswith(end))
     for end in (f"-{part}.parquet", "-4.parity")
 )
-began = time.time()
+began = time.monotonic()
 
 
 def index_bytes():
@@ -53,9 +53,9 @@ def drive(seconds):
 
 
 def query(*args):
-    began, done = time.time(), group.run("query", *args, "--server", 1, timeout=60)
+    began, done = time.monotonic(), group.run("query", *args, "--server", 1, timeout=60)
     print(
-        f"  query {args}: exit {done.returncode}, {len(done.stdout.splitlines())} reports, {time.time() - began:.1f} s",
+        f"  query {args}: exit {done.returncode}, {len(done.stdout.splitlines())} reports, {time.monotonic() - began:.1f} s",
         done.stderr.strip(),
         flush=True,
     )
@@ -66,7 +66,7 @@ while index_bytes() < wanted_bytes:
     drive(20)
     group.must("compact", timeout=400)
     print(
-        f"{len(pieces(group, holder))} segments, {index_bytes() >> 20} MiB of blocks to search, {time.time() - began:.0f} s",
+        f"{len(pieces(group, holder))} segments, {index_bytes() >> 20} MiB of blocks to search, {time.monotonic() - began:.0f} s",
         flush=True,
     )
 for report in range(10):

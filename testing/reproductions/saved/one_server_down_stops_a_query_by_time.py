@@ -21,9 +21,9 @@ holder = next(server for server in range(1, 6) if pieces(group, server)[0].endsw
 
 
 def query(*args):
-    began, done = time.time(), group.run("query", "van", *args, "--server", holder % 5 + 1, timeout=60)
+    began, done = time.monotonic(), group.run("query", "van", *args, "--server", holder % 5 + 1, timeout=60)
     print(
-        f"  query {args}: exit {done.returncode}, {len(done.stdout.splitlines())} reports, {time.time() - began:.1f} s",
+        f"  query {args}: exit {done.returncode}, {len(done.stdout.splitlines())} reports, {time.monotonic() - began:.1f} s",
         done.stderr.strip(),
         flush=True,
     )

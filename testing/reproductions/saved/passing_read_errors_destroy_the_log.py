@@ -51,8 +51,8 @@ else:
 group.dial("reads", 0, *hurt)
 group.dial("writes", 0, *hurt)
 
-end = time.time() + 60
-while (count := group.count_reports("van", via=4)) != 200 and time.time() < end:
+end = time.monotonic() + 60
+while (count := group.count_reports("van", via=4)) != 200 and time.monotonic() < end:
     for server in [it for it in hurt if group.servers[it].poll() is not None]:  # As systemd would.
         group.start(server)
     time.sleep(1)

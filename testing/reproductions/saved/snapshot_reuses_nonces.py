@@ -68,7 +68,8 @@ group.lose_every_disk()
 first_request = []
 if mode == "--store-hiccup":
     s3.denies[0] = lambda *_: (
-        (first_request or first_request.append(time.time())) is None or time.time() < first_request[0] + 2
+        (first_request or first_request.append(time.monotonic())) is None
+        or time.monotonic() < first_request[0] + 2
     )
 group.return_to_cold_copy()
 time.sleep(10)

@@ -17,8 +17,8 @@ time.sleep(10)
 
 
 def ends(args):
-    began, done = time.time(), group.run(*args, timeout=60)
-    print(f"{args}: exit {done.returncode} after {time.time() - began:.1f} s")
+    began, done = time.monotonic(), group.run(*args, timeout=60)
+    print(f"{args}: exit {done.returncode} after {time.monotonic() - began:.1f} s")
     return done.returncode == 0
 
 

@@ -67,12 +67,12 @@ def sent():
     return sum(map(int, re.findall(r"Sent (\d+) bytes", text)))
 
 
-before, began, waits = sent(), time.time(), []
+before, began, waits = sent(), time.monotonic(), []
 split = sp.Popen(group.command("split", shard), stdout=sp.DEVNULL, stderr=sp.DEVNULL)
-while split.poll() is None and time.time() < began + PATIENCE:
-    asked = time.time()
+while split.poll() is None and time.monotonic() < began + PATIENCE:
+    asked = time.monotonic()
     group.send("van", ["during"], 1, patience=max(1, int(began + PATIENCE - asked)))
-    waits.append(time.time() - asked)
+    waits.append(time.monotonic() - asked)
     time.sleep(0.2)
 is_done = split.poll() == 0
 split.kill()
