@@ -12,6 +12,6 @@ The command now writes an empty object in the new group's folder of each store, 
 
 Ending the span at the new group's first entry would need no clock here. But `restore` tells readers where to resume before any server runs, and that date must be the end of the span.
 
-A store whose clock is wrong now stops a restore until the flag is given. If a store has the same wrong clock as the operator's machine, as a folder on that machine does, only a clock from before the last backup is caught.
+A store whose clock is wrong now stops a restore until the flag is given. If a store has the same wrong clock as the operator's machine, as a folder on that machine does, only a clock from before the last backup is caught. That was [bug 278](bug-278-a-restore-shares-a-slow-clock-with-its-store.md), whose fix has the span run on to the first entry after all.
 
 `restore_believes_a_wrong_clock.py` shows it with `behind` and `ahead`.

@@ -37,7 +37,7 @@ began = int(time.time() * 1000)
 assert new.report("van", ["new"], home=old, patience=60)
 span = new.query("van", "--since", since, "--until", until)
 later = new.query("van", "--since", began)
-feed = new.run("feed", "--since", re.search(r"feed --since (\S+Z)", new.said.stdout)[1])
+feed = new.run("feed", *re.search(r"`wrenfield feed (--since .*?)`", new.said.stdout)[1].split())
 verdict(
     not span[1] or later != (["new"], 0) or len(feed.stdout.splitlines()) != 1,
     f"the lost span gives {span}, the time since the restore {later}, and the feed {feed.stdout}{feed.stderr}",

@@ -4,7 +4,7 @@ use std::{collections::BTreeSet, time::Duration};
 
 use directory::{Archive, LogId, Region, ServerId};
 use keys::GroupTime;
-use server::{Cursor, Refusal, Rollback};
+use server::{Cursor, Query, Refusal, Rollback};
 use wire::ShardId;
 use wrenfield_simulation::{Fault, OnDisk, Shape, SplitStep, StoreFault, World, storm_of_restores};
 
@@ -257,6 +257,42 @@ fn reports_that_were_not_archived_are_refused_as_lost_and_the_new_group_archives
         });
         assert_eq!(assert_goes_on(&mut world, &[]), lost);
     }
+}
+
+#[test]
+fn a_restore_by_a_slow_clock_has_reads_by_date_refused_until_the_new_servers_began() {
+    let mut world = archiving(2);
+    report_for(&mut world, seconds(10));
+    let backups = world.backups();
+    world.run_for(seconds(20));
+    let lost = world.true_date();
+    report_for(&mut world, seconds(3));
+    let new = world.restore_by_a_slow_clock(backups, seconds(15));
+    world.start_new_group(new);
+    world.run_until_whole(TIMEOUT);
+    let (restored, began) = (world.acked(0), world.true_date());
+    report_for(&mut world, seconds(10));
+
+    let session = world.session_of(0);
+    let since = |since| Query::Between {
+        session,
+        since,
+        until: keys::WallTime(u64::MAX),
+        after: GroupTime(0),
+    };
+    let cursor = |date| Cursor::since(session.prefix().root(), date);
+    let feed = |date| Query::feed(cursor(date), 1);
+    for query in [since(lost), feed(lost)] {
+        let answer = world.read(query);
+        assert!(matches!(answer, Err(Refusal::Lost { .. })), "{answer:?}");
+    }
+    for query in [since(began), feed(began)] {
+        world.read(query).unwrap();
+    }
+    let (mut fed, _) = world.feed_from(cursor(lost)).unwrap();
+    fed.retain(|it| it.0 == session);
+    let new = (restored..world.acked(0)).map(|seq| (session, seq));
+    assert_eq!(fed, Vec::from_iter(new));
 }
 
 #[test]

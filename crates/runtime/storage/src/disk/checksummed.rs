@@ -18,7 +18,7 @@ use xxhash_rust::xxh3::{Xxh3, xxh3_64};
 
 use crate::{Failure, error::is_unreadable};
 
-pub const VERSION: u32 = 11;
+pub const VERSION: u32 = 12;
 const PIECE_BYTES: usize = 512 << 10;
 
 #[derive(Debug, thiserror::Error)]

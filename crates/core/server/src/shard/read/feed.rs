@@ -15,7 +15,7 @@ use wire::{SessionId, ShardId};
 use crate::{
     Batch, Cursor, FeedPage, Gap, Refusal, ReportKey, Scan,
     interface::PartlyRead,
-    shard::state::{State, memtable::Memtable, reports_in},
+    shard::state::{State, Unknown, memtable::Memtable, reports_in},
 };
 
 #[derive(Clone, Copy)]
@@ -119,6 +119,8 @@ impl Feed<'_> {
             });
         } else if !is_new && wanted < state.inherited_until {
             return Err(self.lost_by_parent(cursor, wanted));
+        } else if let Some(refusal) = self.in_an_overrun(cursor) {
+            return Err(refusal);
         }
         // A child compares this with where the feed ended when it opened. It is not 0, which is for a reader that
         // begins at the child.
@@ -261,27 +263,61 @@ impl Feed<'_> {
         (cursor.history != 0 && reached > end).then(|| self.lost(end..reached.max(cut.at), resume))
     }
 
-    /// Where a session may have had reports at these positions that a restored group never knew of.
-    pub fn unknown_within(&self, session: SessionId, positions: Range<GroupTime>) -> Option<Gap> {
+    /// Where a session may have had reports that a restored group never knew of, at these positions or dates.
+    pub fn unknown_within(
+        &self,
+        session: SessionId,
+        positions: Range<GroupTime>,
+        dates: Range<WallTime>,
+    ) -> Option<Gap> {
         let from = positions.start.max(self.state.ledger.expire_before);
-        let mut spans = self.state.unknown.iter();
-        let span = spans.rfind(|it| it.start.max(from) < it.end.min(positions.end))?;
+        let span = self.state.unknown.iter().rfind(|it| {
+            it.positions.start.max(from) < it.positions.end.min(positions.end)
+                || self.overruns_into(it, &dates)
+        })?;
+        let [from, until] =
+            [span.positions.start, span.positions.end].map(|it| self.state.calendar.date_of(it));
         Some(Gap {
             first_session: session,
             last_session: session,
-            from: self.state.calendar.date_of(span.start),
-            until: self.state.calendar.date_of(span.end),
+            from,
+            until: until.max(span.overrun.end),
         })
     }
 
+    /// Whether a report that `span` stands for could have one of `dates` in its overrun, and not have expired.
+    fn overruns_into(&self, span: &Unknown, dates: &Range<WallTime>) -> bool {
+        let expire_before = self.state.ledger.expire_before;
+        let from = match expire_before < span.positions.end {
+            true => dates.start,
+            false => dates.start.max(self.state.calendar.date_of(expire_before)),
+        };
+        span.overrun.start.max(from) < span.overrun.end.min(dates.end)
+    }
+
+    /// Refuses a reader that begins after the lost flush of a restore, but before the new servers did.
+    fn in_an_overrun(&self, cursor: Cursor) -> Option<Refusal> {
+        let since = cursor.since?;
+        let dates = since..WallTime(since.0.saturating_add(1));
+        let span = (self.state.unknown.iter()).find(|it| self.overruns_into(it, &dates))?;
+        let first = (span.positions.end).max(self.state.inherited_until);
+        let resume = Cursor::new(cursor.shard, first);
+        Some(Self::lost_between(span.overrun.clone(), resume))
+    }
+
     fn lost(&self, span: Range<GroupTime>, resume: Cursor) -> Refusal {
+        let [from, until] = [span.start, span.end].map(|it| self.state.calendar.date_of(it));
+        Self::lost_between(from..until, resume)
+    }
+
+    fn lost_between(dates: Range<WallTime>, resume: Cursor) -> Refusal {
         let prefix = resume.shard.prefix();
         Refusal::Lost {
             gap: Gap {
                 first_session: SessionId::new(prefix, 0),
                 last_session: SessionId::new(prefix, u64::MAX),
-                from: self.state.calendar.date_of(span.start),
-                until: self.state.calendar.date_of(span.end),
+                from: dates.start,
+                until: dates.end,
             },
             resume: Some(Box::new(resume)),
         }

@@ -361,6 +361,9 @@ impl Reads {
             {
                 self.answer(read, Err(directory::LayoutError::GivenUp(log).into()), rpc)
             }
+            // A restored shard is about to commit its first entry, which says up to which date reports are lost.
+            Query::Between { .. } | Query::Feed { .. }
+                if !feed.state.unknown.iter().all(|it| it.has_ended()) => {}
             Query::Between { since, until, .. }
                 if let Err(refusal) = feed.state.calendar.check_exact(since, until) =>
             {
@@ -377,13 +380,11 @@ impl Reads {
                     let (first, from, until) = (0, after, after);
                     return self.answer(read, Ok(Answer::Span(Span { first, from, until })), rpc);
                 }
-                let Range {
-                    start: from,
-                    end: until,
-                } = run.unwrap_or_default();
-                if let Some(gap) = feed.unknown_within(session, from..until) {
+                let run = run.unwrap_or_default();
+                if let Some(gap) = feed.unknown_within(session, run.clone(), since..until) {
                     return self.answer(read, Err(Refusal::Lost { gap, resume: None }), rpc);
                 }
+                let (from, until) = (run.start, run.end);
                 self.serve_seek(
                     read,
                     Seek {

@@ -23,6 +23,7 @@ mod snapshot_encoding;
 pub mod stage;
 mod table;
 pub mod timeline;
+mod unknown;
 
 use std::{ops::Range, sync::Arc};
 
@@ -54,11 +55,12 @@ pub(crate) use self::{
     numbering::Numbering,
     run::Run,
     stage::Stage,
+    unknown::Unknown,
 };
 use crate::{Gap, Summary, encoding};
 
 /// It covers the session snapshot too.
-const CHECKPOINT_VERSION: u8 = 21;
+const CHECKPOINT_VERSION: u8 = 22;
 
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct State {
@@ -72,8 +74,8 @@ pub(crate) struct State {
     pub timeline: Timeline,
     pub manifest: Arc<Manifest>,
     pub calendar: Calendar,
-    /// From each backup that it was restored from until that restore. Any session may have lost reports there.
-    pub unknown: Vec<Range<GroupTime>>,
+    /// One for each backup that it was restored from.
+    pub unknown: Vec<Unknown>,
 }
 
 #[derive(Default)]
@@ -115,6 +117,9 @@ impl State {
         let (mut previous_time, mut previous_era) = (self.time, self.ledger.era);
         self.time = header.time;
         self.calendar.add_entry(self.time, header.offset);
+        for span in &mut self.unknown {
+            span.add_entry(header.offset.date_at(self.time));
+        }
         if header.reports > 0 {
             self.reports += u64::from(header.reports);
             self.timeline.add_reports(self.time);

@@ -13,7 +13,7 @@ use replication::Checkpointed;
 use types::KeyRecord;
 use wire::{SessionId, ShardId};
 
-use super::{Checkpoint, Ledger, Stage, State, session_snapshot};
+use super::{Checkpoint, Ledger, Stage, State, Unknown, session_snapshot};
 
 /// A shard that is being restored.
 pub(crate) struct Restored {
@@ -181,7 +181,7 @@ impl Restored {
                 .max(GroupTime(from.0 + 1));
             state.timeline.add_reports(GroupTime(until.0 - 1));
             state.time = until;
-            state.unknown.push(from..until);
+            state.unknown.push(Unknown::at_least(from..until, date));
         }
     }
 
@@ -300,7 +300,7 @@ pub(crate) fn begin_again(
     if state.stage.children().is_none() && given_up.spared.is_empty() {
         let until = now.max(GroupTime(state.time.0 + 1));
         state.timeline.add_reports(GroupTime(until.0 - 1));
-        state.unknown.push(state.time..until);
+        state.unknown.push(Unknown::exactly(state.time..until));
         state.time = until;
         // So its summaries are true, and a group that is restored from its next backup refuses them too.
         let rows = session_snapshot::rows(&checkpoint.session_snapshot).iter();

@@ -46,7 +46,7 @@ pub(crate) struct Handover {
     /// Of the sessions in `bucket`.
     pub erasures: Vec<Erasure>,
     /// See [`State::unknown`](super::State::unknown).
-    pub unknown: Vec<std::ops::Range<GroupTime>>,
+    pub unknown: Vec<super::Unknown>,
 }
 
 impl Stage {

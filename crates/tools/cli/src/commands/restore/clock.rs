@@ -1,5 +1,5 @@
-//! Dates a restore from the archive. Reads are refused up to that date, so one that is too early has lost reports answered
-//! short, and one that is too late has new reports refused. No server runs yet, so the store is the only other clock.
+//! Dates a restore from the archive. Reads are refused at least up to that date, so one that is too late has new reports
+//! refused. No server runs yet, so the store is the only other clock.
 
 use std::time::{Duration, UNIX_EPOCH};
 

@@ -152,7 +152,11 @@ pub(super) fn run(args: &Restore, old_dir: &Path, paths: &Paths) -> anyhow::Resu
         "If this is a rehearsal, delete group-{new_id:016x}/ instead when it is over. Until then the running group \
          cannot finish an erasure. Without --rehearse, its vehicles trust these servers, so run `wrenfield rekey --fresh` there too."
     );
-    advise_readers(restored_at);
+    advise_readers(restored_at, " --skip-lost");
+    println!(
+        "The span that may be lost runs on until the new servers begin, so it is told of that loss once. It needs the flag \
+         only until it has a cursor in each shard."
+    );
     Ok(())
 }
 

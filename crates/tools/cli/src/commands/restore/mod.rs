@@ -275,11 +275,11 @@ fn now() -> WallTime {
     WallTime(since.unwrap_or_default().as_millis() as u64)
 }
 
-/// `shut_at` must be from before the new history could take any report.
-fn advise_readers(shut_at: WallTime) {
+/// `shut_at` must be from before the new history could take any report. `flags` are for `feed`.
+fn advise_readers(shut_at: WallTime, flags: &str) {
     let now = date(shut_at);
     println!(
         "Sequence numbers that were lost are given out again, so the feed refuses every cursor from before now. A reader \
-         that had caught up should go on from {now}, as with `wrenfield feed --since {now}`."
+         that had caught up should go on from {now}, as with `wrenfield feed --since {now}{flags}`."
     );
 }
