@@ -1,13 +1,17 @@
 //! Brings a group's two tables up to date with its shards' backups, one round at a time.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
 
 use anyhow::{Context, Result, bail};
 use archive::Store;
-use directory::Manifest;
+use directory::{HistoryRank, Manifest};
 use rand::seq::SliceRandom;
 use server::{
-    Backup, Checkpoint, Rank,
+    Backup, Checkpoint, GroupRecord, Rank,
     pedigree::{self, Pedigree},
 };
 use storage::backups;
@@ -33,6 +37,17 @@ pub struct Keeper<'a> {
     pedigrees: BTreeMap<ShardId, Pedigree>,
     /// The latest series of keys in which a backup has been read. Every history begins a new one.
     series: (u8, u32),
+    /// The latest history in which one has been read, if a restore in place began that.
+    restored: Option<Restored>,
+}
+
+/// What any backup of a restored history says of the shards whose own cannot be read.
+struct Restored {
+    rank: HistoryRank,
+    history: u64,
+    listed: BTreeSet<ShardId>,
+    /// Those whose backups in this history have been read.
+    read: BTreeSet<ShardId>,
 }
 
 /// Of the shards of one prefix. A parent comes before its children.
@@ -59,6 +74,7 @@ impl<'a> Keeper<'a> {
             followed: BTreeMap::new(),
             pedigrees: BTreeMap::new(),
             series: (0, 0),
+            restored: None,
         }
     }
 
@@ -129,37 +145,74 @@ impl<'a> Keeper<'a> {
 
     /// A root that a restore has undone makes no more backups, so only another's can show that.
     fn look_for_a_new_history(&mut self) -> Result<()> {
-        let latest = self
-            .latest
-            .values()
-            .flatten()
-            .max_by_key(|(_, rank)| rank.series);
-        if let Some((&id, &Rank { series, .. })) = latest.filter(|(_, it)| it.series > self.series)
-        {
-            self.read(id)?;
-            self.series = series;
-            self.followed.clear();
-        }
-        Ok(())
-    }
-
-    fn follow(&mut self, prefix: Prefix, ranks: &Ranks) -> Result<()> {
-        let (mut shards, mut lost) = (Vec::new(), Vec::new());
-        for &id in ranks.keys() {
-            match self.read_and_hold(id)? {
-                Some(shard) => shards.push(shard),
-                None => lost.push(id),
+        let all = self.latest.values().flatten();
+        let mut later = Vec::from_iter(all.map(|(&id, rank)| (rank.series, id)));
+        later.retain(|(series, _)| *series > self.series);
+        later.sort();
+        let mut outcome = Ok(());
+        for (series, id) in later.into_iter().rev().take(MAX_TRIES) {
+            outcome = self.read(id).map(drop);
+            if outcome.is_ok() {
+                self.series = series;
+                self.followed.clear();
+                break;
             }
         }
+        outcome
+    }
+
+    /// A backup that cannot be read holds up no other. Its shard's reports stay as they are, unless they may be a lost
+    /// history's. A wrong answer is worse than a short one, so those are left out until it can be read.
+    fn follow(&mut self, prefix: Prefix, ranks: &Ranks) -> Result<()> {
+        let (mut shards, mut gone, mut unread) = (Vec::new(), Vec::new(), Vec::new());
+        for &id in ranks.keys() {
+            match self.read_and_hold(id) {
+                Ok(Some(shard)) => shards.push(shard),
+                Ok(None) => gone.push(id),
+                Err(error) => unread.push((id, error)),
+            }
+        }
+        if let Some(restored) = self.restored.as_ref().filter(|_| !unread.is_empty()) {
+            // Neither its own backup nor its parent's is needed to tell this.
+            let is_lost =
+                |id: &ShardId| ranks[id].series < restored.rank && !restored.listed.contains(id);
+            shards.retain(|it| !is_lost(&it.id));
+            unread.retain(|(id, _)| !is_lost(id));
+            // One commit takes all of a prefix into a new history.
+            let has_moved_on =
+                (ranks.keys()).any(|id| self.reports.has_any_from(restored.history, *id));
+            let may_be_wrong = |id: &ShardId| {
+                unread.iter().any(|(it, _)| it == id)
+                    && !restored.read.contains(id)
+                    && (!has_moved_on || ranks[id].series < restored.rank)
+            };
+            gone.extend(ranks.keys().filter(|id| is_lost(id) || may_be_wrong(id)));
+        }
         // Erasures and revocations need no object, so they wait for none.
-        let reports = self.reports.follow(&shards, &lost);
-        reports.and(self.vehicles.follow(prefix, &shards))
+        let reports = self.reports.follow(&shards, &gone);
+        match unread.pop() {
+            // Its vehicles would go back to what its parent knew.
+            Some((_, error)) => Err(error),
+            None => reports.and(self.vehicles.follow(prefix, &shards)),
+        }
     }
 
     fn read(&mut self, id: ShardId) -> Result<Backup> {
         let backup = backups::read(self.store, self.group, id)?;
         let backup = backup.with_context(|| format!("the backup of shard {id} has gone"))?;
         self.pedigrees.insert(id, Pedigree::of(&backup));
+        let GroupRecord { signed, layout, .. } = &backup.group;
+        let rank = signed.history_rank();
+        if let Some(opened) = signed.restoration.as_ref().filter(|it| it.value.is_open) {
+            self.restored.take_if(|it| it.rank < rank);
+            let restored = self.restored.get_or_insert_with(|| Restored {
+                rank,
+                history: opened.value.history,
+                listed: layout.shards.keys().copied().collect(),
+                read: BTreeSet::new(),
+            });
+            restored.read.extend((restored.rank == rank).then_some(id));
+        }
         Ok(backup)
     }
 

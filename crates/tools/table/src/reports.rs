@@ -137,6 +137,11 @@ impl<'a> Reports<'a> {
         })
     }
 
+    /// Whether the table has any of the shard's objects that `history` has flushed.
+    pub fn has_any_from(&self, history: u64, shard: ShardId) -> bool {
+        objects(self.log.paths(&folder(shard))).any(|it| it.was_flushed_in(history))
+    }
+
     fn new_objects(&self, shard: &Shard) -> BTreeMap<Object, u64> {
         let mut new = wanted(shard);
         for present in objects(self.log.paths(&folder(shard.id))) {

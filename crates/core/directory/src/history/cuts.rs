@@ -46,6 +46,11 @@ impl Segment {
 }
 
 impl Object {
+    /// Whether its last flush was made in `history`, which a restoration began.
+    pub fn was_flushed_in(self, history: u64) -> bool {
+        (self.id.segment.term ^ history << 8 << MARK_SHIFT) >> MARK_SHIFT >> 8 == 0
+    }
+
     /// Whether this is another upload of the same history that has all the flushes of `other`, as when a compaction overtook that.
     pub fn stands_in_for(self, other: Self) -> bool {
         let (ours, theirs) = (self.id.segment, other.id.segment);
