@@ -8,6 +8,6 @@ An erasure of all a vehicle's reports takes all that the copies of an earlier hi
 
 An erasure in a rehearsal now goes by number, and means only the reports that the rehearsal has. Those numbers are the real group's, since no real vehicle reaches a rehearsal. To judge by dates instead would have let clocks decide what a group erases.
 
-So it no longer reaches the reports that the real group had saved since the copies. `erase` says so there, and asks for a repeat once the servers have taken the real group's place. No format changes. A vehicle that was enrolled in the rehearsal has numbers of its own, so if the real group has one of that name, as many of its first reports are taken.
+So it no longer reaches the reports that the real group had saved since the copies. `erase` says so there, and asks for a repeat once the servers have taken the real group's place. No format changes. A vehicle that was enrolled in the rehearsal has numbers of its own, so if the real group has one of that name, as many of its first reports were taken. That was [bug 293](bug-293-a-rehearsed-erasure-took-a-namesakes-reports.md).
 
 `rehearsed_erasure_reaches_too_far.py` failed without the fix.

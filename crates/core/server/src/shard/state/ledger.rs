@@ -56,12 +56,22 @@ pub(crate) struct Ledger {
     pub log_number: Option<u64>,
     /// Of the last restoration that this log has been [cut](directory::Cut) for, or 0.
     pub history: u64,
+    /// Likewise.
+    pub copy: Option<ColdCopy>,
     /// The `close_id` and `sessions` of a child's last [`Command::Import`].
     imported: Option<(u64, u32)>,
     /// The last unsafe recovery after which the backup's revocations and erasures have been repeated.
     pub endings_repeated: u8,
     /// The store has had a backup since this [cure](directory::Directory::cure), so none from before it is the latest.
     pub backed_up_since: SeriesRank,
+}
+
+/// The copy of the disks that a log went on from. A rehearsal that is restored again is still on the same one.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct ColdCopy {
+    pub taken_in: directory::HistoryRank,
+    /// No report that it lacked is from before this.
+    pub until: GroupTime,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -112,6 +122,7 @@ pub(crate) enum Command {
     /// The log goes on from a copy, or has begun since the group did, in this [history](directory::Restoration::history).
     Restored {
         history: u64,
+        copy: ColdCopy,
     },
     /// Changes nothing, and shows that a report would have been saved.
     Probe,
@@ -288,7 +299,9 @@ impl Ledger {
             } => self.imported = Some((close_id, sessions)),
             Command::GrantNonces => self.grants += 1,
             Command::EndingsRepeated => self.endings_repeated = self.unsafe_recoveries(),
-            Command::Restored { history } => self.history = history,
+            Command::Restored { history, copy } => {
+                (self.history, self.copy) = (history, Some(copy))
+            }
             Command::SetTarget(configuration) => self.configuration = Some(configuration),
             Command::UnsafeRecovery { count, .. } => self.grants = u32::from(count) << GRANT_BITS,
             Command::Flush

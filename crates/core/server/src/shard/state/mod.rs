@@ -153,7 +153,7 @@ impl State {
                 Command::Import { reports_until, .. } => {
                     self.inherited_until = self.inherited_until.max(reports_until)
                 }
-                Command::Restored { history } => self.cut(history, 0),
+                Command::Restored { history, .. } => self.cut(history, 0),
                 Command::UnsafeRecovery { count, history } => self.cut(history, count),
                 Command::Rekey { .. } => self.ledger.keys_since = Some(self.time),
                 Command::Probe => effects.probe = true,

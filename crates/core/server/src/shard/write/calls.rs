@@ -177,17 +177,20 @@ impl Leader {
         cx: &Context,
     ) -> bool {
         let last_cut = view.state.manifest.cuts.last().map(|it| it.at);
-        let saved = self.session(session, view).position.next;
-        // A rehearsal ranks later than the real group, which goes on saving. So it speaks only for the reports that it has.
+        let known = self.session(session, view);
+        let saved = known.position.next;
+        // A rehearsal ranks later than the real group, which goes on saving. So it speaks only for the reports that it has,
+        // and only if they all came with the copies. The real group gives the numbers of any others to reports of its own.
         let is_rehearsed = cx.directory().signed.is_a_rehearsal();
+        let are_all_copied = (self.ledger.copy).is_some_and(|it| known.heard_by() < it.until);
         let asked = match scope {
             ErasureScope::Repeated(asked) => asked,
             _ => Asked {
                 stretch: cx.directory().stretch(),
-                below: if is_rehearsed {
-                    below.min(saved)
-                } else {
-                    below
+                below: match is_rehearsed {
+                    true if are_all_copied => below.min(saved),
+                    true => 0,
+                    false => below,
                 },
                 at: view.time.max(view.state.time),
                 all_before: last_cut

@@ -10,7 +10,7 @@ use super::{
 };
 use crate::{
     context::Context,
-    shard::state::{Command, retirement::Retirement},
+    shard::state::{Command, ledger::ColdCopy, retirement::Retirement},
     time::{Era, Stamp},
 };
 
@@ -33,10 +33,17 @@ impl Leader {
         );
         self.draft.follow_clock(stamp.time(), offset);
 
-        if let Some(Restoration { history, .. }) = cx.directory().restoration()
+        if let Some(Restoration {
+            history, copied_in, ..
+        }) = cx.directory().restoration()
             && history != self.ledger.history
         {
-            self.draft_command(Command::Restored { history });
+            let same = self.ledger.copy.filter(|it| it.taken_in == copied_in);
+            let copy = same.unwrap_or(ColdCopy {
+                taken_in: copied_in,
+                until: stamp.time(),
+            });
+            self.draft_command(Command::Restored { history, copy });
         }
         let key = cx.directory().seeds.handshake_key();
         let has_begun = self.ledger.era != Era::default();
