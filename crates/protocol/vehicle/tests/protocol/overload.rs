@@ -1,7 +1,7 @@
 //! A vehicle does not make overload worse: it keeps its packets full, and waits when it is told to.
 
 use wire::{MAX_DATAGRAM_BYTES, MIN_PATH_BYTES};
-use wrenfield_vehicle::Outbox;
+use wrenfield_vehicle::{MemoryOutbox, Outbox};
 
 use crate::world::{HOUR, Link, World, ms, secs};
 
@@ -184,4 +184,58 @@ fn a_vehicle_says_that_it_is_falling_behind_only_while_its_backlog_grows() {
     let said = world.group.sent_while_falling_behind;
     assert!(2 * said > saved, "{said} of {saved}");
     world.assert_all_saved_once();
+}
+
+/// Its backlog cannot grow, but it is as far behind as a vehicle can be.
+#[test]
+fn a_vehicle_says_that_it_is_falling_behind_while_its_outbox_keeps_refusing_reports() {
+    // The smaller is all in flight at once.
+    for capacity in [10, 500] {
+        let mut world = World::new(1, HOUR);
+        world.reboot_with(MemoryOutbox::new(capacity));
+        let offer = |world: &mut World, reports: usize, times| {
+            for _ in 0..times {
+                for _ in 0..reports {
+                    match world.vehicle.outbox().len() < capacity {
+                        true => world.push(579),
+                        false => assert!(world.vehicle.push(&[0; 579]).is_err()),
+                    }
+                }
+                world.run_for(ms(100));
+            }
+        };
+        // One that filled out of coverage is only a backlog.
+        offer(&mut world, 1, 20);
+        world.link = Link::DOWN;
+        offer(&mut world, 1, 600);
+        world.link = Link {
+            extra: ms(200),
+            ..Link::default()
+        };
+        world.vehicle.link_is_back();
+        for _ in 0..60 {
+            offer(&mut world, 1, 1);
+            world.run_for(secs(1));
+        }
+        assert!(world.vehicle.outbox().is_empty());
+        assert_eq!(world.group.sent_while_falling_behind, 0);
+
+        offer(&mut world, 100, 50);
+        let (pushed, said) = (world.pushed.len(), world.group.sent_while_falling_behind);
+        offer(&mut world, 100, 200);
+        let saved = world.pushed.len() - pushed;
+        let said = world.group.sent_while_falling_behind - said;
+        assert!(
+            2 * said > saved,
+            "{said} of {saved}, with room for {capacity}"
+        );
+
+        offer(&mut world, 0, 200);
+        offer(&mut world, 1, 30);
+        let said = world.group.sent_while_falling_behind;
+        offer(&mut world, 1, 30);
+        assert_eq!(world.group.sent_while_falling_behind, said);
+        offer(&mut world, 0, 20);
+        world.assert_all_saved_once();
+    }
 }
