@@ -33,8 +33,8 @@ const MAX_DOUBLINGS: u32 = 6;
 pub struct LoadSample {
     /// From each half of its bucket.
     pub reports_per_min: [u32; 2],
-    /// Some came from vehicles that an overload keeps behind, so more were offered than were saved.
-    pub is_behind: bool,
+    /// Whether some of that half's came from vehicles that an overload keeps behind, so more were offered than were saved.
+    pub is_behind: [bool; 2],
     /// The sites that received at least half as many of them as any other did.
     pub sites: Vec<SiteId>,
     /// Its home received under a quarter as many as some other site.
@@ -78,7 +78,13 @@ pub struct RecentRates(Vec<(ShardId, VecDeque<Sampled>, u32)>);
 struct Sampled {
     whole: u32,
     lesser_half: u32,
-    is_behind: bool,
+    is_behind: [bool; 2],
+}
+
+impl Sampled {
+    fn is_any_behind(&self) -> bool {
+        self.is_behind.contains(&true)
+    }
 }
 
 #[derive(Clone, Default)]
@@ -219,7 +225,8 @@ impl Watched {
                 Sampled {
                     whole,
                     lesser_half,
-                    ..*it
+                    // Whether both of its own halves are behind is for it to see.
+                    is_behind: [it.is_any_behind(), false],
                 }
             });
             Self {
@@ -237,22 +244,28 @@ impl Watched {
     fn load(&self, settings: Autosplit, now: Duration) -> ShardLoad {
         let samples = || self.rates.iter().copied().chain([self.latest()]);
         // An overloaded group saves in fits and starts. While a shard's vehicles are behind, a dip is no lull.
-        let while_behind = median(samples().filter(|it| it.is_behind).map(|it| it.whole));
+        let while_behind = median(samples().filter(Sampled::is_any_behind).map(|it| it.whole));
         let offered = samples().map(|it| match while_behind {
-            Some(usual) if it.is_behind => usual.max(it.whole.into()),
+            Some(usual) if it.is_any_behind() => usual.max(it.whole.into()),
             _ => it.whole.into(),
         });
         let least = offered.min().filter(|_| self.has_a_whole_window());
         let has_lasted = |since| now >= since + settings.window() * WINDOWS_TO_CHANGE_HOME;
         let sites = self.sites_since.iter().filter(|(_, it)| has_lasted(**it));
         let halves = self.latest.reports_per_min.map(u64::from);
-        let lesser_half = match self.latest.is_behind {
+        let lesser_half = match self.latest().is_any_behind() {
             true => least.unwrap_or(0) / 2,
             false => least.unwrap_or(0) * halves[0].min(halves[1]) / self.latest_rate().max(1),
         };
         // A window of one hot vehicle and a moment of many do not add up to a load that can be divided. But an overload
         // lets so few vehicles through that a sample may miss a half, so this goes by the median.
         let usual_lesser_half = median(self.rates.iter().map(|it| it.lesser_half));
+        // A deep one may starve a half for most of a window. If both halves keep falling behind, then what they save
+        // says nothing of how the load is divided.
+        let keeps_falling_behind = |half: usize| {
+            4 * self.rates.iter().filter(|it| it.is_behind[half]).count() > self.rates.len()
+        };
+        let usual_lesser_half = usual_lesser_half.filter(|_| !(0..2).all(keeps_falling_behind));
         ShardLoad {
             rate: Rate {
                 least: least.unwrap_or(0),

@@ -94,7 +94,7 @@ impl Group {
         let sites = sites.unwrap_or_else(|| vec![home_of(id.prefix().root())]);
         LoadSample {
             reports_per_min: self.halves(id).map(|it| (60.0 * it * noise) as u32),
-            is_behind: false,
+            is_behind: [false; 2],
             has_left_home: !sites.contains(&home_of(id)),
             sites,
         }
@@ -352,7 +352,7 @@ fn a_dip_is_no_lull_while_a_shards_vehicles_are_falling_behind() {
         for nth in (0..13).rev() {
             let sample = LoadSample {
                 reports_per_min: if nth < dips { [100, 0] } else { [1000; 2] },
-                is_behind,
+                is_behind: [is_behind, is_behind && nth >= dips],
                 ..LoadSample::default()
             };
             group.now += group.autosplit.sample_interval();
@@ -367,6 +367,34 @@ fn a_dip_is_no_lull_while_a_shards_vehicles_are_falling_behind() {
     assert_eq!(load(true, 2), (2000, 1000));
     assert_eq!(load(false, 2), (100, 0));
     assert_eq!(load(true, 10), (100, 0));
+}
+
+#[test]
+fn a_load_can_be_divided_although_an_overload_mostly_shuts_out_one_half() {
+    let lesser_half = |is_behind, two_sided: u32| {
+        let (mut group, shard) = (usual(), Prefix(0).root());
+        for nth in (0..13).rev() {
+            let sample = LoadSample {
+                reports_per_min: if nth < two_sided {
+                    [1900, 100]
+                } else {
+                    [2000, 0]
+                },
+                is_behind: [true, is_behind && nth < two_sided],
+                ..LoadSample::default()
+            };
+            group.now += group.autosplit.sample_interval();
+            group.history.hear(shard, &sample, group.now);
+            group
+                .history
+                .tick(&group.layout, group.autosplit, group.now);
+        }
+        group.history.loads(group.autosplit, group.now)[&shard].lesser_half
+    };
+    assert_eq!(lesser_half(true, 4), 1000);
+    // One hot vehicle that is behind, with others that are not, or only for a moment.
+    assert_eq!(lesser_half(false, 13), 100);
+    assert_eq!(lesser_half(true, 3), 0);
 }
 
 #[test]

@@ -31,7 +31,7 @@ pub(crate) struct Traffic {
 struct Span {
     began: Duration,
     by_half: [u64; 2],
-    is_behind: bool,
+    is_behind: [bool; 2],
     by_receiver: BTreeMap<ServerId, u64>,
 }
 
@@ -71,7 +71,7 @@ impl Traffic {
         if slot.0 == id && now < slot.1 && !is_falling_behind {
             return;
         }
-        self.current.is_behind |= is_falling_behind;
+        self.current.is_behind[half] |= is_falling_behind;
         self.current.by_half[half] += u64::from(reports);
         self.uncredited += u64::from(reports);
     }
@@ -107,7 +107,7 @@ impl Traffic {
                 let reports: u64 = spans.iter().map(|it| it.by_half[half]).sum();
                 (reports as f64 * 60.0 / seconds) as u32
             }),
-            is_behind: spans.iter().any(|it| it.is_behind),
+            is_behind: [0, 1].map(|half| spans.iter().any(|it| it.is_behind[half])),
             sites: sites.into_iter().map(|(site, _)| site).collect(),
             has_left_home: 4 * at_home < most,
         })
