@@ -152,6 +152,7 @@ impl Doubt {
             Reason::NoLeader if !matches!(claim, Claim::Acks | Claim::Service) => {
                 Standing::Unproven
             }
+            Reason::ArchiveHeldUp if claim == Claim::Reads => Standing::Unproven,
             Reason::Unverified(_)
             | Reason::Splitting
             | Reason::Unchecked

@@ -136,9 +136,14 @@ fn can_be_read(seen: &LogStatus, evidence: &ShardEvidence) -> Shown {
             Reason::HoldersSilent,
         )
     });
+    let archive_read = match evidence.archive_read {
+        // It may be waiting for a sweep that keeps failing, so nobody can say when it will be known.
+        Check::Pending if seen.archive.obstacle.is_some() => Err(Reason::ArchiveHeldUp),
+        check => passed(check, Reason::ArchiveUnreadable),
+    };
     let reads = [
         passed(evidence.local_read, Reason::ReadFailed),
-        passed(evidence.archive_read, Reason::ArchiveUnreadable),
+        archive_read,
     ];
     reads
         .into_iter()
