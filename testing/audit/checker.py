@@ -10,6 +10,7 @@ from itertools import accumulate, pairwise
 from math import inf
 from os.path import commonprefix
 
+from copies import lacks_only_others
 from group import shard_of
 from record import (
     Abandoned,
@@ -74,11 +75,15 @@ class Checker:
                     last_acked[answer.session] = max(last_acked[answer.session], answer.ack.position)
             for session, acked in last_acked.items():
                 held = {host: holds.get(session, Held()) for host, holds in disks.holds.items()}
+                listed = [shard for it in held.values() for shard in it.shards]
                 # A disk that is ahead may end in reports that never committed, so its hash says nothing.
                 copies = [
                     host
-                    for host, (end, first) in held.items()
-                    if (end == acked or end.next > acked.next) and first < max(acked.next, 1)
+                    for host, it in held.items()
+                    if (it.end == acked or it.end.next > acked.next)
+                    and (
+                        it.first < max(acked.next, 1) or lacks_only_others(it.shards, acked.next - 1, listed)
+                    )
                 ]
                 enough = len(copies) >= 3 and len({disks.sites[host] for host in copies}) >= 2
                 yield enough, (f"session {session} was acknowledged at {acked}, but the disks held", held)

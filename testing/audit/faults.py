@@ -139,7 +139,7 @@ class Faults:
             return {}
         # On a copy, so that it is the server that has to recover from the disk as it lay.
         copy = shutil.copytree(server.disk.data, self._group.scratch / "inspected")
-        inspection = self._group.run_once(["inspect", "--json", copy])
+        inspection = self._group.run_once(["inspect", "--json", "--flushes", copy])
         with open(self._group.logs / "inspect.log", "a") as log:
             print(f"{time.monotonic():.1f} server {server.id}: {inspection.stderr.strip()}", file=log)
         shutil.rmtree(copy)

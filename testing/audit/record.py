@@ -106,6 +106,7 @@ class Held(NamedTuple):
 
     end: Position = Position()
     first: int = 0
+    shards: tuple = ()  # as `inspect --flushes` gives them
 
 
 class Disks(NamedTuple):

@@ -4,7 +4,7 @@ import unittest
 
 import doctor
 from checker import Checker
-from record import Abandoned, Answered, Record, Sent
+from record import Abandoned, Answered, Disks, Held, Record, Sent
 from wire import Ack, Epoch, Outcome, Packet, Position
 
 SESSION, TICKET, EPOCH = 7, b"ticket", Epoch(0, 0)
@@ -39,6 +39,38 @@ class AroundAnUnsafeRecovery(unittest.TestCase):
         self.assertFalse(is_at_most_once(record_of((12, 0), (15, 0))))
         self.assertFalse(is_at_most_once(record_of((5, 0), (15, 0))))
         self.assertFalse(is_at_most_once(doctor.the_lost_accept_a_replay(record_of((15, 0)))))
+
+
+class DisksThatLackAFlush(unittest.TestCase):
+    """Bug 285. Report 4 was the last acknowledged. Three disks of five lack one flush of three."""
+
+    def are_enough(self, lacks, *runs):
+        """`runs` are the session's reports in each flush, which only the first disk can read."""
+
+        def held(disk):
+            parts = [{"flushes": [n, n + 1], "reports": run} for n, run in enumerate(runs) if run != "unread"]
+            shard = {"shard": 0, "reports": [0, 6], "flushes": 3, "lacks": [], "parts": [] if disk else parts}
+            if disk < 2:
+                return Held(Position(6), 0, (shard,))
+            return Held(Position(6), 6, (shard | {"lacks": [[lacks, lacks + 1]]},))
+
+        record = record_of((1, 4))
+        record.add(Disks(2, {n: n for n in range(5)}, {n: {SESSION: held(n)} for n in range(5)}))
+        [(enough, _)] = Checker(record).three_disks()
+        return enough
+
+    def test_they_count_unless_the_report_is_in_that_flush(self):
+        counted = [self.are_enough(lacks, [0, 2], [2, 5], [5, 6]) for lacks in range(3)]
+        self.assertEqual(counted, [True, False, True])
+
+    def test_they_count_if_the_report_is_archived(self):
+        self.assertTrue(self.are_enough(1, "unread", None, [5, 6]))
+
+    def test_they_do_not_count_if_it_may_be_in_that_flush(self):
+        self.assertFalse(self.are_enough(1, "unread", "unread", [5, 6]))
+
+    def test_they_do_not_count_if_it_is_in_no_flush(self):
+        self.assertFalse(self.are_enough(0, [0, 2], [2, 4], [5, 6]))
 
 
 if __name__ == "__main__":

@@ -4,6 +4,7 @@ use std::{
     cmp::Reverse,
     collections::{BTreeMap, BTreeSet, HashMap},
     convert::Infallible,
+    iter,
     ops::{ControlFlow, Range},
     path::Path,
     sync::Arc,
@@ -57,13 +58,18 @@ pub struct ShardOnDisk {
 impl ShardOnDisk {
     /// Whether it has some piece of every flush that its checkpoint lists, but for those archived or abandoned.
     pub fn has_a_share(&self) -> bool {
+        self.lacks().is_empty()
+    }
+
+    /// The runs of flushes that it has no piece of, and should.
+    pub fn lacks(&self) -> Vec<Range<u64>> {
         let lost = self
             .manifest
             .segments()
             .iter()
             .filter(|it| !it.lost.is_empty())
             .map(|it| it.id);
-        self.is_covered_by(
+        self.gaps_between(
             self.pieces
                 .keys()
                 .map(|id| id.segment)
@@ -86,30 +92,24 @@ impl ShardOnDisk {
     }
 
     fn has_all_of(&self, part: Piece) -> bool {
-        self.is_covered_by(
-            self.pieces
-                .keys()
-                .filter(|id| id.piece == part)
-                .map(|id| id.segment),
-        )
+        let parts = self.pieces.keys().filter(|id| id.piece == part);
+        self.gaps_between(parts.map(|id| id.segment)).is_empty()
     }
 
-    fn is_covered_by(&self, segments: impl Iterator<Item = SegmentId>) -> bool {
-        let first = self
+    fn gaps_between(&self, segments: impl Iterator<Item = SegmentId>) -> Vec<Range<u64>> {
+        let mut next = self
             .manifest
             .next_to_archive()
             .map_or(self.manifest.flushes(), |it| it.id.first);
         let in_order = BTreeSet::from_iter(segments)
             .into_iter()
             .map(SegmentId::flushes);
-        let end = in_order.fold(first, |end, flushes| {
-            if flushes.start <= end {
-                end.max(flushes.end)
-            } else {
-                end
-            }
-        });
-        end >= self.manifest.flushes()
+        let (end, mut gaps) = (self.manifest.flushes(), Vec::new());
+        for flushes in in_order.chain(iter::once(end..end)) {
+            gaps.extend(Some(next..flushes.start.min(end)).filter(|it| !it.is_empty()));
+            next = next.max(flushes.end);
+        }
+        gaps
     }
 }
 
@@ -185,6 +185,23 @@ pub fn inspect_after(
         .sessions
         .sort_unstable_by_key(|(session, _)| *session);
     Ok(inspection)
+}
+
+/// The run of each session's reports in a part that [`inspect`] has listed.
+pub fn runs_in_part(
+    path: &Path,
+    shard: ShardId,
+    id: PieceId,
+) -> Result<HashMap<SessionId, Range<u64>>, segments::Error> {
+    let folder = data_dir::replica_folder(path, LogId::Shard(shard));
+    let part = Part::open(segments::source_in(&folder, id)?, shard, id)?;
+    let mut runs = HashMap::new();
+    let ControlFlow::Continue(()) = segments::interleave(&[part], FIRST_KEY, |report| {
+        let seq = report.seq;
+        runs.entry(report.session).or_insert(seq..seq).end = seq + 1;
+        Ok(ControlFlow::<Infallible>::Continue(()))
+    })?;
+    Ok(runs)
 }
 
 /// What a file of these bytes holds, if it is an intact checkpoint.

@@ -86,7 +86,7 @@ use host::{
     sync::{Mutex, MutexGuard},
     thread::{self, JoinHandle},
 };
-pub use inspect::{Inspection, ShardOnDisk, checkpoint_in, inspect, inspect_after};
+pub use inspect::{Inspection, ShardOnDisk, checkpoint_in, inspect, inspect_after, runs_in_part};
 pub use outage::Outage;
 use segments::NewFile;
 use server::{Done, Job, LogBatch, Saved, SavedReplica};

@@ -1,11 +1,15 @@
 //! `inspect`: what one server's disk holds, read without the server.
 
 use std::{
+    collections::BTreeMap,
     io::{self, BufWriter, Write},
+    ops::Range,
     path::PathBuf,
 };
 
+use directory::Piece;
 use serde_json::json;
+use storage::ShardOnDisk;
 
 use crate::text::{count, number};
 
@@ -21,6 +25,12 @@ pub struct Inspect {
     // form more easily. Turn it on in scripts. See journal/operators-tools.md.
     #[arg(long)]
     json: bool,
+    /// Add `shards` to each object: the flushes that this disk lacks, and the session's reports in each of its parts
+    // With every disk's listing, it shows whether a report is in a flush that some disk lacks. The gain was not measured.
+    // Off by default, since it reads history twice and keeps a line for each session of each part. Turn it on to count
+    // copies across disks. See journal/bug-285-the-audit-missed-copies-on-disks-that-lacked-another-flush.md.
+    #[arg(long, requires = "json")]
+    flushes: bool,
 }
 
 impl Inspect {
@@ -35,6 +45,31 @@ impl Inspect {
                 "warning: some of this disk's share of shard {shard}'s history is missing, so only its log counts"
             );
         }
+        let mut parts = BTreeMap::<_, Vec<_>>::new();
+        for (&shard, on_disk) in disk.shards.iter().filter(|_| self.flushes) {
+            for &id in on_disk.pieces.keys().filter(|id| id.piece.is_part()) {
+                let runs = storage::runs_in_part(&self.data_dir, shard, id)?;
+                let of_its_kind = parts.entry((shard, id.piece)).or_default();
+                of_its_kind.push((id.segment.flushes(), runs));
+            }
+        }
+        let ends = |range: &Range<u64>| [range.start, range.end];
+        let in_shard = |session, shard, on_disk: &ShardOnDisk| {
+            let parts = parts
+                .get(&(shard, Piece::of(session)))
+                .into_iter()
+                .flatten();
+            let parts = parts.map(|(flushes, runs)| {
+                json!({"flushes": ends(flushes), "reports": runs.get(&session).map(ends)})
+            });
+            json!({
+                "shard": shard,
+                "reports": ends(&on_disk.saved[&session]),
+                "flushes": on_disk.manifest.flushes(),
+                "lacks": Vec::from_iter(on_disk.lacks().iter().map(ends)),
+                "parts": Vec::from_iter(parts),
+            })
+        };
         let mut out = BufWriter::new(io::stdout().lock());
         let mut reports = 0;
         for (session, position) in &disk.sessions {
@@ -49,11 +84,12 @@ impl Inspect {
             );
             reports += next - first;
             if self.json {
-                writeln!(
-                    out,
-                    "{}",
-                    json!({"shard": shard, "session": session.to_string(), "first": first, "next": next, "hash": hash})
-                )?;
+                let mut row = json!({"shard": shard, "session": session.to_string(), "first": first, "next": next, "hash": hash});
+                if self.flushes {
+                    let shards = disk.shards_of(*session);
+                    row["shards"] = shards.map(|(id, it)| in_shard(*session, id, it)).collect();
+                }
+                writeln!(out, "{row}")?;
             } else {
                 let held = count(next - first, "report");
                 let from = if first > 0 {
