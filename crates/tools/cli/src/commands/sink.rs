@@ -162,3 +162,25 @@ fn explain(lane: Lane, error: anyhow::Error) -> anyhow::Error {
         _ => error.context(format!("lane {lane} has stopped")),
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Bug 259. The time that `restore` gives is after every report that a lagging sink had yet to deliver.
+    #[test]
+    fn a_sink_that_must_begin_again_is_not_told_to_skip_what_it_has_not_delivered() {
+        let lane = "1/1".parse::<Share>().unwrap().lanes().next().unwrap();
+        let refused = api::Error::Refused(Refusal::OtherHistory);
+        let said = explain(lane, refused.into()).to_string();
+        assert!(said.contains("only if you had caught up"), "{said}");
+        assert!(said.contains("With --since it would skip"), "{said}");
+
+        let guide = include_str!("../../../../../docs/kafka.md");
+        for case in ["| expired unread |", "| another history |"] {
+            let row = guide.lines().find(|it| it.starts_with(case)).unwrap();
+            assert!(row.ends_with("| Begin again |"), "{row}");
+        }
+        assert!(guide.contains("skips any older report that had not been delivered"));
+    }
+}
