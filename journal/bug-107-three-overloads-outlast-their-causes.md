@@ -115,5 +115,7 @@ One hot vehicle is in only one half, so it still splits nothing.
 | Go by the upper quartile of the lesser halves, and not the median | 1 |
 | **Go by whether both halves are falling behind** | **0** |
 
+All 1,024 runs then split, the slowest after 28 s.
+
 The costs are a byte in each sample, which changes the format of frames, and that a shard which is overloaded in both halves may split unevenly.
 `a_shard_splits_although_an_overload_mostly_shuts_out_one_half`, in `simulation/tests/growth.rs`, has two of those seeds. Since other changes shift the seeds, `a_load_can_be_divided_although_an_overload_mostly_shuts_out_one_half` shows the rule itself.
