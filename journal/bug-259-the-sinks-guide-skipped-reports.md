@@ -11,4 +11,4 @@ The advice for expired reports had the same flaw, since the time that it gives i
 The guide and the sink's error now say to begin again without `--since`, and when that flag is safe. The refusal gives the condition too. The cost is more repeats.
 
 This was shown by reading alone. `processes/restore.rs` checks the refusal's words, and `sinks/kafka/tests/exactly_once.py` already shows that `--since` leaves out older reports.
-`a_sink_that_must_begin_again_is_not_told_to_skip_what_it_has_not_delivered` checks the refusal, the sink's error and the guide. It failed with the old words of each put back.
+`a_sink_that_must_begin_again_is_not_told_to_skip_what_it_has_not_delivered` checks the refusal, the sink's error and the guide. It failed with the sink's old words put back.

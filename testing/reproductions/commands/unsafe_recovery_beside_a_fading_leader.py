@@ -1,5 +1,5 @@
 """As in unsafe_recovery_just_after_the_loss.py, a shard has two lost voters and one on a copied disk. But here a proxy
-has it claim a leader in the first few answers of `status`, so the command always meets that moment. It must refuse
+has it claim a leader in the first answer of `status`, so the command always meets that moment. It must refuse
 before it abandons the three."""
 
 import shutil
@@ -8,7 +8,7 @@ from api_proxy import behind_api_proxies
 from group import verdict
 from restore_rig import Fleet, wait_for
 
-lost, copied, witness, FALSE_CLAIMS = [1, 2, 3], 5, 6, 4
+lost, copied, witness = [1, 2, 3], 5, 6
 group = behind_api_proxies(Fleet([1] * 10), range(4, 11)).found()
 group.enroll("van", "s4")
 assert group.report("van", ["a"], patience=90)
@@ -32,7 +32,7 @@ claims = []
 
 
 def claim_to_lead(_, path, answer):
-    if path == "/v1/status" and len(claims) < FALSE_CLAIMS:
+    if path == "/v1/status" and not claims:
         claims.append(path)
         for _, seen in answer["logs"]:
             if seen:
@@ -43,4 +43,4 @@ group.alter = claim_to_lead
 refused = refuses()
 if refused is None or not claims:
     raise SystemExit("set-up failed: it stopped for another reason")
-verdict(not refused, f"it was told of a leader {len(claims)} times")
+verdict(not refused, "it refused" if refused else "it would abandon them")

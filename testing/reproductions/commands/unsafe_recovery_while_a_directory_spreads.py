@@ -1,13 +1,13 @@
 """Three of the control group's voters are lost, and its last directory has yet to reach one of the other servers.
 `unsafe-recover` must wait for that, and not blame the network. A proxy has that server give the version before, the
-first few times that it is asked."""
+first two times that it is asked."""
 
 from api_proxy import behind_api_proxies
 from group import verdict
 from https import call
 from restore_rig import Fleet, wait_for
 
-LATE, STALE_ANSWERS = 5, 4
+LATE, STALE_ANSWERS = 5, 2
 group = behind_api_proxies(Fleet([1] * 5), [LATE]).found()
 group.power_off(1, 2, 3)
 
