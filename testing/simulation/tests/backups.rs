@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeSet, time::Duration};
 
-use directory::Archive;
+use directory::{Archive, Autosplit, Redundancy};
 use server::Request;
 use storage::backups;
 use wrenfield_simulation::{Fault, OnDisk, Shape, World};
@@ -63,6 +63,36 @@ fn a_revocation_is_backed_up_long_before_the_next_routine_backup() {
     world.run_for(seconds(20));
 
     assert_eq!(saved(&world), Some(world.acked(2)));
+}
+
+#[test]
+fn every_setting_that_a_restore_takes_is_backed_up_long_before_the_next_routine_backup() {
+    let mut world = archiving(2);
+    world.set_archive(Archive::new("lake".into(), 86_400));
+    world.run_for(seconds(40));
+    let autosplit = Autosplit {
+        window_s: 77.try_into().unwrap(),
+        ..Autosplit::default()
+    };
+
+    world.command(Request::SetAutosplit(autosplit));
+    world.run_for(seconds(20));
+    for backup in world.backups().values() {
+        assert_eq!(backup.group.autosplit, autosplit);
+    }
+
+    world.command(Request::SetRedundancy(Redundancy::FiveCopies));
+    world.run_for(seconds(20));
+    for backup in world.backups().values() {
+        assert_eq!(backup.group.redundancy.scheme, Redundancy::FiveCopies);
+    }
+
+    let server = world.servers()[0];
+    world.inflict(Fault::Remove(server));
+    world.run_for(seconds(60));
+    for backup in world.backups().values() {
+        assert!(backup.group.layout.removed.contains(&server));
+    }
 }
 
 #[test]

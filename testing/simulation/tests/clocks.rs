@@ -118,6 +118,35 @@ fn a_small_leap_of_group_time_moves_no_date() {
     }
 }
 
+/// Its clock slows down as the pause begins, so it has had no warning. Everyone else learns the date from it.
+#[test]
+fn a_sole_survivor_whose_slow_clock_sat_out_a_pause_spreads_no_wrong_date() {
+    let mut world = running();
+    let servers = world.servers();
+    let (survivor, others) = (servers[0], &servers[1..]);
+    world.inflict(Fault::SlowClock(survivor, 40));
+    world.inflict(Fault::Pause(survivor));
+    others.iter().for_each(|&id| world.inflict(Fault::Kill(id)));
+    world.run_for(Duration::from_secs(15));
+
+    // Too few to begin an era, or for their wall clocks to be most.
+    let holders = world.shard_servers(0);
+    let first = *holders.iter().find(|id| **id != survivor).unwrap();
+    world.inflict(Fault::Restart(first, OnDisk::Kept));
+    world.run_for(Duration::from_secs(2));
+    world.inflict(Fault::Resume(survivor));
+    world.run_for(Duration::from_secs(2));
+    for &id in others.iter().filter(|id| **id != first) {
+        world.inflict(Fault::Restart(id, OnDisk::Kept));
+    }
+    // Now no majority of the wall clocks can hide the error.
+    for (&id, step) in others.iter().zip(1..) {
+        world.inflict(Fault::WallClock(id, step * 100));
+    }
+
+    assert_eq!(error_of_a_new_date_s(&mut world), 0);
+}
+
 /// The frames carry the time at which they were sent, so the blackout that followed them would go uncounted.
 #[test]
 fn frames_that_were_held_up_do_not_carry_an_era_across_a_blackout() {

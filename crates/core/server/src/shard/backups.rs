@@ -197,5 +197,8 @@ fn archive_for(cx: &Context) -> Option<&Archive> {
 fn is_restored_alike(a: &Directory, b: &Directory) -> bool {
     let age = |it: &Directory| it.retention.map(|it| it.age_s);
     (&a.signed, &a.archive, age(a), a.quota) == (&b.signed, &b.archive, age(b), b.quota)
+        && (a.autosplit, a.redundancy.scheme) == (b.autosplit, b.redundancy.scheme)
         && a.blocked_names == b.blocked_names
+        && a.layout.members.keys().eq(b.layout.members.keys())
+        && a.layout.removed == b.layout.removed
 }

@@ -99,8 +99,9 @@ pub(crate) struct Clock {
     cold_start: ColdStart,
     /// The date as it was last set, and when that was. It is known whenever the era is.
     date: Option<(WallTime, Duration)>,
-    /// Both of our clocks when they were last compared, and whether the monotonic one had lost time.
-    compared: (WallTime, Duration, bool),
+    /// Both of our clocks when they were last compared. If the monotonic one had lost time, also how much of
+    /// that the date has yet to make up.
+    compared: (WallTime, Duration, Option<Duration>),
 }
 
 impl Clock {
@@ -281,17 +282,20 @@ impl Clock {
         }
         let lost = self.wall.since(wall).saturating_sub(counted);
         let has_lost = (counted / 50..=counted).contains(&lost);
-        let was_right = |date| self.wall.since(date) <= lost + MAX_CLOCK_ERROR / 2;
-        if had_lost && has_lost && self.date(now).is_some_and(was_right) {
-            self.catch_date_up(lost, now);
+        let owed = lost + had_lost.unwrap_or_default();
+        let was_right = |date| self.wall.since(date) <= owed + MAX_CLOCK_ERROR / 2;
+        if had_lost.is_some() && has_lost && self.date(now).is_some_and(was_right) {
+            self.catch_date_up(owed, now);
         }
-        self.compared = (self.wall, now, has_lost);
+        let left = had_lost.map_or(lost, |_| Duration::ZERO);
+        self.compared = (self.wall, now, has_lost.then_some(left));
     }
 
-    /// Whether a slow clock has just sat out a pause, so that the date is behind until this turn ends.
+    /// Whether a pause has just ended, and it is too soon to say that no slow clock has left the date behind.
     pub fn may_be_behind(&self, now: Duration) -> bool {
         let (_, at, had_lost) = self.compared;
-        had_lost && now.saturating_sub(at) > MAX_ROUND_TRIP
+        let is_in_doubt = had_lost.is_some_and(|owed| owed > PACE_INTERVAL);
+        self.date.is_some() && (is_in_doubt || now.saturating_sub(at) > MAX_ROUND_TRIP)
     }
 
     /// Starts an era if enough servers have lately said that they have no time. We lead the logs in `led`.

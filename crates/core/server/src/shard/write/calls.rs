@@ -151,7 +151,8 @@ impl Leader {
     }
 
     /// A closed shard, and a feed that is far behind, are read without a quorum's word. So the reply waits for the
-    /// caller's repeat until no earlier leader can still hold a lease, and give the reports out.
+    /// caller's repeat until no earlier leader can still hold a lease, and give the reports out. Its clock may run at
+    /// half its pace.
     fn erase(
         &mut self,
         session: SessionId,
@@ -161,7 +162,7 @@ impl Leader {
         cx: &Context,
     ) -> Option<Reply> {
         self.draft_erasure(session, below, scope, view, cx);
-        (view.now >= self.since + LEASE).then(|| match self.stage.children() {
+        (view.now >= self.since + 2 * LEASE).then(|| match self.stage.children() {
             Some(children) => Reply::Closed { children },
             None => Reply::Done,
         })
