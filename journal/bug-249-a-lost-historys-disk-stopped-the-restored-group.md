@@ -15,6 +15,6 @@ Two rules now keep them apart (`server/histories.rs`).
 
 The cost is that a sound disk must be emptied too, if its server was down throughout the restore: nothing tells it from a lost history's. Counting such a disk as empty was the other choice. Its logs would have had to be deleted or moved unasked, and they may be the last copy of the lost history's reports.
 
-Two kinds of disk are let in as before. One is a copy that was made file by file, which is taken for the cold copy. The other has lost its directory, and so does not say which history it is of. That is [bug 269](bug-269-some-disks-of-a-lost-history-are-still-let-in.md).
+Two kinds of disk were let in as before. One was a copy that was made file by file, which was taken for the cold copy. The other had lost its directory, and so did not say which history it was of. That was [bug 269](bug-269-some-disks-of-a-lost-history-are-still-let-in.md).
 
 `added_again_on_a_lost_historys_disk.py` failed without the fix. `a_server_that_missed_a_restore_stops_until_it_has_an_empty_disk` holds the second rule in simulation.

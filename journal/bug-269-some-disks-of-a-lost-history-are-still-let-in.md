@@ -1,13 +1,31 @@
-# Bug 269: some disks of a lost history are still let in
+# Bug 269: some disks of a lost history were still let in
 
-Status: open. Found by review of the fix of [bug 249](bug-249-a-lost-historys-disk-stopped-the-restored-group.md).
+Status: fixed. Found by review of the fix of [bug 249](bug-249-a-lost-historys-disk-stopped-the-restored-group.md).
 
-That fix stops a server whose logs may be of a history that a restore in place has ended. It lets in two kinds of disk: a copy that was made file by file, and one that has lost its file `directory`.
-With either, a server that was added again stalled the restored group's logs, as in bug 249, and `status` blamed the network. We did not look for lost reports or wrong answers, but nothing rules them out, since the two histories give the same terms and indexes to different entries.
+That fix stops a server whose logs may be of a history that a restore in place has ended. It let in three kinds of disk: a copy that was made file by file, one that had lost its file `directory`, and any whose server was up while the group was shut.
+With the first two, a server that was added again stalled the restored group's logs, and `status` blamed the network. With the third, `restore` said that it had succeeded, and the group went on with the lost history's logs.
 
-No fix has been tried. Each disk looks like a sound one. The first is taken for a cold copy whose server started late, and the second for a disk of the present history.
-To stop every such server would have an operator empty sound disks, which may be those that a log needs. The cure is most likely to write the history into the log's own files, and to have a restoration say where the copies' logs ended.
+Nothing on a disk said whether it had run on after the cold copy. But a cold copy is taken while every server is stopped, so what follows is in a new era of group time, whose name is partly random.
 
-Until then, start a server that had no part in a restore on an empty data directory, as [the guide](../docs/disaster-recovery.md) says.
+- Each disk notes in its log, in the same write as the entries, the last 16 eras in which it took any, and the restoration that it has joined (`directory/provenance.rs`). Its shards' checkpoints stand in if the log is lost.
+- `restore --in-place` asks every server for its eras, and the restoration lists those of the disks that agree with most. It refuses, before it shuts the group, if a server that is up has a later one.
+- A server that ends in an era which is not listed stops when it hears of the restoration, shut or open. It deletes nothing. A disk that is older than all of them is sound.
+- A server whose log is of a later history than its directory, as when that is lost, takes only directories from its peers until it has caught up.
 
-`histories/added_again_on_a_lost_historys_disk.py` shows it, with `copied` and with `no-directory`.
+Where each log ended, by term, was the other choice. That needs a list as long as the shards, and snapshots elect leaders in the lost history's terms before they are restored.
+
+The first attempt went by each disk's last era alone. A lost leader that had never stopped then sent its entries to the copies, and its era passed for theirs. So a copy also notes where it stood when it first started as one.
+
+`restore` also waited without end if one voter of a log on file copies was down, since after a blackout a log needs them all. It now refuses after 30 s, and says what to do.
+
+The directory's format is 23, and a restoration takes about 10 bytes more for each era. A server writes to its log once more in each era. If most servers were down during the copies' last era, or only some disks are snapshots, `restore` takes the rest for lost ones until it is given `--trust-later-disks`.
+The rule of bug 249 stays: an original disk or a snapshot that missed the whole restore must be emptied, sound or not, since eras cannot tell about snapshots of a running group.
+
+By reading, eras miss these. We did not try them.
+
+- A lost disk that took entries only in the moment before its server learnt the time, and never ran again.
+- A lost server that meets snapshots before the restore, and either has never stopped or has been started twice. The snapshots then follow it as they would after any blackout, before there is a second history to tell from the first.
+- Most disks being of the lost history, which is then the one that is restored.
+
+`added_again_on_a_lost_historys_disk.py` with `copied` and `no-directory`, and `lost_disk_among_the_copies.py`, failed without the fix.
+`a_lost_historys_disk_stops_whether_the_group_is_shut_or_open_and_a_sound_one_joins` holds the servers' rule in simulation, and one storm of restores in four has the fault.

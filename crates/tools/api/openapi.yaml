@@ -262,7 +262,7 @@ paths:
   /v1/replicas:
     get:
       operationId: replicas
-      summary: The replicas on this server, and the membership that each has committed
+      summary: The replicas on this server, the membership that each has committed, and the eras in which its disk has taken entries
       responses: { "200": { $ref: "#/components/responses/Diagnosis" }, default: { $ref: "#/components/responses/Problem" } }
 
   /v1/server:

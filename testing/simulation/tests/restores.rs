@@ -702,3 +702,39 @@ fn a_server_that_missed_a_restore_stops_until_it_has_an_empty_disk() {
         assert_eq!(assert_goes_on(&mut world, &[]), 0);
     }
 }
+
+/// It is a copy too, so only its eras tell it from the cold copy's.
+#[test]
+fn a_lost_historys_disk_stops_whether_the_group_is_shut_or_open_and_a_sound_one_joins() {
+    for (seed, file_by_file) in [(42, true), (43, false)] {
+        let (mut world, late) = (group(seed, shape(), None), ServerId(3));
+        report_for(&mut world, seconds(5));
+        let sound = world.copy_disk_of(late);
+        let copy = world.take_cold_copy();
+        world.run_until_whole(TIMEOUT);
+        report_for(&mut world, seconds(15));
+        let lost = world.copy_disk_of(late);
+        world.return_to(&copy, file_by_file);
+        world.run_for(seconds(3));
+
+        for is_open in [false, true] {
+            world.sign_restoration(77, is_open);
+            world.run_for(seconds(5));
+            for files in [&[][..], &["directory"], &["origin"], &["directory", "log"]] {
+                world.boot_on(late, &lost, files);
+                world.run_for(seconds(10));
+                assert_eq!(world.time_of(late), None, "without {files:?}");
+            }
+        }
+
+        for files in [&[][..], &["directory"]] {
+            world.boot_on(late, &sound, files);
+            assert_eq!(assert_goes_on(&mut world, &[]), 0);
+        }
+        let present = world.copy_disk_of(late);
+        for files in [&["directory"][..], &["directory", "log"]] {
+            world.boot_on(late, &present, files);
+            assert_eq!(assert_goes_on(&mut world, &[]), 0);
+        }
+    }
+}

@@ -47,7 +47,7 @@ pub struct Directory {
 }
 
 impl Directory {
-    pub const FORMAT: u32 = 22;
+    pub const FORMAT: u32 = 23;
     /// A server holds about this much in memory for each of its replicas.
     pub const USUAL_FLUSH_BYTES: usize = 32 << 20;
 

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use wire::{KeyId, Prefix, ShardId};
 
 use crate::{
-    Directory, Layout, LayoutError, Placement, Site, SiteId, Statement, Statements,
+    CopiedEras, Directory, Layout, LayoutError, Placement, Site, SiteId, Statement, Statements,
     split::SERIALS_A_SERIES,
 };
 
@@ -26,6 +26,8 @@ pub struct Restoration {
     pub copied_in: HistoryRank,
     /// How many there had been when the copies were taken.
     pub unsafe_recoveries: u8,
+    /// Only a disk that ends in one of these may join it.
+    pub eras: CopiedEras,
 }
 
 impl Restoration {

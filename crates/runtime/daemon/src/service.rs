@@ -258,6 +258,7 @@ impl<'p> Service<'p> {
                 replicas: Replicas {
                     server: self.process.config.id,
                     replicas: self.server.replicas(),
+                    disk: self.server.disk_past(),
                 },
                 directory: self.server.directory().clone(),
                 counters: api::Counters {

@@ -196,6 +196,7 @@ impl Storage {
             give_up,
             &mut saved.replicas,
         )?;
+        saved.provenance = log.provenance()?;
         let storage = Self {
             log: LogWriter::start(log, &shared),
             jobs: Jobs::start(&shared),

@@ -328,6 +328,8 @@ pub struct Replicas {
     pub server: ServerId,
     /// One for each log that it has a replica of.
     pub replicas: Vec<ReplicaState>,
+    /// When its disk has taken entries.
+    pub disk: directory::DiskPast,
 }
 
 /// The body of a call to add a server.

@@ -1,7 +1,8 @@
 //! A storm in which the group twice goes back to a cold copy, and is at last founded anew from its archive.
 //!
 //! Each history that is lost has splits, erasures and purges of its own, among restarts, partitions and the store's
-//! faults. No disk is lost and no server is added, since a cold copy is of the servers that there were.
+//! faults. No disk is lost and no server is added, since a cold copy is of the servers that there were. In one storm
+//! of four, a server is then booted on a copy of its lost disk, and after that on its cold copy.
 
 use std::time::Duration;
 
@@ -46,8 +47,17 @@ pub fn storm_of_restores(seed: u64) -> u64 {
         let copy = world.take_cold_copy();
         world.run_until_whole(WHOLE_WITHIN);
         spell(&mut world, &mut rng);
+        let late = world.servers()[seed as usize % 6];
+        let lost = seed.is_multiple_of(4).then(|| world.copy_disk_of(late));
         world.return_to(&copy, rng.random());
         world.restore_in_place(history);
+        if let Some(lost) = lost {
+            world.boot_on(late, &lost, &[]);
+            world.run_for(Duration::from_secs(10));
+            assert_eq!(world.time_of(late), None, "a lost history's disk is in");
+            world.inflict(Fault::Restart(late, OnDisk::Backup));
+            world.copy_files_of(late);
+        }
         settle(&mut world);
     }
     spell(&mut world, &mut rng);

@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, ops::Range, sync::Arc};
 
 use directory::{
     Description, Directory, DiskLevel, DiskSpace, LogId, Manifest, Object, ObjectFault, PARTS,
-    Piece, PieceId, Pieces, Segment, SegmentId, ServerId,
+    Piece, PieceId, Pieces, Provenance, Segment, SegmentId, ServerId,
 };
 use keys::{GroupTime, WrappedSecret};
 use replication::{Index, LogWrite, Proof, SavedLog};
@@ -25,6 +25,7 @@ pub struct Saved {
     pub is_a_copy: bool,
     /// It had nothing, though it may since have been given a restored group's first checkpoints.
     pub was_empty: bool,
+    pub provenance: Provenance,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -62,6 +63,8 @@ pub struct LogBatch {
     /// Rises from 1. Reported back in [`Done::Synced`].
     pub number: u64,
     pub changes: Vec<(LogId, LogChange)>,
+    /// Replaces the last, together with the changes.
+    pub provenance: Option<Provenance>,
 }
 
 pub enum LogChange {

@@ -2,20 +2,111 @@
 //!
 //! The two give the same terms, indexes and generations to different entries, so Raft cannot tell their logs apart.
 //! Servers of different histories therefore exchange nothing but directories. A disk passes from one history to the
-//! next only while the restoration has the group shut, which is when the operator vouches for it.
+//! next only if the restoration [lists its last era](directory::CopiedEras). Unless it is a known copy, it must also do so
+//! while the restoration has the group shut, which is when the operator vouches for it.
 
-use directory::ServerId;
+use directory::{Directory, DiskPast, LogId, Provenance, Restoration, ServerId};
 
 use super::Server;
 use crate::{
-    Outbox,
+    LogChange, Outbox, Saved,
     messages::{Header, Message},
     rpc::Frame,
+    shard::state::State,
+    time::Stamp,
 };
+
+/// A cold start may make a few eras, all within this span, and only the last is worth a place in the log.
+const ONE_COLD_START_NS: u64 = 2_000_000_000;
+
+/// Keeps the log's [`Provenance`] up to date.
+pub(super) struct Past {
+    provenance: Provenance,
+    pub is_unsaved: bool,
+    started_after: Option<u64>,
+    /// The history of the latest checkpoint that it started with.
+    checkpointed_in: u64,
+    /// Since this process started. A copy may learn the time from a lost history, and be none the worse.
+    has_taken_entries: bool,
+}
+
+impl Past {
+    pub fn new(saved: &Saved) -> Self {
+        let (mut provenance, replicas) = (saved.provenance.clone(), &saved.replicas);
+        // A log that has been damaged or lost may leave later checkpoints behind.
+        let shards = replicas.iter().filter(|(log, _)| **log != LogId::Control);
+        let ledgers = shards.filter_map(|(_, it)| Some(State::at(it.checkpoint.as_ref()?).ledger));
+        let (era, checkpointed_in) =
+            (ledgers.map(|it| (it.era.0, it.history)).max()).unwrap_or_default();
+        if era > provenance.eras.iter().copied().max().unwrap_or(0) {
+            provenance.note_era(era);
+        }
+        let started_after = (provenance.copied_after.filter(|_| saved.is_a_copy))
+            .or(provenance.eras.last().copied());
+        provenance.copied_after = started_after.filter(|_| saved.is_a_copy);
+        Self {
+            started_after,
+            checkpointed_in,
+            provenance,
+            is_unsaved: false,
+            has_taken_entries: false,
+        }
+    }
+
+    /// `changes` are about to be written.
+    pub fn note(&mut self, changes: &[(LogId, LogChange)], stamp: Option<Stamp>) {
+        let has_entries = |it: &_| matches!(it, LogChange::Write(it) if !it.entries.is_empty());
+        self.has_taken_entries |= changes.iter().any(|(_, it)| has_entries(it));
+        let last = self.provenance.eras.last().copied();
+        if let Some(era) = stamp.map(|it| it.era.0)
+            && self.has_taken_entries
+            && last != Some(era)
+        {
+            if last != self.started_after
+                && last.is_some_and(|it| it.abs_diff(era) < ONE_COLD_START_NS)
+            {
+                self.provenance.eras.pop();
+            }
+            self.provenance.note_era(era);
+            self.is_unsaved = true;
+        }
+    }
+
+    /// The disk is no longer a copy, if it was.
+    pub fn claim(&mut self) {
+        self.is_unsaved |= self.provenance.copied_after.take().is_some();
+    }
+
+    pub fn take_unsaved(&mut self) -> Option<Provenance> {
+        std::mem::take(&mut self.is_unsaved).then(|| self.provenance.clone())
+    }
+
+    /// The server goes by `next` from now on.
+    pub fn follow(&mut self, last: &Directory, next: &Directory) {
+        let joined = next.restoration().map(|it| (it.key.rank(), it.history));
+        if joined != self.provenance.joined && !(self.is_ahead_of(last) && self.is_ahead_of(next)) {
+            self.provenance.joined = joined;
+            self.is_unsaved = true;
+        }
+    }
+
+    /// Whether the logs are of a later history than `directory`, as when the disk has lost its own.
+    fn is_ahead_of(&self, directory: &Directory) -> bool {
+        self.provenance.joined.is_some_and(|(rank, history)| {
+            (directory.restoration()).is_none_or(|it| it.history != history && it.key.rank() < rank)
+        })
+    }
+
+    fn has_joined(&self, restoration: &Restoration) -> bool {
+        self.checkpointed_in == restoration.history
+            || (self.provenance.joined).is_some_and(|(_, history)| history == restoration.history)
+    }
+}
 
 impl Server {
     pub(super) fn is_of_another_history(&self, header: &Header) -> bool {
         header.history != self.followed.restoration().map(|it| it.history)
+            || self.past.is_ahead_of(&self.followed)
     }
 
     pub(super) fn on_other_historys_frame(
@@ -34,22 +125,36 @@ impl Server {
         }
     }
 
-    /// Whether it has just heard of a restoration that opened without it, and its logs may be of the lost history. It
-    /// then does nothing more, and must be stopped. It has not saved that news, so a restart changes nothing.
+    /// Whether it has just heard of a restoration, and its logs may be of the lost history. It then does nothing more,
+    /// and must be stopped. It has not saved that news, so a restart changes nothing.
     pub fn has_missed_a_restoration(&self) -> bool {
-        let is_news = (self.cx.directory().restoration())
-            .is_some_and(|it| it.is_open && it.history != self.followed.history());
-        is_news && self.may_have_run_on()
+        let directory = self.cx.directory();
+        directory.restoration().is_some_and(|it| {
+            it.history != self.followed.history()
+                && !self.past.has_joined(&it)
+                && !self.past.is_ahead_of(directory)
+                && (!it.eras.admit(&self.disk_past(), !it.is_open)
+                    || it.is_open && self.may_have_run_on())
+        })
     }
 
+    /// For `wrenfield restore --in-place`.
+    pub fn disk_past(&self) -> DiskPast {
+        DiskPast {
+            eras: self.past.provenance.eras.clone(),
+            started_after: self.past.started_after,
+            is_an_unproven_copy: self.has_unproven_copies(),
+        }
+    }
+
+    /// Eras cannot show that, if the snapshots were taken while the group ran.
     fn may_have_run_on(&self) -> bool {
         let disk = &self.cx.disk;
         if disk.began_empty {
             let mut replicas = self.raft_groups.values();
             return self.followed.version > 0 && replicas.any(|it| it.replica.position().index > 0);
         }
-        // A known copy is one that was put back for the restore. A disk that has lost its directory does not say which
-        // history it is of, and most likely it is the present one.
+        // A known copy, and a disk that has lost its directory, are judged by their eras alone.
         (!disk.is_a_copy || self.has_claimed_disk) && !self.cx.gossip.started_empty()
     }
 }

@@ -80,6 +80,7 @@ pub struct Server {
     disk: Option<DiskUsage>,
     can_use_archive: bool,
     has_claimed_disk: bool,
+    past: histories::Past,
     batch_timer: BatchTimer,
     /// The log write that has been begun.
     changes: Vec<(LogId, LogChange)>,
@@ -101,6 +102,7 @@ impl Server {
             seed,
             replace_after,
         } = setup;
+        let past = histories::Past::new(&saved);
         let first = secret.map(|secret| SeriesSecret {
             handshake: founding.seeds.handshake().clone(),
             secret,
@@ -136,6 +138,7 @@ impl Server {
             disk: None,
             can_use_archive: true,
             has_claimed_disk: false,
+            past,
             batch_timer: BatchTimer::new(now),
             changes: Vec::new(),
             last_batch: 0,
@@ -253,6 +256,7 @@ impl Server {
         let Some(directory) = self.cx.gossip.take_change() else {
             return;
         };
+        self.past.follow(&self.followed, &directory);
         self.followed = directory.clone();
         if let Some(secret) = self.cx.gossip.secret_of(directory.latest_key()) {
             out.jobs.push(Job::UseStoreKey(secret.store_key().into()));

@@ -13,7 +13,7 @@ mod writer;
 
 use std::{path::Path, sync::Arc};
 
-use directory::LogId;
+use directory::{LogId, Provenance};
 use host::{fs, sync::Mutex, thread};
 use raft_engine::{Command, Config, Engine, MessageExt, ReadableSize};
 use replication::{Discard, Entry, HardState};
@@ -31,6 +31,10 @@ const PURGE_ABOVE_FILES: u64 = 16;
 /// The engine's name for what a wipe writes to fill a file. No log has it.
 const PADDING_GROUP: u64 = u64::MAX;
 
+/// Its name for the [`Provenance`], which is the whole disk's.
+const PROVENANCE_GROUP: u64 = u64::MAX - 1;
+
+const PROVENANCE: &[u8] = b"provenance";
 const HARD_STATE: &[u8] = b"hard state";
 
 pub struct Log {
@@ -91,6 +95,13 @@ impl Log {
         self.files.fuse.shield(|| self.engine.write(batch, true))
     }
 
+    pub fn provenance(&self) -> Result<Provenance, Failure> {
+        let Some(bytes) = self.engine.get(PROVENANCE_GROUP, PROVENANCE) else {
+            return Ok(Provenance::default());
+        };
+        checksummed::decode(&bytes).map_err(|why| Failure::Log(format!("its provenance: {why}")))
+    }
+
     fn record(
         &self,
         change: impl FnOnce(&mut SyncedLengths) -> Result<(), Failure>,
@@ -107,6 +118,15 @@ impl Log {
         let purge = || self.engine.purge_expired_files();
         thread::with_fresh_locals(|| self.files.fuse.shield(purge)).map(drop)
     }
+}
+
+fn add_provenance(batch: &mut raft_engine::LogBatch, it: &Provenance) -> Result<(), Failure> {
+    let put = batch.put(
+        PROVENANCE_GROUP,
+        PROVENANCE.to_vec(),
+        checksummed::encode(it),
+    );
+    put.map_err(|error| Failure::Log(error.to_string()))
 }
 
 fn add_change(
@@ -166,7 +186,7 @@ fn group_of(log: LogId) -> u64 {
 fn log_of(group: u64) -> Option<LogId> {
     match group {
         1 => Some(LogId::Control),
-        PADDING_GROUP => None,
+        PADDING_GROUP | PROVENANCE_GROUP => None,
         _ => Some(LogId::Shard(ShardId(group.checked_sub(2)?))),
     }
 }

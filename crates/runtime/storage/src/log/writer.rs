@@ -6,7 +6,7 @@ use directory::LogId;
 use host::sync::mpsc;
 use server::{Done, LogBatch, LogChange};
 
-use super::{Log, add_change, synced::SyncedLengths};
+use super::{Log, add_change, add_provenance, synced::SyncedLengths};
 use crate::{Failure, Threads, shared::Shared, wipe};
 
 /// Batches that piled up behind a slow sync are merged into writes of about this size at most.
@@ -88,6 +88,9 @@ fn keep_writing(
                 .changes
                 .iter()
                 .try_for_each(|(id, change)| add_change(&mut merged, *id, change))?;
+            if let Some(provenance) = &batch.provenance {
+                add_provenance(&mut merged, provenance)?;
+            }
             if merged.approximate_size() >= MAX_WRITE_BYTES {
                 break;
             }

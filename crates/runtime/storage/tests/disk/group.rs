@@ -272,6 +272,7 @@ impl Disk {
     pub fn begin_write(&mut self, changes: Vec<(LogId, LogChange)>) {
         self.batches += 1;
         self.storage().write(LogBatch {
+            provenance: None,
             number: self.batches,
             changes,
         });

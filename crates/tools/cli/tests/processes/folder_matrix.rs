@@ -521,6 +521,7 @@ fn after_a_restore_in_place_that_left_the_group_shut() {
         is_open: false,
         copied_in: signed.history_rank(),
         unsafe_recoveries: 0,
+        eras: Default::default(),
     };
     let shut = api::FreshRekey {
         secret,

@@ -2,6 +2,7 @@
 
 mod clock;
 mod copies;
+mod disks;
 mod from_archive;
 mod in_place;
 mod lost_sites;
@@ -88,6 +89,12 @@ pub struct Restore {
     // See journal/bug-246-restore-believed-the-operators-clock.md.
     #[arg(long, conflicts_with = "in_place")]
     trust_clock: bool,
+    /// With --in-place: go on though some disks have run since most of the others last did
+    // It restores a copy that was taken while most servers were down. The gain was not measured. Off by default, since
+    // such a disk is usually of the lost history. Turn it on when every disk is known to be from the same cold copy.
+    // See journal/bug-269-some-disks-of-a-lost-history-are-still-let-in.md.
+    #[arg(long, requires = "in_place")]
+    trust_later_disks: bool,
     /// With --in-place: take back these servers, which were removed after the copies were taken
     #[arg(long, value_name = "ID,...", value_parser = crate::survey::server_ids, requires = "in_place")]
     reinstate: Option<std::collections::BTreeSet<directory::ServerId>>,

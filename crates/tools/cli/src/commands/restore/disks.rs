@@ -1,0 +1,91 @@
+//! Finds where the copies' logs end, and refuses to shut a group that has other disks among them, or lacks one.
+
+use std::{
+    collections::BTreeMap,
+    time::{Duration, Instant},
+};
+
+use anyhow::anyhow;
+use authority::Authority;
+use directory::{CopiedEras, DiskPast, Layout, ServerId};
+
+use super::Restore;
+use crate::{
+    group::Group,
+    survey, text,
+    waiting::{Look, Waiting},
+};
+
+/// For servers that are still starting, and for snapshots to agree on their first era.
+const TIMEOUT: Duration = Duration::from_secs(30);
+/// A server that the logs can do without is waited for this long.
+const STRAGGLERS: Duration = Duration::from_secs(5);
+
+pub(super) fn eras_of_copies(
+    args: &Restore,
+    authority: &Authority,
+    group: &Group,
+    layout: &Layout,
+) -> anyhow::Result<CopiedEras> {
+    let mut members = BTreeMap::from_iter(layout.servers().map(|(id, it)| (id, it.clone())));
+    for id in authority.plan().retired() {
+        members.remove(&id);
+    }
+    let holders =
+        Vec::from_iter((layout.holders().into_iter()).filter(|id| members.contains_key(id)));
+    let began = Instant::now();
+    let outcome = Waiting::up_to(TIMEOUT).until_clear(|| {
+        let disks = survey::ask_each(group, &members, |it| Ok(it.replicas()?.disk));
+        let silent = Vec::from_iter(holders.iter().copied().filter(|id| !disks.contains_key(id)));
+        let seen = judge(args, &disks, &silent);
+        let obstacle = match (&seen, &silent[..]) {
+            (Err(_), []) => Some("for the servers to show that they are on one cold copy".into()),
+            (_, []) => None,
+            (Ok(_), _) if began.elapsed() > STRAGGLERS => None,
+            _ => Some(format!("for {}", text::servers(&silent))),
+        };
+        Ok(Look {
+            seen,
+            obstacle,
+            age_of_evidence: Duration::ZERO,
+        })
+    })?;
+    outcome.map_err(|why| anyhow!(why))
+}
+
+/// `silent` are the holders of replicas that have not answered.
+fn judge(
+    args: &Restore,
+    disks: &BTreeMap<ServerId, DiskPast>,
+    silent: &[ServerId],
+) -> Result<CopiedEras, String> {
+    let eras = match args.trust_later_disks {
+        true => CopiedEras::of_all(disks),
+        false => CopiedEras::of_most(disks),
+    };
+    let later = disks.iter().filter(|(_, it)| !eras.admit(it, true));
+    let mut later = Vec::from_iter(later.map(|(&id, _)| id));
+    // Copies may only have been fed by it.
+    if later.iter().any(|id| !disks[id].is_an_unproven_copy) {
+        later.retain(|id| !disks[id].is_an_unproven_copy);
+    }
+    if !later.is_empty() {
+        return Err(format!(
+            "there are entries from after the cold copy on {}, so the history that is to be lost has reached the copies. \
+             The group has not been shut. Stop every server, put every disk back again, leave empty any that has no copy, \
+             and boot them all afresh. If every disk is from the same cold copy after all, give --trust-later-disks",
+            text::servers(&later)
+        ));
+    }
+    // After a blackout a log needs every voter. Nor could a few disks show where most of them end.
+    if !silent.is_empty() && (CopiedEras::are_held_up(disks) || silent.len() >= disks.len()) {
+        return Err(format!(
+            "no answer from {}, and logs that go on from copies need all of their servers. The group has not been shut. \
+             Start each on its copy, or on an empty data directory if that is lost, and run this again. If a machine is \
+             gone for good, `wrenfield remove` it first, and interrupt that once it is waiting. A log can do without two \
+             copies in all",
+            text::servers(silent)
+        ));
+    }
+    Ok(eras)
+}
