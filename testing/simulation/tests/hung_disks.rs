@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use directory::{LogId, ServerId};
-use server::Health;
+use server::{Answer, Health, Request};
 use wrenfield_simulation::{Calls, DiskFault, Effect, Fault, Shape, World};
 
 const fn seconds(seconds: u64) -> Duration {
@@ -185,4 +185,24 @@ fn queries_are_answered_while_every_voters_flushes_have_piled_up() {
     assert_eq!(world.acked(0), acked, "the flushes have not piled up");
 
     world.audit_queries();
+}
+
+#[test]
+fn a_setting_is_not_done_while_an_entry_that_would_undo_it_is_on_its_way() {
+    let mut world = running(1, &[2, 2, 1]);
+    let leader = world.leader_of(LogId::Control).unwrap();
+    let others = Vec::from_iter(world.servers().into_iter().filter(|id| *id != leader));
+    others[..3].iter().for_each(|&id| hang(&mut world, id, ""));
+    let retain = |world: &mut World, age_s| world.answer_at(leader, Request::Retain { age_s });
+    let is_done = |it| matches!(it, Ok(Answer::WaitingFor(logs)) if Vec::is_empty(&logs));
+
+    assert!(!is_done(retain(&mut world, Some(86_400))));
+    world.run_for(Duration::from_millis(200));
+    assert!(!is_done(retain(&mut world, None)));
+
+    others
+        .iter()
+        .for_each(|&id| world.inflict(Fault::MendDisk(id)));
+    world.run_for(seconds(5));
+    assert!((0..3).any(|_| is_done(retain(&mut world, None))));
 }

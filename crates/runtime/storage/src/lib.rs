@@ -134,7 +134,7 @@ impl Storage {
             Err(OpenError::Failed(Failure::Unreadable { .. })) => data_dir.failed_reads().note(),
             _ => data_dir.failed_reads().forget(),
         }
-        opened
+        opened.inspect(|_| data_dir.note_use())
     }
 
     fn recover(
@@ -164,7 +164,7 @@ impl Storage {
                 give_up >= GiveUp::TheDirectory,
             )?,
             is_a_copy: disk::origin::is_a_copy(data_dir.path(), give_up)?,
-            was_empty: data_dir.was_empty(),
+            was_empty: data_dir.is_unused(),
             ..Saved::default()
         };
         if saved.is_a_copy {

@@ -262,6 +262,13 @@ impl Group {
         })
     }
 
+    /// Makes the next call at the first server whose address is wanted. Returns whether that is another.
+    pub fn move_on_to(&mut self, is_wanted: impl Fn(&str) -> bool) -> bool {
+        let position = self.servers.iter().position(|it| is_wanted(it.address()));
+        self.servers.rotate_left(position.unwrap_or(0));
+        position > Some(0)
+    }
+
     /// Makes the next call at another server, if there is one.
     pub fn move_on(&mut self) {
         self.servers.rotate_left(1);

@@ -198,7 +198,15 @@ impl Control {
             Call::Change(change) => {
                 let make = || {
                     let made = changes::apply(&change, leader, cx);
-                    let waiting = |()| Answer::WaitingFor(outstanding(&change, committed));
+                    // An entry that is on its way may undo what is committed, and outlive the draft that would mend it.
+                    let is_on_its_way = replica.applied() < leader.proposed;
+                    let proposal = leader.proposal.as_ref().filter(|_| is_on_its_way);
+                    let waiting = |()| match outstanding(&change, committed) {
+                        logs if logs.is_empty() => {
+                            Answer::WaitingFor(proposal.map_or(logs, |it| outstanding(&change, it)))
+                        }
+                        logs => Answer::WaitingFor(logs),
+                    };
                     Some(Reply::Answer(made.map(waiting)))
                 };
                 let reign = (LogId::Control, replica.term());
@@ -267,6 +275,7 @@ impl Control {
             if cx.directory().check(&next).is_ok()
                 && let Some(index) = replica.propose(encoded)
             {
+                leader.proposal = Some(next.clone());
                 (leader.draft, leader.proposed) = (next, index);
                 leader.next_proposal = cx.now + pause;
             }

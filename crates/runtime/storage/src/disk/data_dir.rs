@@ -6,7 +6,7 @@ use std::{
     path::{Path, PathBuf},
     sync::{
         Arc,
-        atomic::{AtomicU64, Ordering},
+        atomic::{AtomicBool, AtomicU64, Ordering},
     },
 };
 
@@ -33,6 +33,8 @@ pub struct DataDir {
     group: u64,
     server: ServerId,
     was_empty: bool,
+    /// Whether a server has started on it since it was locked.
+    has_been_used: Arc<AtomicBool>,
     /// The most that it may hold, if that is less than its filesystem.
     capacity_bytes: Option<u64>,
     tuning: Tuning,
@@ -69,6 +71,7 @@ impl DataDir {
             group,
             server,
             was_empty,
+            has_been_used: Arc::default(),
             capacity_bytes: None,
             tuning: Tuning::default(),
             used_bytes: Arc::default(),
@@ -198,6 +201,15 @@ impl DataDir {
     /// Whether it had no log when it was locked.
     pub fn was_empty(&self) -> bool {
         self.was_empty
+    }
+
+    /// Unlike [`Self::was_empty`], this is false for a server that comes back from a failure of its disk.
+    pub(crate) fn is_unused(&self) -> bool {
+        self.was_empty && !self.has_been_used.load(Ordering::Relaxed)
+    }
+
+    pub(crate) fn note_use(&self) {
+        self.has_been_used.store(true, Ordering::Relaxed);
     }
 
     pub(crate) fn group(&self) -> u64 {

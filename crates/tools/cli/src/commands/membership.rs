@@ -555,10 +555,8 @@ impl Remove {
 
         // The removal holds from the first answer on. What is left after that is repair.
         let removal = group.ask(|server| server.remove(id));
-        if self.now && removal.is_err() {
-            eprintln!(
-                "if a thief has written to the directory, run `wrenfield recover {id}` instead"
-            );
+        if removal.is_err() {
+            self.suggest_recover(id);
         }
         let _repair = removal?;
         if retires {
@@ -584,11 +582,24 @@ impl Remove {
         Ok(())
     }
 
+    fn suggest_recover(&self, id: ServerId) {
+        if self.now {
+            eprintln!(
+                "if a thief has written to the directory, run `wrenfield recover {id}` instead"
+            );
+        }
+    }
+
     fn ask_if_needed(&self, group: &mut Group, id: ServerId) -> anyhow::Result<()> {
         let mut layout = group.latest_directory()?.layout;
-        // A repeat changes nothing, and the servers will refuse a third of five.
-        if layout.removed.contains(&id) || layout.remove(id).is_err() {
+        // A repeat changes nothing.
+        if layout.removed.contains(&id) {
             return Ok(());
+        }
+        // The server that is asked may have missed the first two removals, and take a third of five.
+        if let Err(refusal) = layout.remove(id) {
+            self.suggest_recover(id);
+            return Err(refusal.into());
         }
         let harms = harm::of_giving_up(group, id, self.now);
         if harms.is_empty() {

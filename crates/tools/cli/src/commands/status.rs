@@ -46,9 +46,10 @@ impl Status {
         let mut group = self.target.connect(paths)?;
         let mut gather = || {
             let overview = Overview::gather(&mut group, paths)?;
-            // To a server that has been removed, and still runs, all the others seem to have gone.
+            // To a server that has been removed, or is cut off, all the others seem to have gone.
             if overview.condition == Condition::Stalled
-                && group.avoid_the_removed().unwrap_or(false)
+                && (group.avoid_the_removed().unwrap_or(false)
+                    || overview.find_a_better_witness(&mut group))
             {
                 return Overview::gather(&mut group, paths);
             }

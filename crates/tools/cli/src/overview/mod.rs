@@ -249,6 +249,15 @@ impl Overview {
         Ok(overview)
     }
 
+    /// If the server that spoke for the logs is not healthy and another is, has `group` ask that one next.
+    pub fn find_a_better_witness(&self, group: &mut Group) -> bool {
+        let is_healthy = |address: &str| {
+            let mut servers = self.servers.iter();
+            servers.any(|it| it.addresses.api == address && it.health == Some(Health::Healthy))
+        };
+        group.as_server.is_none() && group.move_on_to(is_healthy)
+    }
+
     /// The strongest sign that the group may have gone back to copies of its disks.
     pub fn rollback(&self) -> Option<api::Rollback> {
         self.logs().filter_map(|log| log.rolled_back).max()
