@@ -90,7 +90,7 @@ pub(crate) struct Clock {
     heard_ns: u64,
     /// Likewise, from sources that may belong to another era.
     foreign_ns: u64,
-    /// Where it last landed, when it moved up by more than a round trip explains.
+    /// Where it last landed, when it moved by more than a round trip explains.
     leapt_to: GroupTime,
     /// Later times than this are not believed.
     ceiling_ns: u64,
@@ -227,6 +227,7 @@ impl Clock {
             {
                 // The date has aged by anything up to the round trip. If our own clock agrees, it knows how much.
                 let date = wall.clamp(date, date.saturating_add(round_trip));
+                let before_ns = self.nanos(now);
                 self.enter(stamp.era);
                 // One that we have kept is better than one that a few servers have just read from their clocks.
                 self.date.get_or_insert((WallTime::from_unix(date), now));
@@ -234,6 +235,7 @@ impl Clock {
                 (self.reached_ns, self.reached_at) = (stamp.since_1970_ns, now);
                 self.heard_ns = stamp.since_1970_ns;
                 self.end_turn(now);
+                self.note_any_leap(before_ns);
             }
             TimeAnswer::Unknown { wall } if self.era.is_none() => {
                 self.cold_start.answered(by, wall, now)
@@ -253,11 +255,16 @@ impl Clock {
         if self.era.is_some() && jump > MAX_CLOCK_ERROR {
             self.enter(Era(self.foreign_ns.saturating_add(self.salt_ns)));
         }
-        let reached_ns = measured_ns.max(self.foreign_ns);
-        if Duration::from_nanos(reached_ns - self.nanos(now)) > MAX_ROUND_TRIP {
-            self.leapt_to = GroupTime(reached_ns / 1_000_000);
+        let before_ns = self.nanos(now);
+        (self.reached_ns, self.reached_at) = (measured_ns.max(self.foreign_ns), now);
+        self.note_any_leap(before_ns);
+    }
+
+    /// Time falls only on joining a later era, and only from above the ceiling.
+    fn note_any_leap(&mut self, from_ns: u64) {
+        if Duration::from_nanos(self.reached_ns.abs_diff(from_ns)) > MAX_ROUND_TRIP {
+            self.leapt_to = GroupTime(self.reached_ns / 1_000_000);
         }
-        (self.reached_ns, self.reached_at) = (reached_ns, now);
     }
 
     /// A peer is ahead of our monotonic clock, which may have run slow and taken the date with it. Or the peer's
@@ -342,6 +349,51 @@ mod tests {
     fn a_server_that_is_alone_keeps_the_date_through_a_slow_pace_and_ignores_a_step() {
         assert!(error_alone_ms(60, 0).abs() < 250);
         assert_eq!(error_alone_ms(100, 4000), 0);
+    }
+
+    /// A clock that has leapt to `ours_s`, and then joins a later era whose time is `theirs_s`. Its ceiling is by then 100 s.
+    fn after_joining(ours_s: u64, theirs_s: f64) -> Clock {
+        let mut clock = Clock {
+            era: Some(Era(1)),
+            heard_ns: ours_s * 1_000_000_000,
+            ceiling_ns: 100_000_000_000,
+            ..Clock::new(0)
+        };
+        let (now, date) = (Duration::ZERO, Duration::ZERO);
+        clock.end_turn(now);
+        let stamp = Stamp {
+            era: Era(2),
+            since_1970_ns: (theirs_s * 1e9) as u64,
+        };
+        clock.answered(
+            ServerId(2),
+            now,
+            TimeAnswer::Known { stamp, date },
+            date,
+            now,
+        );
+        clock
+    }
+
+    fn reading_at(time_ms: u64) -> Reading {
+        Reading {
+            time: GroupTime(time_ms),
+            date: WallTime(7000),
+        }
+    }
+
+    #[test]
+    fn a_clock_that_has_fallen_from_above_its_ceiling_still_takes_the_agreed_date() {
+        let mut clock = after_joining(200, 50.0);
+        clock.set_date(reading_at(50_000), Duration::ZERO);
+        assert_eq!(clock.date(Duration::ZERO), Some(WallTime(7000)));
+    }
+
+    #[test]
+    fn a_leap_into_a_later_era_puts_no_date_ahead() {
+        let mut clock = after_joining(50, 51.5);
+        clock.set_date(reading_at(50_000), Duration::ZERO);
+        assert_eq!(clock.date(Duration::ZERO), Some(WallTime(0)));
     }
 
     /// As when wall clocks are slow at two cold starts, and an idle shard's log is the latest that is known.
