@@ -21,4 +21,4 @@ Each test fails without its fix. The two overflows panic only in a build that ch
 
 No format changed. A call that is passed on for a server that has only just joined now waits until the leader's directory lists that server, as a direct one already did.
 
-A member can still have a leader keep as large an inventory as it cares to send, piece by piece. No test measures that.
+A member could still have a leader keep as large an inventory as it cared to send, which is [bug 287](bug-287-a-member-grew-its-inventory-without-bound.md).

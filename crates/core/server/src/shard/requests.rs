@@ -6,6 +6,7 @@ use replication::Replica;
 
 use super::{
     Shard,
+    history_driver::history_view,
     read::{Read, Wanted},
     state::{Command, Stage},
 };
@@ -126,8 +127,8 @@ impl Shard {
                 return Ok(());
             }
             Call::Inventory(inventory) => {
-                self.history
-                    .on_inventory(requester, *inventory, replica, cx.now);
+                let view = history_view(&self.state, &self.memtable, replica, cx);
+                self.history.on_inventory(requester, *inventory, &view);
                 return Ok(());
             }
             Call::Transferred { id, outcome } => {

@@ -10,7 +10,7 @@ use directory::{
     Durable, Holders, Layout, LogId, Manifest, ManifestChange, Pieces, REPLICAS, Segment,
     SegmentId, ServerId,
 };
-use replication::{Incarnation, Index, Replica};
+use replication::{Incarnation, Index};
 
 use super::{
     Message, Output, View, compaction,
@@ -27,6 +27,12 @@ const INVENTORY_TIMEOUT: Duration = Duration::from_millis(2500);
 /// A voter that is further behind is not waited for, and every flush is written whole. That triples the writes
 /// of all five, so it must not follow from one slow disk's queue, which it would keep from ever clearing.
 const MAX_FLUSHES_BEHIND: u64 = 8;
+
+/// How many pieces an inventory may have beyond those that the manifest lists, which are only garbage that is yet to be
+/// deleted. That is five times what a disk has of a shard of five years, and takes about 10 MB.
+const MAX_UNLISTED_PIECES: usize = 100_000;
+/// Inventories wait for the plan, which takes a few turns. One that gets no answer is sent again within a second.
+const MAX_UNANSWERED: usize = 1024;
 
 pub(super) struct Coordinator {
     log: LogId,
@@ -70,20 +76,34 @@ impl Coordinator {
         }
     }
 
-    pub fn on_inventory(
-        &mut self,
-        requester: Requester,
-        new: Inventory,
-        replica: &Replica,
-        now: Duration,
-    ) {
-        let server = requester.origin.server;
-        self.unanswered.push(requester);
-        let from = (server, replica.incarnation_of(server));
+    pub fn on_inventory(&mut self, requester: Requester, new: Inventory, view: &View<'_>) {
+        let (server, now) = (requester.origin.server, view.now);
+        if self.unanswered.len() < MAX_UNANSWERED {
+            self.unanswered.push(requester);
+        }
+        let from = (server, view.replica.incarnation_of(server));
         if receive(&mut self.inventories, from, new, now, &mut self.planner) {
             self.is_plan_stale = true;
             self.runs.insert(server, requester.origin.run);
+            // The server then counts as silent, and is asked for its whole list.
+            if self.keeps_too_much_for(server, view) {
+                self.inventories.remove(&server);
+            }
         }
+    }
+
+    /// Each holder has its own allowance. Other servers share one, since a member can call in the name of any.
+    fn keeps_too_much_for(&self, server: ServerId, view: &View<'_>) -> bool {
+        let placement = view.layout().placement(self.log);
+        let as_holder = |id| {
+            placement
+                .is_some_and(|it| it.holders.contains(&id))
+                .then_some(id)
+        };
+        let sharing =
+            (self.inventories.iter()).filter(|(id, _)| as_holder(**id) == as_holder(server));
+        let pieces: usize = sharing.map(|(_, (_, it))| it.pieces.len()).sum();
+        pieces > view.manifest().segments().len() * Pieces::ALL.iter().count() + MAX_UNLISTED_PIECES
     }
 
     /// Call for each entry that changes the manifest, with those of our `changes` that it holds.
@@ -429,4 +449,73 @@ pub(super) fn receive(
         Some(_) => drop(inventories.remove(&server)),
     }
     true
+}
+
+#[cfg(test)]
+mod tests {
+    use directory::{Piece, PieceId};
+    use replication::{Replica, SavedLog, Setup};
+    use wire::ShardId;
+
+    use super::*;
+    use crate::{
+        messages::Origin,
+        shard::{
+            history_driver::history_view,
+            state::{Memtable, State},
+        },
+        test_group,
+    };
+
+    #[test]
+    fn no_member_can_have_a_leader_keep_ever_more_pieces() {
+        let (cx, state) = (test_group::context(), State::new(ShardId(0)));
+        let setup = Setup {
+            me: cx.me,
+            incarnation: Incarnation(1),
+            initial_voters: [1, 2, 3, 4, 5].map(ServerId),
+            seed: 0,
+        };
+        let replica = Replica::new(setup, None, SavedLog::default());
+        let memtable = Memtable::new(ShardId(0), 4096, None);
+        let view = history_view(&state, &memtable, &replica, &cx);
+        let mut coordinator = Coordinator::new(LogId::Shard(ShardId(0)), view.now);
+        let mut tell = |server, number: u64, since, count| {
+            let piece = |nth| {
+                let (first, piece) = (number << 32 | nth, Piece::PARTS[0]);
+                let segment = SegmentId {
+                    first,
+                    last: first,
+                    term: 1,
+                    purged: 0,
+                };
+                (PieceId { segment, piece }, Default::default())
+            };
+            let inventory = Inventory {
+                incarnation: Incarnation(1),
+                number,
+                state: Default::default(),
+                since,
+                pieces: (0..count).map(piece).collect(),
+                gone: Vec::new(),
+            };
+            let (server, run) = (ServerId(server), 0);
+            let (origin, through) = (Origin { server, run }, server);
+            coordinator.on_inventory(Requester { origin, through }, inventory, &view);
+            let kept = coordinator.inventories.values();
+            kept.map(|(_, it)| it.pieces.len()).sum::<usize>()
+        };
+
+        for number in 0..10 {
+            let since = (number > 0).then_some(0);
+            assert!(tell(2, number, since, 30_000) <= MAX_UNLISTED_PIECES);
+        }
+        for server in 6..16 {
+            assert!(tell(server, 0, None, 30_000) <= MAX_UNLISTED_PIECES);
+        }
+        // None of that keeps out a holder's list.
+        assert_eq!(tell(2, 10, None, 30_000), 120_000);
+        (0..2000).for_each(|_| _ = tell(3, 0, None, 0));
+        assert!(coordinator.unanswered.len() <= MAX_UNANSWERED);
+    }
 }

@@ -315,17 +315,9 @@ impl History {
         }
     }
 
-    pub fn on_inventory(
-        &mut self,
-        from: Requester,
-        inventory: Inventory,
-        replica: &Replica,
-        now: Duration,
-    ) {
+    pub fn on_inventory(&mut self, from: Requester, inventory: Inventory, view: &View<'_>) {
         if let Some(leader) = &mut self.leader {
-            leader
-                .coordinator
-                .on_inventory(from, inventory, replica, now);
+            leader.coordinator.on_inventory(from, inventory, view);
         }
     }
 
