@@ -17,6 +17,7 @@ use crate::{
     shard::state::{
         Command, Run, State,
         entry::{Draft, Record},
+        session_snapshot::Fields,
     },
     test_group,
 };
@@ -280,6 +281,42 @@ fn reports_that_do_not_follow_on_are_never_taken_into_a_log() {
         assert!(!is_taken(entry_of([flush(), reports(1, 1), reports(1, 1)])));
         assert!(!is_taken(entry_of([flush(), import(), reports(1, 0)])));
     }
+}
+
+#[test]
+fn a_session_that_is_near_its_last_number_is_taken_from_no_entry_and_no_checkpoint() {
+    for (next, is_sound) in [(1 << 40, true), (1 << 63, false), (u64::MAX - 2, false)] {
+        let (mut bench, mut fields) = (Bench::of(SHARD), [0; size_of::<Fields>()]);
+        fields[..8].copy_from_slice(&next.to_le_bytes());
+        let (session, fields) = (SessionId(1), &fields);
+        let import = entry_of([Record::Import { session, fields }]);
+        let is_imported = bench.commit(import);
+        assert_eq!(
+            bench.commit(entry_of([flush(), reports(1, next)])),
+            is_imported
+        );
+
+        let is_installed = Bench::of(SHARD).offer_with(|at| Checkpoint {
+            at,
+            state: State::new(ShardId(0)).encode(),
+            session_snapshot: [&1u64.to_le_bytes()[..], fields, &[0; 8]].concat().into(),
+            ..Checkpoint::default()
+        });
+        assert_eq!([is_imported, is_installed], [is_sound; 2], "{next}");
+    }
+}
+
+#[test]
+fn no_number_in_an_imports_command_crashes_a_follower() {
+    let mut bench = Bench::of(SHARD);
+    let import = Command::Import {
+        reports_until: GroupTime(u64::MAX),
+        close_id: u64::MAX,
+        sessions: u32::MAX,
+    };
+    assert!(bench.commit(entry_of([Record::Command(import), flush(), reports(1, 0)])));
+    bench.victim.raft_groups[&SHARD].status(&bench.victim.cx);
+    assert!(bench.offer(bench.checkpoint.clone().unwrap().state, 1));
 }
 
 #[test]

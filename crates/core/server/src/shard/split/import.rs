@@ -183,5 +183,5 @@ fn leaves_room(page: &SessionPage, cx: &Context) -> bool {
     latest.is_none_or(|it| !cx.clock.is_above_ceiling(it))
         && rows
             .iter()
-            .all(|row| session_snapshot::decode(row).position.next < u64::MAX / 2)
+            .all(|row| session_snapshot::decode(row).has_room_to_count())
 }

@@ -317,6 +317,7 @@ pub(crate) fn is_readable_checkpoint(checkpoint: &Checkpoint) -> bool {
     let ids = rows.iter().map(session_snapshot::id_in);
     manifest_at(checkpoint).is_some_and(|it| it.flushes() == checkpoint.flushes)
         && ids.is_sorted_by(|a, b| a < b)
+        && (rows.iter()).all(|row| session_snapshot::decode(row).has_room_to_count())
 }
 
 /// Whether an entry that comes straight from a peer has a child's `Open`.

@@ -108,7 +108,9 @@ impl Count {
                 self.has_own |= self.next > first_seq;
             }
             Record::Import { fields, .. } if !self.has_own => {
-                self.next = session_snapshot::decode_fields(fields).position.next;
+                let session = session_snapshot::decode_fields(fields);
+                self.next = session.position.next;
+                return session.has_room_to_count();
             }
             Record::Reports { .. } | Record::Import { .. } => return false,
             _ => {}

@@ -60,6 +60,12 @@ impl PackedGeneration {
 }
 
 impl Session {
+    /// Whether a peer's count of its reports could be true. A leader would overflow as it counted on from one that is near
+    /// the end, and Parquet's numbers are signed. At a million reports a second, this takes 146,000 years.
+    pub fn has_room_to_count(&self) -> bool {
+        self.position.next < 1 << 62
+    }
+
     /// # Panics
     /// If the record cannot follow those before it. Its leader judged it against exactly them, so
     /// this replica's state would be wrong, and to go on would spread that.
