@@ -14,6 +14,6 @@ They now share one question, which `root retire` asks too, with no test of its o
 and the restore worked without that flag, since it records no cure.
 
 The cost to `rekey --fresh` and `root retire` is a directory from each server and up to 16 statuses. That takes up to 12 s if a server hangs, and 21 s more while any disk is a copy that has yet to catch up.
-A group on snapshots shows no sign until it has reached its store, so a cure that is begun before then is not asked about.
+A group on snapshots shows no sign until it has reached its store, so a cure that was begun before then was not asked about, which is [bug 289](bug-289-a-cure-began-unasked-on-snapshots.md).
 
 `commands/cure_changes_a_group_that_has_gone_back.py` was broken before the fix, with no argument and with `snapshots recover`, and holds after it.

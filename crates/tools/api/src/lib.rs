@@ -30,7 +30,7 @@ pub use directory::Identity;
 pub use keys::{GroupTime, WallTime};
 pub use trust::{Ended, Holder, Revoked, group_name, serial_number};
 pub use types::{
-    ArchiveProbe, BadName, BatchedReport, Cursor, Dropped, ErasureStatus, FeedPage, Gap,
+    ArchiveProbe, BadName, BatchedReport, Check, Cursor, Dropped, ErasureStatus, FeedPage, Gap,
     GroupStatus, Health, HistoryStatus, InitialVoters, KeyRecord, LogStatus, Missing, Name, Names,
     ProbeStep, Probed, Refusal, Rollback, Scrub, ServerStatus, ShardStage, Slowness, Start,
     Summary, TurnedAway,

@@ -9,7 +9,7 @@ use std::{
     time::Duration,
 };
 
-use api::{GroupStatus, Rollback};
+use api::{Check, GroupStatus, LogStatus, Rollback};
 use directory::{Archive, Member, ServerId};
 
 use super::with_history;
@@ -23,7 +23,8 @@ const MAX_LOOKS: usize = 4;
 /// What the shards have to say about their backups.
 #[derive(Clone, Copy, PartialEq)]
 pub enum Backups {
-    /// Each has kept one leader for long enough to have said that it is waiting, or there is no archive.
+    /// Each has kept one leader for long enough to have said that it is waiting, or there is no archive, or
+    /// no more is needed than that those with leaders commit.
     NotAwaited,
     MayBeAwaited,
     /// They are later than the disks, so the group needs a restore.
@@ -32,14 +33,17 @@ pub enum Backups {
     OnCopies,
     /// Most of the servers that answer are on copies, but too few have started to tell whether a log has lost too many.
     MayBeOnCopies,
+    /// Only the store can tell snapshots from a blackout. Some shard is waiting for it, or none has had a leader to ask.
+    MayBeOnSnapshots,
 }
 
 impl Backups {
-    /// `archive` is that of the latest directory.
+    /// `archive` is that of the latest directory. Unless the caller may forget that, it is enough that every leader commits.
     pub fn look(
         group: &Group,
         servers: &BTreeMap<ServerId, Member>,
         archive: Option<&Archive>,
+        may_forget: bool,
     ) -> Self {
         let (mut leaders, mut cleared) = (BTreeSet::new(), BTreeSet::new());
         for look in 0..MAX_LOOKS {
@@ -65,6 +69,9 @@ impl Backups {
             if archive.is_none() {
                 return Self::NotAwaited;
             }
+            if (statuses.iter().flat_map(signs)).any(|it| it == Rollback::Unchecked) {
+                return Self::MayBeOnSnapshots;
+            }
             let is_waiting = |status: &GroupStatus| {
                 signs(status).next().is_some()
                     || with_history(status).any(|it| status.layout.is_yet_to_begin_again(it.0))
@@ -79,12 +86,25 @@ impl Backups {
                 Some((*log, seen.seen_by, seen.replica.term))
             }));
             cleared.extend(present.intersection(&leaders).map(|it| it.0));
+            // A leader commits nothing after a blackout until its store has answered.
+            let commits = |(log, seen): &(_, Option<LogStatus>)| {
+                let evidence = seen.as_ref()?.evidence.as_ref()?;
+                (evidence.probe == Check::Passed).then_some(*log)
+            };
+            let committing = BTreeSet::from_iter(logs().filter_map(commits));
+            let all_commit = present.iter().all(|it| committing.contains(&it.0));
+            if !may_forget && !committing.is_empty() && all_commit {
+                return Self::NotAwaited;
+            }
             leaders.extend(present);
             if !statuses.is_empty() && logs().all(|(log, _)| cleared.contains(log)) {
                 return Self::NotAwaited;
             }
         }
-        Self::MayBeAwaited
+        match archive.is_some() && cleared.is_empty() {
+            true => Self::MayBeOnSnapshots,
+            false => Self::MayBeAwaited,
+        }
     }
 
     /// A cure must not begin unasked in a group that needs a restore. It only asks, since a thief could show either sign.
@@ -96,6 +116,14 @@ impl Backups {
             Self::MayBeOnCopies => {
                 "Most of the servers that answer have been started on copies of their data directories, so start the rest and see `wrenfield status`. The group may need a restore"
             }
+            Self::MayBeOnSnapshots => {
+                return consent.ask(
+                    "The shards have yet to compare their logs with the archive's backups. If the servers have been \
+                     started on snapshots, start the rest, let them reach the store, and follow `wrenfield status` first. \
+                     Otherwise this may not end, a restore will need --trust-earlier-backups, and to forget the archive \
+                     would lose later reports and undo revocations and erasures.",
+                );
+            }
         };
         consent.ask(&format!(
             "{sign}. Unless a thief has made it seem so, run `wrenfield restore --in-place` first. Otherwise this may not \
@@ -106,9 +134,10 @@ impl Backups {
 
 /// As [`Backups::ask_before_a_cure`], for a cure that leaves the archive as it is.
 pub fn ask_if_gone_back(group: &mut Group, consent: &Consent) -> anyhow::Result<()> {
-    let layout = group.latest_directory()?.layout;
-    let servers = layout.servers().map(|(id, it)| (id, it.clone()));
-    Backups::look(group, &servers.collect(), None).ask_before_a_cure(consent)
+    let latest = group.latest_directory()?;
+    let servers = latest.layout.servers().map(|(id, it)| (id, it.clone()));
+    Backups::look(group, &servers.collect(), latest.archive.as_ref(), false)
+        .ask_before_a_cure(consent)
 }
 
 fn signs(status: &GroupStatus) -> impl Iterator<Item = Rollback> {

@@ -224,12 +224,12 @@ impl Recover {
     /// said which stores are theirs, since a thief could show any of the signs.
     fn look_for_waits(&self, group: &Group, roll: &RollCall) -> anyhow::Result<bool> {
         let is_settled = self.forget_archive || !self.archive.is_empty();
-        let archive = roll.latest().archive.as_ref().filter(|_| !is_settled);
+        let archive = roll.latest().archive.as_ref();
         let servers = roll.layout.servers().map(|(id, it)| (id, it.clone()));
-        match Backups::look(group, &servers.collect(), archive) {
+        match Backups::look(group, &servers.collect(), archive, !is_settled) {
             Backups::NotAwaited => Ok(false),
             Backups::MayBeAwaited => Ok(!is_settled),
-            sign @ Backups::MayBeOnCopies => {
+            sign @ (Backups::MayBeOnCopies | Backups::MayBeOnSnapshots) => {
                 sign.ask_before_a_cure(&self.consent).map(|()| !is_settled)
             }
             sign if is_settled => sign.ask_before_a_cure(&self.consent).map(|()| false),
