@@ -39,6 +39,11 @@ pub enum Error {
     )]
     MissedRestore(PathBuf),
     #[error(
+        "this process may open only {0} files, which is too few for a server; raise the hard limit to 65536, with \
+         LimitNOFILE= in its systemd unit or `ulimit -n` in the shell that starts it"
+    )]
+    FewOpenFiles(u64),
+    #[error(
         "the operating system failed us: {0}; check the limits on open files, threads and memory"
     )]
     System(io::Error),

@@ -36,6 +36,8 @@ pub const VEHICLES: Token = Token(1);
 const OUTAGE_POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// Room for every peer to dial at once.
 const LISTEN_BACKLOG: i32 = 1024;
+/// An idle server of the smallest group has about 40, and callers and copies take more.
+const MIN_OPEN_FILES: u64 = 256;
 
 pub struct Process {
     pub config: Config,
@@ -59,6 +61,10 @@ pub struct Process {
 impl Process {
     pub fn start(config: Config) -> Result<Self, Error> {
         let Config { id, listen, .. } = config;
+        allow_many_files();
+        if let Some(limit @ ..MIN_OPEN_FILES) = getrlimit(Resource::Nofile).current {
+            return Err(Error::FewOpenFiles(limit));
+        }
         let ServerCredentials {
             credentials,
             secret,
@@ -88,7 +94,6 @@ impl Process {
             .unwrap_or_else(ProofFile::default_folder);
         let proof_file = ProofFile::open(&runtime_dir, &config.data_dir, founding.group, id);
 
-        allow_many_files();
         let failed = |key, address| {
             move |cause| Error::Listen {
                 key,
@@ -149,6 +154,8 @@ impl Process {
                 Err(Error::Storage(error)) if has_served || may_pass(&error) => {
                     (error.to_string(), None)
                 }
+                // A shortage of descriptors or threads may well be what put it out of service.
+                Err(error @ Error::System(_)) if has_served => (error.to_string(), None),
                 Err(error) => return Err(error),
             };
             error!(%failure, "out of service; this server will rejoin by itself once its disk works");

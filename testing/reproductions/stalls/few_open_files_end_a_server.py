@@ -1,0 +1,46 @@
+"""A server is out of service, and may open one more file at each try to rejoin. It must not exit at any of them.
+
+start: it is started with far too low a limit, and must say how to raise that."""
+
+import resource
+import subprocess as sp
+import sys
+
+from group import BINARY, Group, verdict
+from restore_rig import wait_for
+
+FILES = resource.RLIMIT_NOFILE
+group = Group([1] * 5)
+if "start" in sys.argv:
+    said = sp.run(
+        [BINARY, "server", "--config", group.config(1)],
+        capture_output=True,
+        text=True,
+        timeout=60,
+        preexec_fn=lambda: resource.setrlimit(FILES, (10, 10)),
+    ).stderr
+    verdict("LimitNOFILE" not in said, f"the server says {said!r}")
+
+server, most = group.found().servers[1], resource.getrlimit(FILES)[1]
+
+
+def progress():
+    log = open(f"{group.root}/server1.log").read()
+    return log.count("out of service"), log.count("health changed"), server.poll()
+
+
+# It cannot save the next directory.
+resource.prlimit(server.pid, FILES, (20, most))
+group.run("autosplit", "off", "--server", 2, timeout=20)
+wait_for("it to step out", lambda: progress()[0])
+for limit in range(26, 100):
+    before = progress()
+    resource.prlimit(server.pid, FILES, (limit, most))
+    wait_for("another try", lambda before=before: progress() != before or server.poll() is not None)
+    if server.poll() is not None:
+        verdict(True, f"with a limit of {limit} open files, the server exited")
+    if progress()[1] > before[1]:
+        break
+resource.prlimit(server.pid, FILES, (most, most))
+wait_for("health", lambda: group.status().get("condition") == "healthy")
+verdict(False, f"the server lived through every limit up to {limit}, and rejoined")
