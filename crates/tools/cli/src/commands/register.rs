@@ -45,7 +45,10 @@ impl Register {
             over_revoked: self.over_revoked,
             dry_run: false,
         };
-        let blocked = blocked_and_unregistered(&mut group, &vehicles)?;
+        let [blocked, blocked_before] = blocked_among(&mut group, &vehicles)?;
+        if !blocked_before.is_empty() {
+            eprintln!("note: {}", about_a_block(&blocked_before));
+        }
         let refused = register_all_that_may_be(&mut group, vehicles, query)?;
         let mut outcome = ensure_none(&refused).with_context(|| {
             format!(
@@ -54,11 +57,7 @@ impl Register {
             )
         });
         if !blocked.is_empty() {
-            let why = format!(
-                "`revoke --unregistered` has blocked {}, so no report will be saved with those credentials. Unless that \
-                 was meant, end the block with `wrenfield enroll NAME --replace`. Repeating this will not say so again",
-                text::list(&blocked)
-            );
+            let why = about_a_block(&blocked) + ". Repeating this will give only a note";
             outcome = match outcome {
                 Ok(()) => Err(anyhow!("registered {registered}, but {why}")),
                 Err(error) => Err(error.context(why)),
@@ -70,18 +69,26 @@ impl Register {
     }
 }
 
-/// A name stays on the list once its block has ended, and a block may be meant. So only the first registration tells of it.
-fn blocked_and_unregistered(
-    group: &mut Group,
-    vehicles: &[Registration],
-) -> anyhow::Result<Vec<String>> {
-    let (blocked, mut names) = (group.latest_directory()?.blocked_names, Vec::new());
+fn about_a_block(names: &[String]) -> String {
+    format!(
+        "`revoke --unregistered` has blocked {}, so no report will be saved with those credentials. Unless that was \
+         meant, end the block with `wrenfield enroll NAME --replace`",
+        text::list(names)
+    )
+}
+
+/// Those that are yet to be registered, and those that have been. A block may be meant, so only the first are an error.
+/// But the run that registered the others may have been killed before it could tell of them.
+fn blocked_among(group: &mut Group, vehicles: &[Registration]) -> anyhow::Result<[Vec<String>; 2]> {
+    let (blocked, mut names) = (group.latest_directory()?.blocked_names, [vec![], vec![]]);
     for it in vehicles {
+        // A name stays on the list once a new key has ended its block.
         if blocked.contains(SessionId::new(Prefix(0), it.session.0).0)
-            && (group.summary_if_known(it.session)?)
-                .is_some_and(|it| it.revoked && it.name.is_none())
+            && let Some(seen) = group.summary_if_known(it.session)?
+            && seen.revoked
+            && (seen.name.is_none() || seen.key_replacements == 0)
         {
-            names.push(it.name.clone());
+            names[usize::from(seen.name.is_some())].push(it.name.clone());
         }
     }
     Ok(names)
