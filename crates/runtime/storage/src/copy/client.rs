@@ -5,7 +5,7 @@ use std::{io::ErrorKind, time::Duration};
 use directory::ServerId;
 use host::{sync::Mutex, time::Instant};
 
-use super::{CopyError, Dial, Reply, Request, Stream, receive, send};
+use super::{CopyError, Dial, Reply, Request, Stream, receive_reply, send};
 use crate::lock;
 
 /// The other end hangs up after ten seconds of silence.
@@ -35,7 +35,7 @@ impl Peers {
     pub fn ask(&self, peer: ServerId, request: &Request) -> Result<Reply, CopyError> {
         let exchange = |mut stream: Box<dyn Stream>| {
             send(&mut *stream, request)?;
-            let reply = receive(&mut *stream)?;
+            let reply = receive_reply(&mut *stream, request)?;
             lock(&self.idle).push(Idle {
                 to: peer,
                 stream,

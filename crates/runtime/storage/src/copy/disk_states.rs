@@ -12,7 +12,7 @@ use std::{
 use directory::{Directory, LogId, SPARE_REPLICAS, ServerId};
 use replication::DiskState;
 
-use super::{Dial, Reply, Request, receive, send};
+use super::{Dial, Reply, Request, receive_reply, send};
 
 /// Meanwhile the disk is not being tried again.
 const TIMEOUT: Duration = Duration::from_secs(1);
@@ -85,6 +85,7 @@ pub fn are_three_peers_intact(
 
 fn ask(peer: ServerId, after: u64, dial: &Dial) -> Option<Reply> {
     let mut stream = dial(peer, TIMEOUT).ok()?;
-    send(&mut *stream, &Request::DiskStates { after }).ok()?;
-    receive(&mut *stream).ok()
+    let request = Request::DiskStates { after };
+    send(&mut *stream, &request).ok()?;
+    receive_reply(&mut *stream, &request).ok()
 }

@@ -7,12 +7,12 @@ use directory::{Description, LogId, PieceId};
 use segments::ReadAt;
 use wire::ShardId;
 
-use super::{CopyError, MAX_RANGE_BYTES, Reply, Request, Stream, receive, send};
+use super::{CopyError, MAX_RANGE_BYTES, Reply, Request, Stream, receive_request, send};
 use crate::{archive::indexes, lock, shared::Shared};
 
 /// Serves peers for as long as the [`Storage`](crate::Storage) that made it is open.
 #[derive(Clone)]
-pub struct CopySource(Weak<Shared>);
+pub struct CopySource(pub(super) Weak<Shared>);
 
 impl CopySource {
     pub(crate) fn new(shared: &Arc<Shared>) -> Self {
@@ -22,7 +22,7 @@ impl CopySource {
     /// Answers one peer, blocking until it hangs up or falls silent.
     pub fn serve(&self, mut stream: impl Stream) {
         let mut answer_one = || {
-            let request = receive(&mut stream)?;
+            let request = receive_request(&mut stream)?;
             let Some(shared) = self.0.upgrade().filter(|shared| !shared.is_stopped()) else {
                 return Ok(false);
             };

@@ -22,3 +22,13 @@ pub struct Checkpoint {
     #[serde(with = "super::names_encoding")]
     pub names: Arc<Names>,
 }
+
+impl Checkpoint {
+    /// How many sessions an encoded one could unpack to, told without unpacking any. 0 if it is unreadable before those.
+    pub fn most_sessions_in(encoded: &[u8]) -> usize {
+        let head = postcard::from_bytes::<(Checkpointed, u64, &[u8], usize)>(encoded);
+        head.map_or(0, |(.., blocks)| {
+            blocks.saturating_mul(super::snapshot_encoding::ROWS_IN_A_BLOCK)
+        })
+    }
+}

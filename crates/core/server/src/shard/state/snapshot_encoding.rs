@@ -11,7 +11,7 @@ use super::session_snapshot::{Row, rows};
 
 const ROW_BYTES: usize = size_of::<Row>();
 /// So that a block and its transpose stay in the processor's cache.
-const ROWS_IN_A_BLOCK: usize = 4000;
+pub(super) const ROWS_IN_A_BLOCK: usize = 4000;
 /// Most of the gain is from columns that hold one value.
 const LEVEL: i32 = 1;
 
