@@ -81,7 +81,7 @@ pub fn abort_on_panic() {
     }));
 }
 
-/// For a library that panics when the disk fails beneath it. `None` if it did.
+/// For a library that panics when the disk fails beneath it, or at false input. `None` if it did.
 pub fn catch_panic<T>(work: impl FnOnce() -> T) -> Option<T> {
     IS_CATCHING.set(true);
     let outcome = panic::catch_unwind(AssertUnwindSafe(work));

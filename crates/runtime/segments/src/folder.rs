@@ -289,6 +289,11 @@ impl Folder {
                 file.discard();
                 Err(Error::Unavailable(id))
             }
+            // If it were kept, every later try would go on from these bytes, and never ask for others.
+            Err(error @ Error::UnknownVersion { .. }) => {
+                file.discard();
+                Err(error)
+            }
             Err(other) => Err(other),
         }
     }
@@ -535,4 +540,29 @@ fn unless_gone(result: io::Result<()>) -> io::Result<()> {
 
 fn locked<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
     mutex.lock()
+}
+
+#[cfg(test)]
+mod tests {
+    use xxhash_rust::xxh3::xxh3_64;
+
+    use super::*;
+
+    #[test]
+    fn a_copy_that_claims_an_unknown_format_is_not_resumed() {
+        let path = tempfile::tempdir().unwrap();
+        let folder = Folder::open(path.path(), ShardId(0), Box::new(drop)).unwrap();
+        let segment = directory::Manifest::default().flush(Default::default());
+        let (piece, expected) = (Piece::PARTS[0], Description::default());
+        let id = PieceId { segment, piece };
+        let header = [&b"PAR1"[..], &[0xff; 148]].concat();
+        let (mut file, _) = folder.begin_copy(id, expected).unwrap();
+        file.append(&header).unwrap();
+        file.append(&xxh3_64(&header).to_le_bytes()).unwrap();
+
+        let finished = folder.finish_copy(id, expected, file, &mut |_| Ok(()));
+
+        assert!(matches!(finished, Err(Error::UnknownVersion { .. })));
+        assert_eq!(folder.begin_copy(id, expected).unwrap().1, 0);
+    }
 }

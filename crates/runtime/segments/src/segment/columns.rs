@@ -227,7 +227,13 @@ pub struct Page {
 }
 
 impl Page {
+    /// The library panics at some false pages, and a peer that lies can give one a true checksum.
     pub(super) fn decode(columns: [Bytes; COLUMNS], rows: usize, codec: Codec) -> Result<Self> {
+        host::thread::catch_panic(|| Self::decode_or_panic(columns, rows, codec))
+            .unwrap_or_else(|| Err(ParquetError::General("a page makes no sense".into())))
+    }
+
+    fn decode_or_panic(columns: [Bytes; COLUMNS], rows: usize, codec: Codec) -> Result<Self> {
         let [sessions, seqs, received_ms, clock_offsets_ms, payloads] = columns;
         let (payloads, offsets) = decode_payloads(payloads, rows, codec)?;
         Ok(Self {
@@ -262,25 +268,21 @@ impl Page {
 }
 
 fn decode<T: DataType>(column: usize, page: Bytes, rows: usize, codec: Codec) -> Result<Vec<T::T>> {
-    let pages = pages_in(SCHEMA.column(column), page, codec)?;
-    values_in::<T>(SCHEMA.column(column), Box::new(pages), rows)
+    values_in::<T>(SCHEMA.column(column), body_of(column, page, codec)?, rows)
+}
+
+fn body_of(column: usize, page: Bytes, codec: Codec) -> Result<Bytes> {
+    let page = pages_in(SCHEMA.column(column), page, codec)?.get_next_page()?;
+    let page = page.ok_or_else(|| ParquetError::General("a page is missing".into()))?;
+    Ok(page.buffer().clone())
 }
 
 /// The reverse of [`encode_payloads`]. Asked for the values, the library would count a reference to each, which
 /// was a seventh of the cost of a lookup.
 fn decode_payloads(page: Bytes, rows: usize, codec: Codec) -> Result<(Bytes, Vec<usize>)> {
     let invalid = || ParquetError::General("a page's payloads are not of the lengths given".into());
-    let page = pages_in(SCHEMA.column(PAYLOAD_COLUMN), page, codec)?.get_next_page()?;
-    let bytes = page.ok_or_else(invalid)?.buffer().clone();
-    let lengths = OnePage(Some(page::Page::DataPage {
-        buf: bytes.clone(),
-        num_values: rows as u32,
-        encoding: Encoding::DELTA_BINARY_PACKED,
-        def_level_encoding: Encoding::RLE,
-        rep_level_encoding: Encoding::RLE,
-        statistics: None,
-    }));
-    let lengths = values_in::<Int32Type>(LENGTHS.column(0), Box::new(lengths), rows)?;
+    let bytes = body_of(PAYLOAD_COLUMN, page, codec)?;
+    let lengths = values_in::<Int32Type>(LENGTHS.column(0), bytes.clone(), rows)?;
     // From the end, since the library does not say where the lengths stop.
     let mut offsets = vec![bytes.len(); rows + 1];
     for (row, length) in lengths.into_iter().enumerate().rev() {
@@ -319,11 +321,16 @@ impl PageReader for OnePage {
     }
 }
 
-fn values_in<T: DataType>(
-    column: ColumnDescPtr,
-    pages: Box<dyn PageReader>,
-    rows: usize,
-) -> Result<Vec<T::T>> {
+/// A page's own header is not asked what kind it is, since the library would set aside room for whatever that claims.
+fn values_in<T: DataType>(column: ColumnDescPtr, body: Bytes, rows: usize) -> Result<Vec<T::T>> {
+    let pages = Box::new(OnePage(Some(page::Page::DataPage {
+        buf: body,
+        num_values: rows as u32,
+        encoding: Encoding::DELTA_BINARY_PACKED,
+        def_level_encoding: Encoding::RLE,
+        rep_level_encoding: Encoding::RLE,
+        statistics: None,
+    })));
     let mut values = Vec::with_capacity(rows);
     let mut reader = ColumnReaderImpl::<T>::new(column, pages);
     reader.read_records(rows, None, None, &mut values)?;
@@ -352,4 +359,51 @@ fn whole_chunk(column: ColumnDescPtr, bytes: &[u8], codec: Codec) -> ColumnChunk
         .set_compression(codec.compression())
         .set_data_page_offset(0)
         .set_total_compressed_size(bytes.len() as i64)
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::{Rng, SeedableRng, rngs::StdRng};
+
+    use super::*;
+
+    /// Checksums find damage, but a peer that lies can give a page of its own with a true one.
+    #[test]
+    fn no_false_page_crashes_its_reader() {
+        const ROWS: usize = 200;
+        let mut rng = StdRng::seed_from_u64(0);
+        for codec in [Codec::Plain, Codec::Zstd] {
+            let numbers = Vec::from_iter((0..ROWS).map(|_| rng.random_range(0..1000)));
+            let real: [Bytes; COLUMNS] = std::array::from_fn(|column| match column {
+                PAYLOAD_COLUMN => {
+                    encode_payloads(&[1; ROWS], &[7; ROWS], codec)
+                        .unwrap()
+                        .bytes
+                }
+                _ => encode_numbers(column, &numbers, codec).unwrap().bytes,
+            });
+            assert!(Page::decode(real.clone(), ROWS, codec).is_ok());
+            for _ in 0..20_000 {
+                let (mut columns, column) = (real.clone(), rng.random_range(0..COLUMNS));
+                let mut page = columns[column].to_vec();
+                for _ in 0..rng.random_range(1..3) {
+                    let (at, mut number) = (rng.random_range(0..page.len().min(48)), Vec::new());
+                    let far = rng.random::<u64>() >> rng.random_range(0..64);
+                    postcard::to_io(
+                        &(1_u64 << far.leading_zeros().min(63) | far & 1),
+                        &mut number,
+                    )
+                    .unwrap();
+                    match rng.random() {
+                        true => drop(page.splice(at..=at, number)),
+                        false => page[at] = rng.random(),
+                    }
+                }
+                columns[column] = page.into();
+                if let Ok(page) = Page::decode(columns, ROWS, codec) {
+                    (0..ROWS).for_each(|row| _ = page.report(row));
+                }
+            }
+        }
+    }
 }

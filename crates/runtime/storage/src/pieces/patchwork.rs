@@ -100,7 +100,10 @@ impl ReadAt for Copies<'_> {
     }
 
     fn read_at(&self, offset: u64, len: usize) -> Result<Bytes, Error> {
-        let files = self.of.files.iter().filter(|(of, _)| *of == self.piece);
+        // The empty file that stands for a lost part will not do for a piece that is said to be longer.
+        let is_ours =
+            |(of, file): &&(Piece, Source)| *of == self.piece && file.bytes() == self.bytes();
+        let files = self.of.files.iter().filter(is_ours);
         first_available(files.map(|(_, file)| file.read_at(offset, len)))
             .unwrap_or(Err(Error::Unavailable(self.of.id)))
     }
@@ -123,5 +126,33 @@ impl ReadAt for Salvaged<'_> {
             Some((description, bytes)) if description == self.description => Ok(bytes),
             _ => Err(Error::Unavailable(self.id)),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_lost_part_that_is_said_to_have_bytes_is_unavailable() {
+        let path = tempfile::tempdir().unwrap();
+        let (segment, piece) = (
+            directory::Manifest::default().flush(Default::default()),
+            Piece::PARTS[0],
+        );
+        let patchwork = Patchwork {
+            folder: &Folder::open(path.path(), wire::ShardId(0), Box::new(drop)).unwrap(),
+            id: PieceId { segment, piece },
+            parts: [Description {
+                bytes: 100,
+                fingerprint: 0,
+            }; PARTS],
+            files: vec![(piece, Box::new(Bytes::new()))],
+        };
+
+        assert!(matches!(
+            patchwork.read_at(0, 100),
+            Err(Error::Unavailable(_))
+        ));
     }
 }

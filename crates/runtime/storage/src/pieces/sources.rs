@@ -73,16 +73,16 @@ impl<'a> Sources<'a> {
 
     /// One part of a segment, from wherever it can be had.
     pub fn open_part(&self, segment: &Segment, id: PieceId) -> Result<Part<'_>, Error> {
+        let (shard, parts) = (self.folder.shard(), segment.durable.map(|it| it.parts));
         let source = match self.folder.source(id) {
-            Err(Error::Unavailable(_)) => ReadAhead::of(self.piece(
-                segment,
-                id,
-                segment.durable.map(|durable| durable.parts),
-            )?),
+            Err(Error::Unavailable(_)) => ReadAhead::of(self.piece(segment, id, parts)?),
             // Any file of a part has the right reports, even if it is not the one that was marked durable.
-            local => local?,
+            local => return Part::open(local?, shard, id),
         };
-        Part::open(source, self.folder.shard(), id)
+        // A peer's word for which file it is giving is not enough. The header vouches for all the rest.
+        let part = Part::open(source, shard, id)?;
+        let is_expected = parts.is_none_or(|it| id.piece.description(&it) == part.description());
+        is_expected.then_some(part).ok_or(Error::Unavailable(id))
     }
 
     /// The bytes of a piece. With `parts`, they are those that the piece has when the parts are those.
@@ -380,5 +380,79 @@ impl ReadAt for AtPeer<'_> {
             1..=MAX_RANGE_BYTES => ranges.next().expect("there is one"),
             _ => Ok(ranges.collect::<Result<Vec<_>, _>>()?.concat().into()),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::path::Path;
+
+    use directory::{Durable, Holders, Manifest, Milestone, Redundancy};
+    use segments::{Report, Writer};
+    use wire::SessionId;
+
+    use super::*;
+
+    /// Says that it has the file that is described, and gives these bytes.
+    struct Peer(Description, Bytes);
+
+    impl PeerFiles for Peer {
+        fn describe(&self, _: ServerId, _: PieceId) -> Result<Option<Description>, Error> {
+            Ok(Some(self.0))
+        }
+
+        fn read(
+            &self,
+            _: ServerId,
+            _: PieceId,
+            _: Description,
+            range: Range<u64>,
+        ) -> Result<Bytes, Error> {
+            Ok(self.1.slice(range.start as usize..range.end as usize))
+        }
+
+        fn waits(&self) -> bool {
+            false
+        }
+    }
+
+    #[test]
+    fn a_peers_part_is_read_only_if_it_is_the_one_that_was_marked_durable() {
+        let (shard, piece, mut manifest) = (ShardId(0), Piece::PARTS[0], Manifest::default());
+        let segment = manifest.flush(Milestone::default());
+        let id = PieceId { segment, piece };
+        let [real, forged] = [b"north", b"south"].map(|payload| {
+            let mut writer = Writer::new(Vec::new(), Path::new("")).unwrap();
+            let report = Report {
+                session: SessionId(0),
+                seq: 0,
+                position_ms: 0,
+                received_ms: 0,
+                payload: &payload[..],
+            };
+            writer.push(report).unwrap();
+            writer.finish(shard, id).unwrap()
+        });
+        let servers = [1, 2, 3, 4, 5].map(ServerId);
+        let segment = Segment {
+            durable: Some(Durable {
+                parts: [real.1; PARTS],
+                holders: Holders::among(servers, Redundancy::Coded, None),
+            }),
+            ..*manifest.segment_of(0).unwrap()
+        };
+        let path = tempfile::tempdir().unwrap();
+        let folder = Folder::open(path.path(), shard, Box::new(drop)).unwrap();
+        let opens = |bytes: &[u8]| {
+            let sources = Sources {
+                folder: &folder,
+                peers: servers.into(),
+                files: Box::new(Peer(real.1, Bytes::copy_from_slice(bytes))),
+            };
+            sources.open_part(&segment, id).is_ok()
+        };
+
+        assert!(opens(&real.0));
+        assert!(!opens(&forged.0));
     }
 }
