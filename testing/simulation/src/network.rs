@@ -28,6 +28,9 @@ pub(crate) struct Cut {
 /// Given a real frame with its sender and receiver, makes those that arrive ahead of it.
 type Forger = dyn FnMut(ServerId, ServerId, &[u8]) -> Vec<(ServerId, ServerId, Bytes)>;
 
+/// May change a message of the copy protocol. It is told whether that is a reply.
+type CopyForger = dyn FnMut(&mut Vec<u8>, bool);
+
 #[derive(Default)]
 pub(crate) struct Network {
     pub cuts: Vec<Cut>,
@@ -36,6 +39,7 @@ pub(crate) struct Network {
     /// Frames to this server are lost if they have any of these secrets, and so the directory that goes with it.
     pub withheld: Option<(ServerId, Vec<[u8; 32]>)>,
     pub forger: Option<Box<Forger>>,
+    pub copy_forger: Option<Box<CopyForger>>,
     /// When each link's last frame arrives. The next cannot overtake it.
     busy_until: BTreeMap<(ServerId, ServerId), Duration>,
     traffic: BTreeMap<ServerId, Traffic>,
@@ -91,8 +95,13 @@ impl World {
         self.network.forger = Some(Box::new(forger));
     }
 
+    /// Likewise, on the connections between servers' disks.
+    pub fn forge_copies(&mut self, forger: impl FnMut(&mut Vec<u8>, bool) + 'static) {
+        self.network.copy_forger = Some(Box::new(forger));
+    }
+
     pub(crate) fn has_liars(&self) -> bool {
-        self.network.forger.is_some()
+        self.network.forger.is_some() || self.network.copy_forger.is_some()
     }
 
     pub(crate) fn deliver_frame(&mut self, from: ServerId, to: ServerId, frame: Bytes) {

@@ -29,6 +29,7 @@ const SERVE_TIMEOUT: Duration = Duration::from_secs(10);
 pub(crate) struct Pipe {
     from: ServerId,
     to: ServerId,
+    carries_replies: bool,
     state: Mutex<Received>,
     changed: Condvar,
 }
@@ -68,10 +69,11 @@ pub(crate) struct Stream {
 }
 
 impl Pipe {
-    fn new(from: ServerId, to: ServerId) -> Arc<Self> {
+    fn new(from: ServerId, to: ServerId, carries_replies: bool) -> Arc<Self> {
         Arc::new(Self {
             from,
             to,
+            carries_replies,
             state: Mutex::default(),
             changed: Condvar::default(),
         })
@@ -99,8 +101,8 @@ impl Sockets {
 
     fn dial(self: &Arc<Self>, to: ServerId, timeout: Duration) -> io::Result<Stream> {
         let socket = Socket {
-            incoming: Pipe::new(to, self.me),
-            outgoing: Pipe::new(self.me, to),
+            incoming: Pipe::new(to, self.me, true),
+            outgoing: Pipe::new(self.me, to, false),
         };
         let mut stream = self.adopt(socket, CONNECT_TIMEOUT);
         stream.send(Packet::Open(stream.socket.incoming.clone()))?;
@@ -187,7 +189,13 @@ impl Drop for Stream {
 }
 
 impl World {
-    pub(crate) fn send_packet(&mut self, pipe: Arc<Pipe>, packet: Packet) {
+    pub(crate) fn send_packet(&mut self, pipe: Arc<Pipe>, mut packet: Packet) {
+        // Each message is written at once. A single byte stands for the handshake.
+        if let (Some(forge), Packet::Bytes(message)) = (&mut self.network.copy_forger, &mut packet)
+            && message.len() > 1
+        {
+            forge(message, pipe.carries_replies);
+        }
         let Some(arrives) = self.arrival_of_packet(pipe.from, pipe.to) else {
             return;
         };

@@ -75,6 +75,9 @@ use std::{
 pub use self::archive::{ArchiveInspection, ArchiveListing};
 use ::archive::Store;
 pub use copy::{CopySource, Dial, Stream};
+/// For the simulation's test of lies.
+#[doc(hidden)]
+pub use copy::{Reply as CopyReply, Request as CopyRequest};
 use directory::{Directory, DiskUsage};
 #[cfg(fuzzing)]
 pub use disk::checksummed::VERSION as FILE_VERSION;

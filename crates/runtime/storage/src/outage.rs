@@ -20,7 +20,7 @@ use host::{
     thread::{self, JoinHandle},
     time::Instant,
 };
-use server::{SavedDirectory, manifest_at};
+use server::{SavedDirectory, is_readable_checkpoint, manifest_at};
 
 use crate::{
     DataDir, Dial, Failure, Storage,
@@ -161,7 +161,8 @@ fn delete_expired(
                 tried_at = Instant::now();
             }
             let after = latest.as_ref().map_or(0, |checkpoint| checkpoint.at.index);
-            let Some(later) = fetch(&shared, &replica, peer, after) else {
+            let Some(later) = fetch(&shared, &replica, peer, after).filter(is_readable_checkpoint)
+            else {
                 break;
             };
             latest = Some(later);

@@ -1,4 +1,6 @@
 //! What servers send each other. It must be safe to read, though not all of it is safe to believe.
+//!
+//! `simulation/tests/lies` follows these, and the copy protocol's messages, through to their use.
 
 #[expect(dead_code)]
 #[path = "../../../../crates/runtime/daemon/src/mesh/framing.rs"]

@@ -4,6 +4,7 @@
 //! Raft's messages and directories have tests of their own. `FIRST=1000 SEEDS=500` runs other seeds, and
 //! `KINDS=Sessions,Transfer` forges only the messages whose variants have those names.
 
+mod copies;
 mod fields;
 
 use std::{cell::Cell, collections::BTreeMap, num::NonZeroU64, rc::Rc, thread, time::Duration};
@@ -252,8 +253,7 @@ fn stir(world: &mut World, rng: &mut ChaCha8Rng) {
     world.command_once_at(server, request);
 }
 
-fn run(seed: u64, forge: impl FnMut(ServerId, ServerId, &[u8]) -> Forged + 'static) -> World {
-    let mut rng = ChaCha8Rng::seed_from_u64(seed);
+fn busy_group(seed: u64) -> World {
     let shape = Shape {
         flush_bytes: 4 << 10,
         turn: Duration::from_millis(10),
@@ -267,6 +267,11 @@ fn run(seed: u64, forge: impl FnMut(ServerId, ServerId, &[u8]) -> Forged + 'stat
         world.set_archive(Archive::new("lake".into(), 4));
     }
     world.run_until_whole(TIMEOUT);
+    world
+}
+
+fn run(seed: u64, forge: impl FnMut(ServerId, ServerId, &[u8]) -> Forged + 'static) -> World {
+    let (mut world, mut rng) = (busy_group(seed), ChaCha8Rng::seed_from_u64(seed));
     world.forge_frames(forge);
     for round in 0..ROUNDS {
         if round == 10 {
@@ -283,30 +288,33 @@ fn run(seed: u64, forge: impl FnMut(ServerId, ServerId, &[u8]) -> Forged + 'stat
     world
 }
 
-#[test]
-fn no_message_from_a_member_crashes_a_server() {
+/// Gives each seed's outcome, and fails once all have run if any crashed.
+fn for_each_seed<T: Send + 'static>(run: fn(u64, Forger) -> T) -> Vec<T> {
     let [first, seeds] = [("FIRST", 0), ("SEEDS", SEEDS)]
         .map(|(name, usual)| std::env::var(name).map_or(usual, |it| it.parse().unwrap()));
-    let crashes = |&seed: &u64| {
+    let (mut outcomes, mut crashed) = (Vec::new(), Vec::new());
+    for seed in first..first + seeds {
         let thread = thread::Builder::new().name(format!("seed {seed}"));
-        let mut forger = Forger {
+        let forger = Forger {
             rng: ChaCha8Rng::seed_from_u64(!seed),
             kinds: BTreeMap::new(),
             seen: BTreeMap::new(),
             only: std::env::var("KINDS").ok(),
         };
-        thread
-            .spawn(move || {
-                drop(run(seed, move |from, to, frame| {
-                    forger.forge(from, to, frame)
-                }))
-            })
-            .unwrap()
-            .join()
-            .is_err()
-    };
-    let crashed = Vec::from_iter((first..first + seeds).filter(crashes));
+        match thread.spawn(move || run(seed, forger)).unwrap().join() {
+            Ok(outcome) => outcomes.push(outcome),
+            Err(_) => crashed.push(seed),
+        }
+    }
     assert!(crashed.is_empty(), "{} seeds: {crashed:?}", crashed.len());
+    outcomes
+}
+
+#[test]
+fn no_message_from_a_member_crashes_a_server() {
+    for_each_seed(|seed, mut forger| {
+        run(seed, move |from, to, frame| forger.forge(from, to, frame));
+    });
 }
 
 /// Ahead of each message that has a field of this name, sends a copy in which that is changed.

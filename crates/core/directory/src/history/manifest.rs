@@ -161,6 +161,21 @@ impl Segment {
 }
 
 impl Manifest {
+    /// Whether a peer's is safe to use. It may still be false.
+    pub fn is_well_formed(&self) -> bool {
+        let erasures = &self.erasures;
+        let stages = [erasures.due(), erasures.rewritten(), erasures.finished()];
+        let follows = |next, &Segment { id, .. }: &Segment| {
+            (id.first == next && (id.first..u64::MAX).contains(&id.last)).then(|| id.last + 1)
+        };
+        self.segments().iter().try_fold(self.first_kept(), follows) == Some(self.flushes)
+            && stages.iter().all(|it| *it <= erasures.count())
+            && self
+                .compacting
+                .is_none_or(|id| id.first <= id.last && self.inputs_of(id).is_some())
+            && self.revision < u64::MAX / 2
+    }
+
     pub fn segments(&self) -> Segments<'_> {
         self.segments.all()
     }

@@ -69,7 +69,8 @@ impl Replica {
 
     /// Takes a peer's word that this entry is committed. That counts only if our log has the same entry.
     pub fn commit_if_held(&mut self, entry: Milestone) {
-        if self.leadership.is_none() {
+        // The library gives term 0 for an entry that the log lacks, and would take that for a match.
+        if self.leadership.is_none() && entry.term > 0 {
             self.raft.commit_if_held(entry);
         }
     }

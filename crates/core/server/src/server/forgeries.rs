@@ -3,7 +3,9 @@
 use std::{collections::BTreeMap, convert::Infallible, mem, time::Duration};
 
 use bytes::Bytes;
-use directory::{LogId, Milestone, ServerId};
+use directory::{
+    Durable, Holders, LogId, ManifestChange, Milestone, Pieces, Redundancy, SegmentId, ServerId,
+};
 use keys::GroupTime;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -374,4 +376,84 @@ fn no_false_number_in_a_checkpoint_crashes_a_follower() {
     let crashes = |seed: &u64| std::panic::catch_unwind(|| run(*seed)).is_err();
     let crashed = Vec::from_iter((0..seeds).filter(crashes));
     assert!(crashed.is_empty(), "{} seeds: {crashed:?}", crashed.len());
+}
+
+/// As the last, with a state that has erasures, a compaction and an archive, and with each of its bytes in turn.
+#[test]
+fn no_false_number_in_a_shards_history_crashes_a_follower() {
+    let holders = Holders::among([1, 2, 3, 4, 5].map(ServerId), Redundancy::Coded, None);
+    let parts = Default::default();
+    let id = |first, last| SegmentId {
+        first,
+        last,
+        term: 1,
+        purged: 0,
+    };
+    let mark = |id| ManifestChange::MarkDurable(id, Durable { parts, holders });
+    let archive = |id| ManifestChange::Archived {
+        id,
+        epoch: 0,
+        parts,
+        checksums: [0; 3],
+        uploads: [0; 3],
+    };
+    let erase = |below| Command::Erase {
+        session: SessionId(1),
+        below,
+        asked: Default::default(),
+    };
+    let flushed = |bench: &mut Bench, next| bench.commit(entry_of([flush(), reports(1, next)]));
+    let order = |bench: &mut Bench, it| bench.commit(entry_of([Record::Command(it)]));
+    let begin = || {
+        let mut bench = Bench::of(SHARD);
+        (0..3).for_each(|next| assert!(flushed(&mut bench, next)));
+        let marks = [0, 1, 2].map(|it| mark(id(it, it)));
+        let others = [
+            ManifestChange::Target(holders),
+            archive(id(0, 0)),
+            ManifestChange::Compact(id(1, 2)),
+        ];
+        let changes = marks.into_iter().chain(others).map(Command::Manifest);
+        changes
+            .chain([erase(1), Command::Purge])
+            .for_each(|it| assert!(order(&mut bench, it)));
+        assert!(flushed(&mut bench, 3));
+        bench
+    };
+    let real = begin().checkpoint.unwrap();
+    assert!(State::at(&real).manifest.compacting.is_some());
+    let run = |at: usize, number: u64| {
+        let (mut bench, mut state, mut bytes) = (Bench::of(SHARD), real.state.to_vec(), Vec::new());
+        crate::encoding::put_varint(number, &mut bytes);
+        state.splice(at..=at, bytes);
+        let state = state.into();
+        if !bench.offer_with(|at| Checkpoint {
+            at,
+            state,
+            ..real.clone()
+        }) {
+            return false;
+        }
+        let changes = [
+            mark(id(1, 2)),
+            archive(id(1, 2)),
+            ManifestChange::Lose(id(3, 3), Pieces::PARTS),
+        ];
+        let before = GroupTime(2);
+        let others = [erase(2), Command::Purge, Command::Expire { before }];
+        for (next, command) in (4..).zip(changes.map(Command::Manifest).into_iter().chain(others)) {
+            bench.victim.raft_groups[&SHARD].status(&bench.victim.cx);
+            order(&mut bench, command);
+            flushed(&mut bench, next);
+        }
+        true
+    };
+    assert!(run(0, real.state[0].into()));
+    let numbers = [0, 1, 2, 9, u32::MAX.into(), u64::MAX];
+    let all = (1..real.state.len()).flat_map(|at| numbers.map(|it| (at, it)));
+    let crashes = |&(at, it): &_| {
+        std::panic::catch_unwind(std::panic::AssertUnwindSafe(|| run(at, it))).is_err()
+    };
+    let crashed = Vec::from_iter(all.filter(crashes));
+    assert!(crashed.is_empty(), "{crashed:?}");
 }

@@ -62,6 +62,10 @@ use crate::{Gap, Summary, encoding};
 /// It covers the session snapshot too.
 const CHECKPOINT_VERSION: u8 = 22;
 
+/// No true count or time is as great, so there is room to count on from any that is less, even in Parquet's signed
+/// numbers. At a million reports a second, it takes 146,000 years.
+const MAX_COUNT: u64 = 1 << 62;
+
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct State {
     pub stage: Stage,
@@ -272,6 +276,14 @@ impl State {
         ReplicaStage::Unopened { log_number }
     }
 
+    /// Whether a peer's state is safe to go on from. It may still be false.
+    fn is_well_formed(&self) -> bool {
+        let counts = [self.reports, self.time.0, self.manifest.flushes()];
+        counts.iter().all(|it| *it < MAX_COUNT)
+            && self.manifest.is_well_formed()
+            && self.timeline.is_well_formed(self.manifest.flushes())
+    }
+
     pub fn at(checkpoint: &Checkpoint) -> Self {
         Self::decode(checkpoint.state.clone())
             .expect("a checkpoint is of an unknown version; upgrade this server")
@@ -312,10 +324,11 @@ fn is_readable(entry: &[u8]) -> bool {
 }
 
 /// Whether a shard can start from a checkpoint that a peer has sent.
-pub(crate) fn is_readable_checkpoint(checkpoint: &Checkpoint) -> bool {
+pub fn is_readable_checkpoint(checkpoint: &Checkpoint) -> bool {
     let rows = session_snapshot::rows(&checkpoint.session_snapshot);
     let ids = rows.iter().map(session_snapshot::id_in);
-    manifest_at(checkpoint).is_some_and(|it| it.flushes() == checkpoint.flushes)
+    State::decode(checkpoint.state.clone())
+        .is_some_and(|it| it.is_well_formed() && it.manifest.flushes() == checkpoint.flushes)
         && ids.is_sorted_by(|a, b| a < b)
         && (rows.iter()).all(|row| session_snapshot::decode(row).has_room_to_count())
 }

@@ -60,10 +60,9 @@ impl PackedGeneration {
 }
 
 impl Session {
-    /// Whether a peer's count of its reports could be true. A leader would overflow as it counted on from one that is near
-    /// the end, and Parquet's numbers are signed. At a million reports a second, this takes 146,000 years.
+    /// Whether a peer's count of its reports could be true. A leader would overflow as it counted on from one near the end.
     pub fn has_room_to_count(&self) -> bool {
-        self.position.next < 1 << 62
+        self.position.next < super::MAX_COUNT
     }
 
     /// # Panics

@@ -29,6 +29,17 @@ pub(crate) struct Timeline {
 }
 
 impl Timeline {
+    /// Whether it is in order, and ends with a manifest that has had this many `flushes`.
+    pub(super) fn is_well_formed(&self, flushes: u64) -> bool {
+        let ends = self.ends().iter();
+        let times = [self.starts].into_iter().chain(ends.clone().map(|it| it.1));
+        ends.clone()
+            .all(|it| (self.expired_flushes..flushes).contains(&it.0))
+            && ends.is_sorted_by(|a, b| a.0 < b.0)
+            && self.first_after(self.ends().len()) == flushes
+            && times.chain([self.end]).all(|it| it.0 < super::MAX_COUNT)
+    }
+
     pub fn add_reports(&mut self, position: GroupTime) {
         self.end = GroupTime(position.0 + 1);
     }
