@@ -485,7 +485,7 @@ pub fn payload(seq: u64) -> Vec<u8> {
 
 /// A shard's entry, laid out as in `server`'s `shard/state/entry.rs`, that holds the reports of flush `flush`.
 pub fn reports_of(flush: u64) -> Bytes {
-    let mut entry = vec![11];
+    let mut entry = vec![12];
     entry.put_u64_le(time_of(flush).0);
     entry.put_i64_le(0);
     entry.put_u32_le(REPORTS_IN_A_FLUSH as u32);
