@@ -12,6 +12,6 @@ With no backup, the second restore could not know which series the first had use
 
 Skipping series was the other choice. A root has only 256, and two restores from one copy of the folder would skip to the same one.
 
-The cost is that a server which missed a second restore must hear of it from a server that it lists. A listed server on a lost history's disk can still stop the restored ones if the last restore was dated before the lost one, by a wrong clock, or signed by an earlier root, which is bug 281. They save nothing of that news, so they go on once it is stopped and they are started again. One that boots while the group is shut is let in, as in bug 249.
+The cost is that a server which missed a second restore must hear of it from a server that it lists. A listed server on a lost history's disk can still stop the restored ones if the last restore was dated before the lost one, by a wrong clock, or, until bug 281 was fixed, signed by an earlier root. They save nothing of that news, so they go on once it is stopped and they are started again. One that boots while the group is shut is let in, as in bug 249.
 
 `two_histories_share_a_series.py` failed without the fix, with and without `rekey`.

@@ -3,7 +3,7 @@ that was made with it. Server 6, which only the lost history added, then boots, 
 disk and starts empty, and hears from 6 before it hears from the others. It must not carry the lost history's layout and
 series into the restored group.
 
-rekey: the lost history opens in a later series. control: server 6 stays off."""
+rekey: the lost history opens in a later series. roll: it has a later root. control: server 6 stays off."""
 
 import shutil
 import signal
@@ -46,6 +46,9 @@ if "rekey" in sys.argv:
 restore()
 group.add("s1")
 group.await_health()
+if "roll" in sys.argv:
+    group.must("root", "roll", f"{group.dir}/successor/root-1.key")
+    group.await_health()
 group.power_off(6)
 shutil.rmtree(f"{group.dir}/authority")
 shutil.copytree(f"{kept}/authority", f"{group.dir}/authority")
@@ -64,6 +67,8 @@ print("server 5 has heard from 6:", until(lambda: lists_6(5), 60))
 for server in RESTORED:
     group.servers[server].send_signal(signal.SIGCONT)
 why = until(harm, 60)
+if not why and not until(lambda: group.status().get("condition") == "healthy" and not lists_6(5), 120):
+    why = "server 5 has not joined the restored group"
 is_served = {it: group.report(it, ["later"], patience=20) for it in ("van", "new")}
 group.show("at the end")
 print("queries:", [group.query(it) for it in ("van", "new")], "server 5's exit:", group.servers[5].poll())

@@ -57,7 +57,14 @@ elif "rekey" in sys.argv:
     command = ("rekey", "--fresh")
 else:
     command = ("root", "roll", f"{group.dir}/successor/root-1.key")
-group.run_from(group.dir, *command, timeout=60)
+said = group.run_from(group.dir, *command, timeout=60)
+if "recover" in sys.argv:
+    if "another history than the group's is running on server 6" not in said.stderr:
+        verdict(True, "the recovery did not name server 6")
+    group.power_off(6)
+    said = group.run_from(group.dir, "recover", 6, 7, 8, "--yes", timeout=90)
+if said.returncode:
+    verdict(True, "the command failed")
 is_served = group.report("van", ["later"], patience=40)
 after = layout_at(1).get("unsafe_recoveries")
 group.show("at the end")

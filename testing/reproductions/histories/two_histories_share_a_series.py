@@ -4,7 +4,9 @@ servers then boot on the lost history's disks: 6, which only that history added,
 The restored servers must go on as they were, and server 5 must stop.
 
 Without the fix, the histories' random ids decided which one prevailed. With `rekey` the lost one always did.
-With `roll` the lost history has a later root, which the copy of the folder has missed."""
+With `roll` the lost history has a later root, which the copy of the folder has missed. The earlier root's word
+cannot stop server 5, since a thief may have that root. It must do no harm, and stop once the roll has been repeated.
+With `roll-first` that root also opened the lost history, which no roll then outranks. Server 5 must still do no harm."""
 
 import os
 import shutil
@@ -21,6 +23,7 @@ group.enroll("van")
 assert group.report("van", ["copied"], patience=60)
 group.take_cold_copy()
 kept = group.copy_folder("kept")
+ROLL = ("root", "roll", f"{kept}/successor/root-1.key", "--next", f"{group.root}/root-2.key")
 
 
 def restore():
@@ -41,11 +44,13 @@ def harm():
 
 if "rekey" in sys.argv:
     group.must("rekey", "--fresh")
+if "roll-first" in sys.argv:
+    group.must(*ROLL)
 restore()
 group.add("s1")
 group.await_health()
 if "roll" in sys.argv:
-    group.must("root", "roll", f"{group.dir}/successor/root-1.key")
+    group.must(*ROLL)
     group.await_health()
 group.power_off(5, 6)
 os.rename(group.data(5), f"{group.root}/lost5")
@@ -63,6 +68,15 @@ group.power_off(5)
 os.rename(group.data(5), f"{group.root}/restored5")
 os.rename(f"{group.root}/lost5", group.data(5))
 group.start(5)
+if {"roll", "roll-first"} & set(sys.argv):
+    if why := until(harm, 10):
+        verdict(True, f"with server 5, {why}")
+    if group.run_from(group.dir, *ROLL, timeout=90).returncode:
+        verdict(True, "the roll could not be repeated")
+if "roll-first" in sys.argv:
+    why = until(harm, 10)
+    is_served = group.report("new", ["later"], patience=60)
+    verdict(why or not is_served, f"after the roll, {why or 'no harm'}; acknowledged: {is_served}")
 until(lambda: group.servers[5].poll() or stopped(), 60)
 if why := until(harm, 3) or (not group.servers[5].poll() and "it runs on"):
     verdict(True, f"with server 5, {why}")

@@ -21,6 +21,8 @@ pub struct Restoration {
     /// Of the series that begins with it, whose keys the lost history never had.
     pub key: KeyId,
     pub is_open: bool,
+    /// It is for spare machines, and means nothing to the servers that it was not given to.
+    pub is_rehearsal: bool,
     /// The history in which the copies were taken. Those before it have had their erasures repeated already, and
     /// gave the same sequence numbers to other reports.
     pub copied_in: HistoryRank,
@@ -85,13 +87,11 @@ impl Directory {
         self.restoration().map_or(self.group, |it| it.history)
     }
 
-    /// Whether this is of a restoration that has opened, and `other` of a history before it. A later root is still
-    /// heard, since the one that signed the restoration may be in a thief's hands.
+    /// Whether this is of a restoration that has opened, and `other` of a history before it, as the older entries of the
+    /// control log are. A rival's directory must not be merged at all.
     pub(crate) fn has_ended_history_of(&self, other: &Self) -> bool {
         self.restoration().is_some_and(|it| it.is_open)
-            && self.history() != other.history()
-            && self.signed.restoration_rank() > other.signed.restoration_rank()
-            && self.signed.root_number() >= other.signed.root_number()
+            && self.signed.outranks_history_of(&other.signed)
     }
 
     /// While a restoration has the group shut, it is still that of the copies.

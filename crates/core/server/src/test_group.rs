@@ -2,11 +2,13 @@
 
 use std::time::Duration;
 
-use directory::{Addresses, Directory, Layout, Member, ServerId, Site, SiteId};
-use keys::{GroupSecret, GroupTime, HandshakeSeed, Schedule, Seeds};
+use directory::{
+    Addresses, Directory, Layout, Member, Restoration, ServerId, Signed, Site, SiteId,
+};
+use keys::{GroupSecret, GroupTime, HandshakeSeed, Schedule, Seeds, SeriesSecret};
 use rand::SeedableRng;
 use rand_chacha::ChaCha12Rng;
-use wire::{RootKey, Secret};
+use wire::{KeyId, RootKey, Secret};
 
 use crate::context::{Context, Gossip};
 
@@ -64,4 +66,29 @@ pub fn founding() -> Directory {
 pub fn context() -> Context {
     let gossip = Gossip::new(founding(), None, Vec::new());
     Context::new(ServerId(1), 0, Duration::MAX, gossip, Duration::ZERO)
+}
+
+/// The founding directory, as a rehearsal leaves it.
+pub fn rehearsal(is_open: bool) -> (Directory, Vec<SeriesSecret>) {
+    let (root, mut directory) = (RootKey::from_seed(&[1; 32]), founding());
+    let (secret, key) = (
+        GroupSecret(Secret::new([3; 32])),
+        KeyId { series: 1, date: 1 },
+    );
+    let handshake = HandshakeSeed::new(key, &secret, &root, root.public(), &mut rng());
+    let handshake = handshake.for_servers_only(&root);
+    let series = SeriesSecret { handshake, secret };
+    let restoration = Restoration {
+        history: 7,
+        key,
+        is_open,
+        is_rehearsal: true,
+        copied_in: Default::default(),
+        unsafe_recoveries: 0,
+        eras: Default::default(),
+    };
+    directory.version = 1;
+    directory.signed.series = Some(*series.handshake_key());
+    directory.signed.restoration = Some(Signed::new(restoration, directory.group, &root));
+    (directory, vec![series])
 }

@@ -229,7 +229,7 @@ impl Authority {
         }
     }
 
-    pub(crate) fn is_from_some_root(&self, seen: &Statements) -> bool {
+    pub fn is_from_some_root(&self, seen: &Statements) -> bool {
         seen.are_from(
             self.directory().group,
             &self.roots(),

@@ -16,7 +16,7 @@ use directory::{CredentialList, Member, ServerId};
 use rand::seq::IteratorRandom;
 use wire::SessionId;
 
-use crate::text;
+use crate::{histories::Histories, text};
 
 /// Outlasts a failover several times over.
 const TIMEOUT: Duration = Duration::from_secs(10);
@@ -200,7 +200,7 @@ impl Group {
         self
     }
 
-    /// Any one server's copy may be behind.
+    /// Any one server's copy may be behind, or of another history.
     pub fn latest_directory(&mut self) -> anyhow::Result<PublicDirectory> {
         let first = self.ask(Client::directory)?;
         let members = first
@@ -211,10 +211,14 @@ impl Group {
         let others = self.at_each(&members, |server| {
             server.with_timeout(PROBE_TIMEOUT).directory()
         });
-        Ok(others
-            .into_values()
-            .flatten()
-            .fold(first, |a, b| if b.version > a.version { b } else { a }))
+        let others = others
+            .into_iter()
+            .filter_map(|(id, it)| Some((Some(id), it.ok()?)));
+        let mut seen = Vec::from_iter(others.chain([(None, first)]));
+        let histories = Histories::of(seen.iter().map(|(id, it)| (*id, it)));
+        seen.retain(|(_, it)| histories.goes_on(it));
+        let latest = seen.into_iter().map(|it| it.1).max_by_key(|it| it.version);
+        Ok(latest.expect("some history goes on"))
     }
 
     /// The group's status as several of `members` see it. Any one of them may be empty, or cut off.

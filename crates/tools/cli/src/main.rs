@@ -8,6 +8,7 @@ mod delivery;
 mod escape;
 mod group;
 mod harm;
+mod histories;
 mod local;
 mod logging;
 mod new_sites;

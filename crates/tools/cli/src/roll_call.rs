@@ -11,7 +11,7 @@ use directory::{
     Addresses, Layout, LogId, Member, PrefixClaims, ReplicaReports, ReplicaStage, ServerId, Site,
 };
 
-use crate::{group::Group, survey::ask_each, text};
+use crate::{group::Group, histories::Histories, survey::ask_each, text};
 
 pub struct RollCall {
     /// The founding placements, with every server that has been found, and every removal.
@@ -30,6 +30,15 @@ pub struct RollCall {
 
 /// What somebody says of a server.
 type Description = (Member, Site);
+
+/// A recovery gives its secret to every server that it keeps, and goes by what their logs say.
+fn of_another_history(ids: &[ServerId]) -> String {
+    format!(
+        "another history than the group's is running on {}: one that a restore in place has ended, or a rehearsal. The \
+         group was not changed. Start each on an empty data directory, or stop it and name it as stolen, and run this again",
+        text::servers(ids)
+    )
+}
 
 impl RollCall {
     /// `plans` are provisioners' records, which the operator vouches for.
@@ -56,8 +65,17 @@ impl RollCall {
             first_hand: Vec::new(),
         };
         let recorded = plan.members_in_service()?;
-        roll.seen
-            .extend(ask_each(group, &recorded, Client::directory).into_values());
+        let answers = ask_each(group, &recorded, Client::directory);
+        for it in answers.values() {
+            authority.check_group(it.group)?;
+        }
+        let histories =
+            Histories::verified(authority, answers.iter().map(|(id, it)| (Some(*id), it)));
+        let others = answers.iter().filter(|(_, it)| !histories.goes_on(it));
+        let others = Vec::from_iter(others.map(|(id, _)| *id));
+        ensure!(others.is_empty(), of_another_history(&others));
+        let on_record = Vec::from_iter(answers.keys().copied());
+        roll.seen.extend(answers.into_values());
         if roll.seen.is_empty() {
             // All of those may have been replaced, and --api may name one of the others.
             roll.seen.extend(group.ask(Client::directory));
@@ -107,6 +125,16 @@ impl RollCall {
             });
             for (id, (server, directory)) in answers {
                 if server == id {
+                    let counted = (roll.seen.iter().enumerate())
+                        .map(|(nth, it)| (on_record.get(nth).copied(), it));
+                    let histories =
+                        Histories::verified(authority, counted.chain([(Some(id), &directory)]));
+                    ensure!(histories.goes_on(&directory), of_another_history(&[id]));
+                    ensure!(
+                        roll.seen.iter().all(|it| histories.goes_on(it)),
+                        "server {id} is of a later history than the servers on record here, so nothing was changed. \
+                         Stop those that had no part in the last restore, and run this again"
+                    );
                     roll.list(id, next[&id].clone(), authority)?;
                     roll.seen.push(directory);
                 }

@@ -21,13 +21,14 @@ use directory::{Layout, LogId, Member, ServerId, Statements};
 use crate::{
     consent::Consent,
     group::{Group, PROBE_TIMEOUT, Target},
+    histories::Histories,
     text,
 };
 
 /// A thief may have listed thousands of servers.
 const CALLS_AT_ONCE: usize = 256;
 
-/// The directory of each server that answers. There is at least one.
+/// The directory of each server that answers, but for those of another history. There is at least one.
 pub struct Survey {
     seen: Vec<PublicDirectory>,
     /// The servers on record here that have answered, whose directories come first. A thief could list one server many times.
@@ -35,7 +36,8 @@ pub struct Survey {
 }
 
 impl Survey {
-    /// Asks the servers that are on record here, and those that the first to answer lists.
+    /// Asks the servers that are on record here, and those that the first to answer lists. `group` is kept from any
+    /// that is of another history.
     pub fn take(authority: &Authority, group: &mut Group) -> anyhow::Result<Self> {
         let first = group.ask(Client::directory)?;
         authority.check_group(first.group)?;
@@ -45,9 +47,31 @@ impl Survey {
         members.extend(recorded.clone());
         let mut answers = ask_each(group, &members, Client::directory);
         answers.retain(|_, it| it.group == first.group);
+        let all = answers
+            .iter()
+            .map(|(id, it)| (Some(*id).filter(|id| recorded.contains_key(id)), it));
+        let histories = Histories::verified(authority, all.chain([(None, &first)]));
+        let goes_on = |it: &PublicDirectory| histories.goes_on(it);
+        for (id, _) in answers.extract_if(.., |_, it| !goes_on(it)) {
+            group.avoid(&members[&id]);
+        }
+        if !goes_on(&first) {
+            // Only that one's list was asked.
+            let layout = answers.values().max_by_key(|it| it.version);
+            let listed = layout.into_iter().flat_map(|it| it.layout.servers());
+            let others = listed.filter(|(id, _)| !members.contains_key(id));
+            let others = others
+                .take(4 * CALLS_AT_ONCE)
+                .map(|(id, it)| (id, it.clone()));
+            let mut more = ask_each(group, &others.collect(), Client::directory);
+            more.retain(|_, it| it.group == first.group && goes_on(it));
+            answers.extend(more);
+            // It may have been named with --api, under another address.
+            group.move_on();
+        }
         let on_record = recorded.keys().filter_map(|id| answers.remove_entry(id));
         let (on_record, mut seen): (Vec<_>, Vec<_>) = on_record.unzip();
-        seen.extend(answers.into_values().chain([first]));
+        seen.extend(answers.into_values().chain(Some(first).filter(goes_on)));
         Ok(Self { seen, on_record })
     }
 

@@ -153,41 +153,84 @@ impl Gossip {
             .then(|| Message::Directory(self.directory.clone(), self.secrets.clone()))
     }
 
-    /// Takes a peer's copy.
-    pub fn hear(&mut self, other: &Directory, secrets: Vec<SeriesSecret>) -> Result<(), Invalid> {
+    /// Takes a peer's copy. `has_entries` says whether any of this server's logs has one.
+    pub fn hear(
+        &mut self,
+        other: &Directory,
+        secrets: Vec<SeriesSecret>,
+        has_entries: bool,
+    ) -> Result<(), Invalid> {
+        self.directory.check(other)?;
+        let (ours, theirs) = (&self.directory.signed, &other.signed);
+        let are_rivals = ours.is_a_rival_of(theirs);
+        // An empty server believes whoever it hears first, so it is bound to no history until one has put it to work.
+        let is_free = !has_entries && !self.is_confirmed() && other.version > 0;
+        let follows = is_free
+            && !ours.is_of_the_history_of(theirs)
+            && (are_rivals
+                || theirs.outranks_history_of(ours)
+                || theirs.root_number() > ours.root_number());
+        // Nothing of the history that it leaves may be carried along, though its versions and series may be later.
+        if follows || theirs.has_ended_history_of(ours) {
+            self.take(other.clone(), secrets);
+            return Ok(());
+        }
+        if are_rivals {
+            return Ok(());
+        }
+        let mut merged = self.merged_unless_rehearsed(other)?;
         // An empty server believes a removed thief until it hears better, and must not carry the thief's
         // removals into the series that was to cure them.
         let is_unproven = self.started_empty && !self.is_confirmed();
-        self.merge(other, secrets, is_unproven)
-    }
-
-    /// Takes the control group's word, or an operator's change to our own copy.
-    pub fn learn(&mut self, other: &Directory, secrets: Vec<SeriesSecret>) -> Result<(), Invalid> {
-        self.merge(other, secrets, false)
-    }
-
-    fn merge(
-        &mut self,
-        other: &Directory,
-        mut secrets: Vec<SeriesSecret>,
-        is_unproven: bool,
-    ) -> Result<(), Invalid> {
-        let ours = &self.directory;
-        ours.check(other)?;
-        secrets.truncate(2);
-        secrets.retain(|secret| !self.secrets.contains(secret) && secret.matches_its_key());
-        let is_later_series = other.latest_series() > ours.latest_series();
-        let mut merged = ours.merged(other);
-        let key = merged.latest_key();
-        if key != ours.latest_key() && !secrets.iter().any(|secret| secret.handshake_key() == key) {
-            return Ok(());
-        }
-        if is_later_series && is_unproven {
+        if is_unproven
+            && other.latest_series() > self.directory.latest_series()
+            && !ours.has_ended_history_of(theirs)
+        {
             merged.layout.removed =
                 &other.layout.removed | &merged.layout.unsafe_recoveries.servers;
         }
-        self.adopt(merged, secrets);
+        self.take(merged, secrets);
         Ok(())
+    }
+
+    /// Takes the control group's word.
+    pub fn learn(&mut self, other: &Directory) -> Result<(), Invalid> {
+        self.directory.check(other)?;
+        self.take(self.merged_unless_rehearsed(other)?, Vec::new());
+        Ok(())
+    }
+
+    /// Takes an operator's change to our own copy.
+    pub fn obey(&mut self, other: &Directory, secrets: Vec<SeriesSecret>) -> Result<(), Invalid> {
+        self.directory.check(other)?;
+        self.take(self.directory.merged(other), secrets);
+        Ok(())
+    }
+
+    /// Only an operator takes a server into a rehearsal. Nor may one's series come in alone, since no vehicle trusts it.
+    fn merged_unless_rehearsed(&self, other: &Directory) -> Result<Directory, Invalid> {
+        let (ours, merged) = (&self.directory, self.directory.merged(other));
+        let is_for_vehicles =
+            (merged.restoration()).is_none_or(|it| it.is_open && !it.is_rehearsal);
+        let key = merged.latest_key();
+        match other.signed.rehearses_after(&ours.signed)
+            || is_for_vehicles && key != ours.latest_key() && key.is_for_servers_only()
+        {
+            true => Err(Invalid::Foreign),
+            false => Ok(merged),
+        }
+    }
+
+    /// It does nothing if the latest series would change, and its secret has not come too.
+    fn take(&mut self, directory: Directory, mut secrets: Vec<SeriesSecret>) {
+        secrets.truncate(2);
+        secrets.retain(|secret| self.secrets.contains(secret) || secret.matches_its_key());
+        let key = directory.latest_key();
+        if key == self.directory.latest_key()
+            || secrets.iter().any(|secret| secret.handshake_key() == key)
+        {
+            self.adopt(directory, secrets);
+        }
     }
 
     fn adopt(&mut self, directory: Directory, mut secrets: Vec<SeriesSecret>) {
@@ -219,4 +262,27 @@ fn digest(directory: &Directory, secrets: &[SeriesSecret]) -> u32 {
     bytes.iter().fold(0x811c_9dc5, |hash, &byte| {
         (hash ^ u32::from(byte)).wrapping_mul(0x0100_0193)
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::test_group::{founding, rehearsal};
+
+    #[test]
+    fn only_an_operator_takes_a_server_with_logs_into_a_rehearsal() {
+        for is_open in [false, true] {
+            let (whole, secrets) = rehearsal(is_open);
+            let mut series_alone = whole.clone();
+            series_alone.signed.restoration = None;
+            let mut gossip = Gossip::new(founding(), None, Vec::new());
+            for stolen in [&whole, &series_alone] {
+                _ = gossip.hear(stolen, secrets.clone(), true);
+                assert!(gossip.learn(stolen).is_err(), "a log may keep it");
+                assert!(**gossip.directory() == founding());
+            }
+            gossip.obey(&whole, secrets).unwrap();
+            assert_eq!(gossip.directory().history(), 7);
+        }
+    }
 }

@@ -85,7 +85,7 @@ impl Control {
             Self::is_readable(&encoded),
             "the directory is of an unknown format; upgrade this server"
         );
-        match encoding::take(&mut encoded).filter(|read| gossip.learn(read, Vec::new()).is_ok()) {
+        match encoding::take(&mut encoded).filter(|read| gossip.learn(read).is_ok()) {
             Some(directory) => self.committed = Some(directory),
             None => counters.count(Dropped::InvalidDirectory),
         }

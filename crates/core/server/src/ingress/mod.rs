@@ -90,6 +90,11 @@ impl Ingress {
         }
     }
 
+    pub fn drop_nonces(&mut self) {
+        self.nonces.refuse_earlier_requests();
+        self.receiver.drop_nonces();
+    }
+
     pub fn has_nonces(&self) -> bool {
         self.receiver.nonces_left().is_some_and(|left| left > 0)
     }

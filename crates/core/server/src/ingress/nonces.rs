@@ -52,6 +52,10 @@ impl Nonces {
         }
     }
 
+    pub fn refuse_earlier_requests(&mut self) {
+        self.taken = self.asked;
+    }
+
     /// Returns a sealer to replace the one that has so many nonces `left`.
     pub fn granted(
         &mut self,

@@ -378,7 +378,7 @@ fn change_by_gossip(
 ) -> Result<(), Refusal> {
     let mut directory = Directory::clone(gossip.directory());
     change(&mut directory)?;
-    Ok(gossip.learn(&directory, secret.into_iter().collect())?)
+    Ok(gossip.obey(&directory, secret.into_iter().collect())?)
 }
 
 /// Makes `change` together with the step to a later series, unless that step has been taken. It may skip some:

@@ -249,6 +249,19 @@ impl Server {
         self.raft_groups.values().filter_map(RaftGroup::shard)
     }
 
+    /// Another history gives the same ranges of nonces to other servers, and the same ids to other shards.
+    fn leave_history(&mut self) {
+        self.ingress.drop_nonces();
+        let (layout, began_empty) = (&self.followed.layout, self.cx.disk.began_empty);
+        self.raft_groups.retain(|log, it| {
+            let is_founding = match *log {
+                LogId::Control => true,
+                LogId::Shard(shard) => shard.is_root() && !layout.is_added_root(shard),
+            };
+            is_founding || !began_empty || it.replica.position().index > 0
+        });
+    }
+
     fn follow_directory(&mut self, out: &mut Outbox) {
         if self.has_missed_a_restoration() {
             return;
@@ -257,6 +270,9 @@ impl Server {
             return;
         };
         self.past.follow(&self.followed, &directory);
+        if directory.history() != self.followed.history() {
+            self.leave_history();
+        }
         self.followed = directory.clone();
         if let Some(secret) = self.cx.gossip.secret_of(directory.latest_key()) {
             out.jobs.push(Job::UseStoreKey(secret.store_key().into()));

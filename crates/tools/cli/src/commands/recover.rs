@@ -16,6 +16,7 @@ use crate::{
     archiving::{self, Backups},
     consent::Consent,
     group::{Group, PROBE_TIMEOUT, Target, find_server},
+    histories::Histories,
     roll_call::RollCall,
     survey, text,
 };
@@ -261,7 +262,9 @@ impl Recover {
         others.retain(|id, _| !stolen.contains(id));
         let group = self.target.connect(paths)?;
         let seen = survey::ask_each(&group, &others, api::Client::directory);
-        let latest = seen.into_values().max_by_key(|it| it.version);
+        let histories = Histories::verified(authority, seen.iter().map(|(id, it)| (Some(*id), it)));
+        let latest =
+            (seen.into_values().filter(|it| histories.goes_on(it))).max_by_key(|it| it.version);
         // They may have been taken back from another copy of the folder.
         let is_back = |id: &ServerId| latest.as_ref().is_some_and(|it| it.layout.has_server(*id));
         let back = BTreeSet::from_iter(retired.iter().copied().filter(is_back));

@@ -519,6 +519,7 @@ fn after_a_restore_in_place_that_left_the_group_shut() {
         history: 1,
         key: key.id(),
         is_open: false,
+        is_rehearsal: false,
         copied_in: signed.history_rank(),
         unsafe_recoveries: 0,
         eras: Default::default(),
