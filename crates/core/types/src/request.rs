@@ -337,7 +337,7 @@ pub enum Refusal {
     Unavailable(LogId),
     /// The session's id names a shard beyond the group's last.
     #[error(
-        "session {0} names a shard that this group does not have; was it enrolled in another group?"
+        "session {0} names a shard that this group does not have; was it enrolled in another group, or in a site that a restore has lost?"
     )]
     NoSuchShard(SessionId),
     /// No vehicle with that session has connected or been registered.

@@ -118,11 +118,22 @@ pub fn confirm(
         claim.prefix.root()
     );
     let confirmed = publish(authority, group, claim)?;
+    let mut keys = lost.map_or(Vec::new(), |it| it.keys);
+    // Those keys are older than a block that was made while the site was lost, and must not end it.
+    let latest = BTreeMap::from_iter(keys.iter().map(|it| (it.session, it.clone())));
+    for session in seen.blocked_names.sessions_under(claim.prefix) {
+        if let Some(record) = latest.get(&session).filter(|it| !it.revoked) {
+            println!(
+                "session {session} is revoked, since its name has been blocked; `wrenfield enroll --replace` ends that"
+            );
+            keys.push(KeyRecord {
+                revoked: true,
+                ..record.clone()
+            });
+        }
+    }
     // It serves nobody until it is confirmed, so no key that had been ended is ever let in.
-    for keys in lost
-        .iter()
-        .flat_map(|it| it.keys.chunks(KeyRecord::MAX_IN_A_CALL))
-    {
+    for keys in keys.chunks(KeyRecord::MAX_IN_A_CALL) {
         repeat("it did not take its vehicles' keys", || {
             let progress = group.ask(|server| server.reinstate(keys))?;
             Ok(progress.is_done().then_some(()))

@@ -159,8 +159,12 @@ pub fn revoke(
     name: &Name,
     unregistered: bool,
 ) -> anyhow::Result<()> {
-    if let Some(session) = group.look_up_vehicle(paths, name)? {
-        group.finish(|server| server.revoke_unregistered(session))?;
+    let found = match group.look_up_vehicle(paths, name) {
+        Err(error) if is_homeless(&error) && unregistered => None,
+        found => found.map_err(advise_a_block)?,
+    };
+    if let Some(session) = found {
+        (group.finish(|server| server.revoke_unregistered(session))).map_err(advise_a_block)?;
         println!("revoked {name} (session {session}): no more of its reports will be saved");
         return Ok(());
     }
@@ -170,6 +174,17 @@ pub fn revoke(
         unknown_vehicle(name)
     );
     ensure_no_other_has_the_hash(group, paths, name)?;
+    // Sixteen hexadecimal digits may be a name too, so it is taken both ways.
+    if let Some(session) = name.as_session() {
+        match group.finish(|server| server.revoke_unregistered(session)) {
+            Ok(()) => println!("revoked session {session}: none of its reports will be saved"),
+            Err(error) if is_homeless(&error) => println!(
+                "no shard has session {session}, so {name} is taken for a name alone. If it is the session id of a \
+                 vehicle whose site a restore has lost, that vehicle is not blocked: repeat this with its name"
+            ),
+            Err(error) => return Err(error),
+        }
+    }
     // The first needs no control group. The second is for a root that opened just before the name was listed.
     revoke_under_every_prefix(group, name)?;
     group
@@ -180,6 +195,22 @@ pub fn revoke(
         "blocked the name {name}: the group knows no such vehicle, and will save no report of one"
     );
     Ok(())
+}
+
+fn is_homeless(error: &anyhow::Error) -> bool {
+    matches!(
+        error.downcast_ref(),
+        Some(api::Error::Refused(Refusal::NoSuchShard(_)))
+    )
+}
+
+fn advise_a_block(error: anyhow::Error) -> anyhow::Error {
+    match is_homeless(&error) {
+        true => anyhow!(
+            "{error} To keep it out when that site is added again, repeat this with its name and --unregistered"
+        ),
+        false => error,
+    }
 }
 
 /// A block goes by the hash alone.

@@ -49,10 +49,10 @@ impl Register {
         if !blocked_before.is_empty() {
             eprintln!("note: {}", about_a_block(&blocked_before));
         }
-        let refused = register_all_that_may_be(&mut group, vehicles, query)?;
+        let refused = register_all_that_have_shards(&mut group, vehicles, query)?;
         let mut outcome = ensure_none(&refused).with_context(|| {
             format!(
-                "the rest are registered; delete these from {}",
+                "the rest are registered; delete these from {}, unless their site is to be added again",
                 ledger.display()
             )
         });
@@ -125,6 +125,30 @@ pub fn ensure_none(refused: &[Refused]) -> anyhow::Result<()> {
         .map(|(it, why)| format!("{}: {why}", it.name));
     ensure!(refused.is_empty(), "{}", Vec::from_iter(lines).join("\n"));
     Ok(())
+}
+
+/// Also passes over the vehicles of shards that the group does not have, as after a restore has lost their site.
+pub fn register_all_that_have_shards(
+    group: &mut Group,
+    mut vehicles: Vec<Registration>,
+    query: RegisterQuery,
+) -> anyhow::Result<Vec<Refused>> {
+    let mut homeless = Vec::new();
+    loop {
+        let error = match register_all_that_may_be(group, vehicles.clone(), query) {
+            Ok(refused) => return Ok([refused, homeless].concat()),
+            Err(error) => error,
+        };
+        match error.downcast_ref() {
+            Some(api::Error::Refused(Refusal::NoSuchShard(session)))
+                if vehicles.iter().any(|it| it.session == *session) =>
+            {
+                let lost = vehicles.extract_if(.., |it| it.session.prefix() == session.prefix());
+                homeless.extend(lost.map(|it| (it.clone(), Refusal::NoSuchShard(it.session))));
+            }
+            _ => return Err(error),
+        }
+    }
 }
 
 /// Passes over those whose names or sessions are taken, and returns them.

@@ -18,7 +18,7 @@ use wire::SessionId;
 
 use super::{
     keys::{rekey_fresh, rekey_fresh_at},
-    register::register_all_that_may_be,
+    register::register_all_that_have_shards,
 };
 use crate::{
     consent::Consent,
@@ -466,7 +466,7 @@ fn pin_keys(
     vehicles: &BTreeMap<SessionId, Registration>,
 ) -> anyhow::Result<BTreeSet<SessionId>> {
     let (vehicles, mut taken) = (vehicles.values().cloned().collect(), BTreeSet::new());
-    for (vehicle, why) in register_all_that_may_be(group, vehicles, Default::default())? {
+    for (vehicle, why) in register_all_that_have_shards(group, vehicles, Default::default())? {
         match why {
             Refusal::SessionTaken(_) => drop(taken.insert(vehicle.session)),
             why => println!("{} cannot be registered: {why}", vehicle.name),
