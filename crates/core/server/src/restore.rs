@@ -103,16 +103,18 @@ fn erased_in<'a>(backups: impl IntoIterator<Item = &'a Backup>) -> BTreeMap<Sess
 }
 
 /// Replaces the shards of a newly founded `layout`. There must be a backup. Reports may be lost up to `date`,
-/// and the new group takes none before it.
+/// and the new group takes none before it. `added` are roots that no backup need know of, with their homes.
 pub fn restore(
     salvage: &BTreeMap<ShardId, Salvage>,
+    added: &BTreeMap<ShardId, Site>,
     date: WallTime,
     layout: &mut Layout,
 ) -> Result<BTreeMap<ShardId, RestoredShard>, RestoreError> {
     let backups = || salvage.values().map(|it| &it.backup);
     let record = &latest(backups()).expect("there is a backup").group;
     let newest = &record.layout;
-    let last_root = backups().flat_map(|it| it.group.layout.roots()).max();
+    let roots = backups().flat_map(|it| it.group.layout.roots());
+    let last_root = roots.chain(added.keys().copied()).max();
     let prefixes = last_root.map_or(0, |root| root.prefix().0 + 1);
     let mut tree = Tree {
         salvage,
@@ -149,7 +151,8 @@ pub fn restore(
         let any = || backups().find_map(|it| home_in(&it.group.layout, shard.prefix().root()));
         let home = layouts
             .find_map(|layout| home_in(layout, shard))
-            .or_else(any);
+            .or_else(any)
+            .or_else(|| added.get(&shard).cloned());
         home.unwrap_or_else(|| layout.sites[&layout.control.home].clone())
     };
     // Open shards come first, so that they take the columns in turn.

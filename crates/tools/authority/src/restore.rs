@@ -3,14 +3,14 @@
 //! The old group may only be cut off. So the new one shares nothing else with it: it has its own id, secret and series,
 //! and its servers are numbered after the old ones, whose certificates it refuses as it does any removed server's.
 
-use std::{fs, path::PathBuf};
+use std::{collections::BTreeMap, fs, path::PathBuf};
 
 use api::Identity;
 use directory::{
     Credential, CredentialList, Directory, Layout, PrefixClaim, PrefixClaims, Roots, ServerId,
-    Statements,
+    Site, Statements,
 };
-use wire::{RootPublic, SignedHandshakeKey};
+use wire::{RootPublic, ShardId, SignedHandshakeKey};
 
 use crate::{
     Authority, Error, Paths, Plan, ServerPlan,
@@ -71,6 +71,17 @@ impl OldAuthority {
     /// The last cure of `group` that the folder knows of.
     pub fn cure(&self, group: u64) -> Result<keys::SeriesRank, Error> {
         crate::cure::read(&self.paths, group)
+    }
+
+    /// The roots that the folder has confirmed for added sites, with their homes. A backup may be older than any of them.
+    pub fn added_roots(&self) -> Result<BTreeMap<ShardId, Site>, Error> {
+        let plan = self.paths.read_plan()?;
+        let sites = BTreeMap::from_iter(plan.numbered_sites());
+        let root = |it: PrefixClaim| Some((it.prefix.root(), (*sites.get(&it.home)?).clone()));
+        Ok(prefixes::read(&self.paths)?
+            .into_iter()
+            .filter_map(root)
+            .collect())
     }
 
     fn roots_of(&self, group: &OldGroup<'_>) -> Roots {

@@ -1,11 +1,15 @@
 //! Founds a new group from a lost one's backups and archived objects.
 
-use std::{collections::BTreeMap, fs, path::Path};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    fs,
+    path::Path,
+};
 
 use anyhow::{Context, anyhow, bail, ensure};
 use api::WallTime;
 use authority::{Authority, Bootstrap, Draft, OldAuthority, OldGroup, Paths, Plan};
-use directory::{Archive, Directory, Layout, Region, Retention, ServerId};
+use directory::{Archive, Directory, Layout, Region, Retention, ServerId, Site};
 use indicatif::{ProgressBar, ProgressStyle};
 use server::{
     Backup, GroupRecord,
@@ -80,12 +84,15 @@ pub(super) fn run(args: &Restore, old_dir: &Path, paths: &Paths) -> anyhow::Resu
         missing: Vec::new(),
     };
     let foreseen = found.iter().map(|(&shard, it)| (shard, whole(it)));
+    let added = old.added_roots()?;
     let foreseen = restore_shards(
         &foreseen.collect(),
+        &added,
         now(),
         &mut draft.founding.layout.clone(),
     )?;
-    let unknown = restore::roots_without_backup(backups());
+    let mut unknown = BTreeSet::from_iter(restore::roots_without_backup(backups()));
+    unknown.extend((added.keys()).filter(|id| foreseen.get(id).is_some_and(|it| !it.has_backup)));
     args.consent
         .ask(&describe_loss(&foreseen, &unknown, &record))?;
 
@@ -110,7 +117,7 @@ pub(super) fn run(args: &Restore, old_dir: &Path, paths: &Paths) -> anyhow::Resu
     // Readers are given it in whole seconds. It must be after every lost report, and before every new one.
     let restored_at = WallTime(agreed_date()?.0.next_multiple_of(1000));
     std::thread::sleep(restored_at.since(now()));
-    let shards = restore_shards(&salvage, restored_at, &mut draft.founding.layout)?;
+    let shards = restore_shards(&salvage, &added, restored_at, &mut draft.founding.layout)?;
     for source in stores.values() {
         source.store.mark(new_id)?;
     }
@@ -266,10 +273,11 @@ fn take_settings(new: &mut Directory, old: &GroupRecord, stores: &BTreeMap<Regio
 
 fn restore_shards(
     salvage: &BTreeMap<ShardId, Salvage>,
+    added: &BTreeMap<ShardId, Site>,
     date: WallTime,
     layout: &mut Layout,
 ) -> anyhow::Result<BTreeMap<ShardId, RestoredShard>> {
-    restore::restore(salvage, date, layout).map_err(|error| match error {
+    restore::restore(salvage, added, date, layout).map_err(|error| match error {
         RestoreError::Layout(error) => error.into(),
         RestoreError::Misfit(shard) => misfit(shard),
     })
@@ -283,7 +291,7 @@ fn misfit(shard: ShardId) -> anyhow::Error {
 
 fn describe_loss(
     shards: &BTreeMap<ShardId, RestoredShard>,
-    unknown: &[ShardId],
+    unknown: &BTreeSet<ShardId>,
     record: &GroupRecord,
 ) -> String {
     let mut loss = format!(

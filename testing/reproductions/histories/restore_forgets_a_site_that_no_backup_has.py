@@ -1,0 +1,36 @@
+"""A site is added while the archive is paused, so no backup knows of it, though the authority's folder does. A van is
+enrolled there. Every disk is lost, and the group is restored from the archive, with that folder. The site's shard must
+begin empty, `restore` must say so, and its prefix must go to no other site."""
+
+from group import verdict
+from restore_rig import Fleet, Restored
+
+
+def add_site(group, name):
+    group.count += 1
+    addresses = ",".join(group.addresses(group.count))
+    group.must("add", "--site", name, "--location", f"{name[1]},0", "--listen", addresses)
+    group.tune(group.count), group.start(group.count)
+    group.must("add", "--resume", group.count)
+
+
+old = Fleet([1] * 5).found().with_archive()
+old.await_backups()
+old.must("archive", "pause")
+add_site(old, "s6")
+session = old.enroll("van", "s6")
+assert old.report("van", ["a"], patience=60)
+assert 5 not in old.backups()
+old.lose_every_disk()
+
+new = Restored(old, sites=(1,) * 6)
+print(new.said.stderr)
+is_told = "NO backup of shards 5." in new.said.stderr
+new.found()
+is_served = new.report("van", ["b"], home=old, patience=60)
+add_site(new, "s9")
+other = new.enroll("cab", "s9")
+verdict(
+    not (is_told and is_served) or other[:4] == session[:4],
+    f"it named the shard: {is_told}; the van ({session}) is served: {is_served}; a van of a new site is {other}",
+)
