@@ -685,8 +685,10 @@ fn a_server_that_missed_a_restore_stops_until_it_has_an_empty_disk() {
             true => Fault::Pause(absent),
             false => Fault::CutPower(absent),
         });
+        world.keep_commands_from(Some(absent));
         world.sign_restoration(77, false);
         world.sign_restoration(77, true);
+        world.keep_commands_from(None);
         if keeps_running {
             world.inflict(Fault::Resume(absent));
             world.run_for(seconds(10));
