@@ -17,7 +17,7 @@ group.with_archive()
 group.count += 1
 group.must("add", "--site", "s6", "--location", "6,0", "--listen", ",".join(group.addresses(6)))
 group.tune(6), group.start(6)
-group.must("add", "--resume", 6)
+until(lambda: not group.run("add", "--resume", 6).returncode, 120, "the site's shard")
 group.await_health()
 group.enroll("van", "s6"), group.enroll("other", "s6")
 sent, others = send(group, "van", secrets(10)), send(group, "other", secrets(10))
@@ -38,7 +38,7 @@ assert count(sent) == 10
 
 if "added" in sys.argv:
     group.start(6)
-    group.must("add", "--resume", 6)
+    until(lambda: not group.run("add", "--resume", 6).returncode, 120, "the site's shard")
     group.await_health()
 group.with_archive()
 try:

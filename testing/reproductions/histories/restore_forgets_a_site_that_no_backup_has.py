@@ -3,7 +3,7 @@ enrolled there. Every disk is lost, and the group is restored from the archive, 
 begin empty, `restore` must say so, and its prefix must go to no other site."""
 
 from group import verdict
-from restore_rig import Fleet, Restored
+from restore_rig import Fleet, Restored, wait_for
 
 
 def add_site(group, name):
@@ -11,7 +11,7 @@ def add_site(group, name):
     addresses = ",".join(group.addresses(group.count))
     group.must("add", "--site", name, "--location", f"{name[1]},0", "--listen", addresses)
     group.tune(group.count), group.start(group.count)
-    group.must("add", "--resume", group.count)
+    wait_for("the site's shard", lambda: not group.run("add", "--resume", group.count).returncode)
 
 
 old = Fleet([1] * 5).found().with_archive()

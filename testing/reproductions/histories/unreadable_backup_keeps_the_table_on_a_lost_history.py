@@ -1,9 +1,11 @@
 """After `restore --in-place`, the keeper cannot read one backup. The table must still leave the lost history.
 
 lost: the shard had split in the lost history, and a child's last backup, which nothing will replace, is garbled.
+lost moved: that backup is moved away instead, as the guide advises for a damaged one.
 own: the shard's present backup is garbled. Its reports may be left out until it can be read, but then no longer."""
 
 import glob
+import os
 import sys
 
 import pyarrow.parquet as parquet
@@ -52,6 +54,8 @@ send("new")
 group.stop()
 
 turn_over(shard)
+if "moved" in sys.argv:
+    os.rename(f"{root}/backups/{shard}", f"{group.root}/moved")
 seen, present = [table()], (["early", "new"], False)
 if "lost" in sys.argv:
     verdict(seen != [present], f"the table, and whether the round failed: {seen}")

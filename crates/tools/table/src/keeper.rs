@@ -96,6 +96,13 @@ impl<'a> Keeper<'a> {
         self.vehicles.create()?;
 
         let mut failures = Vec::from_iter(self.look_for_a_new_history().err());
+        // An operator may have taken a lost shard's backup away. It is then treated as one that cannot be read.
+        if let Some(restored) = &self.restored {
+            for id in self.reports.shards().difference(&restored.listed) {
+                let ranks = self.latest.entry(id.prefix()).or_default();
+                ranks.entry(*id).or_default();
+            }
+        }
         // If keepers never reached the end of a round, the log would grow, and each would take longer to start.
         if self.followed.is_empty() {
             failures.extend(self.reports.tidy(self.keep, std::iter::empty()).err());

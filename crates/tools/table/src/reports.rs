@@ -142,6 +142,12 @@ impl<'a> Reports<'a> {
         objects(self.log.paths(&folder(shard))).any(|it| it.was_flushed_in(history))
     }
 
+    /// Those that the table has objects of.
+    pub fn shards(&self) -> BTreeSet<ShardId> {
+        let shard = |path: &String| path.strip_prefix("shard-")?.split_once('/')?.0.parse().ok();
+        self.log.paths("").filter_map(shard).map(ShardId).collect()
+    }
+
     fn new_objects(&self, shard: &Shard) -> BTreeMap<Object, u64> {
         let mut new = wanted(shard);
         for present in objects(self.log.paths(&folder(shard.id))) {
