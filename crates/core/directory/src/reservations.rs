@@ -8,11 +8,11 @@ use std::{collections::BTreeMap, time::Duration};
 use keys::GroupTime;
 use serde::{Deserialize, Serialize};
 
-use crate::{Layout, LayoutError, ServerId};
+use crate::{Layout, LayoutError, SPARE_REPLICAS, ServerId};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Reservations {
-    /// Changes whenever `held` does.
+    /// Changes whenever `held` does, or a log of one of those servers gets a new target.
     pub revision: u32,
     pub held: BTreeMap<ServerId, Reservation>,
 }
@@ -57,6 +57,12 @@ impl Layout {
                     holders.is_some_and(|it| !it.is_disjoint(&self.removed))
                 })
             });
+        // Nor does a move that brings together servers of which none is reserved yet.
+        let are_brought_together = request.is_for_a_wipe
+            && self.lasting_placements().any(|(_, it)| {
+                let going = it.target.iter().filter(|id| request.servers.contains(id));
+                it.is_moving() && going.count() > SPARE_REPLICAS
+            });
         let reservations = &mut self.reservations;
         if reservations.have_granted(request) {
             return Ok(());
@@ -65,7 +71,7 @@ impl Layout {
             reservations.end(|server, _| request.servers.contains(&server));
             return Ok(());
         }
-        if request.revision != reservations.revision || is_overtaken {
+        if request.revision != reservations.revision || is_overtaken || are_brought_together {
             return Err(LayoutError::ReservationsChanged);
         }
         let until = time + Duration::from_secs(request.hold_s.into());
@@ -79,12 +85,16 @@ impl Layout {
             };
             reservations.held.insert(server, reservation);
         }
-        reservations.revision = reservations.revision.wrapping_add(1);
+        reservations.revise();
         Ok(())
     }
 }
 
 impl Reservations {
+    pub fn holds(&self, server: ServerId) -> bool {
+        self.held.contains_key(&server)
+    }
+
     pub fn have_granted(&self, request: &Reserve) -> bool {
         let wanted = (request.hold_s > 0).then_some(request.id);
         let mut servers = request.servers.iter();
@@ -110,8 +120,13 @@ impl Reservations {
         let before = self.held.len();
         self.held.retain(|&server, it| !is_over(server, it));
         if self.held.len() < before {
-            self.revision = self.revision.wrapping_add(1);
+            self.revise();
         }
+    }
+
+    /// Has everyone who is judging the group look again.
+    pub(crate) fn revise(&mut self) {
+        self.revision = self.revision.wrapping_add(1);
     }
 }
 

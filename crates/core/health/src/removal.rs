@@ -100,7 +100,7 @@ pub fn objections(
 
 impl Question<'_> {
     fn is_promised_to_another(&self, server: ServerId) -> bool {
-        self.status.layout.reservations.held.contains_key(&server) && !self.going.contains(&server)
+        self.status.layout.reservations.holds(server) && !self.going.contains(&server)
     }
 
     /// The directory may be behind the log, or ahead of it.
@@ -148,6 +148,12 @@ impl Question<'_> {
         };
         for voters in halves(seen) {
             self.leaves_enough(voters.iter().copied().filter(counts), QUORUM)
+                .map_err(|spare| Objection::Voters { spare, log })?;
+        }
+        // A move may end before anyone acts on the answer. Its newcomers vote only once they have caught up.
+        if let Some(placement) = layout.placement(log).filter(|it| it.is_moving()) {
+            let will_count = |id: &ServerId| counts(id) || !halves(seen).any(|it| it.contains(id));
+            self.leaves_enough(placement.target.into_iter().filter(will_count), QUORUM)
                 .map_err(|spare| Objection::Voters { spare, log })?;
         }
         census.iter().try_for_each(|census| {

@@ -141,3 +141,27 @@ fn servers_that_a_child_is_about_to_need_are_not_called_safe_to_wipe() {
     seen_of(&mut status, parent).as_mut().unwrap().stage = Some(ShardStage::Closed { children });
     assert!(!may_go(&status, &[five[0]].into()));
 }
+
+/// Likewise for a move, whose newcomer is no voter yet.
+#[test]
+fn servers_that_a_move_is_about_to_bring_together_are_not_called_safe_to_go() {
+    let mut world = reporting(1, shape(5, 4));
+    let log = LogId::Shard(world.shard_of(0));
+    world.check_verdicts();
+    world.run_until_called_healthy(TIMEOUT);
+    let mut status = world.status();
+    let may_go = |status: &GroupStatus, going: [ServerId; 2], removal| {
+        health::objections(status, &going.into(), removal, 1).is_empty()
+    };
+    let voter = status.layout.placement(log).unwrap().target[0];
+    let mut others = world.servers().into_iter().filter(|&id| id != voter);
+    let newcomer = others.find(|&id| may_go(&status, [voter, id], Removal::Wipe));
+    let newcomer = newcomer.unwrap();
+
+    let placement = status.layout.placement_mut(log).unwrap();
+    placement.target[4] = newcomer;
+    placement.holders.insert(newcomer);
+
+    assert!(!may_go(&status, [voter, newcomer], Removal::Wipe));
+    assert!(!may_go(&status, [voter, newcomer], Removal::Stop));
+}

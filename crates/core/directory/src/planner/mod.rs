@@ -60,6 +60,10 @@ impl Layout {
             let placement = self.placement_mut(log).expect("it was listed");
             placement.home = home;
             placement.set_target(target);
+            // Whoever is judging a newcomer just now has not seen it beside the reserved server.
+            if target.iter().any(|&id| self.reservations.holds(id)) {
+                self.reservations.revise();
+            }
         }
     }
 }
@@ -209,7 +213,7 @@ impl<'a> Planner<'a> {
     }
 
     /// The best server to join `others`, among those that the replica `fits` on: in a site of its own if it can be,
-    /// then in the nearest, and then the one with the least `cost`.
+    /// then in the nearest, and then the one with the least `cost`. A reserved server may go at any moment, so it joins nothing.
     fn best_beside<Cost: Ord>(
         &self,
         home: SiteId,
@@ -222,7 +226,9 @@ impl<'a> Planner<'a> {
             let mut sites = sites.filter(|&&site| self.sharing(others, site) == sharing);
             sites.find_map(|site| {
                 let takers = self.takers[site].iter().copied();
-                let free = takers.filter(|id| !others.contains(id) && fits(*id));
+                let free = takers.filter(|id| {
+                    !others.contains(id) && !self.layout.reservations.holds(*id) && fits(*id)
+                });
                 free.min_by_key(|id| cost(*id))
             })
         })

@@ -69,7 +69,9 @@ impl Planner<'_> {
     fn take_back(&self, log: LogId, placement: &Placement) -> Option<Place> {
         let place = Place::from(placement);
         let leaving = placement.holders.iter().copied();
-        let mut leaving = leaving.filter(|id| !place.target.contains(id) && self.is_taker(*id));
+        let mut leaving = leaving.filter(|id| {
+            !place.target.contains(id) && self.is_taker(*id) && !self.layout.reservations.holds(*id)
+        });
         leaving.find_map(|back| {
             self.space_with(log, back)
                 .is_none_or(|space| !space.is_crowded())

@@ -2,6 +2,7 @@
 
 mod loads;
 mod recoveries;
+mod reservations;
 
 use std::collections::{BTreeMap, BTreeSet};
 
