@@ -243,6 +243,7 @@ fn may_pass(error: &OpenError) -> bool {
         error,
         OpenError::Failed(
             Failure::Full { .. }
+                | Failure::Detached { .. }
                 | Failure::Write { .. }
                 | Failure::Unreadable { .. }
                 | Failure::Log(_)

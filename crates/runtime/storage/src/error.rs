@@ -30,6 +30,11 @@ pub enum Failure {
     )]
     Unreadable { path: PathBuf, source: io::Error },
     #[error(
+        "{path} is no longer the directory that this server was using; mount its disk again, and this server will \
+         rejoin by itself. If that disk is gone for good, restart the server"
+    )]
+    Detached { path: PathBuf },
+    #[error(
         "{path} is in format {version}, which this wrenfield does not know; run the one that wrote it"
     )]
     UnknownFormat { path: PathBuf, version: u32 },

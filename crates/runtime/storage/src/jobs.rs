@@ -211,7 +211,8 @@ fn carry_out(
     priority: impl Fn() -> Priority,
     superseding: impl Fn() -> Option<Checkpoint>,
 ) -> Result<Option<Done>, Failure> {
-    Ok(match job {
+    shared.data_dir.check_in_place()?;
+    let done = match job {
         Job::Flush {
             shard,
             flush,
@@ -268,7 +269,10 @@ fn carry_out(
         | Job::Sample(_) => {
             unreachable!("they are begun when they are submitted")
         }
-    })
+    };
+    // The log is cut on our word, so what was written must be on the same disk.
+    shared.data_dir.check_in_place()?;
+    Ok(done)
 }
 
 fn delete(shared: &Shared, shard: ShardId, pieces: Vec<PieceId>) -> Result<(), Failure> {

@@ -147,6 +147,7 @@ impl Storage {
         dial: Dial,
         notify: Notify,
     ) -> Result<(Self, Saved), OpenError> {
+        data_dir.check_in_place()?;
         NewFile::sweep(data_dir.path())?;
         data_dir.count_used_bytes();
         let space = data_dir.check_room()?;
@@ -200,6 +201,7 @@ impl Storage {
             &mut saved.replicas,
         )?;
         saved.provenance = log.provenance()?;
+        data_dir.check_in_place()?;
         let storage = Self {
             log: LogWriter::start(log, &shared),
             jobs: Jobs::start(&shared),

@@ -43,6 +43,10 @@ pub trait OpenFile: Send + Sync {
     fn forget_cached(&self);
     fn try_lock(&self) -> Result<(), TryLockError>;
     fn try_lock_shared(&self) -> Result<(), TryLockError>;
+    /// Whether `path` still leads to this. A simulated disk is never unmounted under its server.
+    fn is_at(&self, _path: &Path) -> io::Result<bool> {
+        Ok(true)
+    }
 }
 
 #[derive(Clone, Copy, Debug)]

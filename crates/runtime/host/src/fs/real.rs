@@ -160,6 +160,11 @@ impl OpenFile for RealFile {
     fn try_lock_shared(&self) -> Result<(), TryLockError> {
         self.0.try_lock_shared()
     }
+
+    fn is_at(&self, path: &Path) -> io::Result<bool> {
+        let (ours, found) = (self.0.metadata()?, fs::metadata(path)?);
+        Ok((ours.dev(), ours.ino()) == (found.dev(), found.ino()))
+    }
 }
 
 #[cfg(test)]

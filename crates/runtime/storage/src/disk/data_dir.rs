@@ -41,7 +41,8 @@ pub struct DataDir {
     /// As last counted.
     used_bytes: Arc<AtomicU64>,
     failed_reads: Arc<Mutex<FailedReads>>,
-    _lock: Arc<File>,
+    /// The directory itself, which holds the lock.
+    locked: Arc<Mutex<Arc<File>>>,
 }
 
 impl DataDir {
@@ -76,7 +77,7 @@ impl DataDir {
             tuning: Tuning::default(),
             used_bytes: Arc::default(),
             failed_reads: Arc::default(),
-            _lock: Arc::new(lock),
+            locked: Arc::new(Mutex::new(Arc::new(lock))),
         })
     }
 
@@ -112,12 +113,38 @@ impl DataDir {
             read.map(drop)
         };
         self.count_used_bytes();
-        let works = self.space().is_ok_and(DiskSpace::allows_restart) && write().is_ok();
+        let works =
+            self.is_back() && self.space().is_ok_and(DiskSpace::allows_restart) && write().is_ok();
         if !works {
             // The trouble is then the whole disk's, and says nothing of any one file.
             self.failed_reads().forget();
         }
         works
+    }
+
+    /// The log writes through files that it keeps open, and all else goes by path. If the disk is unmounted, they part.
+    pub(crate) fn check_in_place(&self) -> Result<(), Failure> {
+        let locked = self.locked.lock().clone();
+        match locked.is_at(&self.path) {
+            Ok(true) => Ok(()),
+            Err(error) if error.kind() != ErrorKind::NotFound => {
+                Err(Failure::reading(&self.path)(error))
+            }
+            _ => Err(Failure::Detached {
+                path: self.path.clone(),
+            }),
+        }
+    }
+
+    /// A disk may come back as another device, so any directory with our mark and a log will do, and is locked afresh.
+    fn is_back(&self) -> bool {
+        let lock_afresh = || {
+            let folder = lock_folder(&self.path, |folder| folder.try_lock()).ok()?;
+            let is_ours = fs::exists(&self.mark).ok()? && has_log(&self.path).ok()?;
+            (is_ours && folder.is_at(&self.path).ok()?)
+                .then(|| *self.locked.lock() = Arc::new(folder))
+        };
+        self.check_in_place().is_ok() || lock_afresh().is_some()
     }
 
     pub(crate) fn failed_reads(&self) -> MutexGuard<'_, FailedReads> {

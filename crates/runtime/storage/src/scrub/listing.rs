@@ -47,6 +47,7 @@ pub(super) fn list(shared: &Shared) -> u32 {
 }
 
 fn look_for_everything(shared: &Shared) -> Result<u32, Failure> {
+    shared.data_dir.check_in_place()?;
     shared.data_dir.restore_mark()?;
     let mut pieces = 0;
     for replica in shared.replicas() {

@@ -3,9 +3,11 @@ use std::fs;
 use directory::ServerId;
 use tempfile::TempDir;
 use wire::Position;
-use wrenfield_storage::{DataDir, Failure, OpenError, inspect};
+use wrenfield_storage::{DataDir, Event, Failure, OpenError, inspect};
 
-use crate::group::{Disk, REPORTS_IN_A_FLUSH, SESSION, SHARD, append, flip, payload, reports_of};
+use crate::group::{
+    Disk, REPORTS_IN_A_FLUSH, SESSION, SHARD, append, flip, flush_job, payload, reports_of,
+};
 
 #[test]
 fn a_directory_in_use_is_refused_until_it_is_let_go() {
@@ -86,4 +88,43 @@ fn inspection_follows_the_bytes_through_segments_and_log_and_changes_nothing() {
     assert_eq!(inspect().unwrap().sessions, [(SESSION, position_after(0))]);
     flip(&disk.segment(1, 1), 5000);
     assert!(inspect().is_err());
+}
+
+#[test]
+fn a_first_flush_does_not_go_beneath_the_mount_point_of_a_detached_disk() {
+    let (mut disk, aside) = (Disk::alone(), TempDir::new().unwrap());
+    let (path, detached) = (disk.path(""), aside.path().join("disk"));
+    disk.write(SHARD, append(1, 1..2, |_| vec![1].into()));
+    fs::rename(&path, &detached).unwrap();
+    fs::create_dir(&path).unwrap();
+
+    disk.storage()
+        .submit(flush_job(0, directory::Pieces::PARTS));
+
+    assert!(matches!(disk.event(), Event::Failed(_)));
+    disk.stop();
+    fs::remove_dir(&path).expect("nothing is written there");
+    fs::rename(&detached, &path).unwrap();
+    assert_eq!(disk.restart().replicas[&SHARD].log.entries.len(), 1);
+}
+
+#[test]
+fn a_server_whose_disk_is_detached_comes_back_only_on_a_directory_with_its_mark_and_a_log() {
+    let folder = TempDir::new().unwrap();
+    let [path, detached] = ["data", "detached"].map(|it| folder.path().join(it));
+    let data_dir = DataDir::lock(&path, 1, ServerId(1)).unwrap();
+    fs::create_dir(path.join("log")).unwrap();
+    fs::rename(&path, &detached).unwrap();
+    fs::create_dir(&path).unwrap();
+    assert!(!data_dir.has_room());
+
+    // As when the disk comes back as another device.
+    for file in fs::read_dir(&detached).unwrap().flatten() {
+        fs::rename(file.path(), path.join(file.file_name())).unwrap();
+    }
+    assert!(data_dir.has_room());
+    assert!(matches!(
+        DataDir::lock(&path, 1, ServerId(1)),
+        Err(OpenError::InUse(_))
+    ));
 }
