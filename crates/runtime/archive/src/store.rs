@@ -325,6 +325,25 @@ impl Store {
         })
     }
 
+    /// The names that [`list`](Self::list) would give. That reads a folder and then looks at each file, so of two
+    /// objects of which one replaces the other meanwhile, it may give neither. This looks at no file.
+    pub fn names(&self, folder: &str) -> Result<Vec<String>, Error> {
+        let Backend::Real {
+            location: Location::Folder(root),
+            ..
+        } = &self.backend
+        else {
+            return Ok(self.list(folder)?.into_iter().map(|it| it.name).collect());
+        };
+        let (root, path) = (root.clone(), root.join(folder));
+        let read = move || fs::metadata(root).and_then(|_| names_under(&path));
+        self.counts.requests.fetch_add(1, Relaxed);
+        let names = self.in_background(TRANSFER_TIMEOUT, read).and_then(|read| {
+            read.map_err(|error| Error::Unavailable(format!("{folder} cannot be listed: {error}")))
+        });
+        names.inspect_err(|_| _ = self.counts.failures.fetch_add(1, Relaxed))
+    }
+
     pub fn list(&self, folder: &str) -> Result<Vec<Listed>, Error> {
         // Outside a runtime, the library would walk a folder on the caller's thread, where no timeout can end it.
         let store = self.objects()?;
@@ -617,6 +636,24 @@ impl Store {
 /// object tells them apart.
 fn mark_of(group: u64) -> String {
     format!("group-{group:016x}/.wrenfield-archive")
+}
+
+fn names_under(folder: &Path) -> io::Result<Vec<String>> {
+    let mut names = Vec::new();
+    // All are read before any is looked into, so that they are as of one moment.
+    let entries = Vec::from_iter(unless_gone(fs::read_dir(folder))?.into_iter().flatten());
+    for entry in entries {
+        let entry = entry?;
+        let name = entry.file_name().to_string_lossy().into_owned();
+        let kind = unless_gone(entry.file_type())?;
+        if kind.is_some_and(|it| it.is_dir() || it.is_symlink() && entry.path().is_dir()) {
+            let within = names_under(&entry.path())?;
+            names.extend(within.iter().map(|it| format!("{name}/{it}")));
+        } else if !name.contains('#') {
+            names.push(name);
+        }
+    }
+    Ok(names)
 }
 
 fn unless_gone<T>(outcome: io::Result<T>) -> io::Result<Option<T>> {

@@ -31,14 +31,25 @@ pub fn groups(store: &Store) -> Result<Vec<u64>, Error> {
     Ok(store.folders()?.iter().filter_map(id).collect())
 }
 
-/// The rank of each shard's latest backup. It takes one listing, so it is the way to learn what has changed.
+/// The rank of each shard's latest backup. It takes two listings, so it is the way to learn what has changed.
+///
+/// A listing of several pages may miss one that is being replaced, so a folder that it shows nothing of is looked at again.
 pub fn latest(store: &Store, group: u64) -> Result<BTreeMap<ShardId, Rank>, Error> {
-    let listed = store.list(&format!("group-{group:016x}/backups"))?;
+    let shards = shards(store, group)?;
+    let listed = store.names(&format!("group-{group:016x}/backups"))?;
     let found = BTreeSet::from_iter(listed.iter().filter_map(|it| {
-        let (shard, name) = it.name.split_once('/')?;
+        let (shard, name) = it.split_once('/')?;
         Some((ShardId(shard.parse().ok()?), Rank::from_name(name)?))
     }));
-    Ok(found.into_iter().collect())
+    let mut latest = BTreeMap::from_iter(found);
+    for shard in shards {
+        for _ in 0..MAX_READS {
+            if !latest.contains_key(&shard) {
+                latest.extend(latest_of(store, group, shard)?.map(|it| (shard, it)));
+            }
+        }
+    }
+    Ok(latest)
 }
 
 /// The shards that have a folder of backups. Unlike a backup's name, that stays while the backup is replaced.
@@ -158,8 +169,8 @@ pub fn held(store: &Store, group: u64, shard: ShardId) -> Result<BTreeSet<Object
 }
 
 pub(crate) fn ranks(store: &Store, group: u64, shard: ShardId) -> Result<BTreeSet<Rank>, Error> {
-    let listed = store.list(&format!("group-{group:016x}/backups/{shard}"))?;
-    let ranks = listed.iter().filter_map(|it| Rank::from_name(&it.name));
+    let listed = store.names(&format!("group-{group:016x}/backups/{shard}"))?;
+    let ranks = listed.iter().filter_map(|it| Rank::from_name(it));
     Ok(ranks.collect())
 }
 

@@ -130,20 +130,9 @@ impl<'a> Keeper<'a> {
         }
     }
 
-    /// Without a child's backup, its vehicles would go back to what its parent knew. A keeper that has just started
-    /// remembers none, so it looks again in each folder that the listing shows nothing of.
+    /// Without a child's backup, its vehicles would go back to what its parent knew. So none is ever forgotten.
     fn list_backups(&mut self) -> Result<()> {
-        let shards = backups::shards(self.store, self.group)?;
-        let mut listed = backups::latest(self.store, self.group)?;
-        for shard in shards {
-            for _ in 0..MAX_TRIES {
-                if !listed.contains_key(&shard) {
-                    let rank = backups::latest_of(self.store, self.group, shard)?;
-                    listed.extend(rank.map(|it| (shard, it)));
-                }
-            }
-        }
-        for (shard, rank) in listed {
+        for (shard, rank) in backups::latest(self.store, self.group)? {
             let ranks = self.latest.entry(shard.prefix()).or_default();
             ranks.insert(shard, rank);
         }
