@@ -156,17 +156,27 @@ fn a_split_copies_no_history_and_moves_none() {
 
 #[test]
 fn no_ack_waits_for_the_control_group_once_the_children_are_ready() {
-    let mut world = reporting(2, shape(5, 2));
-    let control = world.holders(LogId::Control);
-    let is_apart = |vehicle: &usize| {
-        world
-            .shard_servers(*vehicle)
-            .iter()
-            .all(|id| !control.contains(id))
+    // Where the children land is up to the planner, and each needs three voters outside the control group.
+    let with_children_apart = |seed| {
+        let mut world = reporting(seed, shape(5, 2));
+        let control = world.holders(LogId::Control);
+        let is_apart = |vehicle: &usize| {
+            world
+                .shard_servers(*vehicle)
+                .iter()
+                .all(|id| !control.contains(id))
+        };
+        let vehicle = (0..VEHICLES).find(is_apart)?;
+        let parent = world.shard_of(vehicle);
+        split_until(&mut world, parent, SplitStep::Closed);
+        let has_a_quorum = |child: &ShardId| {
+            let holders = world.holders(LogId::Shard(*child));
+            holders.iter().filter(|id| !control.contains(id)).count() >= 3
+        };
+        let are_apart = world.children_of(parent)?.iter().all(has_a_quorum);
+        are_apart.then_some((world, control, vehicle, parent))
     };
-    let vehicle = (0..VEHICLES).find(is_apart).unwrap();
-    let parent = world.shard_of(vehicle);
-    split_until(&mut world, parent, SplitStep::Closed);
+    let (mut world, control, vehicle, parent) = (2..30).find_map(with_children_apart).unwrap();
     control
         .iter()
         .for_each(|&id| world.inflict(Fault::Kill(id)));
