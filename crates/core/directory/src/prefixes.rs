@@ -16,10 +16,11 @@
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
-use wire::{Prefix, RootPublic, ShardId};
+use wire::{Prefix, RootPublic, SessionId, ShardId};
 
 use crate::{
-    Layout, LayoutError, Phase, Placement, REPLICAS, ServerId, Shard, Signed, SiteId, Statement,
+    Layout, LayoutError, Phase, Placement, REPLICAS, Region, ServerId, Shard, Signed, SiteId,
+    Statement,
 };
 
 /// The root key's word that a prefix belongs to one log. It is enough to list the root again.
@@ -50,8 +51,22 @@ impl PrefixClaim {
         }
     }
 
+    /// Goes with a reservation, to say which region's store has that site's folders. It has a hash of the region's
+    /// name in place of a log's number.
+    pub fn reservation_in(prefix: Prefix, region: &Region) -> Self {
+        Self {
+            log_number: SessionId::of_name(prefix, region.0.as_deref().unwrap_or_default()).0,
+            ..Self::reservation(prefix)
+        }
+    }
+
     fn is_reservation(&self) -> bool {
-        *self == Self::reservation(self.prefix)
+        let log_number = self.log_number;
+        *self
+            == Self {
+                log_number,
+                ..Self::reservation(self.prefix)
+            }
     }
 
     /// Its confirmation, if that is safe when some of the group's `servers` have been `seen` to hold these claims.
@@ -90,6 +105,16 @@ impl PrefixClaims {
 
     pub fn is_reserved(&self, prefix: Prefix) -> bool {
         self.contains(&PrefixClaim::reservation(prefix))
+    }
+
+    /// Whether `prefix` is reserved for a site that is known to have been in none of `regions`.
+    pub(crate) fn is_reserved_outside(&self, prefix: Prefix, regions: &[&Region]) -> bool {
+        let claims = self.0.get(&prefix).into_iter().flatten();
+        let mut reservations = claims.map(|it| it.value).filter(|it| it.is_reservation());
+        reservations.any(|it| {
+            it != PrefixClaim::reservation(prefix)
+                && (regions.iter()).all(|region| it != PrefixClaim::reservation_in(prefix, region))
+        })
     }
 
     /// Whether `prefix` is reserved, and no log has claimed it since.

@@ -103,8 +103,9 @@ impl Directory {
     }
 
     /// The roots that look after the folders of `prefix`, if a restore in place has lost its site: the first of each
-    /// region. It gives none if they would leave a store unsearched, since nothing here says which region that site was in.
-    /// Nor does it while no archive is set, since they would search nothing.
+    /// region. It gives none if they would leave a store unsearched, since the site's region may be unknown.
+    /// Nor does it while no archive is set, since they would search nothing, or while the site's region has no root, since
+    /// a root that is added there later cannot read another region's erasures.
     pub fn keepers_of(&self, prefix: Prefix) -> Vec<ShardId> {
         let layout = &self.layout;
         let is_lost = self.restoration().is_some()
@@ -119,7 +120,9 @@ impl Directory {
             let is_searched = |url| keepers.keys().any(|it| archive.url_in(it) == Some(url));
             archive.stores().all(|(_, url)| is_searched(url))
         });
-        keepers.into_values().filter(|_| searches_all).collect()
+        let regions = Vec::from_iter(keepers.keys().copied());
+        let will_do = searches_all && !self.signed.prefixes.is_reserved_outside(prefix, &regions);
+        keepers.into_values().filter(|_| will_do).collect()
     }
 
     /// Whether a restoration still keeps vehicles and readers out.

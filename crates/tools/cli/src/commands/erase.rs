@@ -191,7 +191,8 @@ impl Erase {
             match error.downcast_ref() {
                 Some(api::Error::Refused(Refusal::NoSuchShard(_))) => anyhow!(
                     "no shard looks after what that site left in the archive; run `wrenfield archive set` if no store is \
-                     set, or add the site again, and repeat this"
+                     set, or add the site again, and repeat this. If the restore lost its whole region, add that again, \
+                     and set its store"
                 ),
                 _ => error,
             }

@@ -115,6 +115,7 @@ impl LostSites {
             });
             lost.keys.dedup();
             if let Some(site) = &lost.site {
+                claims.insert(authority.sign(PrefixClaim::reservation_in(prefix, &site.region)));
                 println!(
                     "site {} was added after the copies were taken; its vehicles are refused until you add it again, with this folder",
                     site.name.escape_debug()
