@@ -283,13 +283,23 @@ impl Authority {
     /// Likewise for a key that the group has been seen to use, if this root has signed it since, from another copy of
     /// these files. It is not saved, since the servers that were asked may be spare ones.
     pub fn consider_handshake_key(&mut self, key: &SignedHandshakeKey) {
-        if key.id().is_after(self.handshake_key.id())
-            && key.id().root_number() == self.root.number
-            && self.roots().have_signed(key)
-            && !key.is_for_servers_only()
-        {
+        if key.id().is_after(self.handshake_key.id()) && self.is_for_vehicles(key) {
             self.handshake_key = *key;
         }
+    }
+
+    /// Takes the key of a group that serves vehicles, however old, in place of one that no vehicle could reach it with.
+    /// That is what a rehearsal leaves here, or a restore that was given up. It is not saved either.
+    pub fn leave_key_for_servers_only(&mut self, key: &SignedHandshakeKey) {
+        if self.handshake_key.is_for_servers_only() && self.is_for_vehicles(key) {
+            self.handshake_key = *key;
+        }
+    }
+
+    fn is_for_vehicles(&self, key: &SignedHandshakeKey) -> bool {
+        key.id().root_number() == self.root.number
+            && self.roots().have_signed(key)
+            && !key.is_for_servers_only()
     }
 
     pub fn enroller(&self) -> Enroller {

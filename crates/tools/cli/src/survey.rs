@@ -85,6 +85,20 @@ impl Survey {
         self.keep_from_the_removed(authority, group)
     }
 
+    /// Likewise, before vehicles are given that key. The folder's may be of a restore that this group never had.
+    pub fn agree_to_enroll(
+        &self,
+        authority: &mut Authority,
+        group: &mut Group,
+    ) -> anyhow::Result<()> {
+        if !self.signed(authority).is_still_a_copy() {
+            for directory in &self.seen {
+                authority.leave_key_for_servers_only(&directory.handshake_key);
+            }
+        }
+        self.agree(authority, group)
+    }
+
     /// A server may have been removed from another machine. It may still run, and it hears no more of the group.
     pub fn keep_from_the_removed(
         &self,

@@ -10,7 +10,7 @@ use std::{
 use anyhow::{Context, bail, ensure};
 use api::Registration;
 use authority::{Applicant, Authority, Batch, Delegate, Name, Paths, PlanError};
-use directory::{BlockedNames, Layout, LogId, SiteId};
+use directory::{BlockedNames, Layout, LogId, PrefixClaims, SiteId};
 use hex::FromHex;
 use indicatif::{ProgressBar, ProgressStyle};
 use serde::Deserialize;
@@ -109,21 +109,31 @@ impl Enroll {
         let (mut theirs, mut blocked_names) = (authority.layout(), BlockedNames::default());
         // It may be open only to a visitor.
         let mut seen = survey::look(&self.target, paths, &paths.root_key())?;
+        let mut never_lost = PrefixClaims::default();
         if let Some(seen) = &mut seen
             && let Ok(survey) = Survey::take(&authority, seen)
         {
-            survey.agree(&mut authority, group.as_mut().unwrap_or(seen))?;
+            survey.agree_to_enroll(&mut authority, group.as_mut().unwrap_or(seen))?;
+            never_lost = claims_never_lost(&authority, &survey)?;
             theirs = Layout {
                 unsafe_recoveries: survey.signed(&authority).unsafe_recoveries(),
                 ..survey.latest().layout.clone()
             };
             blocked_names.merge(&survey.latest().blocked_names);
+        } else {
+            ensure!(
+                !authority.handshake_key().is_for_servers_only(),
+                "this folder was last used for a rehearsal, or for a restore that did not end, so it lacks the group's \
+                 handshake key, and the group does not answer. Nobody was enrolled. Run this where the group can be \
+                 reached. After a `wrenfield rekey --fresh` of the real group, the folder can do without it again"
+            );
         }
         // Only the group knows which shards are given up.
-        let layout = Layout {
+        let mut layout = Layout {
             unsafe_recoveries: theirs.unsafe_recoveries.clone(),
             ..authority.layout()
         };
+        layout.follow_claims(&never_lost);
         let has_enrollers = authority.credentials()?.enrollers().next().is_some();
         // The ledger here lacks what enrollers have done, and may be an old copy. So the group is asked if it is there.
         let check = |vehicles: &[_]| {
@@ -163,7 +173,8 @@ impl Enroll {
     fn replace_key(&self, paths: &Paths) -> anyhow::Result<()> {
         let word = self.name.as_ref().expect("it is required without --csv");
         let mut authority = Authority::open(paths.dir())?;
-        let mut group = survey::reach(&mut authority, &self.target, paths)?;
+        let mut group = self.target.connect(paths)?;
+        Survey::take(&authority, &mut group)?.agree_to_enroll(&mut authority, &mut group)?;
         // A vehicle that is neither registered nor in the ledger can be given a key in no other way.
         let session = group.look_up_by_hash(paths, word, paths.look_up(word)?)?;
         let session = session.with_context(|| unknown_vehicle(word))?;
@@ -253,6 +264,21 @@ impl Enroll {
         self.say_where_credentials_are(paths, name);
         Ok(vec![enrolled])
     }
+}
+
+/// The group's claims to the prefixes that the folder has as lost, by a restore that was given up.
+fn claims_never_lost(authority: &Authority, survey: &Survey) -> anyhow::Result<PrefixClaims> {
+    let (lost, signed) = (authority.lost_prefixes()?, survey.signed(authority));
+    // Otherwise the restore has ended, and it is a lost history that has answered.
+    let is_present = !authority
+        .handshake_key()
+        .id()
+        .is_after(survey.latest().handshake_key.id());
+    let claims = lost
+        .keys()
+        .filter(|it| is_present && !signed.prefixes.is_reserved(**it));
+    let claims = claims.filter_map(|it| signed.prefixes.confirmed(*it));
+    Ok(claims.map(|it| authority.sign(*it)).collect())
 }
 
 /// A shard that is given up is chosen only if its region has no prefix that is wholly sound.
