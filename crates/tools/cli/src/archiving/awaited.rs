@@ -31,6 +31,8 @@ pub enum Backups {
     Later,
     /// The group needs a restore whatever they hold, since its servers are on copies of their files.
     OnCopies,
+    /// A restore has shut the group, which writes no backup until it is open. It can be recovered, and stays shut.
+    Shut,
     /// Most of the servers that answer are on copies, but too few have started to tell whether a log has lost too many.
     MayBeOnCopies,
     /// Only the store can tell snapshots from a blackout. Some shard is waiting for it, or none has had a leader to ask.
@@ -54,7 +56,7 @@ impl Backups {
             match Overview::sign_that_needs_a_restore(&statuses) {
                 Some(Rollback::BehindBackup) => return Self::Later,
                 Some(Rollback::CopiedDisk) => return Self::OnCopies,
-                // A group that a restore has shut can be recovered, and stays shut.
+                Some(Rollback::Shut) => return Self::Shut,
                 _ => {}
             }
             let is_a_copy = |it: &&GroupStatus| signs(it).any(|it| it == Rollback::CopiedDisk);
@@ -115,6 +117,12 @@ impl Backups {
             Self::OnCopies => "The servers have been started on copies of their data directories",
             Self::MayBeOnCopies => {
                 "Most of the servers that answer have been started on copies of their data directories, so start the rest and see `wrenfield status`. The group may need a restore"
+            }
+            Self::Shut => {
+                return consent.ask(
+                    "A restore has shut the group, and has yet to open it. Unless a thief keeps it from ending, run \
+                     `wrenfield restore --in-place` again first. Otherwise that will need --trust-earlier-backups.",
+                );
             }
             Self::MayBeOnSnapshots => {
                 return consent.ask(

@@ -538,9 +538,10 @@ fn after_a_restore_in_place_that_left_the_group_shut() {
         progress.is_ok_and(|it| it.is_done())
     });
 
-    for command in [Row::rekey, Row::recover] {
+    let plans = format!("--plan {PROVISIONER}/plan.toml --plan {LIVE}/authority/plan.toml");
+    for line in ["rekey --fresh", &format!("recover {plans} --reinstate")] {
         row.copy_folder("stale", "here");
-        command(&mut row, "stale");
+        row.begin_a_series("stale", &format!("{line} --yes"));
         row.group.wait_for_advice("restore --in-place");
     }
     row.copy_folder("stale", "here");
