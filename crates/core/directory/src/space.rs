@@ -64,6 +64,11 @@ impl DiskSpace {
         self.free_bytes >= bytes.saturating_add(6 * self.reserve_bytes())
     }
 
+    /// Whether work that will free room on other disks may write `bytes`, and leave this one clear of being low.
+    pub fn can_give(self, bytes: u64) -> bool {
+        self.after(bytes).free_bytes >= 9 * self.reserve_bytes() / 2
+    }
+
     /// Whether work that will free more than it takes may write `bytes` first. Even a full disk lends a little.
     pub fn can_lend(self, bytes: u64) -> bool {
         self.after(bytes).free_bytes >= 3 * self.reserve_bytes() / 2
