@@ -41,7 +41,7 @@ impl TestGroup {
             roots: (founding.root, founding.successor),
             signed: &founding.signed,
         };
-        let draft = old.draft(&record, old.plan_after(ServerId(5), None).unwrap());
+        let draft = old.draft(&record, old.plan_after(ServerId(5), None).unwrap(), true);
         let folder = tempfile::tempdir().unwrap();
         let paths = Paths::new(folder.path());
         old.found(&paths, draft.unwrap()).unwrap();

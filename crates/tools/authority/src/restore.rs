@@ -8,7 +8,7 @@ use std::{collections::BTreeMap, fs, path::PathBuf};
 use api::Identity;
 use directory::{
     Credential, CredentialList, Directory, Layout, PrefixClaim, PrefixClaims, Roots, ServerId,
-    Site, Statements,
+    Signed, Site, Statements,
 };
 use wire::{RootPublic, ShardId, SignedHandshakeKey};
 
@@ -18,6 +18,7 @@ use crate::{
     files,
     lineage::Lineage,
     prefixes, read_credential_list,
+    rollover::records_to_keep,
     root::Root,
 };
 
@@ -109,8 +110,9 @@ impl OldAuthority {
         Ok(plan)
     }
 
-    /// Version 0 of the new group's directory, with a new group's shards and settings.
-    pub fn draft(&self, old: &OldGroup<'_>, plan: Plan) -> Result<Draft, Error> {
+    /// Version 0 of the new group's directory, with a new group's shards and settings. If `old` was under an earlier
+    /// root, its records of credentials are taken as by [`Authority::sign_again`].
+    pub fn draft(&self, old: &OldGroup<'_>, plan: Plan, is_stolen: bool) -> Result<Draft, Error> {
         if old.signed.root_number() > self.root.number {
             return Err(Error::RootWasReplaced(self.paths.root_key()));
         }
@@ -131,25 +133,18 @@ impl OldAuthority {
         founding.signed.series = Some(*series.handshake_key());
         let mut credentials =
             CredentialList::from(read_credential_list(&self.paths.credential_list())?);
-        if old.signed.root_number() == self.root.number {
-            credentials.merge(&old.signed.credentials);
-        } else {
-            // That root may have been stolen, so all that is taken from it is the end of a key that is known here.
-            for record in Vec::from(old.signed.credentials.clone()) {
-                let as_ours = |ours: &Credential| Credential {
-                    revoked: true,
-                    ..ours.clone()
-                };
-                let holder = &record.value.holder;
-                if credentials.get(holder).map(as_ours).as_ref() == Some(&record.value) {
-                    credentials.insert(record);
-                }
-            }
-        }
+        let (kept, mut foreign) =
+            records_to_keep(&credentials, old.signed, self.root.number, is_stolen);
+        let key = self.root.for_handshakes();
+        kept.into_iter()
+            .for_each(|it| credentials.insert(Signed::new(it, old.id, &key)));
+        // The new group has none of those servers.
+        foreign.retain(|it| !matches!(it.holder, Identity::Server(_)));
         let claims = &old.signed.prefixes;
         Ok(Draft {
             founding,
             plan,
+            foreign,
             series,
             credentials,
             reserved: Vec::from_iter(
@@ -215,6 +210,7 @@ impl OldAuthority {
             series,
             credentials,
             reserved,
+            ..
         } = draft;
         self.copy(paths, &[Paths::ledger, prefixes::lost_file])?;
         let mut authority = Authority::new(paths.clone(), founding, plan, *series.handshake_key())?;
@@ -246,6 +242,8 @@ impl OldAuthority {
 pub struct Draft {
     pub founding: Directory,
     pub plan: Plan,
+    /// The records that an earlier root made away from this folder.
+    pub foreign: Vec<Credential>,
     series: keys::SeriesSecret,
     credentials: CredentialList,
     reserved: Vec<wire::Prefix>,

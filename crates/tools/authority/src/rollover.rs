@@ -173,30 +173,10 @@ impl Authority {
             .for_each(|it| theirs.merge(it));
         // What this root has signed stands, whichever copy of the folder it was in.
         let is_settled = theirs.root_number() == self.root.number;
-        let (ours, mut foreign) = (self.credentials()?, Vec::new());
-        let mut credentials = ours.clone();
-        for record in theirs.credentials.iter() {
-            let our = ours.rival_of(record);
-            let is_server = matches!(record.holder, Identity::Server(_));
-            let kept = match our {
-                _ if is_settled => record.clone(),
-                Some(our) if our.serial > record.serial || our == record => continue,
-                Some(our) if our.key == record.key && !is_server => Credential {
-                    revoked: our.revoked || record.revoked,
-                    ..our.clone()
-                },
-                _ => {
-                    foreign.push(record.clone());
-                    let may_be_ours =
-                        record.revoked && ours.get(&record.holder).is_none() && !is_server;
-                    if is_stolen && !may_be_ours {
-                        continue;
-                    }
-                    adopted(record, our, theirs.root_number())
-                }
-            };
-            credentials.insert(self.sign(kept));
-        }
+        let mut credentials = self.credentials()?;
+        let (kept, foreign) = records_to_keep(&credentials, &theirs, self.root.number, is_stolen);
+        kept.into_iter()
+            .for_each(|it| credentials.insert(self.sign(it)));
         let statements = Statements {
             prefixes: self.claims_again(&theirs.prefixes, is_stolen && !is_settled),
             rollovers: self.rollovers.clone(),
@@ -263,6 +243,41 @@ impl Authority {
         }
         self.note_credentials(&retirement.credentials)
     }
+}
+
+/// What root number `root` adds to `ours` from `theirs`, and those of an earlier root's records that were made
+/// elsewhere. See [`Authority::sign_again`].
+pub(crate) fn records_to_keep(
+    ours: &CredentialList,
+    theirs: &Statements,
+    root: u8,
+    is_stolen: bool,
+) -> (Vec<Credential>, Vec<Credential>) {
+    let (signer, mut kept, mut foreign) = (theirs.root_number(), Vec::new(), Vec::new());
+    for record in theirs.credentials.iter() {
+        let our = ours.rival_of(record);
+        let is_server = matches!(record.holder, Identity::Server(_));
+        kept.push(match our {
+            _ if signer == root => record.clone(),
+            // Only a later root retires one.
+            _ if matches!(record.holder, Identity::Root(it) if it >= signer) => continue,
+            Some(our) if our.serial > record.serial || our == record => continue,
+            Some(our) if our.key == record.key && !is_server => Credential {
+                revoked: our.revoked || record.revoked,
+                ..our.clone()
+            },
+            _ => {
+                foreign.push(record.clone());
+                let may_be_ours =
+                    record.revoked && ours.get(&record.holder).is_none() && !is_server;
+                if is_stolen && !may_be_ours {
+                    continue;
+                }
+                adopted(record, our, signer)
+            }
+        });
+    }
+    (kept, foreign)
 }
 
 /// A `record` that root number `signer` made elsewhere, in a form that does not outlast that root.

@@ -326,7 +326,7 @@ fn a_restore_takes_neither_roots_nor_an_earlier_roots_credentials_from_a_backup(
         roots: (founding.root, founding.successor),
         signed: &signed,
     };
-    let draft = old.draft(&backup, old.plan_after(ServerId(6), None).unwrap());
+    let draft = old.draft(&backup, old.plan_after(ServerId(6), None).unwrap(), true);
     let restored = old.found(&Paths::new(new.path()), draft.unwrap()).unwrap();
     assert!(restored.credentials().unwrap().get(&eve).is_none());
 }
@@ -375,7 +375,7 @@ fn a_prefix_that_awaits_its_site_stays_reserved_in_a_group_that_is_restored_from
         roots: (founding.root, founding.successor),
         signed: &signed,
     };
-    let draft = old.draft(&backup, old.plan_after(ServerId(6), None).unwrap());
+    let draft = old.draft(&backup, old.plan_after(ServerId(6), None).unwrap(), true);
     let restored = old.found(&Paths::new(new.path()), draft.unwrap()).unwrap();
     assert!(
         restored
@@ -440,7 +440,7 @@ fn the_running_groups_vehicles_refuse_a_rehearsals_handshake_key() {
         roots: (founding.root, founding.successor),
         signed: &founding.signed,
     };
-    let draft = old.draft(&backup, old.plan_after(ServerId(6), None).unwrap());
+    let draft = old.draft(&backup, old.plan_after(ServerId(6), None).unwrap(), true);
     let rehearsal = old.rehearse(&Paths::new(spare.path()), draft.unwrap());
 
     let (known, offered) = (running.handshake_key(), *rehearsal.unwrap().handshake_key());
@@ -465,7 +465,7 @@ fn the_root_an_enroller_and_a_restored_group_all_give_the_pass_that_servers_expe
         roots: (founding.root, founding.successor),
         signed: &founding.signed,
     };
-    let draft = old.draft(&backup, old.plan_after(ServerId(6), None).unwrap());
+    let draft = old.draft(&backup, old.plan_after(ServerId(6), None).unwrap(), true);
     let restored = old
         .found(&Paths::new(spare.path()), draft.unwrap())
         .unwrap();

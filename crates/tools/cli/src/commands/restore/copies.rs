@@ -5,7 +5,7 @@ use std::{collections::BTreeSet, time::Duration};
 use anyhow::ensure;
 use api::{Client, Credentials, GroupStatus, Health, PublicDirectory, Revoked, Rollback};
 use authority::{Authority, Paths};
-use directory::CredentialList;
+use directory::{CredentialList, Statements};
 use server::Backup;
 
 use super::Restore;
@@ -125,7 +125,7 @@ pub(super) fn reach(
     let servers = servers.map(|(id, it)| (id, it.clone())).collect();
     let trusting = group.refusing_only(Default::default());
     // Either side may have the later record of a key.
-    let records = authority.sign_again(&survey.statements(), false)?.0;
+    let records = authority.sign_again(&survey.statements(), args.stolen)?.0;
     let refused = harm::refused_by(&records.credentials, &trusting, &servers);
     ensure!(
         refused.is_empty(),
@@ -143,13 +143,18 @@ pub(super) fn note_keys<'a>(
     args: &Restore,
     authority: &Authority,
     paths: &Paths,
+    copies: &Statements,
     backups: impl Iterator<Item = &'a Backup>,
 ) -> anyhow::Result<bool> {
     let known = authority.credentials()?;
-    let mut records = known.clone();
-    for backup in backups {
-        records.merge(&authority.verified(&backup.group.signed).credentials);
+    let mut seen = Vec::from_iter(backups.map(|it| it.group.signed.clone()));
+    // Copies that are under this root may still lack what the backups have from an earlier one.
+    if copies.root_number() < authority.root_number() {
+        seen.push(copies.clone());
     }
+    let (signed, foreign) = authority.sign_again(&seen, args.stolen)?;
+    args.settle(&foreign)?;
+    let records = signed.credentials;
     authority.note_credentials(&records)?;
     let ours = Credentials::load(&args.target.credentials(paths))?;
     ensure!(

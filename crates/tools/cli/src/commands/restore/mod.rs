@@ -83,6 +83,18 @@ pub struct Restore {
     // See journal/bug-128-stolen-backup-key-outlives-the-cure.md.
     #[arg(long)]
     trust_earlier_backups: bool,
+    /// After a `root roll`: keep the earlier root's records of credentials that the folder lacks, as `roll` does
+    // It keeps what was issued or replaced after the folder was backed up. The gain was not measured. Off by default,
+    // since the new root would sign a thief's records too. Turn it on when the earlier root was only old or lost. See
+    // journal/bug-317-a-roll-before-a-restore-dropped-credentials.md.
+    #[arg(long)]
+    keep_records: bool,
+    /// After a `root roll`: the folder is up to date, so take those records for a thief's, as `roll --stolen` does
+    // It undoes a thief's changes of keys. The gain was not measured. Off by default, since from a stale folder it
+    // would undo honest ones. Turn it on when the earlier root was stolen and this folder is current. See
+    // journal/bug-317-a-roll-before-a-restore-dropped-credentials.md.
+    #[arg(long, conflicts_with = "keep_records")]
+    stolen: bool,
     /// Believe this machine's clock, even if the store's differs or a backup is dated later
     // It restores from a store whose clock is wrong. The gain was not measured. Off by default, since a wrong clock here
     // misplaces the span that is lost. Turn it on once this machine's clock is known to agree with the new servers'.
@@ -110,6 +122,27 @@ impl Restore {
             Some(old_dir) => from_archive::run(&self, old_dir, paths),
             None => in_place::run(&self, paths),
         }
+    }
+
+    /// Only the operator knows whether the earlier root's `foreign` records are a thief's, and either guess does harm.
+    fn settle(&self, foreign: &[directory::Credential]) -> anyhow::Result<()> {
+        let holders = crate::text::list(foreign.iter().map(|it| &it.holder));
+        match (self.keep_records, self.stolen) {
+            _ if foreign.is_empty() => {}
+            (true, _) => println!(
+                "keeping the earlier root's records of {holders}, which were not made here; `wrenfield credential list` \
+                 will show them, so revoke any that are not yours"
+            ),
+            (_, true) => println!(
+                "taking the earlier root's records of {holders} for a thief's; only a revocation is kept"
+            ),
+            _ => bail!(
+                "the earlier root signed records of {holders} that this folder lacks. Nothing was changed. If they are \
+                 yours, give --keep-records. If a thief has had that root and this folder is up to date, give --stolen: a \
+                 key that one replaced then works again, and the vehicles of an enroller that is not revoked are refused for good"
+            ),
+        }
+        Ok(())
     }
 
     /// Those of --from, or else these.

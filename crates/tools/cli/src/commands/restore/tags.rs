@@ -44,7 +44,9 @@ impl Tags {
             text::list(&forged)
         );
         let cures = keys.iter().map(|it| it.terms.cure);
-        self.cure = cures.fold(self.cure, SeriesRank::max);
+        // A roll ends the earlier roots' keys even if the group never heard of it.
+        let roll = (self.roots.so_far().last().map_or(0, |it| it.0), 0);
+        self.cure = cures.fold(self.cure.max(roll), SeriesRank::max);
         Ok(keys)
     }
 
@@ -59,14 +61,20 @@ impl Tags {
     ) -> anyhow::Result<()> {
         let ended = (backups.into_iter()).filter(|it| self.has_ended(it));
         let ended = BTreeSet::from_iter(ended.map(|it| it.shard));
+        let cure = match self.cure {
+            (root, 0) => format!("the roll to root {root}"),
+            (_, date) => format!(
+                "the fresh rekey of {}",
+                super::date(WallTime(u64::from(date) * 1000))
+            ),
+        };
         ensure!(
             ended.is_empty() || self.trusts_earlier,
-            "shards {} have backups from before the fresh rekey of {}, so a server that was stolen before then could have \
+            "shards {} have backups from before {cure}, so a server that was stolen before then could have \
              forged them. Put back any later versions that the store has. If no server was stolen, or the store's own \
              records show that only your servers wrote these, give --trust-earlier-backups. To go on without them, move \
              each one's folder out of backups/",
-            text::list(&ended),
-            super::date(WallTime(u64::from(self.cure.1) * 1000))
+            text::list(&ended)
         );
         Ok(())
     }
