@@ -187,6 +187,12 @@ impl Farewell {
         parse().ok_or_else(damaged).map(Some)
     }
 
+    /// Whether the group may have left since `directory` was its latest.
+    pub fn is_news_to(&self, directory: &Directory) -> bool {
+        let epoch = directory.archive.as_ref().map_or(0, |it| it.epoch);
+        self.at >= (directory.signed.history_rank(), epoch)
+    }
+
     pub fn is_before(&self, backup: &Backup) -> bool {
         let epoch = backup.group.archive.as_ref().map_or(0, |it| it.epoch);
         self.at < (backup.group.signed.history_rank(), epoch)

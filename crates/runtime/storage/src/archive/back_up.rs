@@ -2,14 +2,17 @@
 
 use std::sync::Arc;
 
-use archive::Error;
+use archive::{Error, Store};
 use directory::Trust;
 use server::{Backup, Done, Flush, Rank};
 use wire::ShardId;
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::{Work, connect, spawn};
-use crate::{backups, disk::checksummed, shared::Shared};
+use super::{PING_TIMEOUT, Work, connect, spawn};
+use crate::{backups, disk::checksummed, ownership::Farewell, shared::Shared};
+
+/// A store that is in use for seconds gets a later backup, so only a thief's notes need more to be followed.
+const MAX_MOVES: usize = 16;
 
 pub fn back_up(shared: &Arc<Shared>, epoch: u64, backup: Backup<Flush>) {
     let (shard, rank) = (backup.shard, backup.rank);
@@ -34,15 +37,49 @@ pub fn back_up(shared: &Arc<Shared>, epoch: u64, backup: Backup<Flush>) {
 
 pub fn find_backup(shared: &Arc<Shared>, shard: ShardId) {
     spawn(shared, Work::FindBackup(shard), move |shared| {
-        let found = connect(shared, None)
-            .and_then(|it| it.call(|store| backups::latest_of(store, it.group, shard)));
-        let found = found
+        let found = latest_backup(shared, shard)
             .map_err(|error| error.to_string())
             .inspect_err(|error| {
                 tracing::warn!("cannot check that shard {shard} is not behind its backup: {error}");
             });
         shared.done(Done::FoundBackup { shard, found });
     });
+}
+
+/// A paused group writes no backup, so the store that snapshots name may have only a note of where it went next. The
+/// note is written before the move, which may never have been made. So only a backup in the next store is a sign.
+fn latest_backup(shared: &Shared, shard: ShardId) -> Result<Option<Rank>, Error> {
+    let (ours, directory) = (connect(shared, None)?, shared.directory());
+    let directory = directory.ok_or_else(|| Error::Invalid("this server is starting".into()))?;
+    let (group, roots) = (ours.group, directory.roots());
+    let look = |store: &Store| {
+        let note = Farewell::read(store, group, &roots)?;
+        let next = note.filter(|it| it.is_news_to(&directory)).map(|it| it.to);
+        Ok((backups::latest_of(store, group, shard)?, next))
+    };
+    let (mut latest, mut next) = ours.call(look)?;
+    let mut asked = vec![ours.url.clone()];
+    while let Some(url) = next.filter(|it| !asked.contains(it) && asked.len() < MAX_MOVES) {
+        let ask = || match url.as_str() {
+            "" => Err(Error::Invalid("the archive was to be turned off".into())),
+            url => {
+                let store = shared.archive.open(url)?;
+                let found = look(&store)?;
+                store.ping(group, PING_TIMEOUT).map(|()| found)
+            }
+        };
+        let (found, further) = ask().map_err(|why| {
+            Error::Invalid(format!(
+                "{} in {} says that the group was leaving that store, and no later one can be asked: {why}. Delete that \
+                 note only if these are the latest disks, and the command that wrote it was interrupted",
+                Farewell::path(group),
+                asked[asked.len() - 1]
+            ))
+        })?;
+        (latest, next) = (latest.max(found), further);
+        asked.push(url);
+    }
+    Ok(latest)
 }
 
 pub fn read_backup(

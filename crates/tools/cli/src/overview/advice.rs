@@ -163,7 +163,8 @@ impl Overview {
                 return format!(
                     "After a blackout or an unsafe recovery, the archive cannot be asked what the logs have lost, so nothing \
                      is served: {logs}. They go on as soon as their leaders can reach the store. If it is gone for good, \
-                     run `wrenfield restore --in-place --revoked FILE` after a blackout, and then `wrenfield archive set` with another."
+                     run `wrenfield restore --in-place --revoked FILE` after a blackout, and then `wrenfield archive set` with another. \
+                     If the store has a note that the group was leaving it, they need the next store too, and the leaders' logs say what to do."
                 );
             }
             Some(Rollback::CopiedDisk) if !self.needs_a_restore() => {
