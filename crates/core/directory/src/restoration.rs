@@ -6,8 +6,8 @@ use serde::{Deserialize, Serialize};
 use wire::{KeyId, Prefix, ShardId};
 
 use crate::{
-    CopiedEras, Directory, Layout, LayoutError, Placement, Site, SiteId, Statement, Statements,
-    split::SERIALS_A_SERIES,
+    CopiedEras, Directory, Layout, LayoutError, Placement, Retention, Site, SiteId, Statement,
+    Statements, split::SERIALS_A_SERIES,
 };
 
 /// The root's word that the group goes on from copies of its disks. What it did after they were taken is lost.
@@ -123,6 +123,11 @@ impl Directory {
         let regions = Vec::from_iter(keepers.keys().copied());
         let will_do = searches_all && !self.signed.prefixes.is_reserved_outside(prefix, &regions);
         keepers.into_values().filter(|_| will_do).collect()
+    }
+
+    /// What shards go by. Copies may have an age that was raised since, and a restore sees to that before it opens them.
+    pub fn retention_in_force(&self) -> Option<Retention> {
+        self.retention.filter(|_| !self.is_shut())
     }
 
     /// Whether a restoration still keeps vehicles and readers out.

@@ -482,7 +482,7 @@ impl Archiver {
         let (calendar, time) = (&view.state.calendar, view.state.time);
         let retention = view
             .directory
-            .retention
+            .retention_in_force()
             .filter(|it| GroupTime(0) < it.expire_before && it.expire_before <= time);
         out.jobs.push(Job::Sweep(Sweep {
             expired_until: retention.map(|it| {
