@@ -38,6 +38,9 @@ pub const PAYLOAD_COLUMN: usize = 4;
 /// wastes nothing. It is about 60 kB of typical reports, which is what one lookup reads.
 pub const PAGE_ROWS: usize = 513;
 
+/// Twice what a page of the longest reports has.
+const MAX_PAGE_BYTES: u64 = (2 * PAGE_ROWS * wire::MAX_REPORT_BYTES) as u64;
+
 const ZSTD_LEVEL: i32 = 1;
 /// Several of the longest reports, and a hundredth of a typical row group.
 const SAMPLE_BYTES: usize = 4 << 10;
@@ -147,7 +150,7 @@ pub fn encode_payloads(lengths: &[i32], mut payloads: &[u8], codec: Codec) -> Re
         .then(|| zstd::bulk::Compressor::new(ZSTD_LEVEL))
         .transpose()?;
     let mut uncompressed_bytes = 0;
-    let prefixes = pages_in(LENGTHS.column(0), encoded_lengths, Codec::Plain)?;
+    let prefixes = pages_in(LENGTHS.column(0), encoded_lengths)?;
     for (prefix, lengths) in prefixes.zip(lengths.chunks(PAGE_ROWS)) {
         let bytes;
         (bytes, payloads) = payloads.split_at(lengths.iter().sum::<i32>() as usize);
@@ -271,10 +274,17 @@ fn decode<T: DataType>(column: usize, page: Bytes, rows: usize, codec: Codec) ->
     values_in::<T>(SCHEMA.column(column), body_of(column, page, codec)?, rows)
 }
 
+/// The library is not left to decompress it, since it would go on for as long as the page's header claims, up to 2 GiB.
 fn body_of(column: usize, page: Bytes, codec: Codec) -> Result<Bytes> {
-    let page = pages_in(SCHEMA.column(column), page, codec)?.get_next_page()?;
+    let page = pages_in(SCHEMA.column(column), page)?.get_next_page()?;
     let page = page.ok_or_else(|| ParquetError::General("a page is missing".into()))?;
-    Ok(page.buffer().clone())
+    let body = page.buffer();
+    if codec == Codec::Plain {
+        return Ok(body.clone());
+    }
+    let claimed = zstd::zstd_safe::get_frame_content_size(body).ok().flatten();
+    let room = claimed.unwrap_or(u64::MAX).min(MAX_PAGE_BYTES);
+    Ok(zstd::bulk::decompress(body, room as usize)?.into())
 }
 
 /// The reverse of [`encode_payloads`]. Asked for the values, the library would count a reference to each, which
@@ -343,13 +353,9 @@ fn values_in<T: DataType>(column: ColumnDescPtr, body: Bytes, rows: usize) -> Re
     Ok(values)
 }
 
-/// Reads any run of a column's pages, by presenting it to the library as a whole column chunk.
-fn pages_in(
-    column: ColumnDescPtr,
-    bytes: Bytes,
-    codec: Codec,
-) -> Result<SerializedPageReader<Bytes>> {
-    let chunk = whole_chunk(column, &bytes, codec).build()?;
+/// Reads any run of a column's pages, by presenting it to the library as a whole column chunk. It decompresses none.
+fn pages_in(column: ColumnDescPtr, bytes: Bytes) -> Result<SerializedPageReader<Bytes>> {
+    let chunk = whole_chunk(column, &bytes, Codec::Plain).build()?;
     // The count of rows is used only beside a list of page locations.
     SerializedPageReader::new(Arc::new(bytes), &chunk, 0, None)
 }
@@ -366,6 +372,24 @@ mod tests {
     use rand::{Rng, SeedableRng, rngs::StdRng};
 
     use super::*;
+
+    #[test]
+    fn a_short_page_cannot_unpack_to_far_more_than_the_longest_reports() {
+        let is_read = |report_bytes: usize| {
+            let (lengths, payloads) = (
+                [report_bytes as i32; PAGE_ROWS],
+                vec![7; report_bytes * PAGE_ROWS],
+            );
+            let columns = std::array::from_fn(|column| match column {
+                PAYLOAD_COLUMN => encode_payloads(&lengths, &payloads, Codec::Zstd),
+                _ => encode_numbers(column, &[0; PAGE_ROWS], Codec::Zstd),
+            });
+            Page::decode(columns.map(|it| it.unwrap().bytes), PAGE_ROWS, Codec::Zstd).is_ok()
+        };
+
+        assert!(is_read(wire::MAX_REPORT_BYTES));
+        assert!(!is_read(10 * wire::MAX_REPORT_BYTES));
+    }
 
     /// Checksums find damage, but a peer that lies can give a page of its own with a true one.
     #[test]

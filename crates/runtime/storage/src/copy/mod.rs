@@ -29,12 +29,16 @@ use crate::{
     pacing::Throttle,
 };
 
-/// A checkpoint of 25 million sessions. Memory is taken only as the bytes arrive.
-const MAX_MESSAGE_BYTES: u32 = 1 << 30;
+/// A true checkpoint takes under 128 bytes a vehicle, however they are named, and under half that as a rule. Memory is
+/// taken only as the bytes arrive.
+const MAX_MESSAGE_BYTES: u32 = 256 << 20;
+/// A checkpoint is compressed, so a false one could unpack to thousands of times its length. This is room for one shard of
+/// five million vehicles, where the design has two million in all its shards together.
+const MAX_UNPACKED_BYTES: usize = 768 << 20;
+/// A directory must fit in a frame, which is this long.
+const MAX_DIRECTORY_BYTES: u32 = 64 << 20;
 /// Several times the longest request, and all that a reply has besides a range.
 const MAX_FIELDS_BYTES: u32 = 1024;
-/// More than a real checkpoint of that length has. They are compressed, and a false one could have thousands of times as many.
-const MAX_SESSIONS: usize = 1 << 25;
 /// The most of a piece that one request may ask for. It fills a 20 ms round trip at 200 MB/s.
 pub const MAX_RANGE_BYTES: usize = 4 << 20;
 
@@ -111,6 +115,8 @@ pub enum CopyError {
     Unreadable(#[from] Unreadable),
     #[error("a message was too long")]
     TooLong,
+    #[error("a reply was not of the kind that was asked for")]
+    NoAnswer,
 }
 
 fn send(stream: &mut dyn Stream, message: &impl Serialize) -> Result<(), CopyError> {
@@ -127,19 +133,29 @@ fn receive_request(stream: &mut dyn Stream) -> Result<Request, CopyError> {
 
 /// It may take no more memory than a true answer to `request` could.
 fn receive_reply(stream: &mut dyn Stream, request: &Request) -> Result<Reply, CopyError> {
-    let (max_bytes, max_sessions) = match request {
-        Request::Range { len, .. } | Request::Remnant { len, .. } => (len + MAX_FIELDS_BYTES, 0),
-        Request::Checkpoint { .. } => (MAX_MESSAGE_BYTES, MAX_SESSIONS),
-        Request::Indexes { .. } | Request::DiskStates { .. } => (MAX_MESSAGE_BYTES, 0),
+    // Which of `Reply`'s variants answers it, besides `Nothing`.
+    const NOTHING: u32 = 2;
+    let (answer, max_bytes) = match request {
+        Request::Checkpoint { .. } => (0, MAX_MESSAGE_BYTES),
+        Request::Range { len, .. } => (1, len + MAX_FIELDS_BYTES),
+        Request::Indexes { .. } => (3, MAX_MESSAGE_BYTES),
+        Request::DiskStates { .. } => (4, MAX_DIRECTORY_BYTES),
+        Request::Remnant { len, .. } => (5, len + MAX_FIELDS_BYTES),
     };
     let message = receive(stream, max_bytes)?;
-    // After the version comes the variant, of which `Reply::Checkpoint` is the first.
-    if let [_, _, _, _, 0, checkpoint @ ..] = &message[..]
-        && Checkpoint::most_sessions_in(checkpoint) > max_sessions
-    {
-        return Err(CopyError::TooLong);
+    let value = checksummed::value_in(&message)?;
+    // It is read as the decoder will read it, since a number can be spelt in several ways.
+    let (variant, fields) = postcard::take_from_bytes(value).map_err(|_| Unreadable::Damaged)?;
+    if ![answer, NOTHING].contains(&variant) {
+        return Err(CopyError::NoAnswer);
     }
-    Ok(checksummed::decode(&message)?)
+    if variant != NOTHING && matches!(request, Request::Checkpoint { .. }) {
+        let bytes = Checkpoint::most_bytes_in(fields).ok_or(Unreadable::Damaged)?;
+        if bytes > MAX_UNPACKED_BYTES {
+            return Err(CopyError::TooLong);
+        }
+    }
+    Ok(postcard::from_bytes(value).map_err(|_| Unreadable::Damaged)?)
 }
 
 fn receive(stream: &mut dyn Stream, max_bytes: u32) -> Result<Vec<u8>, CopyError> {
@@ -161,6 +177,7 @@ mod tests {
     use std::sync::atomic::{AtomicUsize, Ordering};
 
     use directory::{Manifest, Piece};
+    use wire::{Prefix, SessionId};
 
     use super::*;
 
@@ -228,24 +245,71 @@ mod tests {
         assert!(ask(&range(), &reply(2 * MAX_RANGE_BYTES)).is_err());
     }
 
+    /// A [`Reply::Checkpoint`] as it is sent, after its variant.
+    #[derive(Clone, Serialize, Deserialize)]
+    struct Sent {
+        head: (replication::Checkpointed, u64),
+        state: Bytes,
+        sessions: Vec<Bytes>,
+        names: Vec<(Prefix, Bytes)>,
+    }
+
+    impl Sent {
+        /// Each block has one session or one name, but nothing says so until it has been unpacked.
+        fn of(session_blocks: usize, name_blocks: u16) -> Self {
+            let checkpoint = Checkpoint {
+                session_snapshot: vec![0; 67].into(),
+                names: Arc::new([(SessionId(0), "van")].into_iter().collect()),
+                ..Checkpoint::default()
+            };
+            let one: Self =
+                postcard::from_bytes(&postcard::to_stdvec(&checkpoint).unwrap()).unwrap();
+            let name_block = |prefix| (Prefix(prefix), one.names[0].1.clone());
+            Self {
+                sessions: vec![one.sessions[0].clone(); session_blocks],
+                names: (0..name_blocks).map(name_block).collect(),
+                ..one
+            }
+        }
+    }
+
+    const CHECKPOINT: Request = Request::Checkpoint {
+        log: LogId::Control,
+        after: 0,
+    };
+
     #[test]
     fn a_short_reply_cannot_unpack_to_any_number_of_sessions() {
-        let checkpoint = Checkpoint {
-            session_snapshot: vec![0; 67].into(),
-            ..Checkpoint::default()
-        };
-        // The reply as it is sent, with its one block of sessions repeated.
-        type Sent = (u8, replication::Checkpointed, u64, Bytes, Vec<Bytes>, u8);
-        let reply = postcard::to_stdvec(&Reply::Checkpoint(checkpoint)).unwrap();
-        let reply = |blocks| {
-            let mut reply: Sent = postcard::from_bytes(&reply).unwrap();
-            reply.4 = vec![reply.4[0].clone(); blocks];
-            reply
-        };
-        let (log, after) = (LogId::Control, 0);
+        assert!(ask(&CHECKPOINT, &(0_u8, Sent::of(1000, 0))).is_ok());
+        assert!(ask(&CHECKPOINT, &(0_u8, Sent::of(10_000, 0))).is_err());
+        assert!(ask(&range(), &(0_u8, Sent::of(1, 0))).is_err());
+    }
 
-        assert!(ask(&Request::Checkpoint { log, after }, &reply(1000)).is_ok());
-        assert!(ask(&Request::Checkpoint { log, after }, &reply(10_000)).is_err());
-        assert!(ask(&range(), &reply(1)).is_err());
+    #[test]
+    fn no_part_of_a_checkpoint_can_unpack_to_a_gigabyte_however_its_variant_is_spelt() {
+        let long_state = Sent {
+            state: vec![0; 64 << 20].into(),
+            ..Sent::of(0, 0)
+        };
+        let taken = [
+            ask(&CHECKPOINT, &(0_u8, Sent::of(4000, 0))),
+            ask(&CHECKPOINT, &(0_u8, Sent::of(0, 4000))),
+            ask(&CHECKPOINT, &(0_u8, long_state)),
+            ask(&CHECKPOINT, &([0x80_u8, 0], Sent::of(10_000, 0))),
+            ask(&range(), &([0x80_u8, 0], Sent::of(10_000, 0))),
+        ];
+
+        assert_eq!(taken.map(|it| it.is_ok()), [false; 5]);
+    }
+
+    /// With 4,000 in a block, that is twice the design's whole fleet. The state is five times that of five years.
+    #[test]
+    fn a_checkpoint_of_four_million_named_vehicles_and_a_long_history_is_taken() {
+        let sent = Sent {
+            state: vec![0; 12 << 20].into(),
+            ..Sent::of(1000, 1000)
+        };
+
+        assert!(ask(&CHECKPOINT, &(0_u8, sent)).is_ok());
     }
 }

@@ -91,13 +91,18 @@ impl<P: FnMut(&[u8]) -> io::Result<()>> Flavor for Pieces<P> {
 }
 
 pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Unreadable> {
+    postcard::from_bytes(value_in(bytes)?).map_err(|_| Unreadable::Damaged)
+}
+
+/// Checked, but still encoded.
+pub fn value_in(bytes: &[u8]) -> Result<&[u8], Unreadable> {
     let (checked, checksum) = bytes.split_last_chunk().ok_or(Unreadable::Damaged)?;
     if xxh3_64(checked) != u64::from_le_bytes(*checksum) {
         return Err(Unreadable::Damaged);
     }
     let (version, value) = checked.split_first_chunk().ok_or(Unreadable::Damaged)?;
     match u32::from_le_bytes(*version) {
-        VERSION => postcard::from_bytes(value).map_err(|_| Unreadable::Damaged),
+        VERSION => Ok(value),
         unknown => Err(Unreadable::Version(unknown)),
     }
 }

@@ -7,6 +7,8 @@ use replication::Checkpointed;
 use serde::{Deserialize, Serialize};
 use types::Names;
 
+use super::{names_encoding, snapshot_encoding};
+
 /// Stands in for a log up to some index. It lists a shard's history, but needs none of it to be here.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Checkpoint {
@@ -16,19 +18,28 @@ pub struct Checkpoint {
     /// The state machine, encoded, but for a shard's sessions.
     pub state: Bytes,
     /// A shard's sessions, in rows of one width.
-    #[serde(with = "super::snapshot_encoding")]
+    #[serde(with = "snapshot_encoding")]
     pub session_snapshot: Bytes,
     /// Of those that have been registered.
-    #[serde(with = "super::names_encoding")]
+    #[serde(with = "names_encoding")]
     pub names: Arc<Names>,
 }
 
+/// How many times as long a state can be in memory. A segment or an erasure that is all zeros comes nearest.
+const STATE_GROWTH: usize = 16;
+
 impl Checkpoint {
-    /// How many sessions an encoded one could unpack to, told without unpacking any. 0 if it is unreadable before those.
-    pub fn most_sessions_in(encoded: &[u8]) -> usize {
-        let head = postcard::from_bytes::<(Checkpointed, u64, &[u8], usize)>(encoded);
-        head.map_or(0, |(.., blocks)| {
-            blocks.saturating_mul(super::snapshot_encoding::ROWS_IN_A_BLOCK)
-        })
+    /// The most that an encoded one could unpack to, told without unpacking any of it. `None` if it is unreadable.
+    pub fn most_bytes_in(encoded: &[u8]) -> Option<usize> {
+        type Head<'a> = (Checkpointed, u64, &'a [u8], usize);
+        let ((.., state, session_blocks), mut rest) =
+            postcard::take_from_bytes::<Head<'_>>(encoded).ok()?;
+        for _ in 0..session_blocks {
+            rest = postcard::take_from_bytes::<&[u8]>(rest).ok()?.1;
+        }
+        let name_blocks: usize = postcard::from_bytes(rest).ok()?;
+        let sessions = session_blocks.saturating_mul(snapshot_encoding::BLOCK_BYTES);
+        let names = name_blocks.saturating_mul(names_encoding::BLOCK_BYTES);
+        Some((state.len() * STATE_GROWTH + sessions).saturating_add(names))
     }
 }

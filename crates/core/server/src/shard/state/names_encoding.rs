@@ -11,6 +11,8 @@ use types::{Name, Names};
 use wire::{Prefix, SessionId};
 
 const NAMES_IN_A_BLOCK: usize = 4000;
+/// The most that a block takes in a table of [`Names`].
+pub(super) const BLOCK_BYTES: usize = NAMES_IN_A_BLOCK * (Name::MAX_BYTES + 12);
 const LEVEL: i32 = 1;
 
 pub(crate) fn serialize<S: Serializer>(names: &Names, serializer: S) -> Result<S::Ok, S::Error> {
@@ -28,7 +30,11 @@ pub(crate) fn deserialize<'de, D: Deserializer<'de>>(from: D) -> Result<Arc<Name
     for (prefix, block) in Vec::<(Prefix, Bytes)>::deserialize(from)? {
         let lines = zstd::bulk::decompress(&block, NAMES_IN_A_BLOCK * (Name::MAX_BYTES + 1))
             .map_err(D::Error::custom)?;
-        for name in str::from_utf8(&lines).map_err(D::Error::custom)?.lines() {
+        let lines = str::from_utf8(&lines).map_err(D::Error::custom)?.lines();
+        for (nth, name) in lines.enumerate() {
+            if nth == NAMES_IN_A_BLOCK {
+                return Err(D::Error::custom("a block has too many names"));
+            }
             if !Name::is_valid(name) || !names.push(SessionId::of_name(prefix, name), name) {
                 return Err(D::Error::custom("a name is malformed or out of order"));
             }

@@ -11,7 +11,9 @@ use super::session_snapshot::{Row, rows};
 
 const ROW_BYTES: usize = size_of::<Row>();
 /// So that a block and its transpose stay in the processor's cache.
-pub(super) const ROWS_IN_A_BLOCK: usize = 4000;
+const ROWS_IN_A_BLOCK: usize = 4000;
+/// The most that a block unpacks to.
+pub(super) const BLOCK_BYTES: usize = ROWS_IN_A_BLOCK * ROW_BYTES;
 /// Most of the gain is from columns that hold one value.
 const LEVEL: i32 = 1;
 
@@ -33,8 +35,7 @@ pub(crate) fn serialize<S: Serializer>(snapshot: &Bytes, serializer: S) -> Resul
 pub(crate) fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Bytes, D::Error> {
     let mut snapshot = Vec::<Row>::new();
     for block in Vec::<Bytes>::deserialize(deserializer)? {
-        let columns = zstd::bulk::decompress(&block, ROWS_IN_A_BLOCK * ROW_BYTES)
-            .map_err(D::Error::custom)?;
+        let columns = zstd::bulk::decompress(&block, BLOCK_BYTES).map_err(D::Error::custom)?;
         if !columns.len().is_multiple_of(ROW_BYTES) {
             return Err(D::Error::custom("a snapshot ends in part of a row"));
         }
