@@ -14,6 +14,9 @@ No format changes.
 
 `no_false_number_in_a_shards_history_crashes_a_follower` fails without the fix.
 
-After the fixes, seeds 70 to 229 crashed no server. Seed 172 ends at the simulation's own check that a piece holds the right reports, which a false checkpoint can break. Its cause was not traced.
+After the fixes, seeds 70 to 229 crashed no server. Seed 172 ended at the simulation's own check that a piece holds the right reports.
+No piece was false. One byte of a session's running hash had been forged in a checkpoint, and that session's reports from 71 on were later saved as 78 on. With that one message left true, the seed passed.
+That is what a vehicle does when a leader's hash does not match its own: it takes the difference for a clone's reports, and numbers those that it holds afresh.
+Nothing vouches for a checkpoint but its sender, so this is the false checkpoint that [the threat model](../docs/threat-model.md#what-we-do-not-defend-against) allows. Where copies are forged, the check now allows a session's own earlier report, and still no other bytes.
 
 The directory in an answer about disks is still not checked. It is never saved, and none of those that were forged crashed a server.

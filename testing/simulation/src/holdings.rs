@@ -34,26 +34,35 @@ pub(crate) struct Decoded {
 
 /// Every piece that has been seen anywhere, by the hash of its bytes. `None` if those were damaged.
 #[derive(Default)]
-pub(crate) struct Decoder(RefCell<BTreeMap<(ShardId, PieceId), Versions>>);
+pub(crate) struct Decoder {
+    seen: RefCell<BTreeMap<(ShardId, PieceId), Versions>>,
+    /// A false checkpoint can give a session a false hash. Its vehicle then saves what it holds again, under later numbers.
+    pub allows_renumbering: bool,
+}
 
 type Versions = BTreeMap<u64, Option<Rc<Decoded>>>;
 
 impl Decoder {
     pub fn decode(&self, shard: ShardId, id: PieceId, bytes: &[u8]) -> Option<Rc<Decoded>> {
-        let mut seen = self.0.borrow_mut();
+        let mut seen = self.seen.borrow_mut();
         let known = seen.entry((shard, id)).or_default().entry(xxh3_64(bytes));
         known
             .or_insert_with(|| {
-                decode(shard, id, Bytes::copy_from_slice(bytes))
-                    .ok()
-                    .map(Rc::new)
+                decode(
+                    shard,
+                    id,
+                    Bytes::copy_from_slice(bytes),
+                    self.allows_renumbering,
+                )
+                .ok()
+                .map(Rc::new)
             })
             .clone()
     }
 
     /// Builds may encode a part differently, and one that was abandoned is empty.
     pub fn versions_of(&self, shard: ShardId, id: PieceId) -> Vec<Rc<Decoded>> {
-        let seen = self.0.borrow();
+        let seen = self.seen.borrow();
         let intact = seen
             .get(&(shard, id))
             .into_iter()
@@ -62,7 +71,12 @@ impl Decoder {
     }
 }
 
-fn decode(shard: ShardId, id: PieceId, bytes: Bytes) -> Result<Decoded, segments::Error> {
+fn decode(
+    shard: ShardId,
+    id: PieceId,
+    bytes: Bytes,
+    allows_renumbering: bool,
+) -> Result<Decoded, segments::Error> {
     let piece = CheckedPiece::open(Box::new(bytes.clone()), shard, id)?;
     piece.verify(&mut |_| Ok(()))?;
     let mut decoded = Decoded {
@@ -73,8 +87,11 @@ fn decode(shard: ShardId, id: PieceId, bytes: Bytes) -> Result<Decoded, segments
         let part = Part::open(Box::new(bytes), shard, id)?;
         let ControlFlow::Continue(()) = segments::interleave(&[part], FIRST_KEY, |found| {
             let (session, seq) = (found.session, found.seq);
+            let earliest = if allows_renumbering { 0 } else { seq };
             assert!(
-                found.payload == report(session, seq),
+                (earliest..=seq)
+                    .rev()
+                    .any(|it| found.payload == report(session, it)),
                 "{id} holds wrong bytes as {found:?}"
             );
             let run = decoded.seqs.entry(session).or_insert(seq..seq);

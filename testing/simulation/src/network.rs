@@ -98,6 +98,7 @@ impl World {
     /// Likewise, on the connections between servers' disks.
     pub fn forge_copies(&mut self, forger: impl FnMut(&mut Vec<u8>, bool) + 'static) {
         self.network.copy_forger = Some(Box::new(forger));
+        self.decoder.allows_renumbering = true;
     }
 
     pub(crate) fn has_liars(&self) -> bool {
