@@ -12,6 +12,6 @@ The lost history's server therefore runs on, alone. It stops once the roll has b
 
 The cost falls on a theft of the root. A server that takes a thief's restoration after `root roll` has looked at the group no longer follows that roll on a peer's word. If most servers took it, run the roll again. Otherwise empty those that did. We did not try that race.
 
-Dates still decide, so a restore that a wrong clock dates before the lost history's keys is not helped. Its servers stop, save nothing, and say what to do, as before.
+Dates still decide, so a restore that a wrong clock dates before the lost history's keys is not helped. The command now checks its clock, which is [bug 321](bug-321-restore-in-place-believed-the-operators-clock.md).
 
 `two_histories_share_a_series.py roll` failed without the fix. It used to require that the server stop at once, and now requires that after the roll. `roll-first` has the other order.

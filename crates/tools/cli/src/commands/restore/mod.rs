@@ -95,11 +95,11 @@ pub struct Restore {
     // journal/bug-317-a-roll-before-a-restore-dropped-credentials.md.
     #[arg(long, conflicts_with = "keep_records")]
     stolen: bool,
-    /// Believe this machine's clock, even if the store's differs or a backup is dated later
+    /// Believe this machine's clock, even if the store's differs or a backup is dated later, or with --in-place the servers' do
     // It restores from a store whose clock is wrong. The gain was not measured. Off by default, since a wrong clock here
     // misplaces the span that is lost. Turn it on once this machine's clock is known to agree with the new servers'.
     // See journal/bug-246-restore-believed-the-operators-clock.md.
-    #[arg(long, conflicts_with = "in_place")]
+    #[arg(long)]
     trust_clock: bool,
     /// With --in-place: go on though some disks have run since most of the others last did
     // It restores a copy that was taken while most servers were down. The gain was not measured. Off by default, since
