@@ -21,11 +21,9 @@ The first attempt went by each disk's last era alone. A lost leader that had nev
 The directory's format is 23, and a restoration takes about 10 bytes more for each era. A server writes to its log once more in each era. If most servers were down during the copies' last era, or only some disks are snapshots, `restore` takes the rest for lost ones until it is given `--trust-later-disks`.
 The rule of bug 249 stays: an original disk or a snapshot that missed the whole restore must be emptied, sound or not, since eras cannot tell about snapshots of a running group.
 
-By reading, eras miss these. We did not try them.
-
-- A lost disk that took entries only in the moment before its server learnt the time, and never ran again.
-- A lost server that meets snapshots before the restore, and either has never stopped or has been started twice. The snapshots then follow it as they would after any blackout, before there is a second history to tell from the first.
-- Most disks being of the lost history, which is then the one that is restored.
+Eras alone missed a lost server that the copies had followed before the restore, and a majority of lost disks. Those are [bug 323](bug-323-the-copies-had-followed-a-lost-server.md).
+They also miss a lost disk that took entries only in the moment before its server learnt the time, and never ran again. That is among the [limits](../docs/limits.md#a-restore).
 
 `added_again_on_a_lost_historys_disk.py` with `copied` and `no-directory`, and `lost_disk_among_the_copies.py`, failed without the fix.
 `a_lost_historys_disk_stops_whether_the_group_is_shut_or_open_and_a_sound_one_joins` holds the servers' rule in simulation, and one storm of restores in four has the fault.
+`copy_taken_while_most_were_down.py` follows the advice to give `--trust-later-disks`.

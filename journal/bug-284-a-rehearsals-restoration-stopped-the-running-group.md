@@ -10,6 +10,6 @@ It now does (`Restoration::is_rehearsal`), and a rehearsal is a [rival](bug-281-
 
 The cost is that `restore --in-place --rehearse` must reach each spare server itself. One that it misses stays out until the command is run again. The directory has one more field.
 
-A restore on spare machines *without* `--rehearse` is a real one, and still stops the servers that hear of it. What else the root signs in a rehearsal, such as a revocation or an unsafe recovery, names no history, so a stolen server could still pass that on. We did not try either.
+A restore on spare machines *without* `--rehearse` is a real one, and still stops the servers that hear of it. What else the root signs in a rehearsal, such as a revocation or an unsafe recovery, names no history, so a stolen server can still pass that on, which is [bug 322](bug-322-a-rehearsals-revocations-can-be-passed-on.md). We did not try the first.
 
 `rehearsals_disk_stops_the_running_group.py` failed without the fix, with and without `empty`. `only_an_operator_takes_a_server_with_logs_into_a_rehearsal` has the statements that a thief could put together.

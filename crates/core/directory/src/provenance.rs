@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{HistoryRank, ServerId};
+use crate::{HistoryRank, SPARE_REPLICAS, ServerId};
 
 /// Each blackout makes one. A disk that is older than all of them is taken for a sound one.
 const ERAS_KEPT: usize = 16;
@@ -40,6 +40,37 @@ pub struct DiskPast {
     pub started_after: Option<u64>,
     /// It is a known copy, and counts for nothing yet.
     pub is_an_unproven_copy: bool,
+    pub uptime_ms: u64,
+    /// For how long this process has been in the last of `eras`, or 0 if that is from before it started.
+    pub in_last_era_ms: u64,
+}
+
+impl DiskPast {
+    /// Whether this took entries after `other` had stopped, and before it started again.
+    fn has_run_without(&self, other: &Self) -> bool {
+        let is_later = |era: u64| other.started_after.is_some_and(|it| era > it);
+        let mut earlier = (self.eras.iter()).filter(|&&era| Some(era) <= self.started_after);
+        earlier.any(|era| is_later(*era) && !other.eras.contains(era))
+            || self.in_last_era_ms > other.uptime_ms
+                && self.eras.last().is_some_and(|&era| is_later(era))
+    }
+
+    /// Those of `disks` that ran on without most of the others, or without enough known copies to outvote them in a log.
+    /// The others may have followed them since, and then end in the same era.
+    pub fn that_ran_on(disks: &BTreeMap<ServerId, Self>) -> Vec<ServerId> {
+        let used = || disks.values().filter(|it| !it.eras.is_empty());
+        let has_run_on = |disk: &Self| {
+            let behind = || used().filter(|it| disk.has_run_without(it));
+            2 * behind().count() > used().count()
+                || behind().filter(|it| it.is_an_unproven_copy).count() > SPARE_REPLICAS
+        };
+        let originals = disks.iter().filter(|(_, it)| !it.is_an_unproven_copy);
+        Vec::from_iter(
+            originals
+                .filter(|(_, it)| has_run_on(it))
+                .map(|(&id, _)| id),
+        )
+    }
 }
 
 /// The eras that the copies of a restoration have been in.
@@ -113,6 +144,7 @@ mod tests {
             eras: eras.into(),
             started_after: eras.last().copied(),
             is_an_unproven_copy: true,
+            ..DiskPast::default()
         }
     }
 
@@ -121,7 +153,7 @@ mod tests {
         DiskPast {
             eras: eras.into(),
             started_after: eras.iter().rev().nth(1).copied(),
-            is_an_unproven_copy: false,
+            ..DiskPast::default()
         }
     }
 

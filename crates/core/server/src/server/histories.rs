@@ -5,6 +5,8 @@
 //! next only if the restoration [lists its last era](directory::CopiedEras). Unless it is a known copy, it must also do so
 //! while the restoration has the group shut, which is when the operator vouches for it.
 
+use std::time::Duration;
+
 use directory::{Directory, DiskPast, LogId, Provenance, Restoration, ServerId};
 
 use super::Server;
@@ -28,10 +30,12 @@ pub(super) struct Past {
     checkpointed_in: u64,
     /// Since this process started. A copy may learn the time from a lost history, and be none the worse.
     has_taken_entries: bool,
+    started_at: Duration,
+    noted_era_at: Option<Duration>,
 }
 
 impl Past {
-    pub fn new(saved: &Saved) -> Self {
+    pub fn new(saved: &Saved, now: Duration) -> Self {
         let (mut provenance, replicas) = (saved.provenance.clone(), &saved.replicas);
         // A log that has been damaged or lost may leave later checkpoints behind.
         let shards = replicas.iter().filter(|(log, _)| **log != LogId::Control);
@@ -50,11 +54,13 @@ impl Past {
             provenance,
             is_unsaved: false,
             has_taken_entries: false,
+            started_at: now,
+            noted_era_at: None,
         }
     }
 
     /// `changes` are about to be written.
-    pub fn note(&mut self, changes: &[(LogId, LogChange)], stamp: Option<Stamp>) {
+    pub fn note(&mut self, changes: &[(LogId, LogChange)], stamp: Option<Stamp>, now: Duration) {
         let has_entries = |it: &_| matches!(it, LogChange::Write(it) if !it.entries.is_empty());
         self.has_taken_entries |= changes.iter().any(|(_, it)| has_entries(it));
         let last = self.provenance.eras.last().copied();
@@ -68,6 +74,7 @@ impl Past {
                 self.provenance.eras.pop();
             }
             self.provenance.note_era(era);
+            self.noted_era_at = Some(now);
             self.is_unsaved = true;
         }
     }
@@ -140,10 +147,13 @@ impl Server {
 
     /// For `wrenfield restore --in-place`.
     pub fn disk_past(&self) -> DiskPast {
+        let ms_since = |at| self.cx.now.saturating_sub(at).as_millis() as u64;
         DiskPast {
             eras: self.past.provenance.eras.clone(),
             started_after: self.past.started_after,
             is_an_unproven_copy: self.has_unproven_copies(),
+            uptime_ms: ms_since(self.past.started_at),
+            in_last_era_ms: self.past.noted_era_at.map_or(0, ms_since),
         }
     }
 

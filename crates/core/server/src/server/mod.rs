@@ -102,7 +102,7 @@ impl Server {
             seed,
             replace_after,
         } = setup;
-        let past = histories::Past::new(&saved);
+        let past = histories::Past::new(&saved, now);
         let first = secret.map(|secret| SeriesSecret {
             handshake: founding.seeds.handshake().clone(),
             secret,

@@ -69,6 +69,9 @@ fn judge(
     if later.iter().any(|id| !disks[id].is_an_unproven_copy) {
         later.retain(|id| !disks[id].is_an_unproven_copy);
     }
+    if later.is_empty() && !args.trust_later_disks {
+        later = DiskPast::that_ran_on(disks);
+    }
     if !later.is_empty() {
         return Err(format!(
             "there are entries from after the cold copy on {}, so the history that is to be lost has reached the copies. \
