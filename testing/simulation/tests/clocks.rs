@@ -118,6 +118,21 @@ fn a_small_leap_of_group_time_moves_no_date() {
     }
 }
 
+/// The check-ins that `status` shows are from before the leap.
+#[test]
+fn a_leap_of_group_time_makes_no_wall_clock_look_wrong() {
+    let mut world = running();
+    let leaper = world.servers()[0];
+    world.inflict(Fault::ClockLeap(leaper, Duration::from_secs(7)));
+    for _ in 0..10 {
+        world.run_for(Duration::from_millis(150));
+        let status = world.status();
+        for id in world.servers() {
+            assert!(status.clock_skew_ms(id).is_none_or(|it| it.abs() < 5000));
+        }
+    }
+}
+
 /// Its clock slows down as the pause begins, so it has had no warning. Everyone else learns the date from it.
 #[test]
 fn a_sole_survivor_whose_slow_clock_sat_out_a_pause_spreads_no_wrong_date() {

@@ -314,6 +314,11 @@ pub struct Summary {
 }
 
 impl Summary {
+    /// Whether nothing shows that there is such a vehicle, since a block may have made the session.
+    pub fn is_only_blocked(&self) -> bool {
+        self.revoked && !self.connected && self.name.is_none() && self.key_replacements == 0
+    }
+
     /// From here on, [`key_replacements`](Self::key_replacements) says only that there have been at least this many.
     pub const MANY_KEY_REPLACEMENTS: u8 = 240;
 }

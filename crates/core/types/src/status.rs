@@ -212,9 +212,13 @@ pub enum ShardStage {
 }
 
 impl GroupStatus {
-    /// How far a server's wall clock is ahead of the dates that reports are given.
+    /// How far a server's wall clock is ahead of the dates that reports are given. `None` for a reading that seems
+    /// over 5 s old: group time may have leapt since, which would make a right clock look slow by as much.
     pub fn clock_skew_ms(&self, id: ServerId) -> Option<i64> {
         let server = self.servers.get(&id)?;
+        if self.time?.since(server.time?).as_secs() >= 5 {
+            return None;
+        }
         let date = ClockOffset::between(self.time?, self.date?).date_at(server.time?);
         Some(server.wall_clock.ms_ahead_of(date))
     }

@@ -274,6 +274,7 @@ impl Client {
             return self.find(word);
         };
         match self.summary(session) {
+            Ok(Some(it)) if it.is_only_blocked() => Ok(self.find(word)?.or(Some(session))),
             Ok(Some(_)) => Ok(Some(session)),
             Ok(None) | Err(Error::Refused(Refusal::NoSuchShard(_))) => self.find(word),
             // The shard that it would name as an id may be down while the vehicle's own is not.

@@ -217,7 +217,15 @@ impl Group {
         let mut seen = Vec::from_iter(others.chain([(None, first)]));
         let histories = Histories::of(seen.iter().map(|(id, it)| (*id, it)));
         seen.retain(|(_, it)| histories.goes_on(it));
-        let latest = seen.into_iter().map(|it| it.1).max_by_key(|it| it.version);
+        let latest = seen.into_iter().map(|it| it.1).reduce(|a, mut b| {
+            // A removal needs no quorum, and without one it raises no version.
+            if a.version == b.version {
+                let members = b.layout.members.keys();
+                let removed = members.filter(|id| a.layout.removed.contains(id));
+                b.layout.removed.extend(removed);
+            }
+            if a.version > b.version { a } else { b }
+        });
         Ok(latest.expect("some history goes on"))
     }
 

@@ -165,8 +165,14 @@ pub fn revoke(
     };
     if let Some(session) = found {
         (group.finish(|server| server.revoke_unregistered(session))).map_err(advise_a_block)?;
-        println!("revoked {name} (session {session}): no more of its reports will be saved");
-        return Ok(());
+        // An earlier try may have stopped before it blocked the word as a name.
+        let may_be_a_name = unregistered
+            && found == name.as_session()
+            && (group.summary_if_known(session)?).is_some_and(|it| it.is_only_blocked());
+        if !may_be_a_name {
+            println!("revoked {name} (session {session}): no more of its reports will be saved");
+            return Ok(());
+        }
     }
     ensure!(
         unregistered,
