@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use directory::{LogId, Redundancy};
-use server::Request;
+use server::{Answer, Request};
 use wrenfield_simulation::{Fault, OnDisk, Shape, World};
 
 const DAY_S: i64 = 86_400;
@@ -122,13 +122,17 @@ fn a_small_leap_of_group_time_moves_no_date() {
 #[test]
 fn a_leap_of_group_time_makes_no_wall_clock_look_wrong() {
     let mut world = running();
-    let leaper = world.servers()[0];
+    // The leaper's own date is wrong for a moment, so another is asked.
+    let (leaper, asked) = (world.servers()[0], world.servers()[1]);
     world.inflict(Fault::ClockLeap(leaper, Duration::from_secs(7)));
     for _ in 0..10 {
         world.run_for(Duration::from_millis(150));
-        let status = world.status();
+        let Ok(Answer::Status(status)) = world.answer_at(asked, Request::Status) else {
+            panic!("there is no status")
+        };
         for id in world.servers() {
-            assert!(status.clock_skew_ms(id).is_none_or(|it| it.abs() < 5000));
+            let skew = status.clock_skew_ms(id);
+            assert!(skew.is_none_or(|it| it.abs() < 5000), "{id}: {skew:?}");
         }
     }
 }
