@@ -81,12 +81,14 @@ fn judge(
         ));
     }
     // After a blackout a log needs every voter. Nor could a few disks show where most of them end.
-    if !silent.is_empty() && (CopiedEras::are_held_up(disks) || silent.len() >= disks.len()) {
+    let are_needed = CopiedEras::are_held_up(disks) || silent.len() >= disks.len();
+    if !silent.is_empty() && are_needed && !args.trust_later_disks {
         return Err(format!(
             "no answer from {}, and logs that go on from copies need all of their servers. The group has not been shut. \
              Start each on its copy, or on an empty data directory if that is lost, and run this again. If a machine is \
              gone for good, `wrenfield remove` it first, and interrupt that once it is waiting. A log can do without two \
-             copies in all",
+             copies in all. If each is running on its copy, and only its API is out of this machine's reach, give \
+             --trust-later-disks",
             text::servers(silent)
         ));
     }

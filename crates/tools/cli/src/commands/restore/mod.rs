@@ -101,7 +101,7 @@ pub struct Restore {
     // See journal/bug-246-restore-believed-the-operators-clock.md.
     #[arg(long)]
     trust_clock: bool,
-    /// With --in-place: go on though some disks have run since most of the others last did
+    /// With --in-place: go on though some disks have run since most of the others last did, or cannot be asked from here
     // It restores a copy that was taken while most servers were down. The gain was not measured. Off by default, since
     // such a disk is usually of the lost history. Turn it on when every disk is known to be from the same cold copy.
     // See journal/bug-269-some-disks-of-a-lost-history-are-still-let-in.md.
