@@ -10,6 +10,9 @@ use super::LoopReading;
 
 /// In reports. At the least, backlogs still get about half of the loop's time.
 const MIN: f64 = 1.0;
+/// The least for those that have been refused for long. The last backlogs are few, so few packets earn them credit, and
+/// each burst of theirs cuts the share. At [`MIN`] they would hardly shrink, though the loop had time to spare.
+const MIN_WHEN_OVERDUE: f64 = 4.0;
 /// At this, nothing is held back.
 const MAX: f64 = 32.0;
 /// The share halves in about 100 ms, and doubles in about 150.
@@ -66,6 +69,10 @@ impl BacklogShare {
         } else {
             MAX.min(self.reports * (1.0 + RAISE_PER_S * span.as_secs_f64()))
         };
+    }
+
+    pub fn favour_overdue(&mut self) {
+        self.reports = self.reports.max(MIN_WHEN_OVERDUE);
     }
 
     pub fn reports(&self) -> f64 {

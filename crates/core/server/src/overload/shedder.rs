@@ -24,6 +24,8 @@ const CATCHING_UP_TARGET: Duration = Duration::from_millis(200);
 const BACKLOG_BURST: Duration = Duration::from_millis(150);
 /// Time enough for the shedding of backlogs to work, if they are the cause.
 const FRESH_BURST: Duration = Duration::from_millis(750);
+/// Longer than a surge should take to clear.
+const BACKLOGS_OVERDUE: Duration = Duration::from_secs(20);
 /// For this long after shedding, a long wait is taken for more of the same overload, and not for a burst.
 const OVERLOAD_LINGERS: Duration = Duration::from_secs(2);
 /// Each packet that is read earns a lane its share of credit, which is one for all but backlogs. One that is admitted
@@ -85,8 +87,12 @@ impl Shedder {
         self.classifier.fade(now);
         self.backlog_share
             .adjust(waited.div_duration_f64(BACKLOG_TARGET), now);
+        let backlogs = &mut self.lanes[Class::Backlog as usize];
         if self.backlog_share.is_short_of_cores {
-            self.lanes[Class::Backlog as usize].overloaded_until = now + OVERLOAD_LINGERS;
+            backlogs.overloaded_until = now + OVERLOAD_LINGERS;
+        } else if backlogs.waitlist.has_stood_for(now) >= BACKLOGS_OVERDUE && waited < FRESH_TARGET
+        {
+            self.backlog_share.favour_overdue();
         }
         for lane in &mut self.lanes {
             lane.delay.observe(waited, now);
@@ -234,6 +240,23 @@ mod tests {
     fn a_quick_turn_lets_in_no_flood_but_backlogs_are_free_soon_after_an_overload() {
         let admitted = backlogs_admitted(0, |turn| (if turn < 100 { 50 } else { 5 }, 0, 0));
         assert!(admitted[100] <= 11 && admitted[210] == 100, "{admitted:?}");
+    }
+
+    #[test]
+    fn overdue_backlogs_get_a_larger_share_unless_fresh_reports_are_late_too() {
+        let admitted_after = |waited_ms, turns| {
+            let (mut shedder, waited) = (Shedder::default(), Duration::from_millis(waited_ms));
+            let turn = |nth| {
+                shedder.observe(waited, nth * TURN);
+                (0..100)
+                    .filter(|_| shedder.admit(Class::Backlog, 9, nth * TURN).is_ok())
+                    .count()
+            };
+            Vec::from_iter((1..=turns).map(turn)).pop()
+        };
+        assert_eq!(admitted_after(50, 1900), Some(10));
+        assert_eq!(admitted_after(50, 2100), Some(40));
+        assert_eq!(admitted_after(150, 2100), Some(10));
     }
 
     #[test]
