@@ -147,15 +147,17 @@ pub(super) fn note_keys<'a>(
     backups: impl Iterator<Item = &'a Backup>,
 ) -> anyhow::Result<bool> {
     let known = authority.credentials()?;
-    let mut seen = Vec::from_iter(backups.map(|it| it.group.signed.clone()));
-    // Copies that are under this root may still lack what the backups have from an earlier one.
+    let note = |seen: &[Statements]| {
+        let (signed, foreign) = authority.sign_again(seen, args.stolen)?;
+        args.settle(&foreign)?;
+        authority.note_credentials(&signed.credentials)?;
+        anyhow::Ok(signed.credentials)
+    };
+    // Each side is asked about apart, since together a later root's records would hide an earlier one's.
+    let mut records = note(&Vec::from_iter(backups.map(|it| it.group.signed.clone())))?;
     if copies.root_number() < authority.root_number() {
-        seen.push(copies.clone());
+        records = note(std::slice::from_ref(copies))?;
     }
-    let (signed, foreign) = authority.sign_again(&seen, args.stolen)?;
-    args.settle(&foreign)?;
-    let records = signed.credentials;
-    authority.note_credentials(&records)?;
     let ours = Credentials::load(&args.target.credentials(paths))?;
     ensure!(
         !Revoked::from(&records).refuses(ours.holder()),
