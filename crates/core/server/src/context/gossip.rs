@@ -234,6 +234,10 @@ impl Gossip {
     }
 
     fn adopt(&mut self, directory: Directory, mut secrets: Vec<SeriesSecret>) {
+        // Another history's versions are no measure of whether it has caught up with this one.
+        if directory.history() != self.directory.history() && !self.is_confirmed() {
+            self.confirmed_version = None;
+        }
         secrets.extend(self.secrets.iter().cloned());
         let wanted = [directory.seeds.handshake_key(), directory.latest_key()];
         secrets.retain(|secret| wanted.contains(&secret.handshake_key()));

@@ -111,8 +111,10 @@ impl Past {
 }
 
 impl Server {
+    /// From a change of history until the end of that turn, every frame is.
     pub(super) fn is_of_another_history(&self, header: &Header) -> bool {
         header.history != self.followed.restoration().map(|it| it.history)
+            || self.followed.history() != self.cx.directory().history()
             || self.past.is_ahead_of(&self.followed)
     }
 
