@@ -231,11 +231,14 @@ impl Ledger {
         (self.grants.trailing_ones() < GRANT_BITS).then_some(self.grants)
     }
 
-    /// Takes on the parent's keys and expiry. The rest is about this log, and stays.
+    /// Takes on the parent's keys, expiry and cold copy. The rest is about this log, and stays.
     fn inherit(&mut self, parent: &Ledger) {
         // An unsafe recovery has lost our first `Open`, and whatever keys were retired after it.
         let later = self.series.filter(|ours| !parent.has_reached(ours));
         let rollovers = std::mem::take(&mut self.rollovers);
+        // A parent that closed before our copy was taken may name an older one, and has saved nothing since.
+        let is_ours = |it: &ColdCopy| self.copy.is_none_or(|ours| ours.taken_in == it.taken_in);
+        let copy = parent.copy.filter(is_ours).or(self.copy);
         *self = Self {
             series: parent.series,
             rollovers: parent.rollovers.clone(),
@@ -246,6 +249,7 @@ impl Ledger {
             rekeys: parent.rekeys.clone(),
             keys_since: parent.keys_since,
             expire_before: parent.expire_before,
+            copy,
             ..std::mem::take(self)
         };
         if later.is_some() {
