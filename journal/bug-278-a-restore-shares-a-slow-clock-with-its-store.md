@@ -18,6 +18,8 @@ We did not exempt the date that `restore` prints. With a slow clock, an export f
 
 It costs this. The time between `restore` and the first entries is refused even when every clock was right, so a reader that starts from the printed date needs `--skip-lost` once, and `restore` says so. Log entries go to version 12, a shard's state to 22, and storage's files to 12.
 
+[Bug 330](bug-330-a-later-slow-clock-shortens-a-lost-span.md) has since narrowed which entries count.
+
 If the new servers' clocks are slow as well, then no clock in the new group knows better, and the span still ends early.
 
 `a_restore_by_a_slow_clock_has_reads_by_date_refused_until_the_new_servers_began`, in the simulation, and `restore_shares_a_slow_clock_with_its_store.py` fail without the fix.

@@ -122,7 +122,7 @@ impl State {
         self.time = header.time;
         self.calendar.add_entry(self.time, header.offset);
         for span in &mut self.unknown {
-            span.add_entry(header.offset.date_at(self.time));
+            span.add_entry(header.offset.date_at(self.time), is_step);
         }
         if header.reports > 0 {
             self.reports += u64::from(header.reports);

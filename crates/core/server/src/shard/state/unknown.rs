@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 pub(crate) struct Unknown {
     pub positions: Range<GroupTime>,
     /// The dates that come after those. A restore from the archive is dated by the operator's clock, which may be slow.
-    /// So the loss runs on to the earliest date that the new servers have given an entry.
+    /// So the loss runs on to the date of the new servers' first entry.
     pub overrun: Range<WallTime>,
 }
 
@@ -29,12 +29,35 @@ impl Unknown {
         Self { positions, overrun }
     }
 
-    /// Later entries count too, or a start with fast clocks would have new reports refused long after they were mended.
-    pub fn add_entry(&mut self, date: WallTime) {
-        self.overrun.end = self.overrun.end.min(date);
+    /// A later step of the clocks counts too, or a start with fast ones would have new reports refused long after they
+    /// were mended. But a step to before the restore mends nothing, and nor does running on from there.
+    pub fn add_entry(&mut self, date: WallTime, is_step: bool) {
+        if !self.has_ended() || is_step && self.overrun.contains(&date) {
+            self.overrun.end = date;
+        }
     }
 
     pub fn has_ended(&self) -> bool {
         self.overrun.end != Self::NOT_YET
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_overrun_shrinks_when_fast_clocks_are_mended_but_not_when_clocks_fall_behind_the_restore()
+    {
+        let mut span = Unknown::at_least(GroupTime(0)..GroupTime(100), WallTime(100));
+        let mut end_after = |date, is_step| {
+            span.add_entry(WallTime(date), is_step);
+            span.overrun.end.0
+        };
+        assert_eq!(end_after(900, false), 900);
+        assert_eq!(end_after(200, true), 200);
+        assert_eq!(end_after(50, true), 200);
+        assert_eq!(end_after(150, false), 200);
+        assert_eq!(end_after(400, true), 200);
     }
 }
