@@ -51,7 +51,12 @@ impl Replica {
         self.applied.index
     }
 
-    /// What the log holds beyond that, committed or not.
+    /// Whether it has ever taken an entry or a checkpoint, applied or not.
+    pub fn has_entries(&self) -> bool {
+        self.applied.index > 0 || self.log().last() > 0
+    }
+
+    /// What the log holds beyond the last applied entry, committed or not.
     pub fn unapplied_proposals(&self) -> impl Iterator<Item = &Bytes> {
         self.proposals_in(self.applied.index + 1..=Index::MAX)
     }
