@@ -16,6 +16,21 @@ pub fn rng() -> ChaCha12Rng {
     ChaCha12Rng::seed_from_u64(0)
 }
 
+pub fn founding_secret() -> SeriesSecret {
+    let (root, secret) = (
+        RootKey::from_seed(&[1; 32]),
+        GroupSecret(Secret::new([2; 32])),
+    );
+    let handshake = HandshakeSeed::new(
+        Default::default(),
+        &secret,
+        &root,
+        root.public(),
+        &mut rng(),
+    );
+    SeriesSecret { handshake, secret }
+}
+
 /// Five servers in five sites.
 pub fn founding() -> Directory {
     let site = |n: u16| Site {
@@ -35,12 +50,9 @@ pub fn founding() -> Directory {
     };
     let sites = (1..=5).map(|n| (SiteId(n), site(n))).collect();
     let members = (1..=5).map(|n| (ServerId(n), member(n))).collect();
-    let (root, secret) = (
-        RootKey::from_seed(&[1; 32]),
-        GroupSecret(Secret::new([2; 32])),
-    );
+    let root = RootKey::from_seed(&[1; 32]);
     let (successor, schedule) = (root.public(), Schedule::new(GroupTime(0), 3_600_000));
-    let handshake = HandshakeSeed::new(Default::default(), &secret, &root, successor, &mut rng());
+    let handshake = founding_secret().handshake;
     Directory {
         format: Directory::FORMAT,
         group: 1,
