@@ -26,6 +26,8 @@ const BACKLOG_BURST: Duration = Duration::from_millis(150);
 const FRESH_BURST: Duration = Duration::from_millis(750);
 /// Longer than a surge should take to clear.
 const BACKLOGS_OVERDUE: Duration = Duration::from_secs(20);
+/// Overdue backlogs are favoured only while input waits less than this, which leaves room for fresh reports.
+const OVERDUE_TARGET: Duration = Duration::from_millis(70);
 /// For this long after shedding, a long wait is taken for more of the same overload, and not for a burst.
 const OVERLOAD_LINGERS: Duration = Duration::from_secs(2);
 /// Each packet that is read earns a lane its share of credit, which is one for all but backlogs. One that is admitted
@@ -90,7 +92,8 @@ impl Shedder {
         let backlogs = &mut self.lanes[Class::Backlog as usize];
         if self.backlog_share.is_short_of_cores {
             backlogs.overloaded_until = now + OVERLOAD_LINGERS;
-        } else if backlogs.waitlist.has_stood_for(now) >= BACKLOGS_OVERDUE && waited < FRESH_TARGET
+        } else if backlogs.waitlist.has_stood_for(now) >= BACKLOGS_OVERDUE
+            && waited < OVERDUE_TARGET
         {
             self.backlog_share.favour_overdue();
         }
