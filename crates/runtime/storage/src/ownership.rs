@@ -174,7 +174,7 @@ impl Farewell {
             let history = (fields.next()?.parse().ok()?, fields.next()?.parse().ok()?);
             Some(Self {
                 at: (history, fields.next()?.parse().ok()?),
-                to: fields.next()?.escape_debug().collect(),
+                to: fields.next()?.replace(char::is_control, "?"),
             })
         };
         let damaged = || {
