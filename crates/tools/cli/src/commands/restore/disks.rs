@@ -7,7 +7,7 @@ use std::{
 
 use anyhow::anyhow;
 use authority::Authority;
-use directory::{CopiedEras, DiskPast, Layout, ServerId};
+use directory::{CopiedEras, DiskPast, Layout, SPARE_REPLICAS, ServerId};
 
 use super::Restore;
 use crate::{
@@ -53,6 +53,22 @@ pub(super) fn eras_of_copies(
     outcome.map_err(|why| anyhow!(why))
 }
 
+/// Snapshots give their first era to the disks that started empty, which then seem to deny the copies' last one. So
+/// those have no say, if over two thirds of the rest agree on it. A bare majority may as well be the lost history's.
+fn eras_of_most(disks: &BTreeMap<ServerId, DiskPast>) -> CopiedEras {
+    let mut kept = disks.clone();
+    kept.retain(|_, it| it.started_after.is_some());
+    let last = kept.values().filter_map(|it| it.started_after).max();
+    let agreeing = kept.values().filter(|it| it.started_after == last).count();
+    let admits_all = |eras: &CopiedEras| disks.values().all(|it| eras.admit(it, true));
+    let (of_all, of_kept) = (CopiedEras::of_most(disks), CopiedEras::of_most(&kept));
+    let is_clear = agreeing > SPARE_REPLICAS && 3 * agreeing > 2 * kept.len();
+    match is_clear && !admits_all(&of_all) && admits_all(&of_kept) {
+        true => of_kept,
+        false => of_all,
+    }
+}
+
 /// `silent` are the holders of replicas that have not answered.
 fn judge(
     args: &Restore,
@@ -61,7 +77,7 @@ fn judge(
 ) -> Result<CopiedEras, String> {
     let eras = match args.trust_later_disks {
         true => CopiedEras::of_all(disks),
-        false => CopiedEras::of_most(disks),
+        false => eras_of_most(disks),
     };
     let later = disks.iter().filter(|(_, it)| !eras.admit(it, true));
     let mut later = Vec::from_iter(later.map(|(&id, _)| id));
@@ -93,4 +109,33 @@ fn judge(
         ));
     }
     Ok(eras)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Each disk had these eras when it started, and all have entered era 60 since.
+    fn are_admitted(pasts: &[&[u64]]) -> bool {
+        let disk = |past: &&[u64]| DiskPast {
+            eras: [past, &[60][..]].concat(),
+            started_after: past.last().copied(),
+            ..DiskPast::default()
+        };
+        let disks = BTreeMap::from_iter((1..).map(ServerId).zip(pasts.iter().map(disk)));
+        let eras = eras_of_most(&disks);
+        disks.values().all(|it| eras.admit(it, true))
+    }
+
+    #[test]
+    fn emptied_disks_do_not_outvote_snapshots_nor_help_lost_disks_to() {
+        let (later, earlier, empty): (&[u64], &[u64], &[u64]) = (&[20, 40], &[20], &[]);
+
+        assert!(are_admitted(&[later, later, later, earlier, empty, empty]));
+        assert!(!are_admitted(&[
+            later, later, later, earlier, earlier, empty
+        ]));
+        assert!(!are_admitted(&[later, later, earlier, empty, empty]));
+        assert!(!are_admitted(&[later, earlier, earlier, empty, empty]));
+    }
 }
