@@ -15,6 +15,7 @@ mod new_sites;
 mod overview;
 mod page;
 mod readers;
+mod rehearsal;
 mod roll_call;
 mod safety;
 mod sink;

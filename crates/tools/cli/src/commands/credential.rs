@@ -17,7 +17,7 @@ use directory::{CredentialList, Member, ServerId};
 use crate::{
     consent::Consent,
     group::{Group, PROBE_TIMEOUT, Target, find_server, local_members},
-    harm, survey, text,
+    harm, rehearsal, survey, text,
 };
 
 /// A server answers within 4 s, even with the control group down.
@@ -126,6 +126,7 @@ impl Credential {
                 let list =
                     read_credential_list(&file.unwrap_or_else(|| paths.credential_list()))?.into();
                 let mut audience = Audience::find(&target, paths)?;
+                audience.refuse_a_rehearsal(paths)?;
                 audience.ask_before_publishing(&list, &consent)?;
                 audience.publish(&list)
             }
@@ -137,7 +138,7 @@ impl Issue {
     fn run(self, paths: &Paths) -> anyhow::Result<()> {
         let mut authority = Authority::open(paths.dir())?;
         let mut audience = Audience::find(&self.target, paths);
-        let mut how_to_publish = "credential publish`";
+        let mut is_rolling = false;
         let seen = audience.as_ref().ok().and_then(|it| it.directory.as_ref());
         let signed = match seen {
             Some(seen) => Some(seen.signed.clone()),
@@ -150,9 +151,13 @@ impl Issue {
             .map_or(Ok(()), |it| authority.check_root([it]))
         {
             // A new key may be just what the roll, or a restore that is to tell the group of it, is waiting for.
-            Err(authority::Error::RollUnfinished) => how_to_publish = "root roll` again",
+            Err(authority::Error::RollUnfinished) => is_rolling = true,
             checked => checked?,
         }
+        let how_to_publish = match is_rolling {
+            true => "root roll` again",
+            false => "credential publish`",
+        };
         if let Some(seen) = seen {
             authority.note_credentials(&authority.verified(&seen.signed).credentials)?;
             if matches!(self.role, Role::Server) {
@@ -173,6 +178,13 @@ impl Issue {
             self.replace || is_server || earlier.as_ref().is_none_or(|it| it.revoked),
             "{holder} is in use; choose another name, or end its key and make a new one with --replace"
         );
+        // A roll reaches a rehearsal only as that becomes the real group, which may need this key first.
+        if (is_server || earlier.is_some())
+            && !is_rolling
+            && let Ok(audience) = &audience
+        {
+            audience.refuse_a_rehearsal(paths)?;
+        }
         let folder = self.out.unwrap_or_else(|| paths.credential_folder(&holder));
         check_is_free(&folder, &holder)?;
         if let Identity::Server(id) = holder {
@@ -337,6 +349,7 @@ impl Revoke {
             file.display()
         );
         let records = records.into();
+        audience.refuse_a_rehearsal(paths)?;
         audience.ask_before_publishing(&records, &self.consent)?;
         audience
             .publish(&records)
@@ -382,6 +395,10 @@ impl Audience {
             directory,
             servers,
         })
+    }
+
+    fn refuse_a_rehearsal(&self, paths: &Paths) -> anyhow::Result<()> {
+        (self.directory.iter()).try_for_each(|seen| rehearsal::refuse(&self.group, seen, paths))
     }
 
     fn harms_of_a_new_key(&mut self, id: ServerId) -> Vec<String> {

@@ -16,7 +16,7 @@ use crate::{
     consent::Consent,
     group::{Group, PROBE_TIMEOUT, Target, find_server},
     overview::reports_in,
-    survey, text,
+    rehearsal, survey, text,
 };
 
 /// Several times what a leader takes to notice that it has lost its quorum.
@@ -61,6 +61,7 @@ impl UnsafeRecovery {
         let mut authority = Authority::open(paths.dir())?;
         let mut group = survey::reach(&mut authority, &self.target, paths)?;
         let directory = settled_directory(&mut group)?;
+        rehearsal::refuse(&group, &directory, paths)?;
         let mut layout = directory.layout.clone();
         // It is about to be signed again, and a stolen server could have added to it.
         ensure!(

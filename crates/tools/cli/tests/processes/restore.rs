@@ -179,6 +179,32 @@ fn a_rehearsal_from_the_archive_has_the_reports_and_serves_only_its_own_vehicles
 }
 
 #[test]
+fn a_rehearsal_in_place_is_given_nothing_that_would_end_a_key_or_a_server_of_the_real_group() {
+    let mut group = Group::new();
+    group.run("credential issue reader billing");
+    group.take_cold_copy();
+    group.return_to_cold_copy();
+    group.run("restore --in-place --rehearse --revoked /dev/null --yes");
+
+    for command in [
+        "credential revoke billing",
+        "credential issue reader billing --replace",
+        "credential issue server 1 --yes",
+        "credential publish",
+        "unsafe-recover 3 4 5 --yes",
+    ] {
+        let said = group.refuse(command);
+        assert_mentions(&said, &["a rehearsal in place", "without --rehearse"]);
+    }
+    let records = group.api(1).directory().unwrap().signed.credentials;
+    assert!(records.iter().all(|it| !it.revoked && it.serial == 0));
+    group.run("credential issue reader tester");
+
+    group.run("restore --in-place --revoked /dev/null --yes");
+    group.run("credential revoke billing");
+}
+
+#[test]
 fn the_running_groups_vehicles_refuse_the_handshake_key_of_a_rehearsal_in_place() {
     let mut group = Group::new();
     let mut van = group.enroll("van");
