@@ -168,6 +168,7 @@ pub fn revoke(
         // An earlier try may have stopped before it blocked the word as a name.
         let may_be_a_name = unregistered
             && found == name.as_session()
+            && paths.name_of(session)?.is_none()
             && (group.summary_if_known(session)?).is_some_and(|it| it.is_only_blocked());
         if !may_be_a_name {
             println!("revoked {name} (session {session}): no more of its reports will be saved");

@@ -76,6 +76,8 @@ fn judge(
     silent: &[ServerId],
 ) -> Result<CopiedEras, String> {
     let eras = match args.trust_later_disks {
+        // The operator vouches for disks that may be later than all of these, so none can be ruled out.
+        true if silent.len() >= disks.len() => CopiedEras::default(),
         true => CopiedEras::of_all(disks),
         false => eras_of_most(disks),
     };
