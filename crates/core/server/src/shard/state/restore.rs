@@ -170,19 +170,18 @@ impl Restored {
         });
         self.checkpoint.session_snapshot = Vec::from_iter(rows).into_flattened().into();
 
-        // It may have acknowledged more after its backup. A last flush, which is lost, stands for those.
+        // It may have acknowledged more after its backup, or at any time if it has none. A last flush, which is lost,
+        // stands for those.
         let state = &mut self.state;
-        if state.time > GroupTime(0) {
-            let from = state.time;
-            let until = state
-                .calendar
-                .offset()
-                .time_at(date)
-                .max(GroupTime(from.0 + 1));
-            state.timeline.add_reports(GroupTime(until.0 - 1));
-            state.time = until;
-            state.unknown.push(Unknown::at_least(from..until, date));
-        }
+        let from = state.time;
+        let until = state
+            .calendar
+            .offset()
+            .time_at(date)
+            .max(GroupTime(from.0 + 1));
+        state.timeline.add_reports(GroupTime(until.0 - 1));
+        state.time = until;
+        state.unknown.push(Unknown::at_least(from..until, date));
     }
 
     pub fn stage(&self) -> Stage {
