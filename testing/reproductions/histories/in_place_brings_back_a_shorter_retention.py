@@ -1,7 +1,8 @@
 """Retention is raised after a cold copy. The copy's reports must outlive its shorter age after a restore.
 
 snapshot: the copies are snapshots.
-bare: there is no archive."""
+bare: there is no archive.
+paused: the archive is paused first, so no backup has the raise."""
 
 import sys
 import time
@@ -10,7 +11,7 @@ from group import verdict
 from restore_rig import Fleet
 
 AGE_S = 60
-is_bare = "bare" in sys.argv
+is_bare, is_paused = "bare" in sys.argv, "paused" in sys.argv
 group = Fleet([1] * 5).found()
 if not is_bare:
     group.with_archive()
@@ -20,20 +21,26 @@ began = time.monotonic()
 assert group.report("van", ["a1", "a2"])
 group.must("compact")
 group.take_cold_copy(snapshot="snapshot" in sys.argv)
+if is_paused:
+    group.must("archive", "pause")
 group.must("retain", "30days")
 if time.monotonic() - began > AGE_S - 5 and group.query("van")[0] != ["a1", "a2"]:
     verdict(
         False, "this machine is too slow to tell, since the reports expired before the retention was raised"
     )
-if not is_bare:
+if not (is_bare or is_paused):
     group.await_backups()
 
 group.return_to_cold_copy()
 options = ["--revoked", "/dev/null"] if is_bare else []
-assert not group.run_from(group.dir, "restore", "--in-place", "--yes", *options).returncode
+said = group.run_from(group.dir, "restore", "--in-place", "--yes", *options)
+assert not said.returncode
 group.await_health()
 # A blackout ages nothing, so the group must run for that long.
 time.sleep(AGE_S + 10)
 reports, kept = group.query("van"), group.must("retain").strip()
-wanted = "for ever" if is_bare else "30 days"
-verdict(reports[0] != ["a1", "a2"] or wanted not in kept, f"the van has {reports}, and {kept}")
+is_told = f"retain {AGE_S if is_bare or is_paused else 30 * 86400}s" in said.stdout
+verdict(
+    reports[0] != ["a1", "a2"] or "for ever" not in kept or not is_told,
+    f"the van has {reports}, and {kept}; it was told how to set the last known age: {is_told}",
+)

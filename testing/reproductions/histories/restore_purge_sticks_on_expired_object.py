@@ -44,7 +44,7 @@ if "control" not in sys.argv:
 group.must("retain", "1day")
 group.must("erase", leaver, "--now", "--yes")
 restored(group)
-group.must("retain", "1day")
+group.must("retain", "1day", "--yes")
 
 until(lambda: query(group, van) == sent, 45)
 answer, kept = query(group, van), sum(files_with(sent, lake).values())

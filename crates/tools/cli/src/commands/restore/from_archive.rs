@@ -9,7 +9,7 @@ use std::{
 use anyhow::{Context, anyhow, bail, ensure};
 use api::WallTime;
 use authority::{Authority, Bootstrap, Draft, OldAuthority, OldGroup, Paths, Plan};
-use directory::{Archive, Directory, Layout, Region, Retention, ServerId, Site};
+use directory::{Archive, Directory, Layout, Region, ServerId, Site};
 use indicatif::{ProgressBar, ProgressStyle};
 use server::{
     Backup, GroupRecord,
@@ -142,6 +142,9 @@ pub(super) fn run(args: &Restore, old_dir: &Path, paths: &Paths) -> anyhow::Resu
     let dir = paths.dir().display();
     println!("restored group {old_id:016x} as group {new_id:016x}, in {dir}\n");
     println!("{}", table(&shards));
+    if record.retention.is_some() {
+        super::say_retention_is_off(record.retention);
+    }
     println!(
         "Start each server from its folder in {dir}/servers, and run `wrenfield --dir {dir} bootstrap`."
     );
@@ -257,7 +260,6 @@ fn take_settings(new: &mut Directory, old: &GroupRecord, stores: &BTreeMap<Regio
     // It can never be changed, and a stolen server may have written it.
     new.flush_bytes = old.flush_bytes.clamp(1 << 10, Directory::USUAL_FLUSH_BYTES);
     (new.quota, new.autosplit) = (old.quota, old.autosplit);
-    new.retention = old.retention.map(|it| Retention::new(it.age_s));
     new.redundancy.scheme = old.redundancy.scheme;
     new.blocked_names.clone_from(&old.blocked_names);
     for (region, source) in stores {

@@ -315,6 +315,17 @@ fn now() -> WallTime {
     WallTime(since.unwrap_or_default().as_millis() as u64)
 }
 
+/// No backup shows that the age was not raised after it, and what expires cannot be had back.
+fn say_retention_is_off(last_known: Option<directory::Retention>) {
+    match last_known {
+        Some(it) => println!(
+            "retention is now off, in case it had been raised; `wrenfield retain {}s` sets it as it was last known to be",
+            it.age_s
+        ),
+        None => println!("retention is now off, as in the latest backup"),
+    }
+}
+
 /// `shut_at` must be from before the new history could take any report. `flags` are for `feed`.
 fn advise_readers(shut_at: WallTime, flags: &str) {
     let now = date(shut_at);
