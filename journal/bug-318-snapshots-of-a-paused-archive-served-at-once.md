@@ -14,6 +14,6 @@ To take the note itself for the sign was the other option. But it is written bef
 The cost is one more request for each shard after a blackout. If there is such a note, and the next store is gone or the archive was to be turned off, the shard waits as for any store that cannot be asked. `restore --in-place --revoked` ends that, and so does
 deleting the note, as the leader's log says.
 
-A group whose archive stays paused from the snapshots onwards writes nothing to any store, so there is still no sign to find, as with no archive. The guide now says so.
+A group whose archive stays paused from the snapshots onwards still left no sign. That is [bug 332](bug-332-snapshots-of-an-archive-that-stayed-paused-served-at-once.md).
 
 `histories/snapshots_of_a_paused_archive.py`, in `testing/reproductions`, has three cases.

@@ -28,9 +28,12 @@ first, copied = group.lake, group.backups()
 if is_off:
     group.must("archive", "off")
 else:
-    group.lake = shutil.copytree(first, f"{group.root}/second")
+    group.lake = shutil.copytree(first, f"{group.root}/second", ignore=shutil.ignore_patterns("ranks"))
     group.with_archive(after="1day")
     until(lambda: all(it - copied[shard] for shard, it in group.backups().items()), 120, "later backups")
+
+# They are a sign of their own (bug 332), and would hide a failure to follow the note.
+shutil.rmtree(f"{first}/group-{group.id}/ranks", ignore_errors=True)
 
 if "interrupted" in sys.argv:
     # The snapshots and the note are then all that a command which was killed before its change leaves.

@@ -58,6 +58,9 @@ fn latest_backup(shared: &Shared, shard: ShardId) -> Result<Option<Rank>, Error>
         Ok((backups::latest_of(store, group, shard)?, next))
     };
     let (mut latest, mut next) = ours.call(look)?;
+    if directory.archive.as_ref().is_some_and(|it| it.paused) {
+        latest = latest.max(ours.call(|store| rank_left_in(store, group, shard))?);
+    }
     let mut asked = vec![ours.url.clone()];
     while let Some(url) = next.filter(|it| !asked.contains(it) && asked.len() < MAX_MOVES) {
         let ask = || match url.as_str() {
@@ -80,6 +83,26 @@ fn latest_backup(shared: &Shared, shard: ShardId) -> Result<Option<Rank>, Error>
         asked.push(url);
     }
     Ok(latest)
+}
+
+/// Has the rank of the last leader that began during a pause, and so could make no backup.
+fn rank_path(group: u64, shard: ShardId) -> String {
+    format!("group-{group:016x}/ranks/{shard}")
+}
+
+fn rank_left_in(store: &Store, group: u64, shard: ShardId) -> Result<Option<Rank>, Error> {
+    let path = rank_path(group, shard);
+    let name = match store.read_whole(&path) {
+        Err(Error::Missing(_)) => return Ok(None),
+        read => read?,
+    };
+    let rank = str::from_utf8(&name).ok().and_then(Rank::from_name);
+    let damaged = || {
+        Error::Invalid(format!(
+            "{path} is damaged; delete it if these are the latest disks"
+        ))
+    };
+    rank.ok_or_else(damaged).map(Some)
 }
 
 pub fn read_backup(
@@ -112,6 +135,10 @@ pub fn read_backup(
 fn carry_out(shared: &Shared, epoch: u64, backup: Backup<Flush>) -> Result<(), Error> {
     let connection = connect(shared, Some(epoch))?;
     let (group, shard, rank) = (connection.group, backup.shard, backup.rank);
+    if backup.group.archive.as_ref().is_some_and(|it| it.paused) {
+        return connection
+            .call(|store| store.put(&rank_path(group, shard), rank.to_string().as_bytes()));
+    }
     let history = backup.group.signed.history_rank();
     let key = (shared.store_key())
         .filter(|it| it.certificate().id() == backup.group.key)
