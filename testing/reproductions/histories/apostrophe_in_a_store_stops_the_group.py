@@ -17,10 +17,15 @@ group.must("archive", "pause")
 group.await_health = lambda: group.report("van", ["a2"], patience=60)
 group.take_cold_copy(snapshot=True)
 first = group.lake
-group.lake = shutil.copytree(first, f"{group.root}/" + ("archive" if "control" in sys.argv else "l'archive"))
+group.lake = shutil.copytree(
+    first,
+    f"{group.root}/" + ("archive" if "control" in sys.argv else "l'archive"),
+    ignore=shutil.ignore_patterns("ranks"),
+)
 group.with_archive(after="1day")
 # The snapshots and the note are then all that a command which was killed before its change leaves.
 group.lose_every_disk()
+shutil.rmtree(f"{first}/group-{group.id}/ranks", ignore_errors=True)
 shutil.rmtree(group.lake)
 shutil.copytree(first, group.lake)
 os.remove(f"{group.lake}/group-{group.id}/left")
