@@ -10,6 +10,6 @@ The span now ends at the date of the first entry. Only a step of the clocks to a
 
 It costs this. If the new servers start with fast clocks, and the clock under `restore` was still ahead of the true date when they are mended, reads by date are refused up to the fast date until the clocks next step. No format changes.
 
-Clocks that are wrongly set back to just that stretch, between the restore and the new servers' start, look exactly like fast ones being mended. They still end the span early, as clocks that are slow from the start do.
+Clocks that are wrongly set back to just that stretch, between the restore and the new servers' start, look exactly like fast ones being mended. They still end the span early, as clocks that are slow from the start do. That is [bug 341](bug-341-clocks-that-are-set-back-end-a-lost-span-early.md).
 
 `the_overrun_shrinks_when_fast_clocks_are_mended_but_not_when_clocks_fall_behind_the_restore` shows it.

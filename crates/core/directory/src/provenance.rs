@@ -13,6 +13,9 @@ use crate::{HistoryRank, SPARE_REPLICAS, ServerId};
 /// Each blackout makes one. A disk that is older than all of them is taken for a sound one.
 const ERAS_KEPT: usize = 16;
 
+/// Group time keeps the pace of the fastest clock, so an era may seem a little older than it is.
+const ERA_AGE_ERROR_MS: u64 = 1_000;
+
 /// What a disk's log says of itself.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Provenance {
@@ -43,6 +46,8 @@ pub struct DiskPast {
     pub uptime_ms: u64,
     /// For how long this process has been in the last of `eras`, or 0 if that is from before it started.
     pub in_last_era_ms: u64,
+    /// How long ago the last of `eras` began, to within a second, or 0 if this process is not in it.
+    pub last_era_age_ms: u64,
 }
 
 impl DiskPast {
@@ -53,6 +58,18 @@ impl DiskPast {
         earlier.any(|era| is_later(*era) && !other.eras.contains(era))
             || self.in_last_era_ms > other.uptime_ms
                 && self.eras.last().is_some_and(|&era| is_later(era))
+    }
+
+    /// Whether most of `disks` have gone on to an era that began before they were started. Some server has then run on
+    /// without them, though it may since have been stopped or emptied.
+    pub fn have_followed_another(disks: &BTreeMap<ServerId, Self>) -> bool {
+        let used = disks.values().filter(|it| !it.eras.is_empty());
+        let followers = used.clone().filter(|it| {
+            (it.started_after).is_some_and(|era| it.eras.last() > Some(&era))
+                && !it.is_an_unproven_copy
+                && it.last_era_age_ms.saturating_sub(ERA_AGE_ERROR_MS) > it.uptime_ms
+        });
+        2 * followers.count() > used.count()
     }
 
     /// Those of `disks` that ran on without most of the others, or without enough known copies to outvote them in a log.
@@ -172,6 +189,33 @@ mod tests {
         for lost in [copy(&[40, 50]), running(&[40, 50]), copy(&[20, 30])] {
             assert!(!eras.admit(&lost, true), "{lost:?}");
         }
+    }
+
+    /// Whether the command would refuse four such disks.
+    fn are_refused(disk: DiskPast) -> bool {
+        let disks = BTreeMap::from_iter((1..=4).map(|id| (ServerId(id), disk.clone())));
+        !CopiedEras::of_most(&disks).admit(&disk, true)
+            || !DiskPast::that_ran_on(&disks).is_empty()
+            || DiskPast::have_followed_another(&disks)
+    }
+
+    #[test]
+    fn snapshots_may_begin_an_era_but_not_join_one_that_is_older_than_their_processes() {
+        let in_an_era_of_age = |last_era_age_ms| DiskPast {
+            uptime_ms: 8_000,
+            last_era_age_ms,
+            ..running(&[40, 50])
+        };
+        assert!(!are_refused(in_an_era_of_age(7_000)));
+        assert!(are_refused(in_an_era_of_age(60_000)));
+    }
+
+    /// The copy ends in era 40, and 50 is the lost history's.
+    #[test]
+    #[should_panic(expected = "they pass for the copy")]
+    fn known_issue_343_snapshots_that_followed_a_lost_server_are_refused_after_a_restart() {
+        let disk = running(&[40, 50, 60]);
+        assert!(are_refused(disk), "they pass for the copy");
     }
 
     #[test]

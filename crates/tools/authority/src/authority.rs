@@ -237,6 +237,11 @@ impl Authority {
         )
     }
 
+    /// The key of the last series that was signed here, whether or not any server took it.
+    pub fn last_series(&self) -> Result<KeyId, Error> {
+        files::read_json(&self.paths().last_series())
+    }
+
     /// The secret of a series after `in_use`, and after every one signed here. It is noted before anyone sees
     /// it, since a command that is interrupted may yet have reached servers that are then lost.
     ///

@@ -156,6 +156,9 @@ impl Server {
             is_an_unproven_copy: self.has_unproven_copies(),
             uptime_ms: ms_since(self.past.started_at),
             in_last_era_ms: self.past.noted_era_at.map_or(0, ms_since),
+            last_era_age_ms: (self.cx.stamp())
+                .filter(|it| self.past.provenance.eras.last() == Some(&it.era.0))
+                .map_or(0, |it| it.time().0.saturating_sub(it.era.0 / 1_000_000)),
         }
     }
 

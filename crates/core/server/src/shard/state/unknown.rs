@@ -60,4 +60,18 @@ mod tests {
         assert_eq!(end_after(150, false), 200);
         assert_eq!(end_after(400, true), 200);
     }
+
+    /// The true date is 1,000 at a restore whose clock says 100. The new servers start right, and are later set back.
+    #[test]
+    #[should_panic(expected = "a lost report's date is outside the span")]
+    fn known_issue_341_clocks_that_are_wrongly_set_back_leave_the_overrun_whole() {
+        let mut span = Unknown::at_least(GroupTime(0)..GroupTime(100), WallTime(100));
+        span.add_entry(WallTime(1_010), false);
+        span.add_entry(WallTime(200), true);
+        span.add_entry(WallTime(1_030), true);
+        assert!(
+            span.overrun.contains(&WallTime(900)),
+            "a lost report's date is outside the span"
+        );
+    }
 }

@@ -7,7 +7,8 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Context, ensure};
 use api::{Client, WallTime};
-use directory::Layout;
+use authority::Authority;
+use directory::{Layout, Statements};
 
 use super::{Restore, Source, date, now};
 use crate::{group::Group, survey};
@@ -43,6 +44,27 @@ pub(super) fn check_against_servers(
          again. If you are sure of this one, give --trust-clock",
         date(after),
         date(others[others.len() / 2])
+    );
+    Ok(())
+}
+
+/// A restore is dated after every key that the folder or `known` has, so it would inherit a fast clock's date from one.
+pub(super) fn check_against_keys<'a>(
+    args: &Restore,
+    authority: &Authority,
+    known: impl Iterator<Item = &'a Statements>,
+) -> anyhow::Result<()> {
+    let keys = (known.map(|it| authority.verified(it).key_id())).chain([authority.last_series()?]);
+    let ours = keys.filter(|it| it.root_number() == authority.root_number());
+    let latest = WallTime(ours.map(|it| u64::from(it.date) * 1000).max().unwrap_or(0));
+    ensure!(
+        args.trust_clock || latest.since(now()) <= MAX_SKEW_IN_PLACE,
+        "this machine's clock says {}, but one of the group's keys is dated {}, and this restore would be dated after \
+         that. Of two restores, servers take the one with the later date for the present one. Run this again after that \
+         date. Or give --trust-clock, and until then restore only from this folder, or from a copy that you make of it \
+         afterwards",
+        date(now()),
+        date(latest)
     );
     Ok(())
 }

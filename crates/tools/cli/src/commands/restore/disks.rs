@@ -98,6 +98,15 @@ fn judge(
             text::servers(&later)
         ));
     }
+    if DiskPast::have_followed_another(disks) && !args.trust_later_disks {
+        return Err(
+            "most servers have taken entries from one that was running before they were started, so the history that is \
+             to be lost has reached the copies. Stopping or emptying that server does not undo it. The group has not been \
+             shut. Stop every server, put every disk back again, leave empty any that has no copy, and boot them all \
+             afresh. If every disk is from the same cold copy after all, give --trust-later-disks"
+                .into(),
+        );
+    }
     // After a blackout a log needs every voter. Nor could a few disks show where most of them end.
     let are_needed = CopiedEras::are_held_up(disks) || silent.len() >= disks.len();
     if !silent.is_empty() && are_needed && !args.trust_later_disks {

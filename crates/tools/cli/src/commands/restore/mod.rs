@@ -95,7 +95,7 @@ pub struct Restore {
     // journal/bug-317-a-roll-before-a-restore-dropped-credentials.md.
     #[arg(long, conflicts_with = "keep_records")]
     stolen: bool,
-    /// Believe this machine's clock, even if the store's differs or a backup is dated later, or with --in-place the servers' do
+    /// Believe this machine's clock, even if the store's differs or a backup is dated later, or with --in-place the servers' differ or a key is dated later
     // It restores from a store whose clock is wrong. The gain was not measured. Off by default, since a wrong clock here
     // misplaces the span that is lost. Turn it on once this machine's clock is known to agree with the new servers'.
     // See journal/bug-246-restore-believed-the-operators-clock.md.
