@@ -2,7 +2,7 @@
 `restore --in-place` must refuse, and work once its advice has been followed.
 
 restarted: server 3 is stopped, and the snapshots are started again. That is bug 343, which is open. It is not among
-the cases, since the harm depends on who wins elections."""
+the cases, since it has not shown the harm reliably."""
 
 import os
 import shutil
