@@ -9,4 +9,4 @@ Such a step is also what mending a start with fast clocks looks like, and there 
 
 Bug 330 narrowed the steps that count to those into this stretch. We tried no further change. Letting a later step forward restore the span would help only once the clocks were mended, and would need the first end to be saved in checkpoints.
 
-`known_issue_341_clocks_that_are_wrongly_set_back_leave_the_overrun_whole` shows that the span stays short. We have not run the case with real processes.
+`known_issue_341_clocks_that_are_wrongly_set_back_leave_the_overrun_whole` shows that the span stays short. [A later check](../testing/audit/promises.md#at-7e549f72) showed the short answer with real processes, in two runs of two.
