@@ -11,7 +11,7 @@ Older entries say *cut* for a flush, *merge* for a compaction and *beat* for the
 | The shared context | [judging at the leader](judging-at-the-leader.md), [who decides the epoch](who-decides-the-epoch.md), [group time](group-time.md), [wrong clocks](wrong-clocks.md), [cold starts](cold-starts.md), [blackouts](blackouts.md), [packet and handshake cost](packet-and-handshake-cost.md), [the root key](root-key.md), [curing a theft](curing-a-theft.md), [credentials](credentials.md) |
 | Replication | [doubtful replicas](doubtful-replicas.md), [former voters](former-voters.md), [damaged logs](damaged-logs.md), [restarts without doubt](restarts-without-doubt.md), [election timing](election-timing.md), [failover](failover.md), [slow servers](slow-servers.md), [copying replicas](copying-replicas.md), [losing three replicas](losing-three-replicas.md), [new sites and regions](new-sites-and-regions.md) |
 | Storage | [writing less](writing-less.md), [when to write a whole copy](when-to-write-a-whole-copy.md), [repair that does not finish](repair-that-ends.md), [disaster recovery](disaster-recovery.md), [whose is what in the store](whose-is-what-in-the-store.md), [history segments](history-segments.md), [segments or an LSM tree](segments-or-an-lsm-tree.md), [the log and damage](log-and-damage.md), [a smaller log](a-smaller-log.md), [keeping out of the log's way](sharing-the-disk.md), [followers keep no sessions](sessions-on-followers.md), [outliving a failed disk](outliving-a-failed-disk.md), [running out of disk](running-out-of-disk.md), [the archive](the-archive.md), [the table](the-table.md), [a shard of five years](a-shard-of-five-years.md), [finding archived reports](finding-archived-reports.md), [the feed's cursor](feed-cursor.md), [delivering the feed](feed-delivery.md), [the Kafka sink](the-kafka-sink.md), [erasure](erasure.md), [names and latest reports](latest-reports.md) |
-| Speed and scale | [the baseline](baseline.md), [the first version, measured](the-first-version-measured.md), [results before admission](results-before-admission.md), [turn length](turn-length.md), [the beat](the-beat.md), [admission](admission.md), [more than one thread](more-than-one-thread.md), [when the cores run out](when-the-cores-run-out.md), [congestion](congestion.md), [the allocator](allocator.md), [a report's CPU](cpu-a-report.md), [peer connections](peer-connections.md), [reaching a far leader](reaching-a-far-leader.md), [placement](placement.md), [a thousand servers](a-thousand-servers.md), [the full size](the-full-size.md), [reads that collapse](reads-that-collapse.md), [queries give way to reports](queries-give-way.md), [splitting a shard](splitting-a-shard.md) |
+| Speed and scale | [the baseline](baseline.md), [the first version, measured](the-first-version-measured.md), [results before admission](results-before-admission.md), [turn length](turn-length.md), [the beat](the-beat.md), [admission](admission.md), [more than one thread](more-than-one-thread.md), [when the cores run out](when-the-cores-run-out.md), [congestion](congestion.md), [the allocator](allocator.md), [a report's CPU](cpu-a-report.md), [peer connections](peer-connections.md), [reaching a far leader](reaching-a-far-leader.md), [placement](placement.md), [a thousand servers](a-thousand-servers.md), [the full size](the-full-size.md), [what the fixes cost under faults](what-the-fixes-cost-under-faults.md), [reads that collapse](reads-that-collapse.md), [queries give way to reports](queries-give-way.md), [splitting a shard](splitting-a-shard.md) |
 | Vehicles | [protocol 2](protocol-2.md), [protocol 3](protocol-3.md), [retries](vehicle-retries.md), [overload or a narrow path](overload-or-a-narrow-path.md), [the outbox](vehicle-outbox.md), [flash that ages](flash-that-ages.md), [the quota](quota.md), [firmware](firmware.md) |
 | Tools | [a group on one machine](one-machine-group.md), [the router](router.md), [the load driver](load-driver.md), [real faults](real-faults.md), [judging a run](judging-a-run.md), [operators' tools](operators-tools.md), [health from evidence](health-from-evidence.md), [commands that ask first](asking-first.md), [paging on silence](paging-on-silence.md), [names and session ids](names-and-ids.md), [two binaries](two-binaries.md) |
 | The code | [the shape of the server](shape-of-the-server.md) |
