@@ -58,9 +58,8 @@ fn latest_backup(shared: &Shared, shard: ShardId) -> Result<Option<Rank>, Error>
         Ok((backups::latest_of(store, group, shard)?, next))
     };
     let (mut latest, mut next) = ours.call(look)?;
-    if directory.archive.as_ref().is_some_and(|it| it.paused) {
-        latest = latest.max(ours.call(|store| rank_left_in(store, group, shard))?);
-    }
+    // The pause may have begun only after the snapshots were taken.
+    latest = latest.max(ours.call(|store| rank_left_in(store, group, shard))?);
     let mut asked = vec![ours.url.clone()];
     while let Some(url) = next.filter(|it| !asked.contains(it) && asked.len() < MAX_MOVES) {
         let ask = || match url.as_str() {
