@@ -6,6 +6,6 @@ A move to a folder called `l'archive` was interrupted, and there was a blackout.
 
 The note of a move escaped the next store's URL for printing, and leaders now open that URL. Only control characters are replaced now.
 
-The testers also saw that a damaged note stops the shards after a blackout, even if it is an old one. That is left so: it may hide a true move, and `status` names the note and says when to delete it.
+The testers also saw that a damaged note stops the shards after a blackout, even if it is an old one. That is bug 348.
 
 `histories/apostrophe_in_a_store_stops_the_group.py` is broken without the fix.

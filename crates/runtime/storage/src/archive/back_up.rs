@@ -53,13 +53,23 @@ fn latest_backup(shared: &Shared, shard: ShardId) -> Result<Option<Rank>, Error>
     let directory = directory.ok_or_else(|| Error::Invalid("this server is starting".into()))?;
     let (group, roots) = (ours.group, directory.roots());
     let look = |store: &Store| {
-        let note = Farewell::read(store, group, &roots)?;
+        let note = match Farewell::read(store, group, &roots) {
+            // Whoever can forge a note could as well have deleted a true one, and must not stop the group.
+            Err(Error::Invalid(_)) => None,
+            note => note?,
+        };
         let next = note.filter(|it| it.is_news_to(&directory)).map(|it| it.to);
         Ok((backups::latest_of(store, group, shard)?, next))
     };
     let (mut latest, mut next) = ours.call(look)?;
     // The pause may have begun only after the snapshots were taken.
-    latest = latest.max(ours.call(|store| rank_left_in(store, group, shard))?);
+    let is_paused = directory.archive.as_ref().is_some_and(|it| it.paused);
+    let rank = |store: &Store| match rank_left_in(store, group, shard) {
+        // One from an old pause is never read or written again, so it may have rotted unseen.
+        Err(Error::Invalid(_)) if !is_paused => Ok(None),
+        rank => rank,
+    };
+    latest = latest.max(ours.call(rank)?);
     let mut asked = vec![ours.url.clone()];
     while let Some(url) = next.filter(|it| !asked.contains(it) && asked.len() < MAX_MOVES) {
         let ask = || match url.as_str() {

@@ -211,7 +211,9 @@ impl Add {
         }
         for site in sites {
             let (name, is_starting) = (&layout.sites[&site].name, Pids::read(paths).is_some());
-            match new_sites::add_shard(&mut authority, group, site, is_starting) {
+            // Servers that have only just started, or have a new leader to check in with, do not count yet.
+            let waits = is_starting || self.resume.is_some();
+            match new_sites::add_shard(&mut authority, group, site, waits) {
                 Ok(claim) => println!(
                     "site {name} has a shard of its own, {}",
                     claim.prefix.root()
