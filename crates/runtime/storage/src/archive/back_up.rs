@@ -62,21 +62,31 @@ fn latest_backup(shared: &Shared, shard: ShardId) -> Result<Option<Rank>, Error>
         Ok((backups::latest_of(store, group, shard)?, next))
     };
     let (mut latest, mut next) = ours.call(look)?;
-    // The pause may have begun only after the snapshots were taken.
+    // The pause may have begun only after the snapshots were taken. But no rank is ever deleted, so one from an old
+    // pause may have rotted, or be of a lost history and outrank every backup.
     let is_paused = directory.archive.as_ref().is_some_and(|it| it.paused);
-    let rank = |store: &Store| match rank_left_in(store, group, shard) {
-        // One from an old pause is never read or written again, so it may have rotted unseen.
-        Err(Error::Invalid(_)) if !is_paused => Ok(None),
-        rank => rank,
+    let or_rank = |store: &Store, latest: Option<Rank>| {
+        let rank = match rank_left_in(store, group, shard) {
+            Err(Error::Invalid(_)) if !is_paused => None,
+            rank => rank?,
+        };
+        let counts = |it: &Rank| is_paused || latest.is_none_or(|ours| ours.series == it.series);
+        let rank = rank.filter(counts);
+        if rank > latest {
+            let path = rank_path(group, shard);
+            tracing::info!("{path} is later than every backup of shard {shard}");
+        }
+        Ok(latest.max(rank))
     };
-    latest = latest.max(ours.call(rank)?);
+    latest = ours.call(|store| or_rank(store, latest))?;
     let mut asked = vec![ours.url.clone()];
     while let Some(url) = next.filter(|it| !asked.contains(it) && asked.len() < MAX_MOVES) {
         let ask = || match url.as_str() {
             "" => Err(Error::Invalid("the archive was to be turned off".into())),
             url => {
                 let store = shared.archive.open(url)?;
-                let found = look(&store)?;
+                let (found, further) = look(&store)?;
+                let found = (or_rank(&store, latest.max(found))?, further);
                 store.ping(group, PING_TIMEOUT).map(|()| found)
             }
         };
