@@ -209,6 +209,13 @@ fn inspect_lists_what_is_in_the_log_of_a_shard_that_has_no_history_here() {
     group.flush(1);
     let has_flushed = |server: &u16| has_segment(&group, *server, &van, "0000000000-0000000000-");
     wait_until("every replica to flush", || holders.iter().all(has_flushed));
+    // The checkpoint follows the pieces. Until then the log rightly counts for every report.
+    let shard = session.prefix().root();
+    let has_checkpoint = |server: &u16| {
+        let path = format!("wrenfield-group/servers/{server}/data/shards/{shard}/checkpoint");
+        group.path(&path).exists()
+    };
+    wait_until("their checkpoints", || holders.iter().all(has_checkpoint));
     van.report(group.router());
     group.stop();
 
