@@ -1,7 +1,11 @@
 """Snapshots are taken. The group is started and paused at once, as in bug 346. In the pause a van is revoked, there is a
 `rekey --fresh`, and the servers are restarted. Back on the snapshots it must serve nobody. control: no rekey."""
 
-import glob, os, sys, time
+import glob
+import os
+import sys
+import time
+
 from erasure_rig import until
 from group import verdict
 from restore_rig import Fleet
