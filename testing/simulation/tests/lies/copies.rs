@@ -13,7 +13,7 @@ use storage::{CopyReply, CopyRequest};
 use wrenfield_simulation::{Damage, Fault, OnDisk, World};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::{
+use super::{
     Forger, busy_group,
     fields::{Field, Value},
     for_each_seed, stir,

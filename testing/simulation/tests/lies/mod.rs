@@ -20,7 +20,7 @@ use rand_chacha::ChaCha8Rng;
 use server::{Cursor, KeyRecord, Query, Request, Start};
 use wrenfield_simulation::{Fault, OnDisk, Shape, World};
 
-use crate::fields::{Field, Value};
+use self::fields::{Field, Value};
 
 const SEEDS: u64 = 8;
 const VEHICLES: usize = 12;

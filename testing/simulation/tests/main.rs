@@ -1,0 +1,56 @@
+//! The simulation's tests, as one program, so that the server is linked once.
+
+mod archive;
+mod backups;
+mod blackouts;
+mod clocks;
+mod cold_starts;
+mod congestion;
+mod damage;
+mod erasure;
+mod failover;
+mod forgeries;
+mod former_voters;
+mod full_disks;
+mod given_up;
+mod growth;
+mod healing;
+mod history;
+mod hung_disks;
+mod late_commands;
+mod lies;
+mod missing_disks;
+mod overload;
+mod queries;
+mod regions;
+mod restarts;
+mod restores;
+mod salvage;
+mod slow_servers;
+mod splits;
+mod stalls;
+mod status;
+mod stories;
+mod storms;
+mod theft;
+mod unsafe_recovery;
+mod vehicles;
+mod verdicts;
+
+/// A file that is not a module is never compiled, and nothing else would say so.
+#[test]
+fn every_file_of_tests_is_a_module() {
+    let declared = include_str!("main.rs");
+    for entry in std::fs::read_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/tests")).unwrap() {
+        let path = entry.unwrap().path();
+        let name = path.file_stem().unwrap().to_str().unwrap();
+        let is_code = path.extension().is_some_and(|it| it == "rs")
+            || path.join("mod.rs").exists()
+            || path.join("main.rs").exists();
+        let line = format!("mod {name};");
+        assert!(
+            !is_code || name == "main" || declared.lines().any(|it| it == line),
+            "add `{line}` to tests/main.rs"
+        );
+    }
+}
