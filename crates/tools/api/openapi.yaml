@@ -182,6 +182,12 @@ paths:
           in: query
           description: Give a cursor for this shard alone, such as one whose reports have expired unread.
           schema: { type: integer, minimum: 0 }
+        - name: share
+          in: query
+          description: |
+            Give only the roots of one of up to 12 readers, such as `2/4` for the second of four. Between them those readers
+            have each root once, including the roots of any later site. It cannot be given with `shard`.
+          schema: { type: string, pattern: "^[0-9]+/[0-9]+$" }
       responses:
         "200":
           description: The cursors.

@@ -19,6 +19,7 @@ use crate::{
     any_server::AnyServer,
     feed,
     limiter::{Lane, Limiter, lane_of},
+    share::Share,
     vehicles::{VehiclePage, VehiclesQuery},
 };
 
@@ -284,7 +285,21 @@ impl Client {
 
     /// A cursor at the oldest report of each root. A server that may have missed a new site's refuses.
     pub fn begin_feed(&self) -> Result<Vec<Cursor>, Error> {
-        let feed::Cursors { cursors } = self.call(self.request(Method::GET, "feed"))?;
+        self.feed_cursors(None)
+    }
+
+    /// Likewise, for one of several readers. Ask again now and then, since a later site's roots may fall to this share.
+    pub fn begin_share(&self, share: Share) -> Result<Vec<Cursor>, Error> {
+        self.feed_cursors(Some(share))
+    }
+
+    fn feed_cursors(&self, share: Option<Share>) -> Result<Vec<Cursor>, Error> {
+        let query = feed::CursorsQuery {
+            share,
+            ..Default::default()
+        };
+        let feed::Cursors { cursors } =
+            self.call(self.request(Method::GET, "feed").query(&query))?;
         Ok(cursors.into_iter().map(|it| it.0).collect())
     }
 

@@ -8,7 +8,10 @@ use serde::{Deserialize, Serialize, de::Error};
 use types::{Batch, Cursor, FeedPage, Name, Names};
 use wire::{SessionId, ShardId};
 
-use crate::bodies::{as_base64, as_text};
+use crate::{
+    bodies::{as_base64, as_text},
+    share::Share,
+};
 
 /// A page in this form is its [`FeedPosition`] as one line of JSON, and then a [`Batch`]. If names were asked for,
 /// they come between the two, as a line of `SESSION=NAME` with a space after each.
@@ -22,6 +25,8 @@ pub struct CursorsQuery {
     pub since_ms: Option<WallTime>,
     /// Begin with this shard alone, and leave out the reports that its ancestors have.
     pub shard: Option<ShardId>,
+    /// Give only the roots of this share of the feed.
+    pub share: Option<Share>,
 }
 
 /// One for each root. The others are named by their parents' last pages.

@@ -218,8 +218,16 @@ fn as_lines(page: &Page) -> Vec<u8> {
 
 pub async fn feed_cursors(
     Extension(caller): Api,
-    Parameters(CursorsQuery { since_ms, shard }): Parameters<CursorsQuery>,
+    Parameters(CursorsQuery {
+        since_ms,
+        shard,
+        share,
+    }): Parameters<CursorsQuery>,
 ) -> Reply {
+    if shard.is_some() && share.is_some() {
+        let why = "give either `shard` or `share`, and not both";
+        return Err(Failure::new(StatusCode::BAD_REQUEST, why));
+    }
     let roots = async || {
         let ask = |responder| Call::Ask(Request::Query(Query::Roots), responder);
         let Answer::Roots(roots) = caller.call(ask).await?? else {
@@ -239,7 +247,8 @@ pub async fn feed_cursors(
         roots().await?
     };
     let cursor = |shard| CursorText(Cursor::since(shard, since_ms.unwrap_or_default()));
-    let cursors = shards.into_iter().map(cursor).collect();
+    let is_wanted = |shard: &_| share.is_none_or(|it| it.has(*shard));
+    let cursors = shards.into_iter().filter(is_wanted).map(cursor).collect();
     Ok(Json(Cursors { cursors }).into_response())
 }
 

@@ -8,7 +8,8 @@ use indicatif::{ProgressBar, ProgressStyle};
 use crate::{
     atomic_file::AtomicFile,
     group::Target,
-    readers::{Selection, Until, ensure_in_order},
+    readers::{Until, ensure_in_order},
+    selection::{Saved, Selection},
     text::count,
     times::moment,
 };
@@ -35,12 +36,10 @@ impl Export {
         let style = ProgressStyle::with_template("{spinner} {human_pos} reports in {elapsed}")?;
         let progress = ProgressBar::no_length().with_style(style);
         let mut group = self.target.connect(paths)?;
-        let layout = self
-            .selection
-            .layout(&mut group, Until::Now, &Default::default())?;
-        let cursors = self.selection.cursors(&layout, &Default::default())?;
+        let layout = self.selection.layout(&mut group, Until::Now, None)?;
+        let starts = self.selection.starts(&layout, &Saved::default())?;
         let until = self.until.map_or(Until::Now, Until::Date);
-        let pages = self.selection.read(&group, &layout, &cursors, until);
+        let pages = self.selection.read(&group, &layout, &starts, until);
         for page in &pages.receiver {
             let page = page?;
             let reports = &page.reports;

@@ -2,8 +2,7 @@
 
 use std::{
     collections::BTreeMap,
-    fs::{self, File},
-    io::{self, Write},
+    io,
     path::{Path, PathBuf},
     sync::{
         Arc,
@@ -13,17 +12,18 @@ use std::{
     time::{Duration, Instant},
 };
 
-use anyhow::{Context, anyhow, bail};
+use anyhow::anyhow;
 use api::{Cursor, FeedPage, WallTime, feed::FeedReport};
 use authority::Paths;
 use signal_hook::consts::{SIGINT, SIGTERM};
 use wire::ShardId;
 
 use crate::{
-    atomic_file::AtomicFile,
+    cursor_file::CursorFile,
     delivery::Delivery,
     group::Target,
-    readers::{Selection, Until, cursor_moves},
+    readers::{Until, cursor_moves},
+    selection::{Saved, Selection, Starts},
 };
 
 /// How long a batch lasts, and so how much is given again after a crash.
@@ -81,12 +81,10 @@ impl Feed {
             true => Until::Stopped,
             false => Until::Now,
         };
-        let layout = self
-            .selection
-            .layout(&mut group, until, &progress.confirmed)?;
-        let starts = self.selection.cursors(&layout, &progress.confirmed)?;
-        // Or a rerun would take `--since 15min` for a later time.
-        progress.save(starts.iter().map(|it| (it.shard, Some(*it))))?;
+        let saved = self.cursors.is_some().then_some(&progress.confirmed);
+        let layout = self.selection.layout(&mut group, until, saved)?;
+        let starts = self.selection.starts(&layout, &progress.confirmed)?;
+        progress.begin(&self.selection, &starts)?;
         if self.follow {
             group.watch_members();
         }
@@ -135,9 +133,9 @@ pub fn stop_on_signals() -> io::Result<Arc<AtomicBool>> {
 /// How far each shard's reports have got.
 #[derive(Default)]
 struct Progress {
-    /// Holds `confirmed`, one cursor a line. With it is the lock that keeps a second process from it.
-    file: Option<(PathBuf, File)>,
-    confirmed: BTreeMap<ShardId, Cursor>,
+    /// Holds `confirmed`.
+    file: Option<CursorFile>,
+    confirmed: Saved,
     /// `None` for a shard that has been read to its end, and whose children's cursors take the place of its own.
     unconfirmed: BTreeMap<ShardId, Option<Cursor>>,
 }
@@ -147,28 +145,23 @@ impl Progress {
         let Some(file) = file else {
             return Ok(Self::default());
         };
-        // The file itself is replaced at each save, so it cannot carry the lock.
-        let lock = File::create(file.with_added_extension("lock"));
-        let lock =
-            lock.with_context(|| format!("cannot create a lock beside {}", file.display()))?;
-        if lock.try_lock().is_err() {
-            bail!(
-                "another `feed` is using {}; give each process a file of its own",
-                file.display()
-            );
-        }
-        let parse = |line: &str| Ok(line.parse().map(|cursor: Cursor| (cursor.shard, cursor))?);
-        let confirmed: anyhow::Result<_> = match fs::read_to_string(file) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(BTreeMap::new()),
-            Err(error) => Err(error.into()),
-            Ok(text) => text.lines().map(parse).collect(),
-        };
-        let confirmed = confirmed.with_context(|| format!("cannot read {}", file.display()))?;
+        let (file, confirmed) = CursorFile::open(file)?;
         Ok(Self {
-            file: Some((file.to_owned(), lock)),
+            file: Some(file),
             confirmed,
             unconfirmed: BTreeMap::new(),
         })
+    }
+
+    /// Or a rerun would take `--since 15min` for a later time.
+    fn begin(&mut self, selection: &Selection, starts: &Starts) -> anyhow::Result<()> {
+        // Another share's would grow stale here, and spoil the next joining of the files.
+        (self.confirmed.cursors).retain(|shard, _| selection.is_in_share(*shard));
+        self.confirmed.roots.clear();
+        if !selection.is_everything() {
+            self.confirmed.roots.extend(&starts.roots);
+        }
+        self.save(starts.cursors.iter().map(|it| (it.shard, Some(*it))))
     }
 
     /// For a page that is about to be written.
@@ -176,7 +169,7 @@ impl Progress {
         let shard = page.next.shard;
         let moves = cursor_moves(page);
         // "The oldest kept" moves on by itself, so a rerun from there would not be told what had expired.
-        let is_first = match self.confirmed.get(&shard) {
+        let is_first = match self.confirmed.cursors.get(&shard) {
             Some(cursor) => cursor.wants_oldest(),
             None => shard.is_root(),
         };
@@ -206,17 +199,10 @@ impl Progress {
     ) -> anyhow::Result<()> {
         for (shard, cursor) in moves {
             match cursor {
-                Some(cursor) => self.confirmed.insert(shard, cursor),
-                None => self.confirmed.remove(&shard),
+                Some(cursor) => self.confirmed.cursors.insert(shard, cursor),
+                None => self.confirmed.cursors.remove(&shard),
             };
         }
-        let Some((file, _)) = &self.file else {
-            return Ok(());
-        };
-        let mut draft = AtomicFile::of(file)?;
-        self.confirmed
-            .values()
-            .try_for_each(|cursor| writeln!(draft, "{cursor}"))?;
-        draft.commit()
+        (self.file.iter()).try_for_each(|file| file.save(&self.confirmed))
     }
 }

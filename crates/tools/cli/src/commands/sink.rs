@@ -12,13 +12,16 @@ use std::{
 };
 
 use anyhow::{Context, bail};
-use api::{Refusal, WallTime};
+use api::{
+    Refusal, WallTime,
+    share::{Lane, Share},
+};
 use authority::Paths;
 
 use super::feed::stop_on_signals;
 use crate::{
     group::Target,
-    sink::{self, Lane, Share, find_helper},
+    sink::{self, find_helper},
     times::moment,
 };
 

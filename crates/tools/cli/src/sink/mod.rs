@@ -4,7 +4,6 @@
 //! to the other system. Nothing is kept here: after any failure, a lane begins again from the cursors that were committed.
 
 mod helper;
-mod lanes;
 
 use std::{
     collections::BTreeMap,
@@ -18,17 +17,15 @@ use std::{
 };
 
 use anyhow::{Context, bail};
-use api::{Cursor, WallTime};
+use api::{Cursor, WallTime, share::Lane};
 use wire::ShardId;
 
+pub use self::helper::find_helper;
 use self::helper::{Helper, TryAgain};
-pub use self::{
-    helper::find_helper,
-    lanes::{Lane, Share},
-};
 use crate::{
     group::Group,
-    readers::{Selection, Until, cursor_moves, layout_with_every_root},
+    readers::{Until, cursor_moves, layout_with_every_root},
+    selection::{Saved, Selection},
 };
 
 /// Consumers see a report only once it is committed, and a commit costs several round trips.
@@ -60,17 +57,21 @@ impl Sink {
     /// For as long as one helper lasts.
     fn deliver(&mut self, stop: &AtomicBool) -> anyhow::Result<()> {
         let (mut helper, committed) = Helper::start(&mut self.helper)?;
-        let selection =
-            Selection::of_lane(self.lane, self.since, self.skip_lost, committed.is_some());
+        let selection = Selection::of_lane(self.lane, self.since, self.skip_lost);
         // A root that the first commit lacks is taken for one that came later.
         let layout = match committed {
             Some(_) => self.group.insist(api::Client::directory)?.layout,
             None => self.group.insist(layout_with_every_root)?,
         };
-        let starts = selection.cursors(&layout, &by_shard(committed.unwrap_or_default()))?;
+        let saved = Saved {
+            has_run: committed.is_some(),
+            cursors: by_shard(committed.unwrap_or_default()),
+            ..Saved::default()
+        };
+        let starts = selection.starts(&layout, &saved)?;
         let pages = selection.read(&self.group, &layout, &starts, Until::Stopped);
 
-        let mut cursors = by_shard(starts);
+        let mut cursors = by_shard(starts.cursors);
         // Or a rerun would take `--since 15min` for a later time.
         helper.commit(cursors.values())?;
         let mut committed_at = Instant::now();
