@@ -13,6 +13,8 @@ from vehicle import Vehicle
 
 PATIENCE_S = 30
 POLL_S = 0.05
+GROUP_IS_BEHIND = "the group has lost reports that it had acknowledged"
+VEHICLE_IS_BEHIND = "is another device using these credentials?"
 
 
 def main():
@@ -33,6 +35,7 @@ def main():
 def deliver(vehicle, link, address):
     sources, unfinished_line = [link, sys.stdin], b""
     position, progressed = vehicle.position, time.monotonic()
+    mismatches = vehicle.mismatches
     while vehicle.held or sys.stdin in sources:
         now, held = time.monotonic(), len(vehicle.held)
         if not held or vehicle.position != position:
@@ -47,6 +50,10 @@ def deliver(vehicle, link, address):
         ready = select.select(sources, [], [], POLL_S)[0]
         if link in ready and (reply := vehicle.receive(link.recv(2048), time.monotonic())):
             link.sendto(reply, address)
+        if vehicle.mismatches != mismatches:
+            mismatches = vehicle.mismatches
+            why = GROUP_IS_BEHIND if vehicle.group_was_behind else VEHICLE_IS_BEHIND
+            print(f"the session was renumbered: {why}", file=sys.stderr)
         if sys.stdin in ready:
             if not (chunk := os.read(sys.stdin.fileno(), 65536)):
                 sources.remove(sys.stdin)

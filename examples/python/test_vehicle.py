@@ -11,6 +11,7 @@ from test_vectors import credentials_in, read_vectors
 from vehicle import Vehicle
 from wire import Epoch, Kind, Outcome, Position, kind_of
 
+START = Position()
 BUSY_FOR_A_MINUTE = bytes([Outcome.BUSY]) + (60_000).to_bytes(2, "big") + bytes(1)
 
 
@@ -24,9 +25,9 @@ def saved(position):
 
 
 class Rules(unittest.TestCase):
-    def setUp(self):
+    def setUp(self, position=START):
         vectors = read_vectors()
-        self.vehicle = Vehicle(credentials_in(vectors), [b"x" * 100] * 300, Position())
+        self.vehicle = Vehicle(credentials_in(vectors), [b"x" * 100] * 300, position)
         with patch("vehicle.Handshake", partial(Handshake, ephemeral_key=b"\x06" * 32)):
             self.vehicle.poll(0)
         self.vehicle.receive(vectors["welcome"], 0)
@@ -64,6 +65,18 @@ class Rules(unittest.TestCase):
         self.answer(self.send(0), stale(258, 20), 0)
         self.answer(self.send(0), stale(258, 17), 0)
         self.assertEqual(kind_of(self.vehicle.poll(1)), Kind.HELLO)
+
+    def test_a_group_that_is_behind_is_told_what_it_had_acknowledged(self):
+        acknowledged = Position().after(b"north", b"east")
+        self.setUp(acknowledged)
+        for now in (0, 1):
+            packet = self.send(now)
+            header, sealed = packet.datagram[:20], packet.datagram[20:]
+            cipher = AESGCMSIV(self.grant.packet_key(packet.epoch))
+            body = cipher.decrypt(bytes(10) + header[-2:], sealed, header)
+            self.assertEqual(body[2:], b"\x83\x15" + bytes(acknowledged))
+        self.answer(packet, saved(Position()), 1)
+        self.assertTrue(self.vehicle.group_was_behind)
 
     def test_reports_cross_a_narrow_path(self):
         for now in range(0, 3000, 3):

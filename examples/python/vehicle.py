@@ -69,6 +69,7 @@ class Vehicle:
         self.position = position  # before the oldest report held
         self.revoked = False
         self.mismatches = 0  # rule 4: the application should hear of these
+        self.group_was_behind = False  # at the last of them, so it had lost reports and has been told
         self.extras = deque(maxlen=REMEMBERED_PACKETS)  # the application's, from acks; the oldest are dropped
         self.ticket = None
         self._declares = (
@@ -137,7 +138,7 @@ class Vehicle:
         if self._in_flight:
             self._path.on_loss(len(self._in_flight.datagram), now)
         reports, extras = (
-            ([], self._declares) if ticket.opened_at is None else (self._reports(now), [])
+            ([], self._opening_extras()) if ticket.opened_at is None else (self._reports(now), [])
         )  # rule 2
         start, is_retry = self.position or Position(), self._held_and_sent > 0
         packet = ticket.grant.seal_packet(
@@ -149,6 +150,11 @@ class Vehicle:
         self._held_and_sent = max(self._held_and_sent, len(reports))
         self._packets.sent(now)
         return packet.datagram
+
+    def _opening_extras(self) -> list[Extra]:
+        if self.position is None or self.position.next == 0:
+            return self._declares
+        return [*self._declares, Extra(wire.ACKNOWLEDGED, bytes(self.position))]
 
     def _reports(self, now):
         if self._path.is_testing and wire.PACKET_OVERHEAD_BYTES + len(self.held[0]) > SHORT_BYTES:
@@ -205,7 +211,9 @@ class Vehicle:
             self._held_and_sent -= saved
             self.position = theirs
         elif opening:  # rule 4
-            self.mismatches += self.position is not None
+            if self.position is not None:
+                self.mismatches += 1
+                self.group_was_behind = theirs.next <= self.position.next
             self.position, self._held_and_sent = theirs, 0
         elif theirs.next >= self.position.next:  # rule 5
             self._drop_ticket()

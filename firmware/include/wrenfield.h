@@ -80,8 +80,8 @@ enum {
     WRENFIELD_BUSY = 3,       /* the group asked for a pause, and the library will retry */
     WRENFIELD_OVER_QUOTA = 4, /* likewise, because this vehicle sends more than it may */
     WRENFIELD_REVOKED = 5,    /* revoked, or its key was replaced; it asks again every hour */
-    /* The flash was rolled back, or another device has these credentials. Nothing is lost, but held
-     * reports may be saved twice. This is the only sign of a clone, so report it. */
+    /* Held reports may be saved twice. Unless wrenfield_group_was_behind, the flash was rolled back or another
+     * device has these credentials. This is the only sign of a clone, so report it. */
     WRENFIELD_RENUMBERED = 6,
     /* Some reports decayed in flash before the group had them. The rest go on, and some may have been
      * acknowledged just now. wrenfield_flash_damage has the count. */
@@ -130,6 +130,10 @@ uint64_t wrenfield_next_deadline(const wrenfield_vehicle *vehicle);
 
 /* How many reports are not yet acknowledged. */
 size_t wrenfield_pending(const wrenfield_vehicle *vehicle);
+
+/* Whether the last WRENFIELD_RENUMBERED since wrenfield_init was because the group had lost reports that it had
+ * acknowledged. The device is then not at fault, and the library has told the group. */
+bool wrenfield_group_was_behind(const wrenfield_vehicle *vehicle);
 
 /* The signs that the flash is wearing out. Put them in a report when they rise. */
 typedef struct {

@@ -21,6 +21,8 @@ use vehicle::{
 pub struct Vehicle {
     logic: vehicle::Vehicle<FlashOutbox<Platform>, Key>,
     platform: Platform,
+    /// At the last renumbering.
+    was_group_behind: bool,
 }
 
 const _: () = assert!(
@@ -42,7 +44,7 @@ pub enum Status {
     OverQuota = 4,
     /// The vehicle is revoked, or its key was replaced.
     Revoked = 5,
-    /// The flash was rolled back, or another device has these credentials.
+    /// The group has lost reports, the flash was rolled back, or another device has these credentials.
     Renumbered = 6,
     /// Some reports decayed in flash before the group had them.
     ReportsLost = 7,
@@ -81,6 +83,7 @@ pub extern "C" fn wrenfield_init(
     vehicle.write(Vehicle {
         logic: vehicle::Vehicle::new(credentials, outbox),
         platform: *platform,
+        was_group_behind: false,
     });
     Status::Ok
 }
@@ -139,9 +142,12 @@ pub unsafe extern "C" fn wrenfield_receive(
     match event {
         Err(_) => Status::FlashFailed,
         Ok(Event::Acked(Acked {
-            renumbered: Some(_),
+            renumbered: Some(it),
             ..
-        })) => Status::Renumbered,
+        })) => {
+            vehicle.was_group_behind = it.is_group_behind();
+            Status::Renumbered
+        }
         Ok(Event::Acked(Acked { lost: 1.., .. })) => Status::ReportsLost,
         Ok(Event::Acked(Acked { released, .. })) if !released.is_empty() => Status::Acked,
         Ok(Event::Acked(Acked {
@@ -190,6 +196,12 @@ pub extern "C" fn wrenfield_next_deadline(vehicle: &Vehicle) -> u64 {
 #[unsafe(no_mangle)]
 pub extern "C" fn wrenfield_pending(vehicle: &Vehicle) -> usize {
     vehicle.logic.outbox().len()
+}
+
+/// Whether the last renumbering was because the group had lost reports.
+#[unsafe(no_mangle)]
+pub extern "C" fn wrenfield_group_was_behind(vehicle: &Vehicle) -> bool {
+    vehicle.was_group_behind
 }
 
 /// What failing flash has cost so far.

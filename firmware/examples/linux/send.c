@@ -63,7 +63,11 @@ static void step(void) {
     if (received < 0) return;
 
     switch (wrenfield_receive(&vehicle, now_ms(), datagram, (size_t)received)) {
-    case WRENFIELD_RENUMBERED: warnx("the session was renumbered: is another device using these credentials?"); break;
+    case WRENFIELD_RENUMBERED:
+        warnx("the session was renumbered: %s", wrenfield_group_was_behind(&vehicle)
+                                                    ? "the group lacks reports that it had acknowledged"
+                                                    : "is another device using these credentials?");
+        break;
     case WRENFIELD_REPORTS_LOST:
         warnx("reports lost so far: %u", wrenfield_flash_damage(&vehicle).lost_reports);
         has_lost = 1;

@@ -54,11 +54,7 @@ pub enum ClientError {
     },
     /// A warning, returned as an error so that it cannot be overlooked: it is the only sign of a cloned
     /// vehicle. The client has already adopted the new numbers, and the next call carries on.
-    #[error(
-        "the session was renumbered: this vehicle expected report {} to be next, and the group expects {}. \
-         Either its storage was rolled back, or another device has its credentials; if so, revoke it",
-        .0.from.next, .0.to.next
-    )]
+    #[error("{0}")]
     Renumbered(Renumbered),
     /// Also a warning.
     #[error(

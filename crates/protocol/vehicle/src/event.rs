@@ -1,6 +1,6 @@
 //! What a vehicle tells its caller about each datagram, in and out.
 
-use core::ops::Range;
+use core::{fmt, ops::Range};
 
 use wire::{AckNonce, Epoch, Expected, Extras, ExtrasBuf, Header, Malformed, Outcome, Position};
 
@@ -84,14 +84,37 @@ impl Acked {
     }
 }
 
-/// The session is not where the outbox thought: the vehicle's storage was rolled back, or another
-/// device has its credentials. Nothing is lost, but reports that it still holds may be saved twice.
+/// The session is not where the outbox thought. Unless [the group is behind](Self::is_group_behind), the vehicle's
+/// storage was rolled back, or another device has its credentials. Reports that it still holds may be saved twice.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Renumbered {
     /// Where the outbox had the session.
     pub from: Position,
     /// Where the group has it.
     pub to: Position,
+}
+
+impl Renumbered {
+    /// Whether the group has lost reports that it had acknowledged. The vehicle has told it so.
+    pub fn is_group_behind(&self) -> bool {
+        self.to.lacks_some_of(self.from)
+    }
+}
+
+impl fmt::Display for Renumbered {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let cause = if self.is_group_behind() {
+            "The group has lost reports that it had acknowledged, and this vehicle is not at fault; \
+             the group's operator should see `wrenfield status`"
+        } else {
+            "Either its storage was rolled back, or another device has its credentials; if so, revoke it"
+        };
+        write!(
+            f,
+            "the session was renumbered: this vehicle expected report {} to be next, and the group expects {}. {cause}",
+            self.from.next, self.to.next
+        )
+    }
 }
 
 /// Why a datagram changed nothing.

@@ -217,3 +217,35 @@ fn a_second_process_another_session_and_an_old_version_are_refused() {
         Err(OpenError::Refused(_, FlashError::UnknownFormat))
     ));
 }
+
+#[test]
+fn an_outbox_that_is_opened_with_more_capacity_keeps_its_reports_wherever_they_lie_in_the_file() {
+    for passed_through in (0..120).step_by(13) {
+        let directory = tempdir().unwrap();
+        let mut outbox = open(&directory, 30).unwrap();
+        for next in 1..=passed_through {
+            let hash = [0; 16];
+            outbox.push(&[0; 1024]).unwrap();
+            outbox.release(1, Position { next, hash }).unwrap();
+        }
+        (0..30).for_each(|it| outbox.push(&[it; 1024]).unwrap());
+        drop(outbox);
+
+        let mut outbox = open(&directory, 160).unwrap();
+        let mut expected = Vec::from_iter((0..30).map(|it| Some(vec![it; 1024])));
+        for number in 30..160 {
+            // The new room may lie between the ends of a ring that has wrapped.
+            while outbox.push(&[number; 1024]).is_err() {
+                assert!(contents(&outbox) == expected);
+                let oldest = expected.remove(0).unwrap();
+                assert!(oldest[0] < 30);
+                let position = outbox.position().unwrap().after(&oldest);
+                outbox.release(1, position).unwrap();
+            }
+            expected.push(Some(vec![number; 1024]));
+        }
+        drop(outbox);
+
+        assert!(contents(&open(&directory, 160).unwrap()) == expected);
+    }
+}

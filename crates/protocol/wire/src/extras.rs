@@ -10,7 +10,7 @@ use core::fmt;
 
 use arrayvec::ArrayVec;
 
-use crate::{ACK_BYTES, Clock, MIN_PATH_BYTES, reader::Reader};
+use crate::{ACK_BYTES, Clock, MIN_PATH_BYTES, Position, reader::Reader};
 
 /// What the longest ack has room for, each extra's type and length included.
 pub const MAX_EXTRAS_BYTES: usize = MIN_PATH_BYTES - ACK_BYTES - Clock::BYTES;
@@ -29,6 +29,7 @@ pub struct Extra<'a> {
 impl<'a> Extra<'a> {
     const SUPPORTS: u8 = 1;
     const FALLING_BEHIND: u8 = 2;
+    const ACKNOWLEDGED: u8 = 3;
 
     /// A vehicle's declaration, as big-endian bits. It goes in the packet that commits a ticket and not in the
     /// hello, since only that packet is known to be fresh, and changes anything in the shard.
@@ -68,6 +69,12 @@ impl<'a> Extras<'a> {
     /// Whether they include [`Self::FALLING_BEHIND`].
     pub fn is_falling_behind(&self) -> bool {
         self.clone().any(|it| it.kind == Extra::FALLING_BEHIND)
+    }
+
+    /// What [`ExtrasBuf::acknowledged`] says. A later vehicle may have more to say after the position.
+    pub fn acknowledged(&self) -> Option<Position> {
+        let extra = self.clone().find(|it| it.kind == Extra::ACKNOWLEDGED)?;
+        Position::read(&mut Reader(extra.value)).ok()
     }
 
     /// As they are encoded.
@@ -122,6 +129,12 @@ impl ExtrasBuf {
             );
         }
         Ok(Self(bytes))
+    }
+
+    /// Says that acks have taken the vehicle to `position`, so that a group which is behind that learns of its loss.
+    pub fn acknowledged(position: Position) -> Self {
+        let head = [EXTRA + Extra::ACKNOWLEDGED, Position::BYTES as u8];
+        Self(head.into_iter().chain(position.to_bytes()).collect())
     }
 
     /// Whether it holds no extra.

@@ -128,6 +128,12 @@ impl Position {
         }
     }
 
+    /// Whether a session that stands here must lack a report that led to `acknowledged`. One that has got further may
+    /// lack some too, but two positions cannot show that.
+    pub fn lacks_some_of(self, acknowledged: Self) -> bool {
+        self.next <= acknowledged.next && self != acknowledged
+    }
+
     /// Sequence numbers travel as 40 bits, which last 174 years at 200 reports a second.
     pub(crate) fn to_bytes(self) -> [u8; Self::BYTES] {
         let mut bytes = [0; Self::BYTES];

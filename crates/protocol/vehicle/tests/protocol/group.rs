@@ -28,6 +28,8 @@ pub struct Group {
     /// What the packet that opened the last ticket declared, and the extras in the last packet.
     pub supports: u16,
     pub extras: ExtrasBuf,
+    /// For each ticket whose first packet showed a loss: how many reports were saved, and how many acknowledged.
+    pub alarms: Vec<(u64, u64)>,
     /// The reports in packets that said that the vehicle was falling behind.
     pub sent_while_falling_behind: usize,
     /// Of the last ticket granted.
@@ -120,6 +122,7 @@ impl Group {
             time_offset_ms: 0,
             held: Vec::new(),
             supports: 0,
+            alarms: Vec::new(),
             ticket_secret: None,
             extras: ExtrasBuf::default(),
             sent_while_falling_behind: 0,
@@ -291,6 +294,9 @@ impl Group {
         }
         if opened.generation.succeeds(self.session.generation) {
             self.supports = opened.body.extras.supports();
+            let (ours, theirs) = (self.session.position, opened.body.extras.acknowledged());
+            let lost = theirs.filter(|it| ours.lacks_some_of(*it));
+            self.alarms.extend(lost.map(|it| (ours.next, it.next)));
         }
         let is_accepted = self.accepts(epoch, now);
         let session = &mut self.session;

@@ -8,7 +8,7 @@ use std::{
     path::PathBuf,
     sync::mpsc::{self, Receiver, RecvTimeoutError},
     thread,
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use anyhow::{Context, anyhow, ensure};
@@ -18,15 +18,17 @@ use vehicle::{Client, ClientError, Credentials, DiskOutbox, MAX_REPORT_BYTES, Ou
 use super::seconds;
 use crate::{group::local_members, text::count};
 
-/// Lines taken from the input at a time, and so the most that a failed run leaves in the outbox.
+/// Lines taken from the input at a time, while the group is saving them.
 const BATCH_LINES: usize = 512;
+/// Over a day of reports, at one every 5 s. The outbox's file takes up to 23 MB.
+const OUTBOX_LINES: usize = 20_000;
 /// While the input is quiet the vehicle still looks after its keys this often.
 const IDLE_STEP: Duration = Duration::from_millis(200);
 
 /// Send each line of standard input as a report, and exit once all are acknowledged
 ///
 /// A line is 1 to 1,024 bytes. Lines wait in an outbox on disk, beside the credentials, so those that one
-/// run could not deliver are sent first by the next. It fails if damage to the outbox has lost any.
+/// run could not deliver, up to 20,000, are sent first by the next. It fails if damage to the outbox has lost any.
 #[derive(clap::Args)]
 pub struct Send {
     /// The name that the vehicle was enrolled under
@@ -62,22 +64,26 @@ impl Send {
         let outbox = DiskOutbox::open(
             file.with_extension("outbox"),
             &credentials.certificate,
-            BATCH_LINES,
+            OUTBOX_LINES,
         )?;
+        let left_earlier = outbox.len() as u64;
         if !outbox.is_empty() {
             eprintln!(
                 "first sending {} that an earlier run left in the outbox",
-                count(outbox.len(), "report")
+                count(left_earlier, "report")
             );
         }
 
         let mut sender = Sender {
             client: Client::new(to, credentials, outbox)?,
             patience: self.patience,
+            lines: read_lines(),
+            awaiting_room: None,
+            untaken: None,
             taken: 0,
             lost: 0,
         };
-        let sent = sender.flush().and_then(|()| sender.send_all(&read_lines()));
+        let sent = sender.flush().and_then(|()| sender.send_all());
         if sender.lost > 0 {
             let loss = format!(
                 "the outbox lost {} that the group never got; see which with `wrenfield query`, and send only those again",
@@ -106,7 +112,7 @@ impl Send {
             .unwrap_or_default();
         eprintln!(
             "{} saved and acknowledged{newest}",
-            count(sender.taken, "report")
+            count(left_earlier + sender.taken, "report")
         );
         Ok(())
     }
@@ -140,6 +146,11 @@ impl Send {
 struct Sender {
     client: Client<DiskOutbox>,
     patience: Duration,
+    lines: Receiver<anyhow::Result<Vec<u8>>>,
+    /// The next line, if the outbox was full.
+    awaiting_room: Option<Vec<u8>>,
+    /// Why the next line can never go into the outbox. None after it is taken.
+    untaken: Option<anyhow::Error>,
     /// Lines of this run's input that have gone into the outbox.
     taken: u64,
     /// Reports that the outbox has lost during this run, which may be an earlier run's.
@@ -147,57 +158,105 @@ struct Sender {
 }
 
 impl Sender {
-    fn send_all(&mut self, lines: &Receiver<anyhow::Result<Vec<u8>>>) -> anyhow::Result<()> {
-        loop {
-            let first = match lines.recv_timeout(IDLE_STEP) {
-                Ok(line) => line,
-                Err(RecvTimeoutError::Disconnected) => return Ok(()),
+    fn send_all(&mut self) -> anyhow::Result<()> {
+        while self.untaken.is_none() {
+            let waiting = self.awaiting_room.take();
+            match waiting.map_or_else(|| self.lines.recv_timeout(IDLE_STEP), |it| Ok(Ok(it))) {
+                Ok(line) => {
+                    self.take(line);
+                    self.take_ready(BATCH_LINES, Duration::MAX);
+                    self.flush()?;
+                }
+                Err(RecvTimeoutError::Disconnected) => break,
                 Err(RecvTimeoutError::Timeout) => {
                     self.carry_on(|client| client.step(Duration::ZERO))
                         .map_err(|error| self.say_where(error))?;
-                    continue;
                 }
-            };
-            let mut batch = [first]
-                .into_iter()
-                .chain(lines.try_iter())
-                .take(BATCH_LINES);
-            let pushed = batch.try_for_each(|line| {
-                self.client.push(&line?)?;
-                self.taken += 1;
-                anyhow::Ok(())
-            });
-            // The lines before a bad one are good reports.
-            let flushed = self.flush();
-            if let Err(error) = &pushed
-                && let Some(PushError::<io::Error>::Storage(_)) = error.downcast_ref()
-            {
-                return Err(self.say_roughly_where(error));
             }
-            flushed?;
-            pushed.with_context(|| {
-                let rest = if self.lost == 0 {
-                    ", with all before it saved"
-                } else {
-                    ""
-                };
-                format!("stopped at line {}{rest}", self.taken + 1)
-            })?;
+        }
+        let Some(error) = self.untaken.take() else {
+            return Ok(());
+        };
+        let rest = match self.lost {
+            0 => ", with all before it saved",
+            _ => "",
+        };
+        Err(error.context(format!("stopped at line {}{rest}", self.taken + 1)))
+    }
+
+    fn held(&self) -> usize {
+        self.client.vehicle().outbox().len()
+    }
+
+    fn take(&mut self, line: anyhow::Result<Vec<u8>>) {
+        match line.map(|line| (self.client.push(&line), line)) {
+            Ok((Ok(()), _)) => self.taken += 1,
+            Ok((Err(PushError::Full), line)) if self.held() > 0 => self.awaiting_room = Some(line),
+            Ok((Err(error), _)) => self.untaken = Some(error.into()),
+            Err(error) => self.untaken = Some(error),
         }
     }
 
+    /// Takes the lines that have been read, until the outbox holds `max_held` or `max_time` has passed.
+    fn take_ready(&mut self, max_held: usize, max_time: Duration) {
+        let began = Instant::now();
+        while self.untaken.is_none()
+            && self.awaiting_room.is_none()
+            && self.held() < max_held
+            && began.elapsed() < max_time
+            && let Ok(line) = self.lines.try_recv()
+        {
+            self.take(line);
+        }
+    }
+
+    /// The lines before a bad one are good reports, so they are delivered too.
     fn flush(&mut self) -> anyhow::Result<()> {
-        let patience = self.patience;
-        self.carry_on(|client| client.flush(patience))
-            .map_err(|error| self.say_where(error))
+        let delivered = self.deliver();
+        if let Some(error) = &self.untaken
+            && let Some(PushError::<io::Error>::Storage(_)) = error.downcast_ref()
+        {
+            return Err(self.say_roughly_where(error));
+        }
+        delivered.map_err(|error| self.say_where(error))
+    }
+
+    /// Empties the outbox. While the group is silent it takes more lines, which would otherwise be lost with the pipe.
+    fn deliver(&mut self) -> Result<(), ClientError> {
+        let (step, mut silent_for) = (IDLE_STEP.min(self.patience), Duration::ZERO);
+        loop {
+            let held = self.held();
+            let group = match self.carry_on(|client| client.flush(step)) {
+                Err(ClientError::Stalled { group, .. }) => group,
+                done => return done,
+            };
+            silent_for = if self.held() < held {
+                step
+            } else {
+                silent_for + step
+            };
+            if silent_for >= self.patience {
+                self.take_ready(usize::MAX, Duration::MAX);
+                return Err(ClientError::Stalled {
+                    group,
+                    unacknowledged: self.held(),
+                    patience: self.patience,
+                });
+            }
+            self.take_ready(usize::MAX, step);
+        }
     }
 
     /// Whatever has failed, the lines that were taken would be saved twice if they were sent again.
     fn say_where(&self, error: ClientError) -> anyhow::Error {
+        let full = match self.awaiting_room {
+            Some(_) => ". The outbox is full, so it took none after those",
+            None => "",
+        };
         match error {
             ClientError::Outbox(_) => self.say_roughly_where(error),
             _ => anyhow!(
-                "{error}. The next `send` first delivers what is left in the outbox, so do not repeat the {} that this one took",
+                "{error}. The next `send` first delivers what is left in the outbox, so do not repeat the {} that this one took{full}",
                 count(self.taken, "line")
             ),
         }
@@ -232,7 +291,7 @@ impl Sender {
 
 /// Reads on a thread of its own, so that a line is sent when it is typed and not when the input ends.
 fn read_lines() -> Receiver<anyhow::Result<Vec<u8>>> {
-    let (lines, receiver) = mpsc::sync_channel(BATCH_LINES);
+    let (lines, receiver) = mpsc::sync_channel(OUTBOX_LINES);
     thread::spawn(move || {
         let mut input = io::stdin().lock();
         std::iter::from_fn(|| read_line(&mut input).transpose())

@@ -124,6 +124,26 @@ fn lines_sent_while_the_group_is_down_are_delivered_by_the_next_send() {
 }
 
 #[test]
+fn send_keeps_all_of_its_input_while_out_of_coverage_and_counts_it_when_it_is_delivered() {
+    let group = Group::new();
+    group.run("enroll van");
+    let nowhere = std::net::UdpSocket::bind("127.0.0.1:0").unwrap();
+    let to = nowhere.local_addr().unwrap();
+    let lines = Vec::from_iter((0..700).map(|it| it.to_string()));
+
+    for some in [&lines[..600], &lines[600..]] {
+        let send = format!("send van --to {to} --patience 2");
+        let said = group.start(&send, &some.join("\n")).fails();
+        assert_mentions(&said, &[&format!("the {} lines", some.len())]);
+    }
+    let mut send = group.start("send van", "");
+    send.succeeds();
+
+    assert_mentions(&send.stderr(), &["700 reports saved"]);
+    assert_eq!(group.query("van"), lines);
+}
+
+#[test]
 fn demo_vehicles_keep_reporting_when_a_server_is_killed_and_it_is_not_restarted() {
     let group = Group::with("--sites 5 --servers-per-site 1 --vehicles 10");
     wait_until("a live line", || group.up.stdout().contains("10 acked/s"));
