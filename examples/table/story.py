@@ -193,7 +193,8 @@ def guide_queries():
 
 
 def the_guide_is_right():
-    everything, van, counts = guide_queries()
+    everything, van, gaps, counts = guide_queries()
+    assert gaps == [] and all(read(f"{table}/gaps", "from_ms", 0, 2**62).is_empty() for read in READERS)
     assert everything[0][0] > 1500 and len(van) == dict(counts)["van"] == 1500
     for program in in_the_guide("python"):
         exec(program, scope := {})

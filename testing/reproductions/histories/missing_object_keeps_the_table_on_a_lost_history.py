@@ -1,6 +1,7 @@
 """A lost history has let an object expire that the cold copy lists. After `restore --in-place` the keeper cannot read
 its footer, and so commits nothing for that prefix. The table goes on giving the lost history's reports, lacks the new
-ones, and shows no later erasure or revocation. With `control` nothing expires. It needs deltalake."""
+ones, and shows no later erasure or revocation. Nor may it leave that object out: a read must fail until it has been given up.
+With `control` nothing expires. It needs deltalake."""
 
 import glob
 import os
@@ -17,10 +18,17 @@ group.enroll("van")
 root = f"{group.lake}/group-{group.id}"
 
 
+def files(table=""):
+    return {it.removeprefix("file://") for it in DeltaTable(root + table).file_uris()}
+
+
+def missing():
+    return {it for it in files() if not os.path.exists(it)}
+
+
 def rows_after_a_round(table=""):
     print(group.run("table", group.lake, "--once").stderr, end="")
-    files = DeltaTable(root + table).file_uris()
-    return [row for it in files for row in parquet.read_table(it.removeprefix("file://")).to_pylist()]
+    return [row for it in files(table) - missing() for row in parquet.read_table(it).to_pylist()]
 
 
 def reports():
@@ -45,12 +53,19 @@ wait_for("the table", lambda: (5, "lost5") in reports())
 group.return_to_cold_copy()
 group.must("restore", "--in-place", "--yes")
 send("new")
-seen = reports()
+seen, is_short = reports(), not files() & set(early)
 group.must("revoke", "van")
 group.must("erase", "van", "--yes")
 group.await_backups()
 (vehicle,) = rows_after_a_round("/vehicles")
+if missing():
+    group.give_up_objects()
+is_mended = reports() == seen and not missing()
 verdict(
-    seen != [(n, f"new{n}") for n in range(3, 6)] or not vehicle["revoked"] or vehicle["erased_below"] < 6,
-    f"the table gave {seen}, and then {vehicle}",
+    seen != [(n, f"new{n}") for n in range(3, 6)]
+    or not vehicle["revoked"]
+    or vehicle["erased_below"] < 6
+    or is_short
+    or not is_mended,
+    f"the table gave {seen}, and then {vehicle}; it left the object out: {is_short}; it can now be read: {is_mended}",
 )

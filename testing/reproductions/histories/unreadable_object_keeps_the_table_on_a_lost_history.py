@@ -46,13 +46,16 @@ def send(word):
     return max(set(glob.glob(f"{root}/shard-0/*.parquet")) - before, key=os.path.getsize)
 
 
-def table():
+def table(bad=None):
     print(
         sp.run(group.command("table", group.lake, "--once"), env=env, capture_output=True, text=True).stderr[
             -400:
         ]
     )
     files = [it.removeprefix("file://") for it in DeltaTable(root).file_uris()]
+    if bad:
+        assert bad in files, "the table leaves it out, and so gives short answers"
+        files.remove(bad)
     return sorted(row["payload"].decode() for it in files for row in parquet.read_table(it).to_pylist())
 
 
@@ -68,5 +71,5 @@ if "control" in sys.argv:
     open(bad, "r+b").write(bytes(os.path.getsize(bad)))
 else:
     env.update(LD_PRELOAD=shim, BAD=bad)
-seen = [table() for _ in range(3)][-1]
+seen = [table(bad) for _ in range(3)][-1]
 verdict("lost0" in seen or "new0" not in seen, f"after three rounds the table gives {seen}")

@@ -73,6 +73,13 @@ class Fleet(Rig):
         wait_for("archiving", lambda: not any(pieces_in(f"{self.data(it)}/shards/*") for it in self.servers))
         self.await_backups()
 
+    def give_up_objects(self):
+        """Those that are missing from the archive, once `status` names them. Returns when the backups say so."""
+        is_named = lambda: "unsafe-recover --history" in " ".join(self.status().get("advice", []))
+        wait_for("`status` to miss an object", is_named)
+        self.must("unsafe-recover", "--history", "--yes")
+        self.await_backups()
+
     def stop(self):
         """Stops every server cleanly, as before a cold copy."""
         for process in self.servers.values():

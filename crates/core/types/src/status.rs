@@ -304,6 +304,18 @@ pub struct Gap {
     pub until: WallTime,
 }
 
+impl Gap {
+    /// Of every session under `prefix`.
+    pub fn of_prefix(prefix: wire::Prefix, dates: std::ops::Range<WallTime>) -> Self {
+        Self {
+            first_session: SessionId::new(prefix, 0),
+            last_session: SessionId::new(prefix, u64::MAX),
+            from: dates.start,
+            until: dates.end,
+        }
+    }
+}
+
 impl std::fmt::Display for Gap {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         let Self {

@@ -1,4 +1,4 @@
-//! Brings a group's two tables up to date with its shards' backups, one round at a time.
+//! Brings a group's tables up to date with its shards' backups, one round at a time.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -6,7 +6,7 @@ use std::{
     time::Duration,
 };
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Error, Result, bail};
 use archive::Store;
 use directory::{HistoryRank, Manifest};
 use rand::seq::SliceRandom;
@@ -17,18 +17,26 @@ use server::{
 use storage::backups;
 use wire::{Prefix, ShardId};
 
-use crate::{reports::Reports, vehicles::Vehicles};
+use crate::{
+    gaps,
+    reports::{Change, Reports},
+    small_table::SmallTable,
+    vehicles,
+};
 
 const PING_TIMEOUT: Duration = Duration::from_secs(10);
 /// A shard makes two backups a second at most, and a try takes a few requests.
 const MAX_TRIES: usize = 5;
+const HELD_BACK: &str = "it takes no newer reports until every backup and object can be read; put back any that is \
+                         missing or damaged, or give up an object's reports with `wrenfield unsafe-recover --history`";
 
 pub struct Keeper<'a> {
     store: &'a Store,
     group: u64,
     keep: Duration,
     reports: Reports<'a>,
-    vehicles: Vehicles<'a>,
+    vehicles: SmallTable<'a>,
+    gaps: SmallTable<'a>,
     /// The latest backups that have been listed. A listing can miss one as it is replaced, so none is forgotten.
     latest: BTreeMap<Prefix, Ranks>,
     /// Those that the tables agree with.
@@ -69,7 +77,8 @@ impl<'a> Keeper<'a> {
             group,
             keep,
             reports: Reports::new(store, group),
-            vehicles: Vehicles::new(store, group),
+            vehicles: vehicles::table(store, group),
+            gaps: gaps::table(store, group),
             latest: BTreeMap::new(),
             followed: BTreeMap::new(),
             pedigrees: BTreeMap::new(),
@@ -78,21 +87,18 @@ impl<'a> Keeper<'a> {
         }
     }
 
-    /// A round that fails leaves both tables readable, and the next takes up what it left.
+    /// A round that fails leaves the tables readable, and the next takes up what it left.
     /// A prefix with a damaged backup or object does not hold up the others.
     pub fn round(&mut self) -> Result<()> {
         self.store.ping(self.group, PING_TIMEOUT)?;
         // The logs are read before the backups, and a commit fails if its log has moved on since.
         // So even a second keeper cannot put an older backup's files in the place of a newer one's.
-        if self.reports.refresh()? {
-            self.followed.clear();
-        }
-        if self.vehicles.refresh()? {
+        if self.reports.refresh()? | self.vehicles.refresh()? | self.gaps.refresh()? {
             self.followed.clear();
         }
         self.list_backups()?;
 
-        self.reports.create()?;
+        self.gaps.create()?;
         self.vehicles.create()?;
 
         let mut failures = Vec::from_iter(self.look_for_a_new_history().err());
@@ -107,27 +113,43 @@ impl<'a> Keeper<'a> {
         if self.followed.is_empty() {
             failures.extend(self.reports.tidy(self.keep, std::iter::empty()).err());
         }
-        // In a new order each time, so that keepers which never finish a round still serve every prefix.
-        let mut prefixes = Vec::from_iter(self.latest.clone());
-        prefixes.shuffle(&mut rand::rng());
-        for (prefix, ranks) in prefixes {
-            if self.followed.get(&prefix) != Some(&ranks) {
-                self.followed.remove(&prefix);
-                match self.follow(prefix, &ranks) {
-                    Ok(()) => drop(self.followed.insert(prefix, ranks)),
-                    Err(error) => failures.push(error),
-                }
-            }
-        }
+        failures.extend(self.follow_backups());
         let shards = self.latest.values().flat_map(Ranks::keys).copied();
         failures.extend(self.reports.tidy(self.keep, shards).err());
         failures.extend(self.vehicles.tidy(self.keep).err());
+        failures.extend(self.gaps.tidy(self.keep).err());
         let count = failures.len();
         match failures.into_iter().next() {
             None => Ok(()),
             Some(only) if count == 1 => Err(only),
             Some(first) => Err(first.context(format!("the first of {count} failures"))),
         }
+    }
+
+    /// Returns whatever failed. A gap is published before its reports leave the table, and withdrawn after they return.
+    fn follow_backups(&mut self) -> Vec<Error> {
+        // In a new order each time, so that keepers which never finish a round still serve every prefix's vehicles.
+        let mut prefixes = Vec::from_iter(self.latest.clone());
+        prefixes.retain(|(prefix, ranks)| self.followed.get(prefix) != Some(ranks));
+        prefixes.shuffle(&mut rand::rng());
+        let (mut changes, mut former_gaps, mut failures) = (Vec::new(), Vec::new(), Vec::new());
+        for (prefix, ranks) in &prefixes {
+            self.followed.remove(prefix);
+            match self.prepare(*prefix, ranks, &mut former_gaps) {
+                Ok(mut change) => {
+                    failures.append(&mut change.unread);
+                    changes.push(change);
+                }
+                Err(error) => failures.push(error),
+            }
+        }
+        let committed = self.reports.commit(changes, failures.is_empty());
+        if !failures.is_empty() {
+            let failures = failures.into_iter().map(|it| it.context(HELD_BACK));
+            return failures.chain(committed.err()).collect();
+        }
+        let withdrawn = committed.and_then(|()| self.gaps.remove(former_gaps));
+        Vec::from_iter(withdrawn.map(|()| self.followed.extend(prefixes)).err())
     }
 
     /// Without a child's backup, its vehicles would go back to what its parent knew. So none is ever forgotten.
@@ -157,9 +179,16 @@ impl<'a> Keeper<'a> {
         outcome
     }
 
-    /// A backup that cannot be read holds up no other. Its shard's reports stay as they are, unless they may be a lost
-    /// history's. A wrong answer is worse than a short one, so those are left out until it can be read.
-    fn follow(&mut self, prefix: Prefix, ranks: &Ranks) -> Result<()> {
+    /// Brings a prefix's vehicles and gaps up to date, and returns what its reports need.
+    ///
+    /// If a backup cannot be read, its shard's reports stay as they are, unless they may be a lost history's. Nothing
+    /// then says which objects it has, so a gap takes their place until it can be read.
+    fn prepare(
+        &mut self,
+        prefix: Prefix,
+        ranks: &Ranks,
+        former_gaps: &mut Vec<String>,
+    ) -> Result<Change> {
         let (mut shards, mut gone, mut unread) = (Vec::new(), Vec::new(), Vec::new());
         for &id in ranks.keys() {
             match self.read_and_hold(id) {
@@ -184,13 +213,21 @@ impl<'a> Keeper<'a> {
             };
             gone.extend(ranks.keys().filter(|id| is_lost(id) || may_be_wrong(id)));
         }
-        // Erasures and revocations need no object, so they wait for none.
-        let reports = self.reports.follow(&shards, &gone);
-        match unread.pop() {
-            // Its vehicles would go back to what its parent knew.
-            Some((_, error)) => Err(error),
-            None => reports.and(self.vehicles.follow(prefix, &shards)),
+        // Erasures and revocations need no object, so they wait for none. But without a child's backup, its vehicles
+        // would go back to what its parent knew.
+        if unread.is_empty() {
+            self.vehicles.replace(prefix, vehicles::rows(&shards))?;
         }
+        let is_left_out = unread.iter().any(|(id, _)| gone.contains(id));
+        former_gaps.extend(
+            self.gaps
+                .add(prefix, gaps::rows(prefix, &shards, is_left_out))?,
+        );
+        let mut change = self.reports.plan(&shards, &gone)?;
+        change
+            .unread
+            .extend(unread.into_iter().map(|(_, error)| error));
+        Ok(change)
     }
 
     fn read(&mut self, id: ShardId) -> Result<Backup> {

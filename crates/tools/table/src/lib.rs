@@ -7,12 +7,15 @@
 //! group-5f0c…/_delta_log/     the table of reports
 //! group-5f0c…/shard-12/       its files, which only the shard's leader writes and deletes
 //! group-5f0c…/vehicles/       a second table, with a row for each vehicle
+//! group-5f0c…/gaps/           a third, with a row for each span of reports that is lost
 //! ```
 
 mod delta;
+mod gaps;
 mod keeper;
 mod reports;
 mod rows;
+mod small_table;
 mod vehicles;
 
 pub use keeper::Keeper;

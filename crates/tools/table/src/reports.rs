@@ -4,17 +4,21 @@
 //!
 //! The shard's leader deletes objects, and the *hold* tells it which to spare: every one that any version in the log has.
 //! So an object is held before it is committed, and let go only after the last such version has been deleted.
+//!
+//! A version has all of each shard's objects up to some flush. While anything cannot be read, no shard goes on to later
+//! flushes, so the table is behind, as a reader can see, and is not short.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
     io::ErrorKind,
+    sync::Arc,
     time::{Duration, Instant},
 };
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Error, Result, bail};
 use archive::Store;
 use bytes::Bytes;
-use directory::{Object, PieceId};
+use directory::{Manifest, Object, PieceId};
 use rayon::prelude::*;
 use segments::{MAX_EMPTY_PART_BYTES, Part, ReadAt};
 use storage::backups;
@@ -49,6 +53,20 @@ pub struct Reports<'a> {
     holds_up_a_purge: bool,
 }
 
+/// What would make one prefix's files those that its shards' backups name.
+#[derive(Default)]
+pub struct Change {
+    /// These stand in for files that are `removed`, or lie before some that the table has, so they cannot wait.
+    added: Vec<File>,
+    removed: Vec<String>,
+    /// Of later flushes than the table has.
+    later: Vec<File>,
+    /// Why each of its objects that could not be read, could not.
+    pub unread: Vec<Error>,
+    /// `None` for a shard of a lost history.
+    manifests: Vec<(ShardId, Option<Arc<Manifest>>)>,
+}
+
 impl<'a> Reports<'a> {
     pub fn new(store: &'a Store, group: u64) -> Self {
         let definition = Definition {
@@ -62,11 +80,6 @@ impl<'a> Reports<'a> {
             held: BTreeMap::new(),
             holds_up_a_purge: false,
         }
-    }
-
-    /// Makes the table, with no rows, unless it is there.
-    pub fn create(&mut self) -> Result<()> {
-        self.log.commit(Vec::new(), Vec::new())
     }
 
     /// As [`Log::refresh`].
@@ -89,12 +102,9 @@ impl<'a> Reports<'a> {
         Ok(backups::latest_of(self.store, self.group, shard.id)? == Some(shard.rank))
     }
 
-    /// Makes a prefix's files those that the backups of its `shards` name, which must have been [held](Self::hold_new).
-    /// It is one commit, since after a restore the two histories may have one report's number in different shards.
-    ///
-    /// An object that is missing or damaged may stay so for good. So the rest is committed, and then this fails.
-    pub fn follow(&mut self, shards: &[Shard], lost: &[ShardId]) -> Result<()> {
-        let (mut added, mut removed, mut left_out) = (Vec::new(), Vec::new(), Vec::new());
+    /// The objects of `shards` must have been [held](Self::hold_new).
+    pub fn plan(&self, shards: &[Shard], lost: &[ShardId]) -> Result<Change> {
+        let mut change = Change::default();
         // A table that has a lost history's reports answers wrongly, so it waits for no object.
         let has_lost = |id: &ShardId| self.log.paths(&folder(*id)).next().is_some();
         let is_wrong = lost.iter().any(has_lost)
@@ -102,39 +112,59 @@ impl<'a> Reports<'a> {
                 objects(self.log.paths(&folder(*id))).any(|it| !manifest.is_own(it))
             });
         for shard in shards {
-            let (id, wanted) = (shard.id, wanted(shard));
+            let (id, folder, wanted) = (shard.id, folder(shard.id), wanted(shard));
+            let reached = objects(self.log.paths(&folder))
+                .map(|it| it.id.segment.last)
+                .max();
             let new = self.new_objects(shard).into_par_iter();
-            let new = new.map(|(object, bytes)| (object, self.describe(id, object, bytes)));
-            for (object, file) in new.collect::<Vec<_>>() {
+            let new = new.map(|(object, bytes)| (object, bytes, self.describe(id, object, bytes)));
+            for (object, bytes, file) in new.collect::<Vec<_>>() {
+                let can_wait = !is_wrong && Some(object.id.segment.first) > reached;
                 match file.with_context(|| format!("cannot read {}", object.path(self.group, id))) {
-                    Ok(file) => added.push(file),
+                    Ok(file) if can_wait => change.later.push(file),
+                    Ok(file) => change.added.push(file),
+                    Err(error) if can_wait => change.unread.push(error),
                     Err(error) if may_pass(&error) && !is_wrong => return Err(error),
-                    Err(error) => left_out.push(error),
+                    // A query then fails, as it would if the object had gone a moment later.
+                    Err(error) => {
+                        change.added.push(File::unread(path(id, object), bytes));
+                        change.unread.push(error);
+                    }
                 }
             }
-            let folder = folder(id);
             let gone = objects(self.log.paths(&folder)).filter(|it| !wanted.contains_key(it));
-            removed.extend(gone.map(|it| path(id, it)));
+            change.removed.extend(gone.map(|it| path(id, it)));
+            change.manifests.push((id, Some(shard.manifest.clone())));
         }
         for &id in lost {
-            removed.extend(self.log.paths(&folder(id)).cloned());
+            change.removed.extend(self.log.paths(&folder(id)).cloned());
+            change.manifests.push((id, None));
         }
-        self.log.commit(added, removed)?;
+        Ok(change)
+    }
 
-        for Shard { id, manifest, .. } in shards {
-            self.holds_up_a_purge |= objects(self.log.earlier_paths(&folder(*id)))
-                .any(|it| manifest.has_purged(it) || !manifest.is_own(it));
+    /// It is one commit, since after a restore the two histories may have one report's number in different shards.
+    /// The table is made, and takes later flushes, only if every backup and new object `was_read`.
+    pub fn commit(&mut self, mut changes: Vec<Change>, was_read: bool) -> Result<()> {
+        let (mut added, mut removed) = (Vec::new(), Vec::new());
+        for change in &mut changes {
+            added.append(&mut change.added);
+            removed.append(&mut change.removed);
+            if was_read {
+                added.append(&mut change.later);
+            }
         }
-        // No backup says when a purge needs the objects of a lost history's shard.
-        for &id in lost {
-            self.holds_up_a_purge |= self.log.earlier_paths(&folder(id)).next().is_some();
+        if was_read || self.log.next_version() > 0 {
+            self.log.commit(added, removed)?;
         }
-        let count = left_out.len();
-        left_out.pop().map_or(Ok(()), |error| {
-            Err(error.context(format!(
-                "it leaves out missing or damaged objects ({count}); see `wrenfield status`"
-            )))
-        })
+        for (id, manifest) in changes.iter().flat_map(|it| &it.manifests) {
+            // No backup says when a purge needs the objects of a lost history's shard.
+            let must_go = |object| {
+                (manifest.as_ref()).is_none_or(|it| it.has_purged(object) || !it.is_own(object))
+            };
+            self.holds_up_a_purge |= objects(self.log.earlier_paths(&folder(*id))).any(must_go);
+        }
+        Ok(())
     }
 
     /// Whether the table has any of the shard's objects that `history` has flushed.
@@ -221,7 +251,7 @@ fn wanted(shard: &Shard) -> BTreeMap<Object, u64> {
     shard.manifest.objects().filter(has_reports).collect()
 }
 
-/// Whether the store failed, and so nothing is known of the object. To leave that out would give a short answer.
+/// Whether the store failed, and so nothing is known of the object.
 fn may_pass(error: &anyhow::Error) -> bool {
     matches!(
         error.downcast_ref(),
@@ -269,31 +299,31 @@ impl ReadAt for InStore<'_> {
 
 #[cfg(test)]
 mod tests {
-    use std::{sync::Arc, time::SystemTime};
+    use std::time::SystemTime;
 
     use object_store::memory::InMemory;
 
     use super::*;
 
     #[test]
-    fn an_object_is_left_out_if_it_is_missing_or_damaged_but_not_if_the_store_is_down() {
+    fn an_object_that_is_missing_or_damaged_is_told_from_a_store_that_is_down() {
         let memory = Arc::new(InMemory::new());
         let up = Store::in_memory(move || Ok(memory.clone()), |_| SystemTime::now());
         let outage = || Err(archive::Error::Unavailable("it is down".into()));
         let down = Store::in_memory(outage, |_| SystemTime::now());
         let name = "0000000000-0000000000-1-0-00000000000000ab.parquet";
         let object = Object::from_name(name).unwrap();
-        let is_left_out = |store| {
+        let is_bad = |store| {
             let file = Reports::new(store, 1).describe(ShardId(0), object, 9000);
             !may_pass(&file.err().unwrap().context("cannot read it"))
         };
 
-        assert!(!is_left_out(&down));
-        assert!(is_left_out(&up));
+        assert!(!is_bad(&down));
+        assert!(is_bad(&up));
         for bytes in [10, 9000] {
             up.put(&object.path(1, ShardId(0)), &vec![7; bytes])
                 .unwrap();
-            assert!(is_left_out(&up));
+            assert!(is_bad(&up));
         }
     }
 

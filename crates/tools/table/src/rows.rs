@@ -13,8 +13,7 @@ use serde_json::Value;
 /// This many are held in memory, as JSON.
 const ROW_GROUP_ROWS: usize = 16 << 10;
 
-/// Only the fields at the top of `schema` may be optional, and a list or a map may have one entry at most.
-/// So no value repeats, and its definition level is all that Parquet needs to place it.
+/// Only the fields at the top of `schema`, and its leaves, may be optional. No list or map may be within another.
 pub fn to_parquet(schema: &str, rows: impl Iterator<Item = Value>) -> Result<Vec<u8>> {
     let properties = WriterProperties::builder()
         .set_compression(Compression::ZSTD(Default::default()))
@@ -41,16 +40,22 @@ fn write_column(
     rows: &[Value],
 ) -> Result<()> {
     let (path, mut values) = (column.path().parts(), Vec::new());
-    let levels = Vec::from_iter(rows.iter().map(|row| match value_at(path, row) {
-        Some(value) => {
-            values.push(value);
-            column.max_def_level()
+    let (mut levels, mut repetitions) = (Vec::new(), Vec::new());
+    for row in rows {
+        let before = values.len();
+        add_values_at(path, row, &mut values);
+        let count = values.len() - before;
+        let level = match count {
+            1.. => column.max_def_level(),
+            0 if row[&path[0]].is_null() => 0,
+            // An empty list or map, or a leaf that is null.
+            0 => column.max_def_level() - 1,
+        };
+        for nth in 0..count.max(1) {
+            levels.push(level);
+            repetitions.push(i16::from(nth > 0));
         }
-        None if row[&path[0]].is_null() => 0,
-        // An empty list or map.
-        None => column.max_def_level() - 1,
-    }));
-    let repetitions = vec![0; rows.len()];
+    }
     let (levels, repetitions) = (Some(&levels[..]), Some(&repetitions[..]));
     let text = |value: &Value| Some(ByteArray::from(value.as_str()?));
     let int = |value: &Value| value.as_i64()?.try_into().ok();
@@ -78,23 +83,15 @@ fn all<T>(values: &[Value], convert: impl Fn(&Value) -> Option<T>) -> Vec<T> {
 }
 
 /// Parquet names the levels of a list `list.element`, and those of a map `key_value.key` and `key_value.value`.
-fn value_at(path: &[String], within: &Value) -> Option<Value> {
+fn add_values_at(path: &[String], within: &Value, values: &mut Vec<Value>) {
     match (path, within) {
-        (_, Value::Null) => None,
-        ([], value) => Some(value.clone()),
-        ([_, _], Value::Array(list)) => only(list.iter()).cloned(),
-        ([level, side], Value::Object(map)) if level == "key_value" => {
-            let (key, value) = only(map.iter())?;
-            Some(match side.as_str() {
-                "key" => key.as_str().into(),
-                _ => value.clone(),
-            })
-        }
-        ([field, rest @ ..], object) => value_at(rest, &object[field]),
+        (_, Value::Null) => {}
+        ([], value) => values.push(value.clone()),
+        ([_, _], Value::Array(list)) => values.extend_from_slice(list),
+        ([level, side], Value::Object(map)) if level == "key_value" => match side.as_str() {
+            "key" => values.extend(map.keys().map(|key| key.as_str().into())),
+            _ => values.extend(map.values().cloned()),
+        },
+        ([field, rest @ ..], object) => add_values_at(rest, &object[field], values),
     }
-}
-
-fn only<T>(mut entries: impl ExactSizeIterator<Item = T>) -> Option<T> {
-    assert!(entries.len() <= 1, "the other entries would be lost");
-    entries.next()
 }

@@ -30,12 +30,7 @@ pub(crate) fn list_lost_ends(logs: &mut BTreeMap<LogId, LogStatus>) {
         let parent = logs.get_mut(&log).expect("it is one of the keys");
         let (end, from) = parent.reports_end;
         if let Some((_, until)) = counted.into_iter().flatten().find(|it| it.0 > end) {
-            parent.history.lost.push(Gap {
-                first_session: SessionId::new(shard.prefix(), 0),
-                last_session: SessionId::new(shard.prefix(), u64::MAX),
-                from,
-                until,
-            });
+            (parent.history.lost).push(Gap::of_prefix(shard.prefix(), from..until));
         }
     }
 }

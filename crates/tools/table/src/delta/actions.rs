@@ -9,6 +9,9 @@ use xxhash_rust::xxh3::xxh3_128;
 /// No other program knows this feature, so the protocol forbids them all to write, and lets them all read. Otherwise one
 /// `VACUUM` would delete the backups, and every object that the table has yet to list.
 const WRITER_FEATURE: &str = "wrenfieldArchive";
+/// Delta counts a column that cannot be null as an invariant. Spark will not even read a table that has one, unless it
+/// lists this feature.
+const INVARIANTS: &str = "invariants";
 /// For a `VACUUM` that does not look at features. It spares any file that is younger than this.
 const VACUUM_SPARES: &str = "interval 2600 weeks";
 
@@ -35,7 +38,7 @@ pub struct File {
     pub size: u64,
     pub modification_time: u64,
     /// JSON, by which readers skip the file.
-    pub stats: String,
+    pub stats: Option<String>,
 }
 
 /// What a keeper needs of a line of the log.
@@ -43,11 +46,31 @@ pub struct File {
 pub struct Action {
     pub add: Option<File>,
     pub remove: Option<Removal>,
+    pub protocol: Option<Protocol>,
 }
 
 #[derive(Deserialize)]
 pub struct Removal {
     pub path: String,
+}
+
+#[derive(Default, Deserialize)]
+#[serde(rename_all = "camelCase")]
+pub struct Protocol {
+    pub writer_features: Vec<String>,
+}
+
+impl Protocol {
+    const WRITER_FEATURES: [&str; 2] = [WRITER_FEATURE, INVARIANTS];
+
+    pub fn is_current(&self) -> bool {
+        let is_listed = |feature: &&str| self.writer_features.iter().any(|it| it == feature);
+        Self::WRITER_FEATURES.iter().all(is_listed)
+    }
+
+    pub fn action() -> Value {
+        json!({ "protocol": { "minReaderVersion": 1, "minWriterVersion": 7, "writerFeatures": Self::WRITER_FEATURES } })
+    }
 }
 
 impl Column {
@@ -65,7 +88,6 @@ impl Definition {
         let fields = Vec::from_iter(self.columns.iter().map(
             |it| json!({ "name": it.name, "type": it.kind, "nullable": it.nullable, "metadata": {} }),
         ));
-        let protocol = json!({ "minReaderVersion": 1, "minWriterVersion": 7, "writerFeatures": [WRITER_FEATURE] });
         let metadata = json!({
             "id": self.id(),
             "format": { "provider": "parquet", "options": {} },
@@ -73,10 +95,7 @@ impl Definition {
             "partitionColumns": [],
             "configuration": { "delta.deletedFileRetentionDuration": VACUUM_SPARES },
         });
-        [
-            json!({ "protocol": protocol }),
-            json!({ "metaData": metadata }),
-        ]
+        [Protocol::action(), json!({ "metaData": metadata })]
     }
 
     /// In the form of a UUID. The root has the group's id in it, which is random.
@@ -101,10 +120,18 @@ impl File {
             "nullCount": each(|_| 0),
         });
         Self {
+            stats: Some(stats.to_string()),
+            ..Self::unread(path, size)
+        }
+    }
+
+    /// Nothing is known of its rows, so no reader skips it, or counts them without opening it.
+    pub fn unread(path: String, size: u64) -> Self {
+        Self {
             path,
             size,
             modification_time: now_ms(),
-            stats: stats.to_string(),
+            stats: None,
         }
     }
 

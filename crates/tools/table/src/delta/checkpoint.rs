@@ -9,7 +9,7 @@ use parquet::{
     record::{Field, Row},
 };
 
-use super::{Definition, File};
+use super::{Definition, File, actions::Protocol};
 use crate::rows;
 
 const SCHEMA: &str = "message checkpoint {
@@ -34,7 +34,7 @@ const SCHEMA: &str = "message checkpoint {
         required int64 size;
         required int64 modificationTime;
         required boolean dataChange;
-        required binary stats (STRING);
+        optional binary stats (STRING);
     }
 }";
 
@@ -46,21 +46,30 @@ pub fn encode<'a>(
     rows::to_parquet(SCHEMA, actions.chain(files.map(File::action)))
 }
 
-pub fn decode(bytes: Bytes) -> Result<Vec<File>> {
-    let mut files = Vec::new();
+pub fn decode(bytes: Bytes) -> Result<(Protocol, Vec<File>)> {
+    let (mut protocol, mut files) = (Protocol::default(), Vec::new());
     for row in SerializedFileReader::new(bytes)?.get_row_iter(None)? {
-        if let Some(Field::Group(add)) = field(&row?, "add") {
+        let row = row?;
+        if let Some(Field::Group(add)) = field(&row, "add") {
             files.push(file_in(add).context("one of its files lacks a field")?);
+        } else if let Some(Field::Group(action)) = field(&row, "protocol")
+            && let Some(Field::ListInternal(features)) = field(action, "writerFeatures")
+        {
+            protocol.writer_features = features.elements().iter().filter_map(text_in).collect();
         }
     }
-    Ok(files)
+    Ok((protocol, files))
+}
+
+fn text_in(field: &Field) -> Option<String> {
+    match field {
+        Field::Str(text) => Some(text.clone()),
+        _ => None,
+    }
 }
 
 fn file_in(add: &Row) -> Option<File> {
-    let text = |name| match field(add, name)? {
-        Field::Str(text) => Some(text.clone()),
-        _ => None,
-    };
+    let text = |name| text_in(field(add, name)?);
     let number = |name| match field(add, name)? {
         Field::Long(number) => u64::try_from(*number).ok(),
         _ => None,
@@ -69,7 +78,7 @@ fn file_in(add: &Row) -> Option<File> {
         path: text("path")?,
         size: number("size")?,
         modification_time: number("modificationTime")?,
-        stats: text("stats")?,
+        stats: text("stats"),
     })
 }
 

@@ -15,7 +15,7 @@ use serde_json::json;
 
 use super::{
     Definition, File,
-    actions::{self, Action},
+    actions::{self, Action, Protocol},
     checkpoint,
 };
 
@@ -28,6 +28,8 @@ pub struct Log<'a> {
     store: &'a Store,
     definition: Definition,
     next_version: u64,
+    /// An earlier release may have made the table with fewer features. The next commit then adds them.
+    has_current_protocol: bool,
     /// Those of the latest version, by path.
     files: BTreeMap<String, File>,
     /// The paths that only earlier versions have, each with the version that removed it.
@@ -47,6 +49,7 @@ impl<'a> Log<'a> {
             store,
             definition,
             next_version: 0,
+            has_current_protocol: false,
             files: BTreeMap::new(),
             removed: BTreeMap::new(),
         }
@@ -97,14 +100,23 @@ impl<'a> Log<'a> {
             let (&base, _) = base.with_context(|| format!("it lacks version {gap}"))?;
             let bytes = self.store.read_whole(&self.path(base, CHECKPOINT))?;
             (first, self.next_version) = (base, base);
-            self.apply(checkpoint::decode(bytes.into())?, Vec::new());
+            let (protocol, files) = checkpoint::decode(bytes.into())?;
+            self.has_current_protocol = protocol.is_current();
+            self.apply(files, Vec::new());
         }
         let fetch = |version| self.store.read_whole(&self.path(version, COMMIT));
         let commits = (self.next_version..end).into_par_iter().map(fetch);
         for bytes in commits.collect::<Result<Vec<_>, _>>()? {
             let (mut added, mut removed) = (Vec::new(), Vec::new());
             for action in serde_json::Deserializer::from_slice(&bytes).into_iter() {
-                let Action { add, remove } = action?;
+                let Action {
+                    add,
+                    remove,
+                    protocol,
+                } = action?;
+                if let Some(protocol) = protocol {
+                    self.has_current_protocol = protocol.is_current();
+                }
                 added.extend(add);
                 removed.extend(remove.map(|it| it.path));
             }
@@ -128,6 +140,8 @@ impl<'a> Log<'a> {
         let mut lines = vec![actions::commit_info()];
         if self.next_version == 0 {
             lines.extend(self.definition.actions());
+        } else if !self.has_current_protocol {
+            lines.push(Protocol::action());
         } else if added.is_empty() && removed.is_empty() {
             return Ok(());
         }
@@ -145,6 +159,7 @@ impl<'a> Log<'a> {
             added.len(),
             removed.len()
         );
+        self.has_current_protocol = true;
         self.apply(added, removed);
         Ok(())
     }
@@ -356,6 +371,31 @@ mod tests {
         // This store says that everything is old, and so now is the checkpoint.
         assert_eq!(log.trim(HOUR).unwrap(), ["0", "1"]);
         assert_eq!(open(&store).unwrap().files, log.files);
+    }
+
+    #[test]
+    fn a_table_that_spark_would_refuse_gains_the_feature_once_and_its_checkpoints_keep_it() {
+        let store = store_on(&Arc::default(), i64::MAX, HOUR);
+        let path = |version, kind| open(&store).unwrap().path(version, kind);
+        let old = r#"{"protocol":{"minReaderVersion":1,"minWriterVersion":7,"writerFeatures":["wrenfieldArchive"]}}"#;
+        store.put(&path(0, COMMIT), old.as_bytes()).unwrap();
+
+        let after_a_round = || {
+            let mut log = open(&store).unwrap();
+            log.commit(Vec::new(), Vec::new()).unwrap();
+            log
+        };
+        assert_eq!([(); 2].map(|()| after_a_round().next_version), [2, 2]);
+        let commit = String::from_utf8(store.read_whole(&path(1, COMMIT)).unwrap()).unwrap();
+        assert!(commit.contains(r#"["wrenfieldArchive","invariants"]"#));
+
+        let (mut log, file) = (after_a_round(), File::unread("missing".into(), 1));
+        log.commit(vec![file.clone()], Vec::new()).unwrap();
+        log.trim(Duration::ZERO).unwrap();
+        let bytes = store.read_whole(&path(2, CHECKPOINT)).unwrap();
+        let (protocol, files) = checkpoint::decode(bytes.into()).unwrap();
+        assert_eq!(protocol.writer_features, ["wrenfieldArchive", "invariants"]);
+        assert_eq!((files, after_a_round().next_version), (vec![file], 3));
     }
 
     #[test]

@@ -11,6 +11,7 @@ pub mod entry;
 mod flush;
 pub mod index;
 pub mod ledger;
+mod losses;
 pub mod memtable;
 mod names_encoding;
 mod numbering;
@@ -46,6 +47,7 @@ pub use self::{
     compression::decompress,
     entry::reports_in,
     flush::Flush,
+    losses::{Loss, losses_at},
     session_snapshot::{imported_in, inherited_at, positions_at, sessions_at},
 };
 pub(crate) use self::{
