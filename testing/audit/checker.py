@@ -41,6 +41,7 @@ from record import (
 )
 from wire import CLOCK_BYTES, DETAILS_BYTES, Outcome, Position
 
+MAX_UNSEEN_ACKS = 2**18
 OLD_KEY_LIMIT_S = 10
 # From docs/health.md: how old the evidence for `healthy` may be. An archive's is older.
 EVIDENCE_AGE_S, ARCHIVE_EVIDENCE_AGE_S = 8, 35
@@ -138,8 +139,13 @@ class Checker:
         for answer in self.record[Answered]:
             earlier = seen.setdefault(answer.ack.nonce, answer)
             yield earlier is answer, ("one nonce twice", earlier, answer)
-            earlier = ranges.setdefault(answer.ack.nonce[:6], answer)
-            yield earlier.ack.nonce[9:] == answer.ack.nonce[9:], ("one range granted twice", earlier, answer)
+            # A second process would count from a random start of its own, under other salts.
+            nonce = answer.ack.nonce
+            earlier, ranges[nonce[:6]] = ranges.get(nonce[:6], answer), answer
+            step = int.from_bytes(nonce[6:9], "big") - int.from_bytes(earlier.ack.nonce[6:9], "big")
+            is_near = min(step % 2**24, -step % 2**24) <= MAX_UNSEEN_ACKS
+            is_new = seen.setdefault(nonce[:9], answer) is answer
+            yield is_near and is_new, ("one range granted twice", earlier, answer)
         for welcome in self.record[Welcomed]:
             earlier = seen.setdefault(welcome.ephemeral_key, welcome)
             yield earlier is welcome, ("one ephemeral key twice", earlier, welcome)

@@ -51,7 +51,8 @@ def forgeries(truth):
     if e := last("ack", lambda e: e.get("outcome") == "SAVED" and e["saved"][0] < e["saved"][1]):
         salted_anew = e["nonce"][:18] + f"{int(e['nonce'][18:], 16) ^ 1:06x}"
         yield "at most once", e, [e, {**e, "nonce": "00"}]
-        yield "no range of nonces is granted twice", e, [e, {**e, "nonce": salted_anew, "saved": [0, 0]}]
+        for nonce in (salted_anew, f"{int(e['nonce'], 16) ^ 1 << 46:024x}"):
+            yield "no range of nonces is granted twice", e, [e, {**e, "nonce": nonce, "saved": [0, 0]}]
         yield "no nonce is used twice", e, [e, {**e, "crc": 0, "saved": [0, 0]}]
         yield (
             "a revoked vehicle saves nothing",

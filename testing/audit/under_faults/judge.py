@@ -14,6 +14,8 @@ from datetime import datetime
 
 NEVER, DATE_SLACK_S = float("inf"), 2
 OPEN = 2  # in the place of a history, for a report that a cold copy had left open
+# The nonces in a range, and how many of them in a row may go unrecorded.
+COUNTS, MAX_UNSEEN = 1 << 24, 1 << 16
 
 
 class Stuck(Exception):
@@ -307,7 +309,7 @@ class Judge:
                     {"e": "date", "t1": sent},
                     f"van{v}'s number {seq} is dated {date / 1000 - sent:.1f} s after it was sent, and was acknowledged {acked - sent:.1f} s after",
                 )
-        self.nonces, self.salts, self.accepted, self.feeds = {}, {}, {}, {}
+        self.nonces, self.ranges, self.accepted, self.feeds = {}, {}, {}, {}
         for e in answers:
             self.counts[
                 e["e"]
@@ -329,10 +331,12 @@ class Judge:
         # Under any two keys and in any two histories, which is more than is promised.
         if self.nonces.setdefault(e["nonce"], e["crc"]) != e["crc"]:
             self.fail("no nonce is used twice", e, "two different acks have it")
-        # A salt would hide a range that was granted twice, so that is judged by itself.
-        granted, salt = e["nonce"][:12], e["nonce"][18:]
-        if self.salts.setdefault((h, granted), salt) != salt:
-            self.fail("no range of nonces is granted twice", e, "it has had another salt")
+        # A salt would hide a range that was granted twice, so that is judged by the counts.
+        granted, count, salt = e["nonce"][:12], int(e["nonce"][12:18] or "0", 16), e["nonce"][18:]
+        salts = self.ranges.setdefault((h, granted), {})
+        step = (count - next(reversed(salts), count)) % COUNTS
+        if salts.setdefault(count, salt) != salt or MAX_UNSEEN < step < COUNTS - MAX_UNSEEN:
+            self.fail("no range of nonces is granted twice", e, "two processes have counted in it")
         if e.get("longer"):
             self.fail("no reply is longer than its packet", e, "this one was")
         for seq in range(first, end):

@@ -199,7 +199,7 @@ impl Group {
                 secret,
                 disk_key: Secret::new([n; 32]),
                 founding,
-                seed: [n; 32],
+                entropy: Box::new(ChaCha8Rng::from_seed([n; 32])),
                 replace_after: Duration::from_secs(300),
             };
             (

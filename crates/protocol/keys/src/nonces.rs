@@ -1,7 +1,8 @@
 //! Server nonces: a range that is granted once, ever, and a counter within it.
 //!
 //! A grant is only as good as the disks that remember it. If they are all put back from snapshots, the same range
-//! is granted again, so each sealer also draws a salt and the counter's start, which come from no disk.
+//! is granted again, so each sealer also draws a salt and the counter's start, which come from no disk. A counter is only
+//! as good as the memory that holds it, which can be put back too, so the salt is drawn again for each input.
 
 use std::ops::Range;
 
@@ -42,6 +43,12 @@ impl AckSealer {
             salt: rng.random(),
             unused: start..start + AckNonce::COUNTERS,
         }
+    }
+
+    /// Call between reading an input and answering it. Two lives of one process, resumed from a snapshot of its
+    /// memory, count alike. But they read their inputs after they have parted, and so draw different salts.
+    pub fn draw_salt(&mut self, rng: &mut impl CryptoRng) {
+        rng.fill_bytes(&mut self.salt);
     }
 
     /// A range lasts 10 minutes at 27,000 acks a second. Ask for the next well before it ends.

@@ -5,7 +5,7 @@ use std::{collections::HashMap, io, mem, sync::Arc, time::Duration};
 use api::Replicas;
 use bytes::Bytes;
 use directory::ServerId;
-use rand::{Rng, TryRngCore};
+use rand::{TryRngCore, rngs::OsRng};
 use server::{Answer, Health, Outbox, Refusal, Request, RequestId, Server, Setup};
 use storage::Storage;
 use tracing::info;
@@ -94,7 +94,7 @@ impl<'p> Service<'p> {
             secret: process.secret.clone(),
             disk_key: process.disk_key.clone(),
             founding: process.founding.clone(),
-            seed: rand::rngs::OsRng.unwrap_err().random(),
+            entropy: Box::new(OsRng.unwrap_err()),
             replace_after: Duration::from_secs(tuning.replace_after_s),
         };
         let server = Server::start(setup, saved, clock::now());

@@ -8,12 +8,10 @@ use bytes::Bytes;
 use directory::LogId;
 use keys::NonceRange;
 use nonces::Nonces;
-use rand::Rng;
-use rand_chacha::ChaCha12Rng;
 use wire::ShardId;
 
 use crate::{
-    Counters, OpenedBatch, Opener, Outbox, WorkedHandshake,
+    Counters, Entropy, OpenedBatch, Opener, Outbox, WorkedHandshake,
     context::Context,
     load::Load,
     messages::{RequestBody, Verdict},
@@ -28,10 +26,10 @@ pub(crate) struct Ingress {
 }
 
 impl Ingress {
-    pub fn new(cx: &Context, rng: &mut ChaCha12Rng) -> Self {
+    pub fn new(cx: &Context, mut entropy: Entropy) -> Self {
         Self {
-            receiver: Receiver::new(config(cx), rng.random()),
-            nonces: Nonces::new(rng),
+            nonces: Nonces::new(&mut entropy),
+            receiver: Receiver::new(config(cx), entropy),
         }
     }
 
@@ -85,8 +83,8 @@ impl Ingress {
 
     pub fn on_nonces(&mut self, request: u64, range: NonceRange) {
         let left = self.receiver.nonces_left();
-        if let Some(sealer) = self.nonces.granted(request, range, left) {
-            self.receiver.use_nonces(sealer);
+        if self.nonces.takes_grant(request, left) {
+            self.receiver.use_nonces(range);
         }
     }
 
@@ -174,7 +172,6 @@ fn config(cx: &Context) -> Config {
 
 #[cfg(test)]
 mod tests {
-    use keys::AckSealer;
     use wire::{Ack, Outcome, Prefix, Secret};
 
     use super::*;
@@ -191,10 +188,10 @@ mod tests {
             outcome: Outcome::Gap,
             clock: None,
         };
-        let (mut sealer, key) = (AckSealer::new(range(0), &mut rng()), Secret::new([0; 32]));
+        let mut ingress = Ingress::new(&context(), Box::new(rng()));
+        ingress.receiver.use_nonces(range(0));
+        let (sealer, key) = (ingress.receiver.sealer(), Secret::new([0; 32]));
         while sealer.prepare(&key, &ack, 0).is_ok() {}
-        let mut ingress = Ingress::new(&context(), &mut rng());
-        ingress.receiver.use_nonces(sealer);
         assert!(!ingress.has_nonces());
 
         ingress.on_nonces(1, range(1));

@@ -3,9 +3,7 @@
 use std::time::Duration;
 
 use directory::LogId;
-use keys::{AckSealer, NonceRange};
-use rand::SeedableRng;
-use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng, seq::IndexedRandom};
 use rand_chacha::ChaCha12Rng;
 use wire::ShardId;
 
@@ -25,7 +23,7 @@ pub(super) struct Nonces {
 }
 
 impl Nonces {
-    pub fn new(rng: &mut ChaCha12Rng) -> Self {
+    pub fn new(rng: &mut impl Rng) -> Self {
         Self {
             asked: 0,
             taken: 0,
@@ -56,17 +54,13 @@ impl Nonces {
         self.taken = self.asked;
     }
 
-    /// Returns a sealer to replace the one that has so many nonces `left`.
-    pub fn granted(
-        &mut self,
-        request: u64,
-        range: NonceRange,
-        left: Option<u32>,
-    ) -> Option<AckSealer> {
-        (request > self.taken && is_low(left)).then(|| {
+    /// Whether the range granted for `request` is to replace the one that has so many nonces `left`.
+    pub fn takes_grant(&mut self, request: u64, left: Option<u32>) -> bool {
+        let is_wanted = request > self.taken && is_low(left);
+        if is_wanted {
             self.taken = request;
-            AckSealer::new(range, &mut self.rng)
-        })
+        }
+        is_wanted
     }
 }
 

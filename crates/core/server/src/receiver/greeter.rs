@@ -3,7 +3,7 @@
 use std::{collections::BTreeSet, net::SocketAddr};
 
 use keys::{PassKey, Refusal, Responder};
-use rand_chacha::ChaCha12Rng;
+use rand::CryptoRng;
 use wire::{Greeted, Hello, Secret, Tag, Unwelcome};
 
 use super::{
@@ -57,7 +57,7 @@ impl Greeter {
         hello: Hello,
         path: ReturnPath,
         (responder, pass_key): (&Responder, &PassKey),
-        rng: &mut ChaCha12Rng,
+        rng: &mut impl CryptoRng,
         replies: &mut Replies,
     ) -> Result<Handshake, Dropped> {
         let time = now.group.ok_or(Dropped::NotReady)?;

@@ -64,7 +64,7 @@ impl Bench {
             secret: None,
             disk_key: Secret::new([1; 32]),
             founding,
-            seed: [0; 32],
+            entropy: Box::new(ChaCha8Rng::seed_from_u64(0)),
             replace_after: Duration::MAX,
         };
         let mut bench = Self {

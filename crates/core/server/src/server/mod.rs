@@ -25,8 +25,8 @@ use rand_chacha::ChaCha12Rng;
 use wire::Secret;
 
 use crate::{
-    Job, LogChange, OpenedBatch, Opener, Outbox, Proofs, Request, RequestId, Saved, SavedDirectory,
-    SavedReplica, WorkedHandshake,
+    Entropy, Job, LogChange, OpenedBatch, Opener, Outbox, Proofs, Request, RequestId, Saved,
+    SavedDirectory, SavedReplica, WorkedHandshake,
     batching::BatchTimer,
     context::{Context, Gossip},
     health::HealthMonitor,
@@ -51,8 +51,7 @@ pub struct Setup {
     pub disk_key: Secret,
     /// Used until the disk or a peer supplies a later directory.
     pub founding: Directory,
-    /// Fresh randomness. Two processes must never have the same.
-    pub seed: [u8; 32],
+    pub entropy: Entropy,
     /// How long a server may stay away before its replicas are rebuilt elsewhere.
     pub replace_after: Duration,
 }
@@ -99,7 +98,7 @@ impl Server {
             secret,
             disk_key,
             founding,
-            seed,
+            mut entropy,
             replace_after,
         } = setup;
         let past = histories::Past::new(&saved, now);
@@ -116,12 +115,12 @@ impl Server {
             .directory
             .map(|saved| Arc::unwrap_or_clone(saved.directory));
         let gossip = Gossip::new(founding, directory, secrets);
-        let mut rng = ChaCha12Rng::from_seed(seed);
+        let mut rng = ChaCha12Rng::from_rng(&mut entropy);
         let mut cx = Context::new(me, rng.random(), replace_after, gossip, now);
         cx.disk.is_a_copy = saved.is_a_copy;
         cx.disk.began_empty = saved.was_empty || saved.replicas.is_empty();
         let mut server = Self {
-            ingress: Ingress::new(&cx, &mut rng),
+            ingress: Ingress::new(&cx, entropy),
             followed: cx.directory().clone(),
             cx,
             rpc: Rpc::new(me, now, &mut rng),

@@ -4,12 +4,13 @@
 //! It is stricter, it needs no key, and it catches a counter that restarts at zero with its first datagram.
 //! A repeat under the same key would wait for the same vehicle to draw the same count again by luck.
 //!
-//! A salt would hide a range that was granted twice, so each range must also have only one.
+//! A salt would hide a range that was granted twice, so each range's counts must also be one run, with none repeated.
+//! A second process would begin a run of its own, at a random count.
 
 use std::sync::Mutex;
 
 use rayon::prelude::*;
-use wire::SessionId;
+use wire::{AckNonce, SessionId};
 use workload::Vehicle;
 
 use super::{Check, Findings, finding::Victim};
@@ -40,6 +41,8 @@ const ATTACKER: Vehicle = Vehicle::MAX;
 /// A nonce is a range, a counter and a salt.
 const RANGE_BYTES: usize = 6;
 const SALT_FROM: usize = 9;
+/// More acks than a server has under way, so more than can go unseen in a row.
+const MAX_UNSEEN: u32 = 1 << 18;
 
 impl Default for Sealed {
     fn default() -> Self {
@@ -100,16 +103,32 @@ impl Sealed {
     }
 }
 
+/// Two nonces among these sorted uses of one range that the same process cannot have made.
+fn of_two_processes(uses: &[Use]) -> Option<[Nonce; 2]> {
+    let step = |[from, to]: &[Nonce; 2]| {
+        let count = |nonce: &Nonce| {
+            let bytes = nonce[RANGE_BYTES..SALT_FROM].iter();
+            bytes.fold(0, |count, byte| count << 8 | u32::from(*byte))
+        };
+        count(to).wrapping_sub(count(from)) % AckNonce::COUNTERS
+    };
+    let nonces = uses.iter().map(|it| it.nonce);
+    let mut neighbours = nonces
+        .clone()
+        .zip(nonces.cycle().skip(1))
+        .map(<[_; 2]>::from);
+    let mut ends = neighbours.clone().filter(|pair| step(pair) > MAX_UNSEEN);
+    neighbours
+        .find(|pair| step(pair) == 0 && pair[0] != pair[1])
+        .or_else(|| Some([ends.next()?[0], ends.next()?[0]]))
+}
+
 fn search(context: &RunContext, sessions: &[(Vehicle, SessionId)], mut pile: Vec<Use>) -> Findings {
     let mut findings = Findings::default();
     pile.sort_unstable_by_key(|used| (used.nonce, used.at, used.vehicle));
     for uses in pile.chunk_by(|a, b| a.nonce[..RANGE_BYTES] == b.nonce[..RANGE_BYTES]) {
-        let first = uses[0].nonce;
-        if let Some(other) = uses
-            .iter()
-            .find(|it| it.nonce[SALT_FROM..] != first[SALT_FROM..])
-        {
-            let [first, other] = [first, other.nonce].map(hex::encode);
+        if let Some(nonces) = of_two_processes(uses) {
+            let [first, other] = nonces.map(hex::encode);
             findings.fail(
                 Check::Nonces,
                 Victim(None),

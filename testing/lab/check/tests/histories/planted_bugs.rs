@@ -135,17 +135,21 @@ fn a_nonce_counter_that_restarts_at_zero_is_caught() {
 
 #[test]
 fn a_range_that_is_granted_twice_is_caught_though_its_salts_differ() {
-    let mut history = History::good();
-    let mut datagram = history.seal();
-    datagram.nonce.as_mut().unwrap()[11] = 1;
-    let (kind, bytes) = (AttackKind::Mutated, 148);
-    history
-        .attacks
-        .push((31_000, 99, Attack::Sent { kind, bytes }));
-    history
-        .attacks
-        .push((31_005, 99, Attack::Answered(datagram)));
-    history.fails(&[Check::Nonces], "was granted twice");
+    // The second process may begin among the first one's counts, or far from them.
+    for start in [0, 1 << 20] {
+        let mut history = History::good();
+        history.nonce_counter = start;
+        let mut datagram = history.seal();
+        datagram.nonce.as_mut().unwrap()[11] = 1;
+        let (kind, bytes) = (AttackKind::Mutated, 148);
+        history
+            .attacks
+            .push((31_000, 99, Attack::Sent { kind, bytes }));
+        history
+            .attacks
+            .push((31_005, 99, Attack::Answered(datagram)));
+        history.fails(&[Check::Nonces], "was granted twice");
+    }
 }
 
 #[test]
