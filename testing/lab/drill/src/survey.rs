@@ -1,7 +1,7 @@
 //! Reads stopped servers' disks, for the judge to see that what was acknowledged is on 3 of them in 2 sites.
 //!
 //! By the end of a run stragglers have caught up, which would hide an ack given too early. So when an
-//! event stops nearly every server, their disks are copied as they lie, and those are read too.
+//! event has nearly every server stopped at once, their disks are copied as they lie, and those are read too.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -71,6 +71,7 @@ impl Surveys {
                     ..
                 }
             ) && timeline.runs[run].servers.len() + MAX_UNREAD >= needs.servers.len()
+                && are_stopped_together(timeline, run)
                 && first_loss.is_none_or(|loss| timeline.last_change(run) <= loss)
         };
         let runs = (0..timeline.runs.len())
@@ -147,6 +148,14 @@ impl Surveys {
         };
         Ok(read(0, at, last, &list_archive(group)?, spare, logbook))
     }
+}
+
+/// Whether the run's last server stops before its first is back. Otherwise the group goes on between the copies, and
+/// pieces that no moment had side by side would be judged as one history.
+fn are_stopped_together(timeline: &Timeline, run: usize) -> bool {
+    let (event, servers) = (timeline.event_of(run), timeline.runs[run].servers.len());
+    let last_stop = event.stagger(servers.saturating_sub(1), servers.max(1));
+    event.lasts.is_none_or(|lasts| last_stop <= lasts)
 }
 
 /// Puts every report in its long-term form, so that all that it costs can be measured. Returns whether
@@ -280,4 +289,30 @@ fn read(
         )
     };
     found.into_par_iter().map(record).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use workload::Workload;
+
+    use super::*;
+
+    #[test]
+    fn disks_are_judged_together_only_if_their_servers_were_stopped_together() {
+        let surveys = |over_s: u32| {
+            let workload = Workload::parse(&format!(
+                r#"name = "reboots"
+                seed = 1
+                duration_s = 110
+                cluster = {{ sites = 5, servers_per_site = 2 }}
+                group = [{{ name = "vans", count = 10, period_s = 2 }}]
+                event = [{{ at_s = 10, do = "stop", servers = "all", how = "kill", for_s = 7, over_s = {over_s} }}]"#
+            ))
+            .unwrap();
+            let timeline = workload.timeline();
+            let needs = Needs::of(&workload, &timeline).unwrap();
+            Surveys::plan(&timeline, &needs).runs.len()
+        };
+        assert_eq!([0, 7, 9, 80].map(surveys), [1, 1, 0, 0]);
+    }
 }

@@ -78,7 +78,7 @@ impl Workload {
 
 impl Event {
     /// How late the `nth` of its targets begins.
-    pub(crate) fn stagger(&self, nth: usize, targets: usize) -> Duration {
+    pub fn stagger(&self, nth: usize, targets: usize) -> Duration {
         Duration::from_nanos((self.over.as_nanos() * nth as u128 / targets as u128) as u64)
     }
 }
