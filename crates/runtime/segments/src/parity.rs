@@ -367,3 +367,13 @@ impl ReadAt for ParityFile<'_> {
         Ok(parity.slice((offset % BLOCK_BYTES) as usize..).slice(..len))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_header_keeps_its_format() {
+        golden::check::<(ShardId, PieceId, Description)>("parity");
+    }
+}

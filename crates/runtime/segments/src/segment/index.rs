@@ -145,4 +145,15 @@ mod tests {
             Err(BadHeader::Version(u32::MAX))
         ));
     }
+
+    #[test]
+    fn indexes_keep_their_formats() {
+        golden::check::<(
+            Header,
+            RowGroupEntry,
+            PageEntry,
+            SessionBlockEntry,
+            SessionEntry,
+        )>("indexes");
+    }
 }

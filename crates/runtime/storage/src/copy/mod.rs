@@ -312,4 +312,10 @@ mod tests {
 
         assert!(ask(&CHECKPOINT, &(0_u8, sent)).is_ok());
     }
+
+    #[test]
+    fn requests_and_replies_keep_their_formats() {
+        golden::check::<Request>("copy-request");
+        golden::check::<Reply>("copy-reply");
+    }
 }

@@ -265,3 +265,13 @@ fn name_of(file: &Path) -> &str {
         .and_then(|name| name.to_str())
         .expect("the engine names its files in ASCII")
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_record_keeps_its_format() {
+        golden::check::<(Stamp, Record)>("synced");
+    }
+}

@@ -451,4 +451,9 @@ mod tests {
         damage(&piece_of(folder.path(), 1));
         assert!(!scrubber(&start(folder.path()), 0).is_verified());
     }
+
+    #[test]
+    fn the_record_keeps_its_format() {
+        golden::check::<Record>("scrubbed");
+    }
 }

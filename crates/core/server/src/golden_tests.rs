@@ -1,0 +1,35 @@
+//! What the last release stored, or sends to its peers, still means the same.
+
+use directory::{Erasures, LogId, Provenance};
+
+use crate::{
+    Backup, Checkpoint, Proofs, SavedDirectory,
+    messages::{Header, Message},
+    shard::state::{Command, State},
+};
+
+#[test]
+fn a_directory_keeps_its_format() {
+    golden::check::<SavedDirectory>("directory");
+}
+
+#[test]
+fn a_shard_keeps_its_formats() {
+    golden::check::<State>("state");
+    golden::check::<Command>("command");
+    golden::check::<Erasures>("erasures");
+    golden::check::<(Checkpoint, u64, LogId)>("checkpoint");
+}
+
+#[test]
+fn backups_and_proofs_keep_their_formats() {
+    golden::check::<Backup<()>>("backup");
+    golden::check::<Provenance>("provenance");
+    golden::check::<Proofs>("proofs");
+}
+
+#[test]
+fn frames_keep_their_formats() {
+    golden::check::<Header>("header");
+    golden::check::<Message>("message");
+}
