@@ -8,6 +8,8 @@ import subprocess as sp
 import tempfile
 import time
 
+CREDENTIALS = os.path.abspath("firmware/credentials.py")
+
 with tempfile.TemporaryDirectory() as build:
     sp.run(
         ["cargo", "build", "--quiet", "--release", "--locked", "--target-dir", build],
@@ -66,7 +68,7 @@ class Tracker:
 
     def __init__(self, credentials_file, address, sectors=16, size=4096):
         self.credentials = sp.run(
-            ["python3", "firmware/credentials.py"],
+            ["python3", CREDENTIALS],
             stdin=open(credentials_file),
             capture_output=True,
             check=True,
