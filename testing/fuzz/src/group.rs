@@ -90,6 +90,7 @@ pub static FOUNDING: LazyLock<Founding> = LazyLock::new(|| {
         autosplit: Default::default(),
         blocked_names: Default::default(),
         pass_key: keys::PassKey(Secret::new([5; 32])),
+        finalisation: None,
         archive: None,
         redundancy: Default::default(),
     };

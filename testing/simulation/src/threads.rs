@@ -13,6 +13,7 @@ use std::{
 };
 
 use corosensei::{Coroutine, CoroutineResult, Yielder, stack::DefaultStack};
+use directory::GroupVersion;
 use host::{Scheduler, WaitKey};
 
 use crate::world::FOUNDED;
@@ -70,7 +71,8 @@ pub(crate) fn wait(key: WaitKey, timeout: Duration) -> bool {
     };
     #[allow(unsafe_code)]
     // SAFETY: it is set only while its coroutine runs, which is therefore the caller, and it lives as long as that.
-    unsafe { yielder.as_ref() }.suspend((key, timeout));
+    let running = unsafe { yielder.as_ref() };
+    GroupVersion::outside_any_scope(|| running.suspend((key, timeout)));
     YIELDER.set(Some(yielder));
     true
 }

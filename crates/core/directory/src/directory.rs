@@ -7,13 +7,14 @@ use serde::{Deserialize, Serialize};
 use wire::{Issuer, RootPublic, ShardId, SignedHandshakeKey};
 
 use crate::{
-    Archive, Autosplit, BlockedNames, Layout, Quota, RedundancySetting, Retention, Roots,
-    Statements, Trust, validity::VERSION_BITS,
+    Archive, Autosplit, BlockedNames, Finalisation, FormatNumbers, GroupVersion, Layout, Quota,
+    RedundancySetting, Retention, Roots, Signed, Statements, Trust, since_v2,
+    validity::VERSION_BITS,
 };
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Directory {
-    /// [`Directory::FORMAT`]. It comes first, so that any reader can find it.
+    /// One of [`Directory::FORMATS`], for [`Directory::group_version`]. It comes first, so that any reader can find it.
     pub format: u32,
     /// Random, to tell this group's disks from another's.
     pub group: u64,
@@ -44,10 +45,19 @@ pub struct Directory {
     // `wrenfield archive set`, before the disks fill or a disaster comes. See journal/the-archive.md.
     pub archive: Option<Archive>,
     pub pass_key: PassKey,
+    /// `None` in a group that is still on the version that it was founded on.
+    #[serde(
+        default,
+        with = "since_v2",
+        skip_serializing_if = "since_v2::is_left_out"
+    )]
+    pub finalisation: Option<Signed<Finalisation>>,
 }
 
 impl Directory {
-    pub const FORMAT: u32 = 23;
+    pub const FORMATS: FormatNumbers<u32> = FormatNumbers([23, 24]);
+    /// That of a new group.
+    pub const FORMAT: u32 = Self::FORMATS.of(GroupVersion::CURRENT);
     /// A server holds about this much in memory for each of its replicas.
     pub const USUAL_FLUSH_BYTES: usize = 32 << 20;
 
@@ -110,6 +120,8 @@ impl Directory {
             && !self.has_ended_history_of(other)
         {
             let Directory {
+                format,
+                finalisation,
                 signed,
                 layout:
                     Layout {
@@ -120,6 +132,8 @@ impl Directory {
                 ..
             } = merged;
             merged = Directory {
+                format,
+                finalisation,
                 signed,
                 ..other.clone()
             };
@@ -143,6 +157,11 @@ impl Directory {
 
     /// Takes on what the root has signed in a valid `other`, and its removals.
     pub fn learn_without_quorum(&mut self, other: &Directory) {
+        if let Some(finalisation) = &other.finalisation
+            && !self.has_ended_history_of(other)
+        {
+            self.finalise(finalisation);
+        }
         // An earlier root may be in a thief's hands.
         if other.signed.root_number() < self.signed.root_number()
             || self.has_ended_history_of(other)

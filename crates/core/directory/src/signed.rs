@@ -8,7 +8,9 @@ use std::{cmp::Ordering, collections::BTreeSet};
 use serde::{Deserialize, Serialize};
 use wire::{KeyId, RootKey, RootPublic, ShardId, Signature, SignedHandshakeKey};
 
-use crate::{CredentialList, Identity, PrefixClaims, Restoration, Roots, UnsafeRecoveries};
+use crate::{
+    CredentialList, GroupVersion, Identity, PrefixClaims, Restoration, Roots, UnsafeRecoveries,
+};
 
 pub trait Statement: Serialize {
     /// Keeps a statement of one kind from passing for another.
@@ -36,8 +38,12 @@ impl<T: Statement> Signed<T> {
     }
 }
 
+/// The same bytes could mean another value in another version, so a later one is named. No kind has a length of 0.
 fn encode<T: Statement>(value: &T, group: u64) -> Vec<u8> {
-    postcard::to_stdvec(&(T::KIND, group, value)).expect("every statement has this form")
+    match GroupVersion::encode(&(T::KIND, group, value)) {
+        (GroupVersion::V1, bytes) => bytes,
+        (later, bytes) => [&[0, later.into()], &bytes[..]].concat(),
+    }
 }
 
 /// The root's word that the layout was rebuilt as this series began. Earlier removals count for nothing.

@@ -72,7 +72,8 @@ impl Layout {
     pub(crate) fn unused_id(&self, shard: ShardId, nth: u64, series: u16) -> Option<ShardId> {
         let last = self.last_serials.get(&shard.prefix()).copied();
         let serial = last.unwrap_or(0).max(u64::from(series) * SERIALS_A_SERIES) + nth;
-        (serial / SERIALS_A_SERIES == series.into()).then(|| ShardId::new(shard.prefix(), serial))
+        (serial / SERIALS_A_SERIES == u64::from(series))
+            .then(|| ShardId::new(shard.prefix(), serial))
     }
 
     pub(crate) fn list_children(&mut self, parent: ShardId, children: [Child; 2], phase: Phase) {

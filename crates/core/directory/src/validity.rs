@@ -48,7 +48,6 @@ impl Directory {
         let require = |holds: bool, or_else| if holds { Ok(()) } else { Err(or_else) };
         let fixed = |it: &Directory| {
             (
-                it.format,
                 it.group,
                 it.root,
                 it.successor,
@@ -79,6 +78,7 @@ impl Directory {
             && key.series <= series
             && other.layout.unsafe_recoveries == other.signed.unsafe_recoveries();
         require(is_signed, Invalid::Forged)?;
+        self.check_group_version(other)?;
 
         let is_within = other.version >> VERSION_BITS <= series.into()
             && other

@@ -1,6 +1,7 @@
 //! Postcard, for everything but the few formats that each report passes through five times.
 
 use bytes::{Buf, Bytes};
+use directory::{FormatNumbers, GroupVersion};
 use serde::{Serialize, de::DeserializeOwned};
 
 pub(crate) fn put(value: &impl Serialize, out: &mut Vec<u8>) {
@@ -18,6 +19,21 @@ pub(crate) fn take<T: DeserializeOwned>(bytes: &mut Bytes) -> Option<T> {
     let (value, rest) = postcard::take_from_bytes(bytes).ok()?;
     bytes.advance(bytes.len() - rest.len());
     Some(value)
+}
+
+/// One of `formats`, and then the value in the earliest group version that has room for it.
+pub(crate) fn to_versioned(formats: FormatNumbers<u8>, value: &impl Serialize) -> Bytes {
+    let version = GroupVersion::needed_by(value);
+    version.scope(|| to_bytes(&(formats.of(version), value)))
+}
+
+/// Reads what [`to_versioned`] wrote from the front of `bytes`, and moves past it.
+pub(crate) fn take_versioned<T: DeserializeOwned>(
+    formats: FormatNumbers<u8>,
+    bytes: &mut Bytes,
+) -> Option<T> {
+    let version = formats.version_of(bytes.try_get_u8().ok()?)?;
+    version.scope(|| take(bytes))
 }
 
 /// LEB128, as postcard writes its integers.

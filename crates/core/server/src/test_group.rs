@@ -69,6 +69,7 @@ pub fn founding() -> Directory {
         autosplit: Default::default(),
         blocked_names: Default::default(),
         pass_key: keys::PassKey(Secret::new([5; 32])),
+        finalisation: None,
         redundancy: Default::default(),
         archive: None,
     }
@@ -103,4 +104,27 @@ pub fn rehearsal(is_open: bool) -> (Directory, Vec<SeriesSecret>) {
     directory.signed.series = Some(*series.handshake_key());
     directory.signed.restoration = Some(Signed::new(restoration, directory.group, &root));
     (directory, vec![series])
+}
+
+/// The same group, had the previous release founded it.
+pub fn of_the_previous_release() -> Directory {
+    Directory {
+        format: Directory::FORMATS.of(directory::GroupVersion::PREVIOUS),
+        ..founding()
+    }
+}
+
+/// That group, once its upgrade has been finalised.
+pub fn finalised() -> Directory {
+    let (mut directory, version) = (of_the_previous_release(), directory::GroupVersion::CURRENT);
+    let (finalisation, root) = (
+        directory::Finalisation { version },
+        wire::RootKey::from_seed(&[1; 32]),
+    );
+    directory.finalise(&directory::Signed::new(
+        finalisation,
+        directory.group,
+        &root,
+    ));
+    directory
 }

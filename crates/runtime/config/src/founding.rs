@@ -30,12 +30,10 @@ fn read(file: &Path) -> Result<Directory, Box<dyn Error>> {
     }
     let json = fs::read(file)?;
     match serde_json::from_slice::<AnyFormat>(&json)?.format {
-        Directory::FORMAT => Ok(serde_json::from_slice(&json)?),
-        other => Err(format!(
-            "its format is {other}, and this wrenfield knows only {}",
-            Directory::FORMAT
-        )
-        .into()),
+        known if Directory::FORMATS.version_of(known).is_some() => {
+            Ok(serde_json::from_slice(&json)?)
+        }
+        other => Err(format!("its format is {other}, which this wrenfield does not know").into()),
     }
 }
 

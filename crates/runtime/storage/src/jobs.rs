@@ -249,6 +249,9 @@ fn carry_out(
         Job::Discard { log } => shared.delete_replica(log).map(|()| None)?,
         Job::ClaimDisk => origin::claim(shared.data_dir.path()).map(|()| None)?,
         Job::SaveDirectory(directory) => {
+            shared
+                .data_dir
+                .raise_mark(directory.directory.group_version())?;
             checksummed::save(&shared.data_dir.directory_file(), &directory, drop)?;
             Some(Done::DirectorySaved(directory))
         }

@@ -28,7 +28,7 @@
 //! The data directory holds:
 //!
 //! ```text
-//! wrenfield-v2.group-….server-7   an empty file, whose name says whose folder this is
+//! wrenfield-v3.group-….server-7   an empty file, whose name says whose folder this is, and which releases may open it
 //! directory                       the group's directory, as last heard
 //! origin                          tells this folder from a copy of it
 //! scrubbed                        how far the scrubber has got, and whether the server stopped cleanly
@@ -79,8 +79,7 @@ pub use copy::{CopySource, Dial, Stream};
 #[doc(hidden)]
 pub use copy::{Reply as CopyReply, Request as CopyRequest};
 use directory::{Directory, DiskUsage};
-#[cfg(fuzzing)]
-pub use disk::checksummed::VERSION as FILE_VERSION;
+pub use disk::checksummed::FORMATS as FILE_FORMATS;
 pub use disk::data_dir::DataDir;
 pub use disk::proof_file::ProofFile;
 pub use error::{Failure, OpenError};

@@ -418,6 +418,7 @@ pub(crate) fn first_directory(
         blocked_names: Default::default(),
         // It is taken from the lineage when the group is written.
         pass_key: PassKey(Secret::new([0; 32])),
+        finalisation: None,
         archive: None,
         redundancy: Default::default(),
     }

@@ -281,7 +281,8 @@ fn postcard(value: &impl Serialize) -> Vec<u8> {
 
 /// Puts storage's version and checksum around `value`.
 fn with_checksum(value: &[u8]) -> Vec<u8> {
-    let checked = [&storage::FILE_VERSION.to_le_bytes(), value].concat();
+    let format = storage::FILE_FORMATS.of(directory::GroupVersion::V1);
+    let checked = [&format.to_le_bytes(), value].concat();
     [&checked[..], &xxh3_64(&checked).to_le_bytes()].concat()
 }
 

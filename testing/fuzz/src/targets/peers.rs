@@ -9,7 +9,7 @@ mod framing;
 use std::sync::{LazyLock, Mutex};
 
 use bytes::Bytes;
-use directory::Directory;
+use directory::{Directory, GroupVersion};
 use replication::Message;
 
 use super::{Target, one_of_each_length};
@@ -55,10 +55,11 @@ pub const FRAME: Target = Target {
     },
     seeds: || {
         // Version, an empty header, and a section with a directory: a group that agrees never sends one.
-        let message = postcard::to_stdvec(&(5u8, &crate::group::FOUNDING.directory, 0u8)).unwrap();
-        let version = Group::transcript().frames[0][0];
+        let message = (5u8, &crate::group::FOUNDING.directory, 0u8);
+        let message = GroupVersion::CURRENT.scope(|| postcard::to_stdvec(&message).unwrap());
         let directory = [
-            &[version, 0, 0, 0, 0, 0, 1][..],
+            &server::fuzzing::empty_frame()[..],
+            &[1],
             &(message.len() as u32).to_le_bytes(),
             &message,
         ]
@@ -107,7 +108,7 @@ pub const CHECKPOINT: Target = Target {
     name: "checkpoint",
     run: |input| {
         server::fuzzing::read_shard_state(Bytes::copy_from_slice(input));
-        postcard::from_bytes::<Directory>(input).ok();
+        GroupVersion::CURRENT.scope(|| postcard::from_bytes::<Directory>(input).ok());
     },
     seeds: || {
         one_of_each_length(

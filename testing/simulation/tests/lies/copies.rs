@@ -2,14 +2,14 @@
 
 use std::{cell::RefCell, collections::BTreeSet, rc::Rc, time::Duration};
 
-use directory::{PieceId, ServerId};
+use directory::{GroupVersion, PieceId, ServerId};
 use rand::{
     Rng, SeedableRng,
     seq::{IndexedRandom, IteratorRandom},
 };
 use rand_chacha::ChaCha8Rng;
 use server::Request;
-use storage::{CopyReply, CopyRequest};
+use storage::{CopyReply, CopyRequest, FILE_FORMATS};
 use wrenfield_simulation::{Damage, Fault, OnDisk, World};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -27,13 +27,15 @@ impl Forger {
     /// Returns the kind of message, if it has changed it.
     fn forge_copy(&mut self, framed: &mut Vec<u8>, is_reply: bool) -> Option<String> {
         let body = &framed[PREFIX_BYTES..];
-        let mut message = match is_reply {
+        let format = u32::from_le_bytes(framed[4..PREFIX_BYTES].try_into().unwrap());
+        let version = FILE_FORMATS.version_of(format).unwrap();
+        let mut message = version.scope(|| match is_reply {
             true => Field::of(&postcard::from_bytes::<CopyReply>(body).unwrap(), "".into()),
             false => Field::of(
                 &postcard::from_bytes::<CopyRequest>(body).unwrap(),
                 "".into(),
             ),
-        };
+        });
         let Value::Variant(_, variant) = message.value else {
             unreachable!("both are enums")
         };
@@ -54,7 +56,8 @@ impl Forger {
                 self.change(&mut message, way);
             }
         }
-        framed.truncate(PREFIX_BYTES);
+        framed.truncate(4);
+        framed.extend(FILE_FORMATS.of(GroupVersion::CURRENT).to_le_bytes());
         message.write(framed);
         framed.extend(xxh3_64(&framed[4..]).to_le_bytes());
         let len = framed.len() as u32 - 4;

@@ -1,5 +1,6 @@
 //! Any value as a tree of its fields, which can be changed and then written as postcard would write it.
 
+use directory::GroupVersion;
 use rand::{Rng, seq::IndexedRandom};
 use rand_chacha::ChaCha8Rng;
 use serde::{Serialize, Serializer, ser};
@@ -36,7 +37,7 @@ impl Field {
             value: empty,
             within,
         };
-        value.serialize(field).unwrap()
+        GroupVersion::CURRENT.scope(|| value.serialize(field).unwrap())
     }
 
     pub fn write(&self, out: &mut Vec<u8>) {

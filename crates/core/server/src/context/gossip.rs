@@ -5,14 +5,11 @@
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
-use directory::{Directory, Invalid, ServerId};
+use directory::{Directory, GroupVersion, Invalid, ServerId};
 use keys::{SeriesSecret, WrappedSecret};
 use wire::{Secret, SignedHandshakeKey};
 
-use crate::{
-    encoding,
-    messages::{Header, Message},
-};
+use crate::messages::{Header, Message};
 
 /// Many peers learn of a change at once. One copy is enough, and 480 servers make a large one.
 const ASK_INTERVAL: Duration = Duration::from_millis(200);
@@ -257,12 +254,16 @@ impl Gossip {
 /// FNV-1a over all that can be news whatever the version.
 fn digest(directory: &Directory, secrets: &[SeriesSecret]) -> u32 {
     let held = Vec::from_iter(secrets.iter().map(SeriesSecret::series));
-    let bytes = encoding::to_bytes(&(
+    let (_, mut bytes) = GroupVersion::encode(&(
         &directory.layout.removed,
         &directory.signed,
         held,
         directory.layout.control.settled_at,
     ));
+    // In version 1 it must be just what release 0.1.0 works out, or the two would fetch directories for ever.
+    if directory.group_version() > GroupVersion::V1 {
+        bytes.push(directory.group_version().into());
+    }
     bytes.iter().fold(0x811c_9dc5, |hash, &byte| {
         (hash ^ u32::from(byte)).wrapping_mul(0x0100_0193)
     })
@@ -271,7 +272,48 @@ fn digest(directory: &Directory, secrets: &[SeriesSecret]) -> u32 {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::test_group::{founding, rehearsal};
+    use crate::test_group::{finalised, founding, of_the_previous_release, rehearsal};
+
+    #[test]
+    fn only_the_root_finalises_an_upgrade() {
+        let mut gossip = Gossip::new(of_the_previous_release(), None, Vec::new());
+        let (thief, version) = (wire::RootKey::from_seed(&[9; 32]), GroupVersion::CURRENT);
+        let mut forged = of_the_previous_release();
+        forged.finalise(&directory::Signed::new(
+            directory::Finalisation { version },
+            forged.group,
+            &thief,
+        ));
+        assert_eq!(gossip.hear(&forged, Vec::new(), true), Err(Invalid::Forged));
+        forged.finalisation = None;
+        assert_eq!(
+            gossip.hear(&forged, Vec::new(), true),
+            Err(Invalid::Foreign)
+        );
+        assert_eq!(gossip.directory().group_version(), GroupVersion::PREVIOUS);
+    }
+
+    #[test]
+    fn a_finalisation_is_news_at_any_version_and_no_later_directory_undoes_it() {
+        let mut gossip = Gossip::new(of_the_previous_release(), None, Vec::new());
+        let mut before = Header::default();
+        gossip.describe(&mut before);
+        gossip.hear(&finalised(), Vec::new(), true).unwrap();
+        assert!(gossip.differs_from(&before));
+
+        let later = Directory {
+            version: 9,
+            ..of_the_previous_release()
+        };
+        gossip.learn(&later).unwrap();
+        assert_eq!(
+            **gossip.directory(),
+            Directory {
+                version: 9,
+                ..finalised()
+            }
+        );
+    }
 
     #[test]
     fn only_an_operator_takes_a_server_with_logs_into_a_rehearsal() {

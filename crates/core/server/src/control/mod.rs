@@ -11,7 +11,7 @@ mod splits;
 use std::time::Duration;
 
 use bytes::Bytes;
-use directory::{Directory, LoadHistory, LogId, RecentRates, ServerId};
+use directory::{Directory, GroupVersion, LoadHistory, LogId, RecentRates, ServerId};
 use keys::Seeds;
 use rand::SeedableRng;
 use rand_chacha::ChaCha12Rng;
@@ -34,6 +34,15 @@ fn pause_after(bytes: usize) -> Duration {
         ..20_000 => Duration::ZERO,
         _ => Duration::from_millis((bytes as u64 / 100).min(1000)),
     }
+}
+
+/// An entry, or a checkpoint's state. A valid directory's own format has room for it, and is its first field.
+fn encode(directory: &Directory) -> Bytes {
+    (directory.group_version()).scope(|| encoding::to_bytes(directory))
+}
+
+fn version_of(encoded: &Bytes) -> Option<GroupVersion> {
+    Directory::FORMATS.version_of(encoding::take(&mut encoded.clone())?)
 }
 
 fn checkpoint_of(directory: Bytes, at: Checkpointed) -> Checkpoint {
@@ -74,18 +83,17 @@ impl Control {
         control
     }
 
-    /// Whether an entry, or a checkpoint's state, is of our format.
+    /// Whether an entry, or a checkpoint's state, is of a format that we know.
     pub fn is_readable(encoded: &Bytes) -> bool {
-        encoding::take(&mut encoded.clone()) == Some(Directory::FORMAT)
+        version_of(encoded).is_some()
     }
 
     /// An entry that is not valid is passed over, since only a stolen leader can have written it.
     fn learn(&mut self, mut encoded: Bytes, gossip: &mut Gossip, counters: &mut Counters) {
-        assert!(
-            Self::is_readable(&encoded),
-            "the directory is of an unknown format; upgrade this server"
-        );
-        match encoding::take(&mut encoded).filter(|read| gossip.learn(read).is_ok()) {
+        let version = version_of(&encoded)
+            .expect("the directory is of an unknown format; upgrade this server");
+        let read = version.scope(|| encoding::take(&mut encoded));
+        match read.filter(|read| gossip.learn(read).is_ok()) {
             Some(directory) => self.committed = Some(directory),
             None => counters.count(Dropped::InvalidDirectory),
         }
@@ -110,7 +118,7 @@ impl Control {
     /// What we have committed, for a log that begins again `at`. Its leader drafts from gossip's later directory.
     pub fn checkpoint_as(&self, at: Checkpointed, cx: &Context) -> Checkpoint {
         let directory = self.committed.as_ref().unwrap_or(cx.directory());
-        checkpoint_of(encoding::to_bytes(directory), at)
+        checkpoint_of(encode(directory), at)
     }
 
     pub fn follow_role(&mut self, replica: &Replica, cx: &Context) {
@@ -270,11 +278,12 @@ impl Control {
                 ..leader.draft.clone()
             };
             // It is not valid if a thief has left a counter at its ceiling. A fresh rekey raises that.
-            let encoded = encoding::to_bytes(&next);
+            if cx.directory().check(&next).is_err() {
+                return;
+            }
+            let encoded = encode(&next);
             let pause = pause_after(encoded.len());
-            if cx.directory().check(&next).is_ok()
-                && let Some(index) = replica.propose(encoded)
-            {
+            if let Some(index) = replica.propose(encoded) {
                 leader.proposal = Some(next.clone());
                 (leader.draft, leader.proposed) = (next, index);
                 leader.next_proposal = cx.now + pause;

@@ -6,16 +6,17 @@
 use std::{fmt, sync::Arc};
 
 use directory::{
-    Archive, Autosplit, Directory, Layout, LogPosition, Manifest, Quota, RedundancySetting,
-    Retention, Roots, Statements, Trust,
+    Archive, Autosplit, Directory, FormatNumbers, GroupVersion, Layout, LogPosition, Manifest,
+    Quota, RedundancySetting, Retention, Roots, Statements, Trust,
 };
 use keys::{GroupTime, Schedule, StoreCertificate, StoreKey, StoreTag, WallTime};
 use serde::{Deserialize, Serialize};
 use wire::{KeyId, RootPublic, ShardId};
 
-use crate::{Checkpoint, Flush, encoding, manifest_at};
+use crate::{Checkpoint, Flush, manifest_at};
 
-const TAG_KIND: &str = "backup";
+/// The same bytes could mean another backup in another group version, so each has its own kind of tag.
+const TAG_KINDS: FormatNumbers<&str> = FormatNumbers(["backup", "backup 2"]);
 
 /// Until the disk has made it, its checkpoint is a [`Flush`].
 #[derive(Clone, Serialize, Deserialize)]
@@ -73,12 +74,12 @@ impl Backup {
     /// nobody who can write to the store.
     pub fn tagged_under(&self, group: u64, roots: &Roots) -> Option<&StoreCertificate> {
         let tag = self.tag.as_ref()?;
-        let key = tag.certificate.id();
+        let (key, (kind, untagged)) = (tag.certificate.id(), self.untagged());
         // So one under an ended key cannot outrank those that have been made since.
         let is_genuine = self.rank.series <= key.rank()
             && self.group.key == key
             && roots.have_certified(group, &tag.certificate)
-            && tag.covers(TAG_KIND, &self.untagged());
+            && tag.covers(kind, &untagged);
         is_genuine.then_some(&tag.certificate)
     }
 
@@ -91,15 +92,17 @@ impl Backup {
     /// Gives it the tag that its contents should have.
     #[must_use]
     pub fn tagged(mut self, key: &StoreKey) -> Self {
-        self.tag = Some(key.tag(TAG_KIND, &self.untagged()));
+        let (kind, untagged) = self.untagged();
+        self.tag = Some(key.tag(kind, &untagged));
         self
     }
 
-    fn untagged(&self) -> bytes::Bytes {
-        encoding::to_bytes(&Self {
+    fn untagged(&self) -> (&'static str, Vec<u8>) {
+        let (version, bytes) = GroupVersion::encode(&Self {
             tag: None,
             ..self.clone()
-        })
+        });
+        (TAG_KINDS.of(version), bytes)
     }
 }
 

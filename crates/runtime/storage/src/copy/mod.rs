@@ -143,19 +143,22 @@ fn receive_reply(stream: &mut dyn Stream, request: &Request) -> Result<Reply, Co
         Request::Remnant { len, .. } => (5, len + MAX_FIELDS_BYTES),
     };
     let message = receive(stream, max_bytes)?;
-    let value = checksummed::value_in(&message)?;
+    let (version, value) = checksummed::value_in(&message)?;
     // It is read as the decoder will read it, since a number can be spelt in several ways.
     let (variant, fields) = postcard::take_from_bytes(value).map_err(|_| Unreadable::Damaged)?;
     if ![answer, NOTHING].contains(&variant) {
         return Err(CopyError::NoAnswer);
     }
     if variant != NOTHING && matches!(request, Request::Checkpoint { .. }) {
-        let bytes = Checkpoint::most_bytes_in(fields).ok_or(Unreadable::Damaged)?;
+        let bytes = version
+            .scope(|| Checkpoint::most_bytes_in(fields))
+            .ok_or(Unreadable::Damaged)?;
         if bytes > MAX_UNPACKED_BYTES {
             return Err(CopyError::TooLong);
         }
     }
-    Ok(postcard::from_bytes(value).map_err(|_| Unreadable::Damaged)?)
+    let reply = version.scope(|| postcard::from_bytes(value));
+    Ok(reply.map_err(|_| Unreadable::Damaged)?)
 }
 
 fn receive(stream: &mut dyn Stream, max_bytes: u32) -> Result<Vec<u8>, CopyError> {

@@ -4,12 +4,15 @@
 //! ```text
 //! version 4 | the value, in postcard | XXH3 of both 8
 //! ```
+//!
+//! Each value is in the earliest group version that has room for it, so the disk need not know the group's.
 
 use std::{
     io::{self, BufWriter, ErrorKind, Write},
     path::{Path, PathBuf},
 };
 
+use directory::{FormatNumbers, GroupVersion};
 use host::fs;
 use postcard::ser_flavors::Flavor;
 use segments::{NewFile, sync_folder};
@@ -18,16 +21,14 @@ use xxhash_rust::xxh3::{Xxh3, xxh3_64};
 
 use crate::{Failure, error::is_unreadable};
 
-pub const VERSION: u32 = 12;
+pub const FORMATS: FormatNumbers<u32> = FormatNumbers([12, 13]);
 const PIECE_BYTES: usize = 512 << 10;
 
 #[derive(Debug, thiserror::Error)]
 pub enum Unreadable {
     #[error("it fails its checksum")]
     Damaged,
-    #[error(
-        "it is in format {0}, and this wrenfield knows only format {VERSION}; upgrade the older one"
-    )]
+    #[error("it is in format {0}, which this wrenfield does not know; upgrade the older one")]
     Version(u32),
 }
 
@@ -50,8 +51,11 @@ fn encode_in_pieces(
         checksum: Xxh3::new(),
         outcome: Ok(()),
     };
-    pieces.add(&VERSION.to_le_bytes());
-    postcard::serialize_with_flavor(value, pieces).expect("our types all serialize")
+    let version = GroupVersion::needed_by(value);
+    pieces.add(&FORMATS.of(version).to_le_bytes());
+    version
+        .scope(|| postcard::serialize_with_flavor(value, pieces))
+        .expect("our types all serialize")
 }
 
 struct Pieces<P> {
@@ -91,20 +95,22 @@ impl<P: FnMut(&[u8]) -> io::Result<()>> Flavor for Pieces<P> {
 }
 
 pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Unreadable> {
-    postcard::from_bytes(value_in(bytes)?).map_err(|_| Unreadable::Damaged)
+    let (version, value) = value_in(bytes)?;
+    version
+        .scope(|| postcard::from_bytes(value))
+        .map_err(|_| Unreadable::Damaged)
 }
 
 /// Checked, but still encoded.
-pub fn value_in(bytes: &[u8]) -> Result<&[u8], Unreadable> {
+pub fn value_in(bytes: &[u8]) -> Result<(GroupVersion, &[u8]), Unreadable> {
     let (checked, checksum) = bytes.split_last_chunk().ok_or(Unreadable::Damaged)?;
     if xxh3_64(checked) != u64::from_le_bytes(*checksum) {
         return Err(Unreadable::Damaged);
     }
-    let (version, value) = checked.split_first_chunk().ok_or(Unreadable::Damaged)?;
-    match u32::from_le_bytes(*version) {
-        VERSION => Ok(value),
-        unknown => Err(Unreadable::Version(unknown)),
-    }
+    let (format, value) = checked.split_first_chunk().ok_or(Unreadable::Damaged)?;
+    let format = u32::from_le_bytes(*format);
+    let version = FORMATS.version_of(format);
+    Ok((version.ok_or(Unreadable::Version(format))?, value))
 }
 
 /// Replaces the file at `path`, atomically and durably. `pace` is told each piece's length, and may sleep.

@@ -10,7 +10,7 @@ use std::{
     },
 };
 
-use directory::{DiskSpace, LogId, ServerId};
+use directory::{DiskSpace, FormatNumbers, GroupVersion, LogId, ServerId};
 use host::{
     fs::{self, File},
     sync::{Mutex, MutexGuard},
@@ -21,15 +21,16 @@ use wire::ShardId;
 use super::unreadable::{FailedReads, GiveUp};
 use crate::{Failure, OpenError, Tuning, list};
 
-const FORMAT: u32 = 2;
+/// A release reads this number in the mark's name before it touches anything, and stops if it does not know it.
+const FORMATS: FormatNumbers<u32> = FormatNumbers([2, 3]);
 const MARK_PREFIX: &str = "wrenfield-v";
 
 /// A data directory that this process has locked. The lock ends with the last clone.
 #[derive(Clone)]
 pub struct DataDir {
     path: PathBuf,
-    /// The empty file whose name says whose it is.
-    mark: PathBuf,
+    /// That of its *mark*, the empty file whose name says whose it is. It is locked while that file is made or renamed.
+    version: Arc<Mutex<GroupVersion>>,
     group: u64,
     server: ServerId,
     was_empty: bool,
@@ -51,12 +52,13 @@ impl DataDir {
         create_folder(path)?;
         let lock = lock_folder(path, |folder| folder.try_lock())?;
         // The owner is in a file's name, where a damaged block cannot make it look like a stranger.
-        let expected = format!("group-{group:016x}.server-{}", server.0);
-        let mark = path.join(format!("{MARK_PREFIX}{FORMAT}.{expected}"));
+        let expected = owner_name(group, server);
+        let mut version = GroupVersion::PREVIOUS;
+        let mark = mark_in(path, version, &expected);
         let was_empty = !has_log(path)?;
         match owner(path)? {
-            Some(found) if found == expected => {}
-            Some(found) => {
+            Some((marked, found)) if found == expected => version = marked,
+            Some((_, found)) => {
                 return Err(OpenError::NotOurs {
                     path: path.to_owned(),
                     found,
@@ -68,7 +70,7 @@ impl DataDir {
         }
         Ok(Self {
             path: path.to_owned(),
-            mark,
+            version: Arc::new(Mutex::new(version)),
             group,
             server,
             was_empty,
@@ -140,9 +142,13 @@ impl DataDir {
     fn is_back(&self) -> bool {
         let lock_afresh = || {
             let folder = lock_folder(&self.path, |folder| folder.try_lock()).ok()?;
-            let is_ours = fs::exists(&self.mark).ok()? && has_log(&self.path).ok()?;
-            (is_ours && folder.is_at(&self.path).ok()?)
-                .then(|| *self.locked.lock() = Arc::new(folder))
+            let (version, found) = owner(&self.path).ok()??;
+            let is_ours =
+                found == owner_name(self.group, self.server) && has_log(&self.path).ok()?;
+            (is_ours && folder.is_at(&self.path).ok()?).then(|| {
+                *self.version.lock() = version;
+                *self.locked.lock() = Arc::new(folder);
+            })
         };
         self.check_in_place().is_ok() || lock_afresh().is_some()
     }
@@ -186,11 +192,33 @@ impl DataDir {
     /// Without the file that names its owner, the next start would refuse this directory. If the log has gone too,
     /// the disk may have been unmounted, and what lies beneath it is not ours.
     pub(crate) fn restore_mark(&self) -> Result<(), Failure> {
+        let version = self.version.lock();
         if owner(&self.path)?.is_none() && has_log(&self.path)? {
-            tracing::error!(file = %self.mark.display(), "this file has been deleted, and is made again");
-            NewFile::create(&self.path)?.commit(&self.mark)?;
+            let mark = self.mark(*version);
+            tracing::error!(file = %mark.display(), "this file has been deleted, and is made again");
+            NewFile::create(&self.path)?.commit(&mark)?;
         }
         Ok(())
+    }
+
+    /// Shuts out every release that does not know `version`.
+    pub(crate) fn raise_mark(&self, version: GroupVersion) -> Result<(), Failure> {
+        if *self.version.lock() >= version {
+            return Ok(());
+        }
+        self.restore_mark()?;
+        let (mut marked, raised) = (self.version.lock(), self.mark(version));
+        // An earlier try may have failed after the file was renamed.
+        if !fs::exists(&raised).map_err(Failure::reading(&raised))? {
+            fs::rename(self.mark(*marked), &raised).map_err(Failure::writing(&raised))?;
+        }
+        sync_folder(&self.path)?;
+        *marked = version;
+        Ok(())
+    }
+
+    fn mark(&self, version: GroupVersion) -> PathBuf {
+        mark_in(&self.path, version, &owner_name(self.group, self.server))
     }
 
     /// A process may have been killed between making a shard's folder and syncing its name. A power cut would
@@ -281,7 +309,15 @@ fn lock_folder(
     }
 }
 
-fn owner(path: &Path) -> Result<Option<String>, Failure> {
+fn owner_name(group: u64, server: ServerId) -> String {
+    format!("group-{group:016x}.server-{}", server.0)
+}
+
+fn mark_in(path: &Path, version: GroupVersion, owner: &str) -> PathBuf {
+    path.join(format!("{MARK_PREFIX}{}.{owner}", FORMATS.of(version)))
+}
+
+fn owner(path: &Path) -> Result<Option<(GroupVersion, String)>, Failure> {
     let mark = list(path)?.into_iter().find_map(|file| {
         let (version, owner) = file
             .file_name()?
@@ -291,7 +327,9 @@ fn owner(path: &Path) -> Result<Option<String>, Failure> {
         Some((version.parse().ok()?, owner.to_owned()))
     });
     match mark {
-        Some((FORMAT, owner)) => Ok(Some(owner)),
+        Some((format, owner)) if let Some(version) = FORMATS.version_of(format) => {
+            Ok(Some((version, owner)))
+        }
         Some((version, _)) => Err(Failure::UnknownFormat {
             path: path.to_owned(),
             version,

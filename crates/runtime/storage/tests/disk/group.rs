@@ -682,6 +682,7 @@ pub fn directory(version: u64) -> Directory {
         autosplit: Default::default(),
         blocked_names: Default::default(),
         pass_key: keys::PassKey(wire::Secret::new([5; 32])),
+        finalisation: None,
         archive: None,
         redundancy: Default::default(),
     }

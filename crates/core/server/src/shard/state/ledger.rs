@@ -3,7 +3,7 @@
 
 use std::collections::VecDeque;
 
-use directory::{Child, ManifestChange, REPLICAS, ServerId};
+use directory::{Child, GroupVersion, ManifestChange, REPLICAS, ServerId, since_v2};
 use keys::{GroupTime, SeriesRank};
 use serde::{Deserialize, Serialize};
 use wire::{MAX_STEPS_PER_TICKET, SessionId, SignedHandshakeKey};
@@ -64,6 +64,9 @@ pub(crate) struct Ledger {
     pub endings_repeated: u8,
     /// The store has had a backup since this [cure](directory::Directory::cure), so none from before it is the latest.
     pub backed_up_since: SeriesRank,
+    /// The shard's gate. It follows the directory's by a command, so that every replica switches at the same entry.
+    #[serde(with = "since_v2")]
+    pub version: GroupVersion,
 }
 
 /// The copy of the disks that a log went on from. A rehearsal that is restored again is still on the same one.
@@ -165,6 +168,8 @@ pub(crate) enum Command {
     Checkpoint,
     /// Sets [`Ledger::backed_up_since`].
     BackedUpSince(SeriesRank),
+    /// Raises [`Ledger::version`].
+    Upgrade(#[serde(serialize_with = "since_v2::variant")] GroupVersion),
 }
 
 impl Ledger {
@@ -250,6 +255,7 @@ impl Ledger {
             keys_since: parent.keys_since,
             expire_before: parent.expire_before,
             copy,
+            version: self.version.max(parent.version),
             ..std::mem::take(self)
         };
         if later.is_some() {
@@ -278,6 +284,7 @@ impl Ledger {
                 self.retirement = None;
             }
             Command::BackedUpSince(cure) => self.backed_up_since = cure,
+            Command::Upgrade(version) => self.version = self.version.max(version),
             Command::EnterEra(era) => self.era = era,
             Command::Retire { era, retirement } => {
                 (self.era, self.retirement) = (era, retirement);

@@ -30,7 +30,8 @@ use std::{ops::Range, sync::Arc};
 
 use bytes::Bytes;
 use directory::{
-    Asked, Cut, Erasure, Manifest, ManifestChange, Milestone, Piece, ReplicaStage, SegmentId,
+    Asked, Cut, Erasure, FormatNumbers, Manifest, ManifestChange, Milestone, Piece, ReplicaStage,
+    SegmentId,
 };
 use keys::{GroupTime, WallTime};
 use serde::{Deserialize, Serialize};
@@ -61,8 +62,8 @@ pub(crate) use self::{
 };
 use crate::{Gap, Summary, encoding};
 
-/// It covers the session snapshot too.
-const CHECKPOINT_VERSION: u8 = 22;
+/// They cover the session snapshot too.
+const FORMATS: FormatNumbers<u8> = FormatNumbers([22, 23]);
 
 /// No true count or time is as great, so there is room to count on from any that is less, even in Parquet's signed
 /// numbers. At a million reports a second, it takes 146,000 years.
@@ -292,13 +293,11 @@ impl State {
     }
 
     pub fn encode(&self) -> Bytes {
-        encoding::to_bytes(&(CHECKPOINT_VERSION, self))
+        encoding::to_versioned(FORMATS, self)
     }
 
     pub fn decode(mut bytes: Bytes) -> Option<Self> {
-        let (CHECKPOINT_VERSION, state) = encoding::take::<(u8, Self)>(&mut bytes)? else {
-            return None;
-        };
+        let state = encoding::take_versioned(FORMATS, &mut bytes)?;
         bytes.is_empty().then_some(state)
     }
 }

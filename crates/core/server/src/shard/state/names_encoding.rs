@@ -6,6 +6,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
+use directory::GroupVersion;
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de::Error};
 use types::{Name, Names};
 use wire::{Prefix, SessionId};
@@ -16,6 +17,9 @@ pub(super) const BLOCK_BYTES: usize = NAMES_IN_A_BLOCK * (Name::MAX_BYTES + 12);
 const LEVEL: i32 = 1;
 
 pub(crate) fn serialize<S: Serializer>(names: &Names, serializer: S) -> Result<S::Ok, S::Error> {
+    if GroupVersion::is_dry_run() {
+        return serializer.serialize_unit();
+    }
     let all = Vec::from_iter(names.iter());
     let blocks = all.chunks(NAMES_IN_A_BLOCK).map(|block| {
         let lines = String::from_iter(block.iter().flat_map(|(_, name)| [name, "\n"]));

@@ -5,6 +5,7 @@
 //! It is the shuffle filter of HDF5 and Blosc, and needs to know nothing of the fields.
 
 use bytes::Bytes;
+use directory::GroupVersion;
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de::Error};
 
 use super::session_snapshot::{Row, rows};
@@ -18,6 +19,9 @@ pub(super) const BLOCK_BYTES: usize = ROWS_IN_A_BLOCK * ROW_BYTES;
 const LEVEL: i32 = 1;
 
 pub(crate) fn serialize<S: Serializer>(snapshot: &Bytes, serializer: S) -> Result<S::Ok, S::Error> {
+    if GroupVersion::is_dry_run() {
+        return serializer.serialize_unit();
+    }
     let mut compressor = zstd::bulk::Compressor::new(LEVEL).expect("the level is valid");
     let mut columns = Vec::new();
     let blocks = rows(snapshot).chunks(ROWS_IN_A_BLOCK).map(|rows| {

@@ -33,6 +33,10 @@ impl Leader {
         );
         self.draft.follow_clock(stamp.time(), offset);
 
+        let version = cx.directory().group_version();
+        if version > self.ledger.version {
+            self.draft_command(Command::Upgrade(version));
+        }
         if let Some(Restoration {
             history, copied_in, ..
         }) = cx.directory().restoration()

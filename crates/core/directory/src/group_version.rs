@@ -1,0 +1,158 @@
+//! One number for every format that a group's servers store or send to each other.
+//!
+//! Postcard is positional, so a reader must be told which fields to expect. Each container, such as a frame or a file,
+//! therefore begins with a number that stands for a [`GroupVersion`], and what it holds is encoded in that version's
+//! [scope](GroupVersion::scope). Serde passes no context down to a field, so the scope is a thread-local, which only
+//! the adapters in [`since_v2`](crate::since_v2) read. "Change a format" in CONTRIBUTING.md has the recipe.
+
+use std::{cell::Cell, fmt};
+
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(into = "u8", try_from = "u8")]
+pub enum GroupVersion {
+    /// The formats of release 0.1.0.
+    #[default]
+    V1 = 1,
+    V2 = 2,
+}
+
+/// The numbers by which one kind of container names each group version, in order.
+#[derive(Clone, Copy)]
+pub struct FormatNumbers<N>(pub [N; 2]);
+
+#[derive(Clone, Copy)]
+struct Scope {
+    version: GroupVersion,
+    /// The earliest version that has room for all that has been encoded so far.
+    needed: GroupVersion,
+    is_dry_run: bool,
+}
+
+/// Puts back the scope that another has replaced, even after a panic.
+struct Outer(Option<Scope>);
+
+impl Drop for Outer {
+    fn drop(&mut self) {
+        SCOPE.set(self.0);
+    }
+}
+
+thread_local! {
+    static SCOPE: Cell<Option<Scope>> = const { Cell::new(None) };
+}
+
+impl GroupVersion {
+    /// A new group starts on it.
+    pub const CURRENT: Self = Self::V2;
+    /// A group that the previous release made stays on it until its upgrade is finalised.
+    pub const PREVIOUS: Self = Self::V1;
+
+    /// The latest that a server can run, by the release that its status names.
+    pub fn latest_known_to(release: &str) -> Self {
+        match release {
+            "0.1.0" => Self::V1,
+            _ => Self::V2,
+        }
+    }
+
+    /// Runs a decoder or an encoder in this version's formats.
+    ///
+    /// # Panics
+    /// If it encodes a value for which those have no room.
+    pub fn scope<R>(self, code: impl FnOnce() -> R) -> R {
+        self.try_scope(code)
+            .unwrap_or_else(|needed| panic!("a value of {needed} was encoded in {self}"))
+    }
+
+    /// Runs an encoder. If its output lacks part of the value, the error is the version in which to run it again.
+    pub fn try_scope<R>(self, encode: impl FnOnce() -> R) -> Result<R, Self> {
+        self.enter(false, encode)
+    }
+
+    /// The earliest version that has room for `value`.
+    pub fn needed_by(value: &impl Serialize) -> Self {
+        let measure = || postcard::experimental::serialized_size(value);
+        Self::V1.enter(true, measure).err().unwrap_or(Self::V1)
+    }
+
+    /// Encodes `value` in the earliest version that has room for it. So a value that an earlier release signed, tagged
+    /// or hashed is encoded again as the same bytes.
+    pub fn encode(value: &impl Serialize) -> (Self, Vec<u8>) {
+        let version = Self::needed_by(value);
+        let bytes = version.scope(|| postcard::to_stdvec(value));
+        (version, bytes.expect("our types all encode"))
+    }
+
+    /// Whether [`Self::needed_by`] is running. A serializer that compresses can then skip its work.
+    pub fn is_dry_run() -> bool {
+        SCOPE.get().is_some_and(|scope| scope.is_dry_run)
+    }
+
+    /// For the simulation, whose coroutines share a thread, and may wait for a disk in the middle of encoding.
+    pub fn outside_any_scope(wait: impl FnOnce()) {
+        let _outer = Outer(SCOPE.take());
+        wait();
+    }
+
+    fn enter<R>(self, is_dry_run: bool, code: impl FnOnce() -> R) -> Result<R, Self> {
+        let _outer = Outer(SCOPE.replace(Some(Scope {
+            version: self,
+            needed: self,
+            is_dry_run,
+        })));
+        let result = code();
+        match SCOPE.get() {
+            Some(Scope { needed, .. }) if needed > self => Err(needed),
+            _ => Ok(result),
+        }
+    }
+
+    pub(crate) fn in_scope() -> Option<Self> {
+        SCOPE.get().map(|scope| scope.version)
+    }
+
+    /// Notes that the value being encoded needs this version.
+    pub(crate) fn require(self) {
+        let scope = SCOPE.get().unwrap_or_else(|| {
+            panic!("a value of {self} is in a container that has no version; see CONTRIBUTING.md")
+        });
+        let needed = scope.needed.max(self);
+        SCOPE.set(Some(Scope { needed, ..scope }));
+    }
+}
+
+impl<N: Copy + PartialEq> FormatNumbers<N> {
+    pub const fn of(self, version: GroupVersion) -> N {
+        self.0[version as usize - 1]
+    }
+
+    /// `None` for a number that this release does not know.
+    pub fn version_of(self, number: N) -> Option<GroupVersion> {
+        [GroupVersion::V1, GroupVersion::V2]
+            .into_iter()
+            .find(|&version| self.of(version) == number)
+    }
+}
+
+impl From<GroupVersion> for u8 {
+    fn from(version: GroupVersion) -> Self {
+        version as u8
+    }
+}
+
+impl TryFrom<u8> for GroupVersion {
+    type Error = String;
+
+    fn try_from(number: u8) -> Result<Self, String> {
+        (FormatNumbers([1, 2]).version_of(number))
+            .ok_or_else(|| format!("this wrenfield does not know group version {number}"))
+    }
+}
+
+impl fmt::Display for GroupVersion {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "group version {}", *self as u8)
+    }
+}
