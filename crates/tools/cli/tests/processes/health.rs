@@ -352,11 +352,17 @@ fn a_damaged_object_is_not_forgotten_when_its_shard_changes_leader() {
 #[test]
 fn a_disk_that_is_about_to_fill_is_named_while_it_still_has_room() {
     let mut group = Group::with("--sites 5 --servers-per-site 1 --vehicles 0");
-    group.run("quota --reports-per-s 1000000 --bytes-per-s 1000000000 --backlog 1000000");
     group.restart_with(|tuning| tuning.capacity_mib = Some(256));
-    group.run("enroll lorry");
-    let noise = |_| Alphanumeric.sample_string(&mut rand::rng(), 1000) + "\n";
-    group.send_many("lorry", &(0..30_000).map(noise).collect::<String>());
+    // A server that gives its new capacity has taken the sample from which growth is counted.
+    wait_until("every server to measure its disk", || {
+        group.of_each_server("/disk/total_bytes") == [256 << 20; 5]
+    });
+    for server in (1..=5).map(ServerId) {
+        let ballast = group.paths.data_dir(server).join("ballast");
+        let mut noise = vec![0_u8; 30_000_000];
+        rand::fill(&mut noise[..]);
+        fs::write(ballast, noise).unwrap();
+    }
 
     let page = wait_for("advice", || {
         Some(group.run("status")).filter(|it| it.contains("* Disks are filling up"))

@@ -154,15 +154,18 @@ impl Group {
         Van::new(serde_json::from_slice(&json).unwrap())
     }
 
-    /// Has a vehicle save these lines. An outbox syncs once for each, so on a busy disk the deadline would test that
-    /// disk's speed. Unless the vehicle has an outbox already, it gets one in memory.
+    /// Has a vehicle save these lines. They go in batches, so that the deadline is on progress and not on speed.
+    /// An outbox syncs once for each line, so unless the vehicle has one already, it gets one in memory.
     pub fn send_many(&self, name: &str, lines: &str) {
         let credentials = self.paths.vehicle_credentials(&name.parse().unwrap());
         let outbox = credentials.with_extension("outbox");
         if !outbox.exists() {
             symlink(self.folder_in_memory(), outbox).unwrap();
         }
-        self.start(&format!("send {name}"), lines).succeeds();
+        for batch in Vec::from_iter(lines.split_inclusive('\n')).chunks(2048) {
+            self.start(&format!("send {name}"), &batch.concat())
+                .succeeds();
+        }
     }
 
     pub fn query(&self, line: &str) -> Vec<String> {
