@@ -44,7 +44,7 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 #[derive(Parser)]
 #[command(
     name = "wrenfield",
-    version,
+    version = concat!(env!("CARGO_PKG_VERSION"), " (", env!("WRENFIELD_COMMIT"), ")"),
     after_help = "New here? Run `wrenfield up`.",
     max_term_width = 110
 )]
