@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use directory::{LogId, ServerId};
-use server::LogStatus;
+use server::{Answer, LogStatus, Request};
 use wrenfield_simulation::{Fault, Shape, World};
 
 const fn seconds(seconds: u64) -> Duration {
@@ -67,4 +67,35 @@ fn a_shard_that_is_idle_or_has_a_minority_hung_is_not_stalled() {
     world.push_reports(0, 1);
     world.run_for(seconds(5));
     assert!(shard_status(&mut world).is_leading());
+}
+
+#[test]
+fn a_replica_that_cannot_hear_its_leader_does_not_speak_for_the_log() {
+    for one_way in [true, false] {
+        let mut world = running();
+        let log = LogId::Shard(world.session_of(0).prefix().root());
+        let voters = world.initial_voters_of(0);
+        let [leader, deaf, ..] = voters;
+        world.inflict(Fault::Partition {
+            from: vec![leader],
+            to: vec![deaf],
+            lasts: seconds(600),
+            one_way,
+            stalls: false,
+        });
+        world.run_for(seconds(5));
+
+        for asked in voters.into_iter().cycle().take(25) {
+            let Ok(Answer::Status(status)) = world.answer_at(asked, Request::Status) else {
+                panic!("server {asked} gave no status");
+            };
+            let (_, seen) = status.logs.iter().find(|(it, _)| *it == log).unwrap();
+            assert!(
+                seen.as_ref().is_some_and(LogStatus::is_leading),
+                "server {asked} took the word of {:?}",
+                seen.as_ref().map(|it| it.seen_by)
+            );
+            world.run_for(Duration::from_millis(400));
+        }
+    }
 }

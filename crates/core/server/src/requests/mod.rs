@@ -8,6 +8,7 @@
 mod plan;
 mod registration;
 mod trail;
+mod witnesses;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -22,10 +23,11 @@ use self::{
     plan::{heirs, plan},
     registration::Registration,
     trail::{Step, Trail},
+    witnesses::Witnesses,
 };
 use crate::{
-    Answer, Counters, GroupStatus, HistoryRead, LogStatus, Namesake, Outbox, Query, QueryKind,
-    Refusal, Request, RequestId, ServerStatus,
+    Answer, Counters, GroupStatus, HistoryRead, Namesake, Outbox, Query, QueryKind, Refusal,
+    Request, RequestId, ServerStatus,
     context::Context,
     control,
     messages::{Call, Once, Permit, RegistrationStep, Reply, RequestBody},
@@ -85,7 +87,7 @@ struct Open {
     give_up_at: Duration,
     /// For status: the other callers that share the answer, and what has been gathered.
     sharers: Vec<RequestId>,
-    logs: BTreeMap<LogId, LogStatus>,
+    witnesses: Witnesses,
     servers: BTreeMap<ServerId, ServerStatus>,
 }
 
@@ -135,7 +137,7 @@ impl Requests {
             retry_at,
             give_up_at,
             sharers: Vec::new(),
-            logs: BTreeMap::new(),
+            witnesses: Witnesses::default(),
             servers: BTreeMap::new(),
         };
         self.last_call += 1;
@@ -320,7 +322,11 @@ impl Requests {
                 log: status,
                 servers,
             } => {
-                open.logs.insert(log, *status);
+                if matches!(open.call, Call::Status)
+                    && !open.witnesses.hear(log, *status, id, cx, rpc)
+                {
+                    open.unanswered.insert(log);
+                }
                 open.servers
                     .extend(servers.into_iter().flatten().filter(|(id, _)| *id != cx.me));
                 None
@@ -526,7 +532,7 @@ impl Open {
     /// The answer, once every log has replied or time is up.
     fn conclude(mut self, cx: &Context) -> Result<Answer, Refusal> {
         let directory = cx.directory();
-        crate::shard::list_lost_ends(&mut self.logs);
+        crate::shard::list_lost_ends(&mut self.witnesses.logs);
         match (&self.call, self.unanswered.first()) {
             (Call::Status, _) => Ok(Answer::Status(Box::new(GroupStatus {
                 seen_by: cx.me,
@@ -539,7 +545,7 @@ impl Open {
                 logs: directory
                     .layout
                     .placements()
-                    .map(|(log, _)| (log, self.logs.remove(&log)))
+                    .map(|(log, _)| (log, self.witnesses.logs.remove(&log)))
                     .collect(),
             }))),
             (&Call::Query(Query::Find { within_shard, .. }), None)

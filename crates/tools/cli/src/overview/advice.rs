@@ -10,7 +10,7 @@ use directory::{LogId, REPLICAS, ServerId};
 use health::{Reason, Role, Subject};
 use storage::{CopyProgress, ReplicaStatus};
 
-use super::{Log, Loss, Overview, Server};
+use super::{Log, Loss, Overview, Server, absence::SignsOfLife};
 use crate::text;
 
 impl Overview {
@@ -135,7 +135,8 @@ impl Overview {
             }
             Reason::VotersLagging => {
                 let thin = format!("Working with fewer than 5 current copies: {logs}.");
-                return [self.about_servers(), vec![thin], self.about_regions()].concat();
+                let links = self.about_broken_links(&self.logs_with(reason));
+                return [self.about_servers(), vec![thin], links, self.about_regions()].concat();
             }
             Reason::TooFewServers if !self.cramped_regions.is_empty() => return self.about_regions(),
             Reason::TooFewServers => format!("Repair needs {REPLICAS} servers. Run `wrenfield add`."),
@@ -229,7 +230,7 @@ impl Overview {
             .iter()
             .filter(|server| !unknown.contains(&server.id));
         known
-            .filter_map(|server| server.advice(&repairing))
+            .filter_map(|server| server.advice(&repairing, &self.signs_of_life))
             .collect()
     }
 
@@ -365,11 +366,10 @@ impl Overview {
         }
         let advise = |(awaited, logs): (Vec<ServerId>, Vec<LogId>)| {
             let logs = text::logs(&logs);
-            let (servers, them) = match awaited[..] {
-                [] => return format!("Electing a leader: {logs}. That takes under a second."),
-                [only] => (format!("server {only}"), "it"),
-                _ => (format!("servers {}", text::list(&awaited)), "them"),
-            };
+            if awaited.is_empty() {
+                return format!("Electing a leader: {logs}. That takes under a second.");
+            }
+            let servers = text::servers(&awaited);
             if self
                 .servers
                 .iter()
@@ -379,10 +379,8 @@ impl Overview {
                     "Waiting for {servers}: {logs}. Remove none that only needs a new certificate."
                 );
             }
-            format!(
-                "Waiting for {servers}: {logs}. Start {them} again, or mend the network to {them}. \
-                 If one is gone for good, and only then, run `wrenfield remove ID`."
-            )
+            let remedy = self.signs_of_life.remedy(&awaited);
+            format!("Waiting for {servers}: {logs}. {remedy}")
         };
         by_cause.into_iter().rev().map(advise).collect()
     }
@@ -455,7 +453,7 @@ impl Overview {
 
 impl Server {
     /// Its work on history matters only for the logs that are `repairing`. The rest is compaction.
-    fn advice(&self, repairing: &[LogId]) -> Option<String> {
+    fn advice(&self, repairing: &[LogId], signs_of_life: &SignsOfLife) -> Option<String> {
         let id = self.id;
         let replicas = self
             .counters
@@ -480,11 +478,7 @@ impl Server {
                 "is running, but its certificate has been revoked or replaced. Restart it with the key.pem and cert.pem \
                  from `wrenfield credential issue server {id}`. If you have, copy the latest revoked.txt here"
             ),
-            (None, _) => {
-                format!(
-                    "does not answer. Start it, or if it is gone for good run `wrenfield remove {id}`"
-                )
-            }
+            (None, _) => signs_of_life.about_silence(id),
             (Some(Some(ailment)), _) if self.health != Some(Health::Draining) => {
                 with_repairs(ailment)
             }

@@ -2,6 +2,7 @@
 //! each server for itself, the router, and `up`. The `health` crate judges that, and this explains its verdict.
 //! It is also the form of `status --json`.
 
+mod absence;
 mod advice;
 mod archive;
 mod claims;
@@ -57,6 +58,8 @@ pub struct Overview {
     /// Those with too few running servers for repair.
     #[serde(skip)]
     cramped_regions: Vec<directory::Region>,
+    #[serde(skip)]
+    signs_of_life: absence::SignsOfLife,
     router: Option<Router>,
 }
 
@@ -174,6 +177,9 @@ impl Overview {
         } else {
             BTreeMap::new()
         };
+        let mut signs_of_life = absence::SignsOfLife::in_status(&status);
+        let answered = probed.iter().filter(|(_, it)| it.has_answered());
+        signs_of_life.add(answered.map(|(id, _)| *id));
         for (id, probed) in &mut probed {
             status.servers.remove(id);
             status
@@ -242,6 +248,7 @@ impl Overview {
                 .next()
                 .unwrap_or_else(|| log(LogId::Control, None)),
             shards,
+            signs_of_life,
             router,
             doubts: verdict.doubts,
         };
@@ -328,6 +335,10 @@ impl Probed {
             });
         }
         all
+    }
+
+    fn has_answered(&self) -> bool {
+        self.status.is_some() || self.revoked
     }
 
     fn at(member: &Member, group: &Group) -> Self {

@@ -1,0 +1,51 @@
+//! Chooses which replica speaks for each log in a status.
+//!
+//! A replica that knows of no leader may be the only one that cannot hear it. So its word stands only once every other
+//! holder has had the chance to pass the question on to a leader.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use directory::{LogId, ServerId};
+
+use crate::{LogStatus, context::Context, messages::Call, rpc::Rpc};
+
+#[derive(Default)]
+pub(super) struct Witnesses {
+    /// The best reply so far.
+    pub logs: BTreeMap<LogId, LogStatus>,
+    /// For each log that has shown no working leader, the holders that have been asked and have yet to reply.
+    awaited: BTreeMap<LogId, BTreeSet<ServerId>>,
+}
+
+impl Witnesses {
+    /// Takes a reply to the call `id`. Returns whether no better one can come.
+    pub fn hear(
+        &mut self,
+        log: LogId,
+        seen: LogStatus,
+        id: u64,
+        cx: &Context,
+        rpc: &mut Rpc,
+    ) -> bool {
+        let is_settled = seen.is_leading() || {
+            let ask_the_others =
+                || rpc.call_other_holders(cx, log, seen.seen_by, id, &Call::Status);
+            let awaited = self.awaited.entry(log).or_insert_with(ask_the_others);
+            awaited.remove(&seen.seen_by);
+            // Followers do not reply. They pass the question on to this leader.
+            for follower in seen.replica.followers.iter().filter(|it| it.live) {
+                awaited.remove(&follower.server);
+            }
+            awaited.is_empty()
+        };
+        let weight = |it: &LogStatus| (it.is_leading(), it.replica.leader == Some(it.seen_by));
+        if self
+            .logs
+            .get(&log)
+            .is_none_or(|best| weight(&seen) > weight(best))
+        {
+            self.logs.insert(log, seen);
+        }
+        is_settled
+    }
+}
