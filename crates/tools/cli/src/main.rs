@@ -21,6 +21,7 @@ mod roll_call;
 mod safety;
 mod selection;
 mod sink;
+mod spreadsheet;
 mod survey;
 mod text;
 mod times;

@@ -2,7 +2,6 @@
 
 use std::{
     collections::BTreeSet,
-    fs::File,
     io::Write,
     path::{Path, PathBuf},
 };
@@ -13,7 +12,6 @@ use authority::{Applicant, Authority, Batch, Delegate, Name, Paths, PlanError};
 use directory::{BlockedNames, Layout, LogId, PrefixClaims, SiteId};
 use hex::FromHex;
 use indicatif::{ProgressBar, ProgressStyle};
-use serde::Deserialize;
 use wire::{Prefix, PublicKey, SessionId};
 
 use super::register::{
@@ -23,6 +21,7 @@ use super::register::{
 use crate::{
     atomic_file::AtomicFile,
     group::{Target, unknown_vehicle},
+    spreadsheet,
     survey::{self, Survey},
     text::{self, count},
 };
@@ -61,14 +60,6 @@ pub struct Enroll {
     out: Option<PathBuf>,
     #[command(flatten)]
     target: Target,
-}
-
-#[derive(Deserialize)]
-#[serde(deny_unknown_fields)]
-struct Row {
-    name: String,
-    home: Option<String>,
-    public_key: Option<String>,
 }
 
 fn public_key(hex: &str) -> anyhow::Result<PublicKey> {
@@ -172,6 +163,11 @@ impl Enroll {
 
     fn replace_key(&self, paths: &Paths) -> anyhow::Result<()> {
         let word = self.name.as_ref().expect("it is required without --csv");
+        ensure!(
+            Delegate::open(&self.target.credentials(paths))?.is_none(),
+            "an enroller cannot replace a key, or it could take over any vehicle. That needs the root key: run \
+             `wrenfield enroll {word} --replace` where the group's authority folder is, with an admin's credentials"
+        );
         let mut authority = Authority::open(paths.dir())?;
         let mut group = self.target.connect(paths)?;
         Survey::take(&authority, &mut group)?.agree_to_enroll(&mut authority, &mut group)?;
@@ -380,7 +376,7 @@ fn enroll_fleet(
         "{} exists, and may be the only copy of some keys; choose another --out",
         out.display()
     );
-    let applicants = read_csv(homes, csv).with_context(|| csv.display().to_string())?;
+    let applicants = read_csv(homes, csv)?;
     let mut draft = AtomicFile::of(out)?;
 
     let style =
@@ -408,22 +404,11 @@ fn enroll_fleet(
 }
 
 fn read_csv(homes: &mut Homes, csv: &Path) -> anyhow::Result<Vec<Applicant>> {
-    let mut applicant = |row: Row| {
-        anyhow::Ok(Applicant {
-            name: row.name.parse()?,
-            home: homes.find(row.home.as_deref())?,
-            public_key: row.public_key.as_deref().map(public_key).transpose()?,
+    spreadsheet::read(csv, ["name", "home", "public_key"], |[name, home, key]| {
+        Ok(Applicant {
+            name: name.context("it has no name")?.parse()?,
+            home: homes.find(home)?,
+            public_key: key.map(public_key).transpose()?,
         })
-    };
-    let mut reader = csv::ReaderBuilder::new()
-        .trim(csv::Trim::All)
-        .from_reader(File::open(csv)?);
-    ensure!(
-        reader.headers()?.iter().any(|it| it == "name"),
-        "its first line must be a header: `name`, and if you like `home` and `public_key`"
-    );
-    (2..)
-        .zip(reader.into_deserialize())
-        .map(|(number, row)| applicant(row?).with_context(|| format!("row {number}")))
-        .collect()
+    })
 }
