@@ -17,4 +17,7 @@ The cost is that the status of a stalled log takes the full 1.3 s if one of its 
 The advice now has one rule (`cli/src/overview/absence.rs`). A removal is suggested only for a server of which nobody has a sign of life, and only if at least two servers have been heard from.
 That also covers a server whose API alone is out of the operator's reach. A majority of witnesses was considered, but after a blackout a minority may be all that there is.
 
+The first try called a server that had just been killed "running" for a few seconds, which two tests of membership caught. A refused connection is later news than a check-in, so it now counts for more.
+A firewall can refuse one too, so the advice says how to tell the two apart.
+
 The test is `a_replica_that_cannot_hear_its_leader_does_not_speak_for_the_log`, in the simulation.

@@ -16,6 +16,8 @@ use crate::text;
 pub(super) struct SignsOfLife {
     /// The servers that have answered, checked in, or been heard by a leader.
     heard: BTreeSet<ServerId>,
+    /// Those whose addresses have turned us away since, as they do when a process has just ended.
+    just_closed: BTreeSet<ServerId>,
     /// For each server, the leaders that do not hear it.
     missed_by: BTreeMap<ServerId, BTreeSet<ServerId>>,
 }
@@ -42,6 +44,11 @@ impl SignsOfLife {
         self.heard.extend(answered);
     }
 
+    /// That is later news than any that its peers have.
+    pub fn note_closed(&mut self, id: ServerId) {
+        self.just_closed.extend(self.heard.take(&id));
+    }
+
     fn has_several_witnesses(&self) -> bool {
         self.heard.len() > 1
     }
@@ -52,6 +59,11 @@ impl SignsOfLife {
             "does not answer, but its peers have heard from it in the last few seconds. If that lasts, mend the \
              network to it"
                 .into()
+        } else if self.has_several_witnesses() && self.just_closed.contains(&id) {
+            format!(
+                "does not answer, though its peers heard from it seconds ago. If `status` goes on saying so, it is running, \
+                 and a firewall turns this machine away. Otherwise start it, or if it is gone for good run `wrenfield remove {id}`"
+            )
         } else if self.has_several_witnesses() {
             format!(
                 "does not answer. Start it, or if it is gone for good run `wrenfield remove {id}`"

@@ -16,7 +16,7 @@ mod splits;
 use std::{
     collections::{BTreeMap, BTreeSet},
     thread,
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use api::{GroupStatus, Health, HistoryStatus, LogStatus, Scrub, ServerStatus};
@@ -159,6 +159,8 @@ struct Router {
 #[derive(Default)]
 struct Probed {
     status: Option<ServerStatus>,
+    /// The connection failed, rather than timing out.
+    is_closed: bool,
     complaint: Option<String>,
     revoked: bool,
     counters: Option<api::Counters>,
@@ -181,6 +183,9 @@ impl Overview {
         let answered = probed.iter().filter(|(_, it)| it.has_answered());
         signs_of_life.add(answered.map(|(id, _)| *id));
         for (id, probed) in &mut probed {
+            if probed.is_closed {
+                signs_of_life.note_closed(*id);
+            }
             status.servers.remove(id);
             status
                 .servers
@@ -343,6 +348,7 @@ impl Probed {
 
     fn at(member: &Member, group: &Group) -> Self {
         let client = group.at(member).with_timeout(PROBE_TIMEOUT);
+        let asked_at = Instant::now();
         match client.server_status() {
             Ok(status) => Self {
                 status: Some(status),
@@ -354,6 +360,8 @@ impl Probed {
                 ..Self::default()
             },
             Err(error) => Self {
+                is_closed: matches!(error, api::Error::Unreachable { .. })
+                    && asked_at.elapsed() < PROBE_TIMEOUT,
                 revoked: matches!(error, api::Error::Distrusted { .. }),
                 ..Self::default()
             },
