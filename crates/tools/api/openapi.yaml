@@ -507,6 +507,16 @@ paths:
         content: { application/json: { schema: { type: object } } }
       responses: *command
 
+  /v1/upgrade/finalise:
+    post:
+      operationId: finaliseUpgrade
+      summary: Raise the group version, on the root's signature
+      description: Use `wrenfield upgrade --finalise`, which signs only if every server runs a release that knows the version.
+      requestBody:
+        required: true
+        content: { application/json: { schema: { type: object } } }
+      responses: *command
+
   /v1/credentials:
     post:
       operationId: publishCredentials

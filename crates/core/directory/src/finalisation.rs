@@ -43,8 +43,10 @@ impl Directory {
             return Err(Invalid::Foreign);
         }
         if let Some(signed) = &other.finalisation {
+            // A founding file has no rollovers, though it may have a later root's finalisation.
+            let mut roots = other.roots().so_far().chain(self.roots().so_far());
             let is_signed = other.finalisation == self.finalisation
-                || (other.roots().so_far()).any(|(_, root)| signed.is_from(self.group, &root));
+                || roots.any(|(_, root)| signed.is_from(self.group, &root));
             if !is_signed || other.format != Self::FORMATS.of(signed.value.version) {
                 return Err(Invalid::Forged);
             }

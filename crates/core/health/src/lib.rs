@@ -11,6 +11,7 @@ mod logs;
 mod removal;
 mod roles;
 mod servers;
+mod upgrade;
 
 use std::{collections::BTreeSet, time::Duration};
 
@@ -22,6 +23,7 @@ pub use roles::{Role, Roles};
 use serde::Serialize;
 pub use servers::{can_receive, judge_server};
 use types::{Check, GroupStatus, Health, Scrub, ShardEvidence};
+pub use upgrade::Upgrade;
 
 /// A server that fails is believed by its leaders for up to 2.5 s more.
 const MIN_EVIDENCE_AGE: Duration = Duration::from_secs(3);

@@ -204,6 +204,8 @@ pub enum Request {
     },
     /// Repeats registrations, replaced keys and revocations that a restore has lost. Each counts only if it is news.
     Reinstate(Vec<KeyRecord>),
+    /// Raises the group version. It takes effect without a quorum; the wait is for the control group.
+    Finalise(Signed<directory::Finalisation>),
 }
 
 /// Who may write to a session, as a backup has it.
@@ -481,6 +483,12 @@ pub enum Refusal {
          with no cursor, or, only if you had caught up, from the date that `wrenfield restore` gave"
     )]
     OtherHistory,
+    /// The command needs a later group version. Only the server that was called may say so, since its peers may run
+    /// a release that cannot read this.
+    #[error(
+        "this needs the group's upgrade to be finalised; `wrenfield upgrade` says what is left to do"
+    )]
+    NotFinalised,
 }
 
 impl Refusal {

@@ -72,6 +72,9 @@ pub struct GroupStatus {
     pub date: Option<WallTime>,
     /// When the last key that this server holds runs out.
     pub keys_until: Option<GroupTime>,
+    /// By that server's directory.
+    #[serde(default, with = "directory::since_v2::hint")]
+    pub group_version: directory::GroupVersion,
     /// The sites, the members, and where each log is placed.
     pub layout: Layout,
     /// `None` if all history stays on the servers' disks.
@@ -113,6 +116,9 @@ pub struct ServerStatus {
     pub can_use_archive: bool,
     /// The latest series whose secret is on its disk.
     pub saved_series: u16,
+    /// The group version that its disk records. A release that does not know that version will not start there.
+    #[serde(default, with = "directory::since_v2::hint")]
+    pub saved_group_version: directory::GroupVersion,
     /// Set even while it stays in the routes because too many are out.
     pub slow: Option<Slowness>,
     /// For how long it has been making vehicles wait because its loop is behind.

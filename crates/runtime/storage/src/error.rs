@@ -35,7 +35,7 @@ pub enum Failure {
     )]
     Detached { path: PathBuf },
     #[error(
-        "{path} is in format {version}, which this wrenfield does not know; run the one that wrote it"
+        "{path} is in format {version}, which this wrenfield does not know; run the one that wrote it, since no server can go back once an upgrade has been finalised"
     )]
     UnknownFormat { path: PathBuf, version: u32 },
     #[error(

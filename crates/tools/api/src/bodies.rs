@@ -187,6 +187,9 @@ pub struct PublicDirectory {
     pub root: RootPublic,
     /// Rises with each change.
     pub version: u64,
+    /// Says which formats, and so which features, the group may use.
+    #[serde(default)]
+    pub group_version: directory::GroupVersion,
     /// The sites, the members, and where each log is placed.
     pub layout: Layout,
     /// When keys and seeds change.
@@ -227,6 +230,7 @@ impl From<&Directory> for PublicDirectory {
             history: format!("{:016x}", directory.history()),
             root: directory.roots().current(),
             version: directory.version,
+            group_version: directory.group_version(),
             layout: directory.layout.clone(),
             schedule: directory.schedule,
             series: directory.seeds.series(),

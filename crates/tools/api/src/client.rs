@@ -403,6 +403,17 @@ impl Client {
         self.call(self.request(Method::POST, "credentials").json(credentials))
     }
 
+    /// Raises the group version, which shuts out every server that does not know it.
+    pub fn finalise(
+        &self,
+        finalisation: &directory::Signed<directory::Finalisation>,
+    ) -> Result<Progress, Error> {
+        self.call(
+            self.request(Method::POST, "upgrade/finalise")
+                .json(finalisation),
+        )
+    }
+
     /// Tells the group of up to [`Registration::MAX_IN_A_CALL`] enrolments.
     pub fn register(&self, vehicles: &[Registration]) -> Result<Progress, Error> {
         self.register_with(vehicles, Default::default())

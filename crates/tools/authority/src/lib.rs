@@ -23,6 +23,7 @@ mod provisioner;
 mod restore;
 mod rollover;
 mod root;
+mod upgrade;
 
 pub use api::{BadName, Name};
 pub use authority::Authority;

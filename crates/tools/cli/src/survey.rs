@@ -149,6 +149,14 @@ impl Survey {
         latest.expect("there is at least one")
     }
 
+    /// Every server that any directory has in service, unless most have it as removed. So no one server can hide another.
+    pub fn members(&self) -> BTreeMap<ServerId, Member> {
+        let listed = self.seen.iter().flat_map(|it| it.layout.servers());
+        let listed = BTreeMap::from_iter(listed).into_iter();
+        let kept = listed.filter(|(id, _)| !self.has_removed(*id));
+        kept.map(|(id, member)| (id, member.clone())).collect()
+    }
+
     pub fn statements(&self) -> Vec<Statements> {
         self.seen.iter().map(|it| it.signed.clone()).collect()
     }

@@ -33,7 +33,10 @@ pub(super) fn apply(change: &Change, leader: &mut Leader, cx: &Context) -> Resul
         }
         Change::Autosplit(settings) => draft.autosplit = *settings,
         // Gossip brings these.
-        Change::UnsafeRecovery(_) | Change::FreshRekey | Change::Credentials(_) => {}
+        Change::UnsafeRecovery(_)
+        | Change::FreshRekey
+        | Change::Credentials(_)
+        | Change::Finalise(_) => {}
         Change::Retain { age_s } if retained_s(draft) == *age_s => {}
         Change::Retain { age_s } => draft.retention = age_s.map(Retention::new),
         Change::Redundancy(scheme) if draft.redundancy.scheme == *scheme => {}
@@ -144,6 +147,7 @@ pub(crate) fn outstanding(change: &Change, committed: &Directory) -> Vec<LogId> 
         Change::Reserve(request) if layout.reservations.have_granted(request) => Vec::new(),
         Change::Quota(quota) if committed.quota == *quota => Vec::new(),
         Change::Credentials(list) if committed.signed.credentials.includes(list) => Vec::new(),
+        Change::Finalise(version) if committed.group_version() >= *version => Vec::new(),
         // A fresh rekey is the shards' business once the requester's own directory has the new seeds.
         _ => vec![LogId::Control],
     }

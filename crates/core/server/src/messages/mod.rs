@@ -353,6 +353,7 @@ pub(crate) enum Change {
     CancelDrain(ServerId),
     Split(ShardId),
     Autosplit(directory::Autosplit),
+    Finalise(#[serde(serialize_with = "directory::since_v2::variant")] directory::GroupVersion),
 }
 
 #[derive(Clone, Serialize, Deserialize)]

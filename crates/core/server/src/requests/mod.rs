@@ -539,6 +539,7 @@ impl Open {
                 time: cx.stamp().map(|stamp| stamp.time()),
                 date: cx.clock.date(cx.now),
                 keys_until: directory.seeds.last_until(&directory.schedule),
+                group_version: directory.group_version(),
                 layout: directory.layout.clone(),
                 archive: directory.archive.clone(),
                 servers: self.servers,

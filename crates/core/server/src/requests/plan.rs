@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use directory::{Directory, Invalid, Layout, LogId, Phase};
+use directory::{Directory, GroupVersion, Invalid, Layout, LogId, Phase};
 use keys::SeriesSecret;
 use wire::{Prefix, SessionId, ShardId};
 
@@ -274,6 +274,16 @@ fn plan_as_listed(
                 Ok(())
             })?;
             to_control(Change::Credentials(list))
+        }
+        Request::Finalise(finalisation) => {
+            change_by_gossip(gossip, None, |directory| {
+                directory.finalise(&finalisation);
+                // Peers of the previous release could not read the call below.
+                (directory.group_version() > GroupVersion::V1)
+                    .then_some(())
+                    .ok_or(Refusal::NotFinalised)
+            })?;
+            to_control(Change::Finalise(finalisation.value.version))
         }
         Request::Add { id, member, site } => to_control(Change::Add { id, member, site }),
         Request::BlockName { within_prefix } => to_control(Change::BlockName(within_prefix)),

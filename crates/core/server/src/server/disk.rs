@@ -58,7 +58,8 @@ impl Server {
                     seconds_left,
                 };
             }
-            Done::DirectorySaved(SavedDirectory { secrets, .. }) => {
+            Done::DirectorySaved(SavedDirectory { directory, secrets }) => {
+                self.saved_group_version = directory.group_version();
                 return self.saved_series = secrets.last().map_or(0, WrappedSecret::series);
             }
             Done::Read { shard, .. } => LogId::Shard(shard),

@@ -64,6 +64,7 @@ pub struct Server {
     ingress: Ingress,
     disk_key: Secret,
     saved_series: u16,
+    saved_group_version: directory::GroupVersion,
     /// The directory that its replicas last went by.
     followed: Arc<Directory>,
     raft_groups: BTreeMap<LogId, RaftGroup>,
@@ -122,6 +123,7 @@ impl Server {
         let mut server = Self {
             ingress: Ingress::new(&cx, entropy),
             followed: cx.directory().clone(),
+            saved_group_version: cx.directory().group_version(),
             cx,
             rpc: Rpc::new(me, now, &mut rng),
             load: Load::default(),

@@ -104,6 +104,7 @@ impl Server {
             shedding_queries_ms: self.requests.has_shed_queries_for(self.cx.now).as_millis() as u64,
             shedding_ms: self.load.shedder.has_shed_for(self.cx.now).as_millis() as u64,
             saved_series: self.saved_series,
+            saved_group_version: self.saved_group_version,
             fetching: fetching.collect(),
             wall_clock,
             time: self.time(),

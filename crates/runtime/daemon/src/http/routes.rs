@@ -235,6 +235,10 @@ pub fn routes() -> Vec<(&'static str, MethodRouter)> {
             post(async |api, Path(id)| ask(api, Request::Drain { id }).await)
                 .delete(async |api, Path(id)| ask(api, Request::CancelDrain { id }).await),
         ),
+        (
+            "/v1/upgrade/finalise",
+            post(async |api, Json(signed)| ask(api, Request::Finalise(signed)).await),
+        ),
         ("/v1/blocked-names/{name}", put(block_name)),
         ("/v1/sites/{site}/shard", put(add_root)),
         (

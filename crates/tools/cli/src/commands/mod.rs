@@ -34,6 +34,7 @@ mod status;
 mod table;
 mod unsafe_recovery;
 mod up;
+mod upgrade;
 mod vehicle;
 mod vehicles;
 
@@ -77,6 +78,7 @@ pub enum Command {
     Split(split::Split),
     Drain(membership::Drain),
     Remove(membership::Remove),
+    Upgrade(upgrade::Upgrade),
     #[command(name = "unsafe-recover", alias = "write-off")]
     UnsafeRecovery(unsafe_recovery::UnsafeRecovery),
     Recover(recover::Recover),
@@ -132,6 +134,7 @@ impl Command {
             Self::Split(command) => command.run(paths),
             Self::Drain(command) => command.run(paths),
             Self::Remove(command) => command.run(paths),
+            Self::Upgrade(command) => command.run(paths),
             Self::UnsafeRecovery(command) => command.run(paths),
             Self::Inspect(command) => command.run(),
             Self::Drill { .. } => anyhow::bail!(

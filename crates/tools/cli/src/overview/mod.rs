@@ -12,6 +12,7 @@ mod erasures;
 mod history;
 mod render;
 mod splits;
+mod upgrade;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -26,7 +27,7 @@ use health::{Claim, Condition, Doubt, Outside, Role, Roles, Verdict};
 use serde::Serialize;
 use wire::{Epoch, ShardId};
 
-pub use self::{advice::ailment, history::reports_in};
+pub use self::{advice::ailment, history::reports_in, upgrade::upgrade_steps};
 use crate::{
     group::{Group, PROBE_TIMEOUT, router_control},
     local::Pids,
@@ -61,6 +62,7 @@ pub struct Overview {
     #[serde(skip)]
     signs_of_life: absence::SignsOfLife,
     router: Option<Router>,
+    pub upgrade: health::Upgrade,
 }
 
 #[derive(Serialize)]
@@ -256,6 +258,7 @@ impl Overview {
             signs_of_life,
             router,
             doubts: verdict.doubts,
+            upgrade: health::Upgrade::of(&status),
         };
         overview.advice = overview.advise();
         Ok(overview)

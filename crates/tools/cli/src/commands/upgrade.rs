@@ -1,0 +1,101 @@
+//! `upgrade`: what is left of a rolling upgrade, and its last step.
+
+use std::time::Duration;
+
+use anyhow::{Context, ensure};
+use api::Client;
+use authority::{Authority, Paths};
+use directory::{Finalisation, GroupVersion};
+
+use crate::{
+    group::{Group, Target},
+    overview::{Overview, upgrade_steps},
+    survey::{Survey, ask_each},
+    text,
+    waiting::{Look, Waiting},
+};
+
+/// A server needs one frame and one sync. This is enough for one that was restarting at the time.
+const RECORDED_WITHIN: Duration = Duration::from_secs(60);
+
+/// Show what is left of a rolling upgrade to this release, or finalise it
+///
+/// Replace the binary on one server at a time. Until the upgrade is finalised the group keeps to the previous
+/// release's formats, so any server can go back to that release, and some new features are off.
+#[derive(clap::Args)]
+pub struct Upgrade {
+    /// Switch the group to this release's formats, for good. This needs the root key, and an answer from every server
+    // It turns on the features that need the new formats. The gain was not measured. Off by default, since it ends the
+    // way back. Turn it on once every server has run this release for as long as you like. See journal/rolling-upgrades.md.
+    #[arg(long, alias = "finalize")]
+    finalise: bool,
+    #[command(flatten)]
+    target: Target,
+}
+
+impl Upgrade {
+    pub fn run(self, paths: &Paths) -> anyhow::Result<()> {
+        let mut group = self.target.connect(paths)?;
+        let upgrade = match self.finalise {
+            true => finalise(&mut Authority::open(paths.dir())?, &mut group)?,
+            false => Overview::gather(&mut group, paths)?.upgrade,
+        };
+        println!("{}", describe(&upgrade));
+        Ok(())
+    }
+}
+
+fn finalise(authority: &mut Authority, group: &mut Group) -> anyhow::Result<health::Upgrade> {
+    let survey = Survey::take(authority, group)?;
+    survey.agree(authority, group)?;
+    let (members, listed) = (survey.members(), survey.latest().group_version);
+    // Each speaks for itself, since a stolen server could say anything of the others.
+    let look = |group: &Group| {
+        let mut servers = ask_each(group, &members, Client::server_status);
+        let ids = ask_each(group, &members, |server| Ok(server.replicas()?.server));
+        servers.retain(|id, _| ids.get(id) == Some(id));
+        health::Upgrade::among(members.keys().copied(), &servers, listed)
+    };
+    let before = look(group);
+    // Any server can spread the signature, so there is no taking it back.
+    ensure!(
+        before.is_ready(),
+        "nothing was changed: {}",
+        describe(&before)
+    );
+    let finalisation = authority.sign(Finalisation {
+        version: GroupVersion::CURRENT,
+    });
+    let unfinished =
+        "the upgrade may have been finalised, so take no server back, and run this again";
+    (group.finish(|server| server.finalise(&finalisation))).context(unfinished)?;
+    (authority.note_finalisation(&finalisation)).context(unfinished)?;
+    let after = Waiting::up_to(RECORDED_WITHIN).until_clear(|| {
+        let seen = look(group);
+        Ok(Look {
+            obstacle: (!seen.is_complete()).then(|| describe(&seen)),
+            seen,
+            age_of_evidence: Duration::ZERO,
+        })
+    })?;
+    ensure!(after.is_complete(), describe(&after));
+    Ok(after)
+}
+
+fn describe(upgrade: &health::Upgrade) -> String {
+    let (version, mut steps) = (upgrade.group_version, upgrade_steps(upgrade));
+    let unconfirmed = [&upgrade.silent[..], &upgrade.unmarked].concat();
+    if upgrade.is_finalised() && !unconfirmed.is_empty() {
+        steps.push(format!(
+            "It is not known to be recorded on the disk of {}. Start only this release there, which records it by itself.",
+            text::servers(&unconfirmed)
+        ));
+    }
+    let state = match upgrade.is_finalised() {
+        true if steps.is_empty() => "which is this release's, and nothing is left to do",
+        true => "so no server can go back to the previous release",
+        false => "so any server can still run the previous release",
+    };
+    let steps = String::from_iter(steps.iter().map(|step| format!("\n* {step}")));
+    format!("the group is on {version}, {state}{steps}")
+}
