@@ -16,6 +16,7 @@ import subprocess as sp
 import sys
 import tempfile
 import time
+from types import MappingProxyType
 
 BINARY = os.environ.get("WRENFIELD", "target/release/wrenfield")
 signal.signal(signal.SIGTERM, lambda *_: sys.exit(1))
@@ -50,9 +51,12 @@ def claim_network():
 
 class Group:
     """`sites` gives the number of servers in each site. Sites are named s1, s2, ... and servers are
-    numbered from 1."""
+    numbered from 1. Commands and servers run `binary`, except for the servers that `installed` lists."""
 
-    def __init__(self, sites, flush_bytes=None, **tuning):
+    binary, installed = BINARY, MappingProxyType({})
+
+    def __init__(self, sites, flush_bytes=None, binary=BINARY, **tuning):
+        self.binary, self.installed = binary, {}
         self.root, self.tuning, self.servers = tempfile.mkdtemp(), tuning, {}
         self.dir, self.net, self.count = f"{self.root}/group", claim_network(), 0
         atexit.register(self.close)
@@ -91,7 +95,10 @@ class Group:
             self.edit(self.config(server), rf"{key} = .*", f"{key} = {value}")
 
     def command(self, *args):
-        return [BINARY, "--dir", self.dir, *map(str, args)]
+        return [self.binary, "--dir", self.dir, *map(str, args)]
+
+    def server_command(self, server):
+        return [self.installed.get(server, self.binary), "server", "--config", self.config(server)]
 
     def run(self, *args, input=None, timeout=120):
         try:
@@ -115,9 +122,7 @@ class Group:
     def start(self, *servers):
         for server in servers:
             log = open(f"{self.root}/server{server}.log", "a")
-            self.servers[server] = sp.Popen(
-                [BINARY, "server", "--config", self.config(server)], stdout=log, stderr=log
-            )
+            self.servers[server] = sp.Popen(self.server_command(server), stdout=log, stderr=log)
 
     def kill(self, *servers):
         for server in servers:
@@ -145,6 +150,7 @@ class Group:
             if self.status().get("condition") == "healthy":
                 return
             time.sleep(0.3)
+        print((done := self.run("status")).stdout, done.stderr, flush=True)
         sys.exit("set-up failed: the group is not healthy")
 
     def send(self, name, lines, via, patience=30):

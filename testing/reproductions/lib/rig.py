@@ -6,7 +6,7 @@ import os
 import shutil
 import subprocess as sp
 
-from group import BINARY, Group
+from group import Group
 
 SHIM = r"""
 #define _GNU_SOURCE
@@ -58,9 +58,7 @@ class Rig(Group):
             }
             log = open(f"{self.root}/server{server}.log", "a")
             env.update({"LD_PRELOAD": self.shim} if self.shim else {})
-            self.servers[server] = sp.Popen(
-                [BINARY, "server", "--config", self.config(server)], stdout=log, stderr=log, env=env
-            )
+            self.servers[server] = sp.Popen(self.server_command(server), stdout=log, stderr=log, env=env)
 
     def power_off(self, *servers):
         self.kill(*servers)

@@ -1,0 +1,19 @@
+"""The previous release, as `scripts/previous-release` builds it from git's history."""
+
+import subprocess as sp
+import sys
+from pathlib import Path
+
+SCRIPT = Path(__file__).resolve().parents[3] / "scripts/previous-release"
+NO_HISTORY = 77
+
+
+def previous(part="wrenfield"):
+    """The path of that part. Without the history, this names the skip and ends the script."""
+    done = sp.run([SCRIPT, part], capture_output=True, text=True)
+    if done.returncode == NO_HISTORY:
+        print(f"skipped: {done.stderr.strip().removeprefix('skipped ')}")
+        sys.exit()
+    if done.returncode:
+        sys.exit(f"set-up failed: cannot build the previous release: {done.stderr}")
+    return done.stdout.strip()

@@ -1,0 +1,54 @@
+"""Three years on, today's programs take over all that 470dfff1 left when its servers lost power: disks, the
+archive, folders, credentials, cursors and outboxes. That group had been restored twice, had split, and had
+revoked and erased vehicles. The sink goes on from the offsets that it had committed."""
+
+import glob
+import os
+
+from fixture import Kafka, Unpacked, claim_the_network, feed, reports_of
+
+from group import verdict
+from rig import Rig
+from tracker import Tracker
+
+
+def everything_is_as_it_was():
+    group.await_health()
+    for name, reports in expected["reports"].items():
+        assert reports_of(group, name, "--credentials", "group/credentials/partner.reader") == reports, name
+    refused = group.run("query", "van1", "--credentials", "group/credentials/leaver.reader")
+    assert refused.returncode and "revoked" in refused.stderr, refused
+    refused = group.run("send", "stolen", "--to", address, input="stolen\n")
+    assert refused.returncode and "revoked" in refused.stderr, refused
+    assert "77" in group.must("quota")
+
+
+claim_the_network()
+group = Unpacked(Rig([1] * 5, shim=True).shim)
+expected, address = group.expected, group.addresses(group.count)[0]
+group.dial("clock", 3 * 365 * 86400, "operator", *group.ids)
+os.environ.update(LD_PRELOAD=group.shim, DIALS=f"{group.root}/dialoperator")
+group.start(*group.ids)
+everything_is_as_it_was()
+assert feed(group, "cursors") == expected["after_cursors"]
+if not os.path.exists(os.environ["WRENFIELD_KAFKA"]):
+    print("skipped the sink: it needs a build of sinks/kafka")
+else:
+    assert Kafka(expected["kafka"]).sink(group, len(expected["after_cursors"])) == expected["after_cursors"]
+
+group.must("upgrade", "--finalise")
+group.must("compact", timeout=300)
+group.power_off(*group.ids)
+group.start(*group.ids)
+everything_is_as_it_was()
+
+assert group.report("sleeper", ["sleeper-awake"], patience=60)
+assert group.query("sleeper")[0][-3:] == ["sleeper-logged-2", "sleeper-held", "sleeper-awake"]
+tracker = Tracker(glob.glob("group/vehicles/tracker/*.json")[0], address)
+tracker.flash[:] = open("flash", "rb").read()
+tracker.boot()
+assert tracker.drain(60) and group.query("tracker") == (["tracker-sent", "tracker-held"], 0)
+os.environ["WRENFIELD_CREDENTIALS"] = "group/credentials/factory.enroller"
+group.enroll("newcomer")
+assert group.report("newcomer", ["hello"], patience=60)
+verdict(False, "all that 470dfff1 stored was read, before and after its upgrade")
