@@ -42,6 +42,13 @@ class Faults:
                 )
         (self.g.power_off if reboot else self.g.kill)(*servers)
 
+    def terminate(self, *servers):
+        for server in servers:
+            self.g.servers[server].terminate()
+        for server in servers:
+            if (code := self.g.servers.pop(server).wait(30 * self.patience)) not in (0, -signal.SIGTERM):
+                self.record("exited", server=server, code=code, log="")
+
     def layout(self):
         """Something that changes whenever a replica may have moved, or None if one may be moving. An older copy of a disk must not be restored."""
         status, moves = self.g.run("status", "--json", timeout=2).stdout, self.moves
@@ -97,11 +104,7 @@ class Faults:
         self.say(f"  {kind} {victims} for {length} s")
         if loses or kind in ("kill", "reboot", "blackout", "term"):
             if kind == "term":
-                for server in victims:
-                    g.servers[server].terminate()
-                for server in victims:
-                    if (code := g.servers.pop(server).wait(30 * self.patience)) not in (0, -signal.SIGTERM):
-                        self.record("exited", server=server, code=code, log="")
+                self.terminate(*victims)
             else:
                 self.kill(*victims, reboot=kind != "kill" and dice.random() < 0.8)
             for server in victims:

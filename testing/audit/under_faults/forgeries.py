@@ -69,6 +69,8 @@ def forgeries(truth):
         )
     if e := last("welcome", lambda e: True):
         yield "no welcome's key is used twice", e, [e, {**e, "crc": 0}]
+    if e := last("unread", lambda e: True):
+        yield "each release reads what the other sends", e, [{**e, "counts": {"bad_frame": 1}}]
     if e := last("border", lambda e: True):
         yield "reports stay in their region", e, [{**e, "abroad": ["data1/shards/6/piece.parquet"]}]
     if e := last("list", lambda e: any(van["latest"] and van["latest"][0] for van in e["vans"])):

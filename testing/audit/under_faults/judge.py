@@ -759,5 +759,12 @@ class Judge:
     def on_stuck(self, e, h):
         self.broken["everything recovers by itself"].append(f"history {h}: {e['text']}\n{e['status']}")
 
+    def on_unread(self, e, h):
+        self.counts["looks for unread messages"] += 1
+        if any(e["counts"].values()):
+            self.broken["each release reads what the other sends"].append(
+                f"{e['t1'] - self.began:.2f} s: server {e['server']} counted {e['counts']}"
+            )
+
     def on_exited(self, e, h):
         self.broken["no server crashes"].append(f"server {e['server']}: {e['code']}: {e['log']}")

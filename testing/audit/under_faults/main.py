@@ -14,9 +14,11 @@ HERE = Path(__file__).resolve().parent
 sys.path[1:1] = [str(HERE.parents[1] / "reproductions/lib"), str(HERE.parents[2] / "examples/python")]
 
 import episodes
+import upgrade
 from forgeries import examine
-from group import verdict
+from group import BINARY, verdict
 from judge import Stuck
+from previous_release import previous
 from readers import readers
 from restores import lose_and_restore
 from rough import KINDS
@@ -48,11 +50,18 @@ def main():
         action="store_true",
         help="run and kill the Kafka sink too. It needs wrenfield-kafka on the PATH, and sinks/kafka/tests/requirements.txt",
     )
+    # It holds a rolling upgrade to the same promises. The gain was not measured. Off by default, since it
+    # needs the previous release. Turn it on after a change to what servers send or store. See
+    # journal/rolling-upgrades.md.
+    parser.add_argument(
+        "--upgrade", action="store_true", help="begin on the previous release, and upgrade amid the faults"
+    )
     parser.add_argument("--keep", metavar="DIR", help="copy the record and the logs here")
     parser.add_argument("--judge", metavar="DIR", help="only judge a record that was kept")
     options = parser.parse_args()
     if options.judge:
         verdict(*examine(options.judge))
+    options.first_binary = previous() if options.upgrade else BINARY
     if not os.environ.get("IN_NAMESPACES"):
         os.execvpe(
             "unshare",
@@ -87,10 +96,13 @@ def main():
         stage.has_retention = (
             stage.dice.random() < 0.7 and options.patience == 1 and "clocks" not in options.also
         )
+        if options.upgrade:
+            upgrade.roll(stage)
         stage.storm(
             options.seconds,
             retention=stage.has_retention,
-            beside=[episodes.move_the_store] * ("move" in options.also),
+            beside=[episodes.move_the_store] * ("move" in options.also)
+            + [upgrade.finalise] * options.upgrade,
         )
         for name, episode in (
             ("stale", episodes.use_a_stale_folder),

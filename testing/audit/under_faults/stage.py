@@ -38,6 +38,7 @@ class Stage(Faults, Rough):
             flush_bytes=dice.choice([16384, 65536, 262144]),
             replace_after_s=dice.choice([300, 300, 6]),
             shim=True,
+            binary=options.first_binary,
         )
         self.after, self.root, self.lake = dice.choice([3, 8, 20]), g.root, f"{g.root}/lake"
         self.far_store, self.far_lake = (
@@ -508,7 +509,7 @@ class Stage(Faults, Rough):
             server = dice.choice(sorted(self.members))
             self.run("drain", server, timeout=dice.choice([2, 20]))
             self.insist("drain", server, "--cancel")
-        elif kind == "remove":
+        elif kind == "remove" and self.may_remove:
             server = dice.choice(sorted(self.members))
             regions = {other["id"]: other["region"] for other in status.get("servers", [])}
             sites = Counter(
@@ -695,3 +696,4 @@ class Stage(Faults, Rough):
         self.world.set(loaded=True)
 
     keys_are_left_alone = servers_are_left_alone = False
+    may_remove = True

@@ -1,0 +1,89 @@
+"""`--upgrade`: a group of the previous release goes forward, back and forward again, and is finalised."""
+
+import random
+import time
+
+from group import BINARY
+from world import spawn
+
+# A server counts under these whatever a peer sent that it cannot read.
+UNREAD = "bad_frame", "invalid_directory", "invalid_entry"
+
+
+def roll(stage):
+    """Amid the faults and the operator's other work. Halfway through each pass, the mixed group must heal."""
+    old, new = stage.g.binary, BINARY
+    spawn(stage.record, watch, stage)
+
+    def pass_to(binary):
+        installing(binary, share=0.25)(stage)
+        stage.storm(stage.options.seconds, beside=[installing(binary, share=0.55)])
+        stage.heal()
+        stage.quieten()
+        stage.world.set(loaded=True)
+        installing(binary, share=1)(stage)
+        stage.heal()
+
+    # A removed server's frames count as bad too, so removals wait for the last pass.
+    stage.may_remove = False
+    give_the_operator(stage, new)
+    pass_to(new)
+    pass_to(old)
+    give_the_operator(stage, old)
+    stage.settle()
+    give_the_operator(stage, new)
+    stage.may_remove = True
+    pass_to(new)
+
+
+def give_the_operator(stage, binary):
+    """It runs the commands, the table's keeper and the feed, and any server that is added."""
+    g = stage.g
+    g.installed = {server: g.installed.get(server, g.binary) for server in stage.members}
+    g.binary = binary
+    stage.run_followers(restart=True)
+
+
+def installing(binary, share):
+    """On that share of the servers, one at a time."""
+
+    def install(stage):
+        g, dice = stage.g, random.Random(stage.dice.random())
+        while True:
+            note_unread(stage)
+            with stage.lock:
+                left = {it for it in stage.members if g.installed.get(it, g.binary) != binary}
+                if len(left) <= len(stage.members) * (1 - share):
+                    return
+                chosen = dice.sample(sorted(left - stage.busy), bool(left - stage.busy))
+                stage.busy |= set(chosen)
+            for server in chosen:
+                stage.record("fault", kind="install", servers=[server], length=0)
+                stage.say(f"  server {server} gets the {'new' if binary == BINARY else 'previous'} release")
+                stage.terminate(server)
+                g.installed[server] = binary
+                g.start(server)
+            time.sleep(0.5)
+            with stage.lock:
+                stage.busy -= set(chosen)
+
+    return install
+
+
+def finalise(stage):
+    with stage.enrolling:
+        stage.insist("upgrade", "--finalise")
+
+
+def watch(stage):
+    """Counters end with their process, so they are read all the time."""
+    while stage.g.servers or stage.busy:
+        note_unread(stage)
+        time.sleep(0.5)
+
+
+def note_unread(stage):
+    for server in stage.g.status().get("servers", []):
+        if server["counters"]:
+            dropped, reasons = server["counters"]["server"]["dropped"], UNREAD[bool(stage.told_to_leave) :]
+            stage.record("unread", server=server["id"], counts={it: dropped.get(it, 0) for it in reasons})
