@@ -82,6 +82,15 @@ impl Addresses {
         self.of(server, RELAY_PORT)
     }
 
+    /// The addresses of a site's servers, as a route names them.
+    pub fn subnet(&self, site: usize) -> String {
+        format!(
+            "127.{}.{}.0/24",
+            self.block[0],
+            usize::from(self.block[1]) + site
+        )
+    }
+
     fn of(&self, server: ServerName, port: u16) -> SocketAddr {
         (
             [

@@ -11,6 +11,7 @@
 //! | `group` | The servers and their machines |
 //! | `events` | What the timeline does to them |
 //! | `network` | The relays that delay and cut traffic between servers |
+//! | `wan` | In their place, links between sites that queue and lose packets |
 //! | `s3` | The object store that stands in for an archive |
 //! | `host` | Processes, power loss, slow syncs and stepped clocks |
 
@@ -28,6 +29,7 @@ mod redundancy;
 mod run;
 mod s3;
 mod survey;
+mod wan;
 
 use std::sync::{Mutex, MutexGuard};
 

@@ -12,8 +12,10 @@ pub struct Needs {
     /// The initial voters, and then those that are added, in that order.
     pub servers: Vec<ServerName>,
     pub initial_voters: usize,
-    /// Whether anything is to be delayed or cut between servers.
+    /// Whether relays are to delay or cut anything between servers. A `[wan]` does that by itself.
     pub network: bool,
+    /// Whether any server is to be cut off from others, or slowed.
+    pub hurts_connections: bool,
     /// Those whose syncs are slowed or whose clocks are stepped.
     pub dials: BTreeSet<ServerName>,
     /// Those whose network is slowed.
@@ -38,13 +40,16 @@ impl Needs {
             servers.iter().all(|server| server.number <= MAX_PER_SITE),
             "the drill has addresses for {MAX_PER_SITE} servers a site; add some of them to other sites"
         );
+        let has_distance = workload.cluster.site_rtt.iter().any(|rtt| !rtt.is_zero());
+        let hurts_connections = workload
+            .events
+            .iter()
+            .any(|event| matches!(event.action, Action::Partition { .. } | Action::SlowNet(_)));
         Ok(Self {
             servers,
             initial_voters,
-            network: workload.cluster.site_rtt.iter().any(|rtt| !rtt.is_zero())
-                || workload.events.iter().any(|event| {
-                    matches!(event.action, Action::Partition { .. } | Action::SlowNet(_))
-                }),
+            network: workload.wan.is_none() && (has_distance || hurts_connections),
+            hurts_connections,
             uplinks: hit_by(|event| matches!(event.action, Action::SlowNet(_))).collect(),
             dials: hit_by(|event| {
                 matches!(event.action, Action::SlowDisk { .. } | Action::Clock { .. })

@@ -19,7 +19,7 @@ use crate::{
     driver::{enroller, with_progress},
     events::{Clock, Spawner, Stage, Work},
     group::{Founding, Group, Spent},
-    host::{PrivateMounts, Scratch, disk_totals},
+    host::{PrivateMounts, PrivateNetwork, Scratch, disk_totals},
     logbook::Logbook,
     needs::Needs,
     survey::{Surveys, compact_history},
@@ -32,7 +32,7 @@ pub const CANNOT_RUN: u8 = 2;
 pub const LEAD_IN: Duration = Duration::from_millis(500);
 
 const WATCH_EVERY: Duration = Duration::from_millis(100);
-const SAMPLE_DISK_EVERY: Duration = Duration::from_secs(1);
+const SAMPLE_EVERY: Duration = Duration::from_secs(1);
 /// How evenly the servers share the work is judged over this much of the end, when a group that grew has settled.
 const LATE_SPAN: Duration = Duration::from_secs(20);
 
@@ -46,12 +46,18 @@ pub struct Drill {
 }
 
 impl Drill {
-    /// Call it once, early in a process of its own: it takes over signals, panics and perhaps mounts.
+    /// Call it once, early in a process of its own: it takes over signals, panics and perhaps mounts and the network.
     pub fn run(&self) -> anyhow::Result<Verdict> {
         let timeline = self.workload.timeline();
         let needs = Needs::of(&self.workload, &timeline)?;
         let mounts = (!needs.volumes.is_empty())
             .then(PrivateMounts::enter)
+            .transpose()?;
+        let private_network = self
+            .workload
+            .wan
+            .is_some()
+            .then(PrivateNetwork::enter)
             .transpose()?;
         let scratch = Scratch::create(&self.out)?;
         scratch.sweep_on_abrupt_exit(CANNOT_RUN)?;
@@ -67,6 +73,7 @@ impl Drill {
             workload,
             needs: &needs,
             mounts,
+            private_network,
             scratch: &scratch,
             program,
             logs,
@@ -134,6 +141,7 @@ impl Drill {
         let clock = Clock::starting_at(Instant::now() + LEAD_IN);
         eprintln!("playing {:?} of workload", self.workload.duration);
         let stage = Stage {
+            workload: &self.workload,
             timeline,
             group,
             remote: &remote,
@@ -197,6 +205,7 @@ impl Drill {
             let watched = self.watch(stage, &work, || load.is_finished());
             stage.clock.end();
             watched.inspect_err(|_| stage.remote.interrupt())?;
+            note_site_links(stage)?;
             stage.group.ask_counters();
             let after = stage.group.spent();
             Ok((
@@ -232,7 +241,8 @@ impl Drill {
                 }
             }
             if stage.clock.now() >= sample_at {
-                sample_at = stage.clock.now() + SAMPLE_DISK_EVERY;
+                sample_at += SAMPLE_EVERY;
+                note_site_links(stage)?;
                 disk_totals(&self.out)
                     .into_iter()
                     .for_each(|totals| stage.logbook.note(Note::Disk(totals)));
@@ -245,6 +255,13 @@ impl Drill {
             thread::sleep(WATCH_EVERY);
         }
     }
+}
+
+fn note_site_links(stage: &Stage) -> anyhow::Result<()> {
+    if let Some(wan) = &stage.group.wan {
+        stage.logbook.note(Note::Wan(wan.totals()?));
+    }
+    Ok(())
 }
 
 fn note_late_cpu(stage: &Stage, before: &[Spent], after: &[Spent]) {

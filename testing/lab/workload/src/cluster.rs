@@ -88,6 +88,22 @@ impl Cluster {
         )
     }
 
+    /// A list of sites, which is all of them if it is left out.
+    pub(crate) fn parse_sites(
+        &self,
+        keys: &mut Keys,
+        key: &'static str,
+    ) -> Result<Vec<Site>, Error> {
+        let sites: Vec<Site> = keys
+            .optional(key)?
+            .unwrap_or_else(|| (1..=self.sites).collect());
+        keys.ensure(!sites.is_empty(), format!("`{key}` names no site"))?;
+        sites
+            .iter()
+            .try_for_each(|&site| self.ensure_site(keys, site))?;
+        Ok(sites)
+    }
+
     /// The servers that the group is founded with, by site and then number.
     pub fn servers(&self) -> impl Iterator<Item = ServerName> + use<> {
         let numbers = 1..=self.servers_per_site;

@@ -5,7 +5,7 @@ use std::time::Duration;
 use serde::Deserialize;
 
 use crate::{
-    Error, LinkOverride, Servers, Site, VehicleFilter, Workload,
+    Error, LinkOverride, Servers, Site, SiteLinkOverride, VehicleFilter, Workload,
     keys::{Amount, Interval, Keys, Millis, Seconds},
 };
 
@@ -68,6 +68,10 @@ pub enum Action {
         sync: Duration,
     },
     SlowNet(SlowNet),
+    Wan {
+        sites: Vec<Site>,
+        link: SiteLinkOverride,
+    },
     Clock {
         of: ClockOf,
         offset_s: f64,
@@ -208,18 +212,10 @@ impl Action {
         let cluster = &workload.cluster;
         let amount = |keys: &mut Keys, key| keys.required(key).map(|Amount(amount)| amount);
         Ok(match kind {
-            "flap" => {
-                let to: Vec<Site> = keys
-                    .optional("to")?
-                    .unwrap_or_else(|| (1..=cluster.sites).collect());
-                keys.ensure(!to.is_empty(), "`to` names no site")?;
-                to.iter()
-                    .try_for_each(|&site| cluster.ensure_site(keys, site))?;
-                Self::Flap {
-                    to,
-                    per_packet: keys.optional("per_packet")?.unwrap_or(false),
-                }
-            }
+            "flap" => Self::Flap {
+                to: cluster.parse_sites(keys, "to")?,
+                per_packet: keys.optional("per_packet")?.unwrap_or(false),
+            },
             "link" => Self::Link(LinkOverride::parse(keys)?),
             "rebind" => Self::Rebind,
             "offline" => Self::Offline {
@@ -255,6 +251,16 @@ impl Action {
                 keys.ensure(mbit_s != Some(0.0), "`mbit_s` must be more than 0")?;
                 Self::SlowNet(SlowNet { delay, mbit_s })
             }
+            "wan" => {
+                keys.ensure(
+                    workload.wan.is_some(),
+                    "there are no links between sites; add a [wan] table",
+                )?;
+                Self::Wan {
+                    sites: cluster.parse_sites(keys, "sites")?,
+                    link: SiteLinkOverride::parse(keys)?,
+                }
+            }
             "clock" => {
                 let of = match (keys.has("servers"), keys.has("vehicles")) {
                     (true, false) => ClockOf::Servers,
@@ -284,7 +290,7 @@ impl Action {
             _ => {
                 return Err(keys.invalid(
                     "`do` must be flap, link, rebind, offline, reboot, pace, replay, junk, rekey, stop, pause, \
-                     slow_disk, slow_net, clock, partition, archive_down, add or remove",
+                     slow_disk, slow_net, wan, clock, partition, archive_down, add or remove",
                 ));
             }
         })
@@ -309,6 +315,7 @@ impl Action {
             }
             Self::Pause => [No, Must, Must, May],
             Self::Partition { .. } => [No, Must, Must, No],
+            Self::Wan { .. } => [No, No, May, No],
             Self::ArchiveDown => [No, No, Must, No],
             Self::Add { .. } => [No, No, No, No],
         }
@@ -318,7 +325,11 @@ impl Action {
     pub(crate) fn is_per_target(&self) -> bool {
         !matches!(
             self,
-            Self::Replay { .. } | Self::Junk { .. } | Self::Partition { .. } | Self::ArchiveDown
+            Self::Replay { .. }
+                | Self::Junk { .. }
+                | Self::Partition { .. }
+                | Self::Wan { .. }
+                | Self::ArchiveDown
         )
     }
 }

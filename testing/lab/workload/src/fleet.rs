@@ -12,7 +12,7 @@ use crate::{
 /// A vehicle's number, from 0 through the groups in file order.
 pub type Vehicle = u32;
 
-const MAX_VEHICLES: Vehicle = 2_000_000;
+const MAX_VEHICLES: Vehicle = 25_000_000;
 
 #[derive(Clone, Debug)]
 pub struct Group {

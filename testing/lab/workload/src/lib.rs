@@ -15,6 +15,7 @@ mod roster;
 mod servers;
 mod timeline;
 mod track;
+mod wan;
 
 use std::{
     fs, io,
@@ -29,6 +30,7 @@ pub use link::{Link, LinkOverride};
 pub use payload::{Bucket, Content, PayloadBuffer, payload_owner};
 pub use servers::{ServerName, Servers};
 pub use timeline::{Newest, Phase, Run, Step, Target, Timeline};
+pub use wan::{SiteLink, SiteLinkOverride, Wan};
 
 use keys::Keys;
 
@@ -45,6 +47,8 @@ pub struct Workload {
     pub audit: f64,
     pub cluster: Cluster,
     pub link: Link,
+    /// Present if sites are joined by links that queue and lose packets.
+    pub wan: Option<Wan>,
     pub groups: Vec<Group>,
     pub queries: Vec<QueryStream>,
     pub events: Vec<Event>,
@@ -86,6 +90,10 @@ impl Workload {
             link: keys
                 .table("link", LinkOverride::parse)?
                 .over(Link::default()),
+            wan: keys
+                .has("wan")
+                .then(|| keys.table("wan", Wan::parse))
+                .transpose()?,
             groups: Vec::new(),
             queries: Vec::new(),
             events: Vec::new(),

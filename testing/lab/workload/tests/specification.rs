@@ -214,6 +214,7 @@ fn an_invalid_event_is_refused_with_its_reason() {
             r#"{ at_s = 1, do = "remove", servers = "site:1-3" }"#,
             "needs 5 members",
         ),
+        (r#"{ at_s = 1, do = "wan", loss = 1 }"#, "add a [wan] table"),
         (
             r#"{ at_s = 1, do = "clock", offset_s = 5 }"#,
             "either `servers` or `vehicles`",
@@ -244,7 +245,22 @@ fn an_invalid_setting_is_refused_with_its_reason() {
         ("sites = 5", "sites = 2", "needs 5 members"),
         ("sites = 5", "sites = 61", "from 1 to 60"),
         ("[3, 0, 1]", "[0]", "no home"),
-        ("count = 1000", "count = 2_000_001", "at most 2000000"),
+        ("count = 1000", "count = 25_000_001", "at most 25000000"),
+        (
+            "seed = 7",
+            "seed = 7\nwan = { mbit_s = 0 }",
+            "0.001 or more",
+        ),
+        (
+            "seed = 7",
+            "seed = 7\nwan = { mbit_s = nan }",
+            "0.001 or more",
+        ),
+        (
+            "seed = 7",
+            "seed = 7\nwan = { congestion_control = 'a b' }",
+            "must be a name",
+        ),
         ("period_s = 5", "period_s = 0", "more than 0"),
         ("[3, 16, 20]", "[3, 15, 20]", "16 <= min"),
     ] {

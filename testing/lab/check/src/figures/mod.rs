@@ -4,6 +4,7 @@
 mod disk;
 mod distribution;
 mod faults;
+mod site_links;
 mod traffic;
 mod waits;
 
@@ -13,6 +14,7 @@ use serde::Serialize;
 
 pub(crate) use distribution::Summary;
 pub(crate) use faults::Fault;
+pub(crate) use site_links::Direction;
 pub(crate) use waits::{ByClass, Second};
 
 use crate::{
@@ -21,6 +23,8 @@ use crate::{
     history::History,
     record::{Attack, AttackKind, Item, Note, Usage},
 };
+
+const IP_AND_UDP_BYTES: u64 = 28;
 
 /// Scripts rely on the names of these fields, as the keys of `result.json`.
 #[derive(Clone, Debug, Serialize)]
@@ -41,6 +45,8 @@ pub struct Figures {
     pub peak_server_rss_mib: Option<f64>,
     pub worst_second_p99_ms: Option<f64>,
     pub backlog_cleared_s: Option<f64>,
+    /// Over the whole seconds in which reports fell due, the first aside.
+    pub lowest_acks_per_s: Option<u64>,
     pub wait_ms: ByClass<Summary>,
     /// Without the reports whose vehicle lost a datagram to the link's `loss` while they waited.
     pub wait_ms_without_loss: ByClass<Summary>,
@@ -48,6 +54,7 @@ pub struct Figures {
     pub driver_lag_ms: Summary,
     pub per_report: PerReport,
     pub disk: disk::Disk,
+    pub wan: Option<site_links::Wan>,
     pub packet_overhead_bytes: Option<u64>,
     pub ack_bytes: Option<u64>,
     /// A vehicle has one session for life, so the nearest thing is a report read back under two sequence
@@ -76,8 +83,12 @@ pub struct PerReport {
     /// On the vehicle link, both ways.
     pub datagrams: Option<f64>,
     pub link_bytes: Option<f64>,
+    /// The same, with 28 bytes of IPv4 and UDP for each datagram.
+    pub radio_bytes: Option<f64>,
     pub peer_messages: Option<f64>,
     pub peer_bytes: Option<f64>,
+    /// Whole IP packets between sites, if the workload has a `[wan]`.
+    pub wan_bytes: Option<f64>,
     /// One copy's share of history, the log aside.
     pub disk_bytes: Option<f64>,
     /// The mean report.
@@ -149,6 +160,8 @@ impl Tally {
             _ => None,
         }));
         let queries = traffic.query_times.summary();
+        let wan = site_links::Wan::from_notes(context.notes);
+        let acks_in = |second: u64| per_second.get(second as usize).map_or(0, |it| it.acks);
 
         Figures {
             vehicles: traffic.vehicles,
@@ -171,6 +184,7 @@ impl Tally {
                 .filter_map(|second| second.p99_ms)
                 .reduce(f64::max),
             backlog_cleared_s: waits.backlog_cleared().map(|took| took.as_secs_f64()),
+            lowest_acks_per_s: (1..context.workload.duration.as_secs()).map(acks_in).min(),
             wait_ms: waits.all.summaries(),
             wait_ms_without_loss: waits.without_loss.summaries(),
             query_ms: Queries {
@@ -184,6 +198,8 @@ impl Tally {
             per_report: PerReport {
                 datagrams: ratio(traffic.datagrams, acked),
                 link_bytes: ratio(traffic.bytes, acked),
+                radio_bytes: ratio(traffic.bytes + IP_AND_UDP_BYTES * traffic.datagrams, acked),
+                wan_bytes: per_report(wan.as_ref().map(site_links::Wan::bytes)),
                 peer_messages: per_report(total(|usage| usage.peer_messages)),
                 peer_bytes: per_report(total(|usage| usage.peer_bytes)),
                 disk_bytes: total(|usage| usage.history_bytes)
@@ -200,6 +216,7 @@ impl Tally {
                 archived_bytes: per_report(stored_bytes.map(|_| only_in_archive_bytes)),
             },
             disk: disk::Disk::from_notes(context.notes),
+            wan,
             packet_overhead_bytes: traffic.overheads.median(),
             ack_bytes: traffic.ack_sizes.median(),
             stored_under_two_sessions: findings[Check::StoredOnce as usize].failed,

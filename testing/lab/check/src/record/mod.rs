@@ -10,7 +10,7 @@ mod stream;
 mod time;
 mod writer;
 
-pub use note::{DiskTotals, Note, Usage};
+pub use note::{DiskTotals, LinkTotals, Note, QueueTotals, Usage, WanTotals};
 pub use observation::{
     Ack, Asked, Attack, AttackKind, Datagram, Key, Nonce, Outcome, Packet, Query, Reply, Returned,
     Seen,

@@ -55,6 +55,8 @@ pub enum Note {
     },
     /// Every second, by a driver whose servers all share one disk.
     Disk(DiskTotals),
+    /// Every second, by a driver that carries the packets between sites.
+    Wan(WanTotals),
     /// Written last by every writer, to show that its notes were not cut short.
     End,
     /// Disks were read while their servers were stopped; [`Writer::disk`](super::Writer::disk) has what
@@ -98,4 +100,37 @@ pub struct DiskTotals {
     pub bytes: u64,
     /// Summed over the writes, with their time in the queue.
     pub write_ms: u64,
+}
+
+/// What has crossed between sites since the group was started.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct WanTotals {
+    pub at: Time,
+    pub sites: Vec<LinkTotals>,
+    /// Packets that were lost because the driver fell behind.
+    pub overruns: u64,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct LinkTotals {
+    pub up: QueueTotals,
+    pub down: QueueTotals,
+    /// Packets that the site sent, and `loss` took.
+    pub lost: u64,
+    /// What it sent to each site.
+    pub bytes_to: Vec<u64>,
+    /// The latest that the driver delivered one of its packets, since the note before.
+    pub worst_lag_us: u64,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct QueueTotals {
+    pub bytes: u64,
+    pub packets: u64,
+    pub dropped: u64,
+    /// The time that those bytes took, while there was a rate.
+    pub busy_ns: u64,
 }

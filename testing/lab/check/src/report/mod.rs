@@ -2,6 +2,7 @@
 
 mod html;
 mod plot;
+mod summary;
 mod tables;
 mod terminal;
 

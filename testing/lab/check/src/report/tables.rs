@@ -2,7 +2,7 @@
 
 use crate::{
     Failure, Finding, Status, Verdict,
-    figures::{ByClass, Summary},
+    figures::{ByClass, Direction, Summary},
 };
 
 /// A fifth of the wait that nobody notices.
@@ -66,7 +66,7 @@ impl Verdict {
     }
 
     pub(super) fn tables(&self) -> impl Iterator<Item = Table> {
-        [self.waits(), self.costs(), self.heals()]
+        [self.waits(), self.costs(), self.site_links(), self.heals()]
             .into_iter()
             .filter(|table| table.rows.len() > 1)
     }
@@ -184,6 +184,38 @@ impl Verdict {
                 .map(|(label, value)| vec![label.to_owned(), value])
                 .into(),
         }
+    }
+
+    fn site_links(&self) -> Table {
+        let heading = [
+            "Site's link",
+            "MB",
+            "mean Mbit/s",
+            "peak",
+            "used, %",
+            "seconds full",
+            "packets",
+            "dropped",
+            "lost",
+        ];
+        let row = |label: String, it: &Direction, lost: Option<u64>| {
+            vec![
+                label,
+                number(Some(it.bytes as f64 / 1e6)),
+                number(it.mean_mbit_s),
+                number(it.peak_mbit_s),
+                number(it.used.map(|share| (share * 100.0).round())),
+                it.full_s.to_string(),
+                whole(it.packets),
+                whole(it.dropped),
+                lost.map_or("-".to_owned(), whole),
+            ]
+        };
+        let links = || self.figures.wan.iter().flat_map(|wan| &wan.links);
+        let mut rows = vec![heading.map(String::from).into()];
+        rows.extend(links().map(|it| row(format!("{} up", it.site), &it.up, Some(it.lost))));
+        rows.extend(links().map(|it| row(format!("{} down", it.site), &it.down, None)));
+        Table { rows }
     }
 
     fn heals(&self) -> Table {

@@ -31,7 +31,7 @@ impl Display for Verdict {
         self.caveat()
             .into_iter()
             .try_for_each(|caveat| writeln!(f, "\n{caveat}"))?;
-        writeln!(f, "\n{}", self.headline())
+        writeln!(f, "\n{}\n{}", self.summary(), self.headline())
     }
 }
 

@@ -216,3 +216,47 @@ fn the_disks_rate_is_given_apart_for_the_seconds_in_which_writes_queued() {
         expected,
     );
 }
+
+#[test]
+fn a_links_figures_count_from_its_first_sample() {
+    use wrenfield_check::record::{LinkTotals, QueueTotals, WanTotals};
+
+    let mut history = History::good();
+    for (second, (kilobytes, busy_ms)) in (0..).zip([(900, 0), (1_025, 200), (1_650, 1_200)]) {
+        let up = QueueTotals {
+            bytes: kilobytes * 1000,
+            packets: kilobytes,
+            dropped: 5 + second,
+            busy_ns: busy_ms * 1_000_000,
+        };
+        history.notes.push(Note::Wan(WanTotals {
+            at: time(second * 1000),
+            sites: vec![LinkTotals {
+                up,
+                lost: 3 * second,
+                ..LinkTotals::default()
+            }],
+            overruns: 0,
+        }));
+    }
+    let expected = json!({
+        "wan.links.0.lost": 6, "per_report.wan_bytes": 12_500.0,
+        "wan.links.0.up": {
+            "bytes": 750_000, "packets": 750, "dropped": 2, "mean_mbit_s": 3.0, "peak_mbit_s": 5.0,
+            "used": 0.6, "full_s": 1, "mbit_s_by_second": [1.0, 5.0],
+        },
+    });
+    assert_has(&result(&history), expected);
+}
+
+#[test]
+fn radio_bytes_count_ip_and_udp_in_both_directions() {
+    let mut history = History::empty();
+    history.report(1_000, VAN, key(0, 0), 0, 20);
+    let per_report = history.judge().figures.per_report;
+    assert_eq!(per_report.datagrams, Some(2.0));
+    assert_eq!(
+        per_report.radio_bytes.unwrap() - per_report.link_bytes.unwrap(),
+        56.0
+    );
+}

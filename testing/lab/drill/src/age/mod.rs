@@ -83,6 +83,7 @@ impl Age {
             workload,
             needs,
             mounts: None,
+            private_network: None,
             scratch,
             program: &self.program,
             logs,

@@ -3,6 +3,7 @@
 mod clock;
 mod commands;
 mod faults;
+mod site_links;
 
 use std::{
     collections::BTreeMap,
@@ -13,7 +14,7 @@ use std::{
     thread::Scope,
 };
 
-use workload::{Action, ClockOf, Event, Phase, ServerName, Step, Target, Timeline};
+use workload::{Action, ClockOf, Event, Phase, ServerName, Step, Target, Timeline, Workload};
 
 use crate::{Locked, group::Group, logbook::Logbook, network::Cut, survey::Surveys};
 pub use clock::Clock;
@@ -21,6 +22,7 @@ pub use commands::Operator;
 
 /// Everything that a step may act on.
 pub struct Stage<'a> {
+    pub workload: &'a Workload,
     pub timeline: &'a Timeline,
     pub group: &'a Group<'a>,
     pub remote: &'a load::Remote,
@@ -48,12 +50,16 @@ impl<'env> Stage<'env> {
     /// Returns at once. The threads end when their steps do, or soon after the clock does.
     pub fn perform(&'env self, spawner: Spawner<'_, 'env>) {
         let mut by_server = BTreeMap::<ServerName, Vec<Step>>::new();
-        let (mut partitions, mut archive_outages) = (Vec::new(), Vec::new());
+        let (mut partitions, mut archive_outages, mut link_changes) =
+            (Vec::new(), Vec::new(), Vec::new());
         for step in self.timeline.steps(befalls_servers) {
             match step.target {
                 Target::Server(name) => by_server.entry(name).or_default().push(step),
                 _ if self.timeline.event_of(step.run).action == Action::ArchiveDown => {
                     archive_outages.push(step)
+                }
+                _ if matches!(self.timeline.event_of(step.run).action, Action::Wan { .. }) => {
+                    link_changes.push(step)
                 }
                 _ => partitions.push(step),
             }
@@ -61,6 +67,7 @@ impl<'env> Stage<'env> {
         for (name, steps) in by_server {
             spawner.hire(move || self.befall(&self.group.servers[&name], steps, spawner));
         }
+        spawner.hire(move || self.shape_site_links(link_changes));
         spawner.hire(move || self.partition(partitions));
         spawner.hire(move || self.silence_the_archive(archive_outages));
     }
@@ -115,9 +122,7 @@ impl<'env> Stage<'env> {
                 active.remove(&run);
                 "healed"
             };
-            let network = self.group.network.as_ref().expect("`Needs` saw this event");
-            network
-                .locked()
+            self.group
                 .set_cuts(&Vec::from_iter(active.values().flatten()))?;
             self.logbook.changed(
                 run,
@@ -139,7 +144,7 @@ pub fn befalls_servers(event: &Event) -> bool {
         | Action::Pause
         | Action::SlowDisk { .. }
         | Action::Partition { .. } => true,
-        Action::SlowNet(_) | Action::ArchiveDown => true,
+        Action::SlowNet(_) | Action::Wan { .. } | Action::ArchiveDown => true,
         Action::Clock { of, .. } => of == ClockOf::Servers,
         Action::Flap { .. } | Action::Link(_) | Action::Rebind | Action::Offline { .. } => false,
         Action::Reboot | Action::Pace { .. } | Action::Replay { .. } | Action::Junk { .. } => false,

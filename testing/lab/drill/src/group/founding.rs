@@ -15,7 +15,7 @@ use workload::{ServerName, Workload};
 use super::{Server, disk::Disk, machine::Machine, slowed::Slowed};
 use crate::{
     addresses::Addresses,
-    host::{Dials, PrivateMounts, Scratch},
+    host::{Dials, PrivateMounts, PrivateNetwork, Scratch},
     needs::Needs,
 };
 
@@ -25,6 +25,8 @@ pub struct Founding<'a> {
     pub needs: &'a Needs,
     /// Present if any server needs a volume.
     pub mounts: Option<PrivateMounts>,
+    /// Present if the workload has a `[wan]`.
+    pub private_network: Option<PrivateNetwork>,
     pub scratch: &'a Scratch,
     /// The `wrenfield` binary.
     pub program: &'a Path,
@@ -115,12 +117,14 @@ impl Founding<'_> {
     fn plan(&self, name: ServerName, disk: &Disk, addresses: &Addresses) -> ServerPlan {
         let mut plan = ServerPlan::new(name.site.to_string(), addresses.listen(name));
         plan.data_dir = Some(disk.data_dir());
+        let node = addresses.node(name);
         if self.needs.network {
-            let node = addresses.node(name);
             plan.advertise = Some(directory::Addresses {
                 peers: node.front.to_string(),
                 ..plan.addresses()
             });
+        }
+        if self.needs.network || self.private_network.is_some() {
             plan.dial_from = Some(node.behind.ip());
         }
         plan

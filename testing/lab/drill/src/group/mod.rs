@@ -29,8 +29,9 @@ use crate::{
     driver::fit_router,
     host::{self, Dials, Process, Scratch},
     logbook::Logbook,
-    network::{Map, Network, Node},
+    network::{Cut, Map, Network, Node},
     s3::S3Server,
+    wan::{Routes, Wan},
 };
 pub use founding::Founding;
 pub use machine::{Machine, Sent, Spent};
@@ -44,7 +45,8 @@ pub struct Group<'a> {
     pub authority: Authority,
     /// Includes those that have yet to be added, and those that have been removed.
     pub servers: BTreeMap<ServerName, Server>,
-    pub network: Option<Mutex<Network>>,
+    network: Option<Mutex<Network>>,
+    pub wan: Option<Wan>,
     /// The archive, if the workload has one.
     pub store: Option<S3Server>,
     pub scratch: &'a Scratch,
@@ -81,6 +83,17 @@ impl<'a> Group<'a> {
             Network::start(scratch, &map, file_limit).map(Mutex::new)
         });
         let network = network.transpose()?;
+        let wan = founding.private_network.zip(workload.wan.as_ref());
+        let wan = wan.map(|(private_network, wan)| {
+            let routes = Routes {
+                addresses: &addresses,
+                congestion_control: &wan.congestion_control,
+                within_sites: needs.hurts_connections,
+            };
+            let map = map(workload, servers.values(), &addresses);
+            Wan::start(private_network, map, &routes, workload.seed)
+        });
+        let wan = wan.transpose()?;
         let router = Mutex::new(start_router(founding, &authority, &servers)?);
         let start_store = || -> anyhow::Result<_> {
             let store = S3Server::start(
@@ -99,6 +112,7 @@ impl<'a> Group<'a> {
             authority,
             servers,
             network,
+            wan,
             store,
             scratch,
             router,
@@ -185,6 +199,16 @@ impl<'a> Group<'a> {
         self.servers.range(..server).count()
     }
 
+    /// Replaces all the cuts between servers.
+    pub fn set_cuts(&self, cuts: &[&Cut]) -> anyhow::Result<()> {
+        if let Some(wan) = &self.wan {
+            wan.links.set_cuts(cuts);
+            return Ok(());
+        }
+        let network = self.network.as_ref().expect("`Needs` saw this event");
+        network.locked().set_cuts(cuts)
+    }
+
     /// Passes over any whose machine is busy with a fault.
     pub fn running(&self) -> Vec<&Server> {
         let is_running =
@@ -226,6 +250,7 @@ impl<'a> Group<'a> {
         self.network
             .iter()
             .try_for_each(|network| network.locked().ensure_running())?;
+        self.wan.iter().try_for_each(Wan::ensure_running)?;
         let mut exits = Vec::new();
         for server in self.servers.values() {
             let has_relay = server

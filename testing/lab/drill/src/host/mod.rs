@@ -5,6 +5,7 @@ mod preload;
 mod process;
 mod scratch;
 mod sys;
+mod tunnel;
 mod volume;
 
 pub use device::disk_totals;
@@ -12,4 +13,5 @@ pub use preload::{Dials, Syncs};
 pub use process::Process;
 pub use scratch::{Scratch, remove_if_present};
 pub use sys::{drop_from_page_cache, raise_file_limit};
+pub use tunnel::PrivateNetwork;
 pub use volume::{PrivateMounts, Volume, run};

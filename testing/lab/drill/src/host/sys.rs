@@ -80,11 +80,30 @@ pub fn raise_file_limit() -> io::Result<u64> {
     Ok(limit.rlim_cur)
 }
 
+pub fn unshare(namespaces: c_int) -> io::Result<()> {
+    // SAFETY: takes no pointers.
+    checked(unsafe { libc::unshare(namespaces) }).map(drop)
+}
+
+/// Makes `file`, which is `/dev/net/tun`, the far end of a new device that carries bare IP packets.
+pub fn name_tunnel(file: &File, name: &str) -> io::Result<()> {
+    // SAFETY: `ifreq` holds only integers and raw pointers, so it is valid as zeroes.
+    let mut request: libc::ifreq = unsafe { MaybeUninit::zeroed().assume_init() };
+    for (to, from) in request.ifr_name[..libc::IFNAMSIZ - 1]
+        .iter_mut()
+        .zip(name.bytes())
+    {
+        *to = from as libc::c_char;
+    }
+    request.ifr_ifru.ifru_flags = (libc::IFF_TUN | libc::IFF_NO_PI) as libc::c_short;
+    // SAFETY: the descriptor is open, and this request reads and writes one `ifreq` through the pointer.
+    checked(unsafe { libc::ioctl(file.as_raw_fd(), libc::TUNSETIFF, &mut request) }).map(drop)
+}
+
 /// Gives this thread, and the threads and processes it starts, mounts that nobody else sees and that
 /// go when the last of them does.
 pub fn make_mounts_private() -> io::Result<()> {
-    // SAFETY: takes no pointers.
-    checked(unsafe { libc::unshare(libc::CLONE_NEWNS) })?;
+    unshare(libc::CLONE_NEWNS)?;
     let flags = libc::MS_REC | libc::MS_PRIVATE;
     // SAFETY: the target is a C string, and a change of propagation ignores the null arguments.
     checked(unsafe { libc::mount(ptr::null(), c"/".as_ptr(), ptr::null(), flags, ptr::null()) })

@@ -11,8 +11,9 @@ mod tests;
 mod uplink;
 
 use std::{
+    collections::HashMap,
     io::{BufRead, BufReader, Write},
-    net::SocketAddr,
+    net::{IpAddr, SocketAddr},
     path::PathBuf,
     process::{Child, Command, Stdio},
     thread,
@@ -59,6 +60,20 @@ pub struct Network {
 }
 
 impl Map {
+    pub fn nodes_by_address(&self) -> HashMap<IpAddr, usize> {
+        self.nodes
+            .iter()
+            .map(|node| node.behind.ip())
+            .zip(0..)
+            .collect()
+    }
+
+    /// By node.
+    pub fn open_uplinks(&self) -> anyhow::Result<Vec<Option<Uplink>>> {
+        let open = |node: &Node| node.uplink.as_deref().map(Uplink::open).transpose();
+        self.nodes.iter().map(open).collect()
+    }
+
     fn delay(&self, from: usize, to: usize) -> Duration {
         self.one_way[self.nodes[from].site][self.nodes[to].site]
     }

@@ -91,18 +91,9 @@ impl Relay {
             )?;
             listeners.insert(node, listener);
         }
-        let uplinks = map
-            .nodes
-            .iter()
-            .map(|node| node.uplink.as_deref().map(Uplink::open).transpose());
         Ok(Self {
-            uplinks: uplinks.collect::<anyhow::Result<_>>()?,
-            node_at: map
-                .nodes
-                .iter()
-                .enumerate()
-                .map(|(index, node)| (node.behind.ip(), index))
-                .collect(),
+            uplinks: map.open_uplinks()?,
+            node_at: map.nodes_by_address(),
             is_cut: vec![false; map.nodes.len().pow(2)],
             map,
             poll,

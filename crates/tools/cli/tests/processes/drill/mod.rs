@@ -5,4 +5,5 @@ mod endings;
 mod faults;
 mod operations;
 pub mod running;
+mod site_links;
 mod vehicles;
