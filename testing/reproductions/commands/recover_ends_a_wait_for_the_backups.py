@@ -6,6 +6,7 @@ With `control`, that `recover` is left out.
 """
 
 import os
+import shutil
 import sys
 import time
 
@@ -41,6 +42,8 @@ if "behind" in sys.argv:
     time.sleep(4)
     run("unsafe-recover", 1, 2, 3, "--yes", timeout=15)
     recover_meanwhile()
+    # A write that was under way has landed below the mount point, where mounting hides it.
+    shutil.rmtree(group.lake, ignore_errors=True)
     os.rename(f"{group.lake}.away", group.lake)
     run("unsafe-recover", 1, 2, 3, "--yes")
     group.with_archive()
