@@ -7,10 +7,11 @@ use std::{
     time::{Duration, SystemTime},
 };
 
+use anyhow::Context;
 use authority::Paths;
 use check::Verdict;
 use load::Slice;
-use workload::Workload;
+use workload::{Action, Workload};
 
 use crate::{product::Product, seconds};
 
@@ -27,6 +28,9 @@ pub struct Drill {
     // the record. Turn it on when only the figures are wanted. See journal/the-first-version-measured.md.
     #[arg(long)]
     drop_record: bool,
+    /// The previous release's `wrenfield`, on which a workload with an `upgrade` begins
+    #[arg(long, value_name = "FILE")]
+    previous: Option<PathBuf>,
     #[command(flatten)]
     product: Product,
 }
@@ -64,14 +68,22 @@ impl Drill {
             file,
             out,
             drop_record,
+            previous,
             product,
         } = self;
         let (program, workload) = (product.find()?, Workload::read(&file)?);
+        let previous = (workload.events.iter().any(|it| it.action == Action::Upgrade)).then(|| {
+            let file = previous.context(
+                "this workload has an `upgrade`, so give --previous; `scripts/previous-release` builds that binary",
+            )?;
+            (file.canonicalize()).with_context(|| format!("cannot find {}", file.display()))
+        });
         let drill = drill::Drill {
             workload,
             out,
             keep_record: !drop_record,
             program,
+            previous: previous.transpose()?,
         };
         let code = announce(&drill.run()?);
         println!("plots are in {}", drill.out.join("report.html").display());

@@ -43,6 +43,8 @@ pub struct Drill {
     pub keep_record: bool,
     /// The `wrenfield` binary whose servers are tried.
     pub program: PathBuf,
+    /// That of the previous release. A workload with an `upgrade` begins on it.
+    pub previous: Option<PathBuf>,
 }
 
 impl Drill {
@@ -76,6 +78,7 @@ impl Drill {
             private_network,
             scratch: &scratch,
             program,
+            previous: self.previous.as_deref(),
             logs,
         })?;
         eprintln!("the group is ready after {:.1?}", began.elapsed());

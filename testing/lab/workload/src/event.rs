@@ -84,6 +84,8 @@ pub enum Action {
         site: Site,
     },
     Remove,
+    Upgrade,
+    Finalise,
 }
 
 /// What becomes of all that a server sends. The default changes nothing.
@@ -287,10 +289,12 @@ impl Action {
                 Self::Add { site }
             }
             "remove" => Self::Remove,
+            "upgrade" => Self::Upgrade,
+            "finalise" => Self::Finalise,
             _ => {
                 return Err(keys.invalid(
                     "`do` must be flap, link, rebind, offline, reboot, pace, replay, junk, rekey, stop, pause, \
-                     slow_disk, slow_net, wan, clock, partition, archive_down, add or remove",
+                     slow_disk, slow_net, wan, clock, partition, archive_down, add, remove, upgrade or finalise",
                 ));
             }
         })
@@ -317,7 +321,8 @@ impl Action {
             Self::Partition { .. } => [No, Must, Must, No],
             Self::Wan { .. } => [No, No, May, No],
             Self::ArchiveDown => [No, No, Must, No],
-            Self::Add { .. } => [No, No, No, No],
+            Self::Add { .. } | Self::Finalise => [No, No, No, No],
+            Self::Upgrade => [No, Must, No, May],
         }
     }
 
@@ -330,6 +335,7 @@ impl Action {
                 | Self::Partition { .. }
                 | Self::Wan { .. }
                 | Self::ArchiveDown
+                | Self::Finalise
         )
     }
 }

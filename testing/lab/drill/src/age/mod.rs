@@ -86,6 +86,7 @@ impl Age {
             private_network: None,
             scratch,
             program: &self.program,
+            previous: None,
             logs,
         })?;
         let servers = Vec::from_iter(group.servers.values());

@@ -42,6 +42,7 @@ impl<'env> Stage<'env> {
             match (action, phase) {
                 (Action::Rekey, _) => spawner.hire(move || self.rekey(run, server)),
                 (Action::Remove, _) => spawner.hire(move || self.drain_and_remove(run, server)),
+                (Action::Upgrade, _) => self.upgrade(run, server)?,
                 (_, Phase::RemoveDead) => spawner.hire(move || self.remove(run, server)),
                 _ => self.strike(server, run, phase, &mut settings)?,
             }

@@ -4,6 +4,7 @@ mod clock;
 mod commands;
 mod faults;
 mod site_links;
+mod upgrade;
 
 use std::{
     collections::BTreeMap,
@@ -60,6 +61,9 @@ impl<'env> Stage<'env> {
                 }
                 _ if matches!(self.timeline.event_of(step.run).action, Action::Wan { .. }) => {
                     link_changes.push(step)
+                }
+                _ if self.timeline.event_of(step.run).action == Action::Finalise => {
+                    spawner.hire(move || self.finalise(step.run, step.at))
                 }
                 _ => partitions.push(step),
             }
@@ -140,6 +144,7 @@ impl<'env> Stage<'env> {
 pub fn befalls_servers(event: &Event) -> bool {
     match event.action {
         Action::Rekey | Action::Add { .. } | Action::Remove => true,
+        Action::Upgrade | Action::Finalise => true,
         Action::Stop { .. }
         | Action::Pause
         | Action::SlowDisk { .. }

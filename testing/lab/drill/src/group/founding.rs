@@ -12,7 +12,7 @@ use authority::{Authority, Plan, ServerPlan};
 use directory::Site;
 use workload::{ServerName, Workload};
 
-use super::{Server, disk::Disk, machine::Machine, slowed::Slowed};
+use super::{Server, disk::Disk, machine::Machine, releases, slowed::Slowed};
 use crate::{
     addresses::Addresses,
     host::{Dials, PrivateMounts, PrivateNetwork, Scratch},
@@ -30,6 +30,8 @@ pub struct Founding<'a> {
     pub scratch: &'a Scratch,
     /// The `wrenfield` binary.
     pub program: &'a Path,
+    /// That of the previous release, if the group is to begin on it.
+    pub previous: Option<&'a Path>,
     pub logs: &'a Path,
 }
 
@@ -64,7 +66,11 @@ impl Founding<'_> {
             sites: (1..=cluster.sites).map(in_a_row).collect(),
             servers: plans,
         };
-        let mut authority = Authority::found(self.scratch.dir().join("group"), &plan)?;
+        let dir = self.scratch.dir().join("group");
+        let mut authority = match self.previous {
+            Some(previous) => releases::found_with(previous, dir, &plan)?,
+            None => Authority::found(dir, &plan)?,
+        };
         let mut members = Vec::from_iter(plan.members()?);
         for server in added {
             members.push(authority.servers().provision(server, None)?);
@@ -74,7 +80,10 @@ impl Founding<'_> {
         fs::create_dir_all(self.logs)?;
         let mut servers = BTreeMap::new();
         for ((name, disk), (id, member)) in named().zip(disks).zip(members) {
-            let mut command = Command::new(self.program);
+            let mut command = match self.previous {
+                Some(previous) => Command::new(releases::install(previous, authority.paths(), id)?),
+                None => Command::new(self.program),
+            };
             command
                 .arg("server")
                 .arg("--config")

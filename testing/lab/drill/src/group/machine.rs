@@ -113,6 +113,10 @@ impl Machine {
         Ok(())
     }
 
+    pub fn has_exited(&mut self) -> anyhow::Result<bool> {
+        self.watch().map(|()| self.process.is_none())
+    }
+
     pub fn kill(&mut self) -> anyhow::Result<()> {
         self.watch()?;
         self.process.as_mut().map(Process::kill).transpose()?;

@@ -3,12 +3,14 @@
 mod disk;
 mod founding;
 mod machine;
+mod releases;
 mod slowed;
 
 use std::{
     collections::BTreeMap,
     fs::{self, File},
     net::SocketAddr,
+    path::Path,
     process::Command,
     sync::Mutex,
     thread,
@@ -50,6 +52,8 @@ pub struct Group<'a> {
     /// The archive, if the workload has one.
     pub store: Option<S3Server>,
     pub scratch: &'a Scratch,
+    program: &'a Path,
+    logs: &'a Path,
     router: Mutex<Process>,
     addresses: Addresses,
 }
@@ -115,6 +119,8 @@ impl<'a> Group<'a> {
             wan,
             store,
             scratch,
+            program: founding.program,
+            logs: founding.logs,
             router,
             addresses,
         };
@@ -271,7 +277,10 @@ impl<'a> Group<'a> {
     }
 
     fn bootstrap(&self, founding: &Founding) -> anyhow::Result<()> {
-        let (mut command, paths) = (Command::new(founding.program), self.authority.paths());
+        let (mut command, paths) = (
+            Command::new(founding.previous.unwrap_or(founding.program)),
+            self.authority.paths(),
+        );
         command
             .arg("--dir")
             .arg(paths.dir())
