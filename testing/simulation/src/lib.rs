@@ -26,6 +26,7 @@ mod new_sites;
 mod operator;
 mod promises;
 mod readers;
+mod releases;
 mod restores;
 mod splits;
 mod stores;

@@ -106,6 +106,9 @@ impl World {
     }
 
     pub(crate) fn deliver_frame(&mut self, from: ServerId, to: ServerId, frame: Bytes) {
+        if !self.releases.can_read(to, &frame) {
+            return;
+        }
         let forged = self.network.forger.as_mut().map(|it| it(from, to, &frame));
         for (from, to, frame) in forged.into_iter().flatten().chain([(from, to, frame)]) {
             self.feed(to, Input::Frame(from, frame));

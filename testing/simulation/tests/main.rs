@@ -34,6 +34,7 @@ mod stories;
 mod storms;
 mod theft;
 mod unsafe_recovery;
+mod upgrades;
 mod vehicles;
 mod verdicts;
 

@@ -20,6 +20,10 @@ fn every_promise_holds_and_the_group_heals_whatever_the_faults() {
     );
     assert!(tally.roots_added > 0, "no site got a root: {tally:?}");
     assert!(tally.purges > 0, "nothing was erased: {tally:?}");
+    assert!(
+        tally.rollbacks > 0 && tally.finalisations > 0,
+        "no upgrade was tried: {tally:?}"
+    );
     assert!(tally.splits > 0, "no shard split: {tally:?}");
     assert!(
         tally.former_voters > 0,

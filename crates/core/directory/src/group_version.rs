@@ -41,6 +41,7 @@ impl Drop for Outer {
 
 thread_local! {
     static SCOPE: Cell<Option<Scope>> = const { Cell::new(None) };
+    static LATEST_ALLOWED: Cell<GroupVersion> = const { Cell::new(GroupVersion::CURRENT) };
 }
 
 impl GroupVersion {
@@ -96,7 +97,16 @@ impl GroupVersion {
         wait();
     }
 
+    /// For the simulation. Whatever slips past a gate then panics where it is encoded.
+    pub fn forbid_later_on_this_thread(self) {
+        LATEST_ALLOWED.set(self);
+    }
+
     fn enter<R>(self, is_dry_run: bool, code: impl FnOnce() -> R) -> Result<R, Self> {
+        assert!(
+            self <= LATEST_ALLOWED.get(),
+            "a value of {self} was sent or stored before the upgrade was finalised"
+        );
         let _outer = Outer(SCOPE.replace(Some(Scope {
             version: self,
             needed: self,

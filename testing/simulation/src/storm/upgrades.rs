@@ -1,0 +1,83 @@
+//! A rolling upgrade among the faults, by an operator who changes their mind and does not wait for `safe-to`.
+
+use std::time::Duration;
+
+use directory::{GroupVersion, ServerId};
+use rand::Rng;
+
+use super::{Spell, WHOLE_WITHIN};
+use crate::{Fault, OnDisk, World};
+
+/// From when the group is whole.
+const MARKED_WITHIN: Duration = Duration::from_secs(10);
+
+impl Spell<'_> {
+    pub(super) fn roll(&mut self) {
+        if self.world.is_finalised() {
+            return self.start_the_previous_release_too_late();
+        }
+        if self.rng.random_bool(0.7) && self.world.finalise() {
+            return;
+        }
+        let (release, count) = match self.rng.random_bool(0.75) {
+            true => (GroupVersion::CURRENT, self.rng.random_range(1..4)),
+            false => (GroupVersion::PREVIOUS, 1),
+        };
+        let mut others = self.some_up(99..100);
+        let installed = &self.world.releases.installed_previous;
+        others.retain(|id| installed.contains(id) == (release == GroupVersion::CURRENT));
+        for id in others.into_iter().take(count) {
+            self.world.inflict(Fault::Install(id, release));
+            let down = self.up_to(2000);
+            self.stop(id, down, OnDisk::Kept);
+        }
+    }
+
+    /// Its disk may be one that has not heard of the upgrade.
+    fn start_the_previous_release_too_late(&mut self) {
+        let Some(id) = self.some_up(1..2).pop() else {
+            return;
+        };
+        let on = match self.rng.random_range(0..12) {
+            0 => OnDisk::Kept,
+            1 if self.lose_disk() => OnDisk::Empty,
+            2 if self.lose_disk() => OnDisk::Backup,
+            _ => return,
+        };
+        self.world.inflict(Fault::Kill(id));
+        self.world
+            .inflict(Fault::Install(id, GroupVersion::PREVIOUS));
+        self.world.inflict(Fault::Restart(id, on));
+        self.world
+            .inflict(Fault::Install(id, GroupVersion::CURRENT));
+        let noticed = self.up_to(15_000);
+        self.down_until.insert(id, self.world.now() + noticed);
+        self.later(noticed, Fault::Restart(id, OnDisk::Kept));
+    }
+}
+
+/// In a calm group, one server at a time.
+pub(super) fn roll_forward(world: &mut World) {
+    let mut left = world.servers();
+    left.retain(|id| world.releases.installed_previous.contains(id));
+    for id in left {
+        world.inflict(Fault::Install(id, GroupVersion::CURRENT));
+        world.inflict(Fault::Kill(id));
+        world.inflict(Fault::Restart(id, OnDisk::Kept));
+        world.run_until_whole(WHOLE_WITHIN);
+    }
+}
+
+/// Does whatever the spells have left undone.
+pub(super) fn finish(world: &mut World) {
+    if !world.is_finalised() {
+        roll_forward(world);
+        assert!(world.finalise(), "a whole group cannot be finalised");
+        world.run_until_whole(WHOLE_WITHIN);
+    }
+    world.run_until(MARKED_WITHIN, |world| {
+        let is_unmarked = |id: &ServerId| !world.is_marked_as_upgraded(*id);
+        let id = world.servers().into_iter().find(is_unmarked)?;
+        Some(format!("the previous release could start on server {id}"))
+    });
+}

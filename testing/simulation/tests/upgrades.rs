@@ -1,0 +1,85 @@
+//! A group that the previous release founded. The storms roll one forward and back amid faults.
+
+use std::time::Duration;
+
+use directory::{GroupVersion, ServerId};
+use wrenfield_simulation::{Fault, OnDisk, Shape, World};
+
+const MINUTE: Duration = Duration::from_secs(60);
+
+fn on_the_previous_release() -> World {
+    let shape = Shape {
+        founded_on: GroupVersion::PREVIOUS,
+        ..Shape::calm(5, 1, 4)
+    };
+    let mut world = World::new(1, shape);
+    world.is_reporting = true;
+    world.run_until_whole(MINUTE);
+    world
+}
+
+fn restart(world: &mut World, id: u16, release: GroupVersion, on: OnDisk) {
+    world.inflict(Fault::Install(ServerId(id), release));
+    world.inflict(Fault::Restart(ServerId(id), on));
+}
+
+fn rolled_forward() -> World {
+    let mut world = on_the_previous_release();
+    for id in 1..=5 {
+        assert!(!world.finalise());
+        restart(&mut world, id, GroupVersion::CURRENT, OnDisk::Kept);
+        world.run_until_whole(MINUTE);
+    }
+    world
+}
+
+fn run_until_marked(world: &mut World, ids: &[u16]) {
+    world.run_until(MINUTE, |world| {
+        let unmarked = (ids.iter()).find(|&&id| !world.is_marked_as_upgraded(ServerId(id)));
+        unmarked.map(|id| format!("server {id} is not marked"))
+    });
+}
+
+#[test]
+fn a_finalisation_spreads_without_a_quorum_and_outlasts_a_blackout() {
+    let mut world = rolled_forward();
+    assert!(world.finalise());
+    (3..=5).for_each(|id| world.inflict(Fault::CutPower(ServerId(id))));
+    run_until_marked(&mut world, &[1, 2]);
+    assert!(!world.has_done_all_commands());
+
+    (1..=2).for_each(|id| world.inflict(Fault::CutPower(ServerId(id))));
+    (1..=5).for_each(|id| restart(&mut world, id, GroupVersion::CURRENT, OnDisk::Kept));
+    run_until_marked(&mut world, &[1, 2, 3, 4, 5]);
+    world.run_until_whole(MINUTE);
+    world.audit();
+}
+
+#[test]
+fn disks_from_before_the_upgrade_catch_up_with_it_even_after_running_the_previous_release() {
+    let mut world = rolled_forward();
+    world.inflict(Fault::BackUp(ServerId(1)));
+    assert!(world.finalise());
+    world.run_until_whole(MINUTE);
+
+    restart(&mut world, 1, GroupVersion::PREVIOUS, OnDisk::Backup);
+    restart(&mut world, 2, GroupVersion::PREVIOUS, OnDisk::Empty);
+    world.run_for(MINUTE / 4);
+    world.run_until_acked(MINUTE / 4);
+    assert!(!world.is_healthy(ServerId(1)) && !world.is_healthy(ServerId(2)));
+
+    (1..=2).for_each(|id| restart(&mut world, id, GroupVersion::CURRENT, OnDisk::Kept));
+    run_until_marked(&mut world, &[1, 2]);
+    world.run_until_whole(MINUTE);
+    world.audit();
+}
+
+#[test]
+#[should_panic(expected = "before the upgrade was finalised")]
+fn a_value_that_is_encoded_too_early_is_noticed() {
+    #[derive(serde::Serialize)]
+    struct Added(#[serde(with = "directory::since_v2")] u8);
+
+    let _world = on_the_previous_release();
+    GroupVersion::encode(&Added(1));
+}
