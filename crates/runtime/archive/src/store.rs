@@ -28,7 +28,7 @@ use types::Traffic;
 use url::{Host, Url};
 use xxhash_rust::xxh3::Xxh3;
 
-use crate::{Error, Location, Upload, credentials};
+use crate::{Error, Location, Upload, credentials, versions::Versions};
 
 /// For a request that carries no bytes. Somebody is waiting, and will give up after 4 s. A good store takes a tenth of this.
 const READ_TIMEOUT: Duration = Duration::from_secs(2);
@@ -77,6 +77,8 @@ struct Handles {
     sent_once: Arc<dyn ObjectStore>,
     /// `None` for a folder.
     bucket: Option<Arc<dyn MultipartStore>>,
+    /// `None` but for S3.
+    versions: Option<Arc<Versions>>,
     /// `None` if requests are not signed.
     keys: Option<AwsCredentialProvider>,
 }
@@ -86,6 +88,7 @@ impl Handles {
         Self {
             sent_once: objects.clone(),
             bucket: None,
+            versions: None,
             objects,
             keys: None,
         }
@@ -591,6 +594,13 @@ impl Store {
         Ok(self.handles()?.bucket)
     }
 
+    pub(crate) fn versions(&self) -> Result<Option<Arc<Versions>>, Error> {
+        match self.backend {
+            Backend::Real { .. } => Ok(self.handles()?.versions),
+            Backend::InMemory { .. } => Ok(None),
+        }
+    }
+
     fn handles(&self) -> Result<Handles, Error> {
         let (location, credentials_file) = match &self.backend {
             Backend::Real {
@@ -743,11 +753,15 @@ fn connect(location: &Location, credentials: &str) -> Result<Handles, Error> {
         max_retries: 0,
         ..RetryConfig::default()
     };
-    let sent_once = builder.with_credentials(bucket.credentials().clone());
+    let sent_once = builder
+        .clone()
+        .with_credentials(bucket.credentials().clone());
     let sent_once = sent_once.with_retry(never).build().map_err(invalid)?;
     let prefix = Key::from_url_path(prefix).map_err(|error| Error::Invalid(error.to_string()))?;
     let keys = is_signed.then(|| bucket.credentials().clone());
+    let versions = Versions::new(builder, keys.clone(), prefix.clone()).map_err(invalid)?;
     Ok(Handles {
+        versions: Some(Arc::new(versions)),
         bucket: Some(Arc::new(PrefixStore::new(bucket.clone(), prefix.clone()))),
         objects: Arc::new(PrefixStore::new(bucket, prefix.clone())),
         sent_once: Arc::new(PrefixStore::new(sent_once, prefix)),

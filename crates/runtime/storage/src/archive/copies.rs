@@ -76,7 +76,8 @@ pub(super) fn obstacle(
                 false => "a copy that `wrenfield restore` made in the same store; delete that folder if it was a rehearsal",
             };
             format!(
-                "erased reports are still in group-{other:016x}/, {what}. Otherwise repeat the erasure in that group with \
+                "erased reports are still in group-{other:016x}/, {what}, and any earlier versions of its objects too. \
+                 Otherwise repeat the erasure in that group with \
                  --now, and then delete {}/{other:016x}-*, after which no purge here waits for that group",
                 notes(group, shard)
             )
@@ -94,8 +95,7 @@ fn find(
 ) -> Result<Option<(u64, bool)>, Error> {
     let noted = store.list(&notes(group, shard))?;
     for (copy, erasures, is_original) in noted.iter().filter_map(|it| parse(&it.name)) {
-        let listed = store.list(&Object::folder(copy, shard))?;
-        let mut objects = listed.iter().filter_map(|it| Object::from_name(&it.name));
+        let mut objects = super::earlier_versions::objects_ever_in(store, copy, shard)?.into_iter();
         let has_erased_reports = |mut object: Object| {
             // Any later erasures were that group's own, and not ours.
             object.id.segment.purged = object.id.segment.purged.min(erasures);

@@ -6,6 +6,7 @@
 mod back_up;
 mod check;
 pub mod copies;
+mod earlier_versions;
 mod fence;
 pub mod indexes;
 mod inspect;

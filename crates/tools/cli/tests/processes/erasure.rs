@@ -11,7 +11,7 @@ use directory::ServerId;
 use rand::Rng;
 use wire::Outcome;
 
-use crate::rig::{Group, Route, Van, assert_mentions, wait_for, wait_until};
+use crate::rig::{BINARY, Group, Route, Van, assert_mentions, skip, wait_for, wait_until};
 
 /// Of random bytes, so that nothing compresses them, and a report is in a file just as it was sent.
 const REPORT_BYTES: usize = 900;
@@ -225,4 +225,44 @@ fn no_byte_of_an_erased_vehicle_is_left_after_a_split_in_the_archive_or_on_an_ol
     assert_eq!(group.query("van"), van.reports[1..]);
     assert_eq!(group.query(&name), neighbour.reports);
     assert_eq!(needles.found_in(&everything), [].into());
+}
+
+#[test]
+fn a_purge_deletes_earlier_versions_from_a_real_s3_server() {
+    let (Ok(url), Some(credentials)) = (
+        std::env::var("WRENFIELD_TEST_VERSIONED_S3"),
+        archive::credentials_in_environment(),
+    ) else {
+        return skip("it needs an S3 server, which tests/s3/check starts");
+    };
+    let group = Group::new();
+    let mut van = group.enroll("van");
+    let (name, mut neighbour) = neighbour_of(&van, &group);
+    van.report(group.router());
+    neighbour.report(group.router());
+    let mut command = Command::new("env");
+    command.args(credentials.lines()).arg(BINARY);
+    group
+        .start_with(command, &format!("archive set {url} --after 1s"), "")
+        .succeeds();
+    wait_until("them to be archived", || {
+        group.status()["archive"]["bytes"] != 0
+    });
+    let id = group.api(1).directory().unwrap().group;
+    let folder = directory::Object::folder(id, van.vehicle.session().prefix().root());
+    let store = archive::Store::new(&url, Path::new("")).unwrap();
+    let before = store.names(&folder).unwrap();
+    // It shows that this bucket does keep versions, and that a purge takes only its own.
+    let note = format!("{folder}/note");
+    store.put(&note, b"an operator's").unwrap();
+    store.delete(&note).unwrap();
+
+    group.run("erase van --now --yes");
+
+    let left = store.earlier_versions(&folder).unwrap();
+    let is_left = |name: &str| left.iter().any(|it| it.name == name);
+    let replaced = Vec::from_iter(before.iter().filter(|it| it.ends_with(".parquet")));
+    assert!(is_left("note") && !replaced.is_empty());
+    assert_eq!(replaced.into_iter().find(|it| is_left(it)), None);
+    assert_eq!(group.query(&name), neighbour.reports);
 }
