@@ -596,9 +596,44 @@ paths:
       summary: Destroy the bytes of a vehicle's erased reports now
       description: >-
         It writes the history of the vehicle's shards again, and is done once they have left their holders' disks and the archive.
-        A server that a shard has left wipes its log about ten minutes after that move, and this does not wait for it.
+        It does not speak for servers that a shard has left, for which there is `/v1/server/wipe-log`, or for the `leftovers` in `/v1/directory`.
       parameters:
         - $ref: "#/components/parameters/session"
+      responses: *command
+
+  /v1/server/wipe-log:
+    post:
+      operationId: wipeLog
+      summary: Have this server wipe its write-ahead log of the shards that have left it
+      description: It loses nothing that the server holds. Repeat it until `is_wiped` is true.
+      responses:
+        "200":
+          description: What is left on this server's disk.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [is_wiped, on_disk, directory_version]
+                properties:
+                  is_wiped: { type: boolean, description: It has no bytes of any shard but those in `on_disk`. }
+                  on_disk: { type: array, description: "The logs that it holds, or has yet to delete." }
+                  directory_version: { type: integer, description: The latest that it has heard of. }
+        default: { $ref: "#/components/responses/Problem" }
+
+  /v1/wiped:
+    post:
+      operationId: declareWiped
+      summary: Say that a removed server's disk, or a store that the group has left, has been wiped
+      description: It takes one of the `leftovers` in `/v1/directory` off that list, and ignores any other. It needs group version 2.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              oneOf:
+                - { type: object, required: [server], properties: { server: { type: integer } } }
+                - { type: object, required: [store], properties: { store: { type: string } } }
+                - { const: earlier_stores }
       responses: *command
 
   /v1/flush:

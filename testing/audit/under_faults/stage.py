@@ -347,6 +347,8 @@ class Stage(Faults, Rough):
             if purge
             else []
         )
+        if purge and (removed := self.removed()):  # Or no later purge would succeed, and so none be judged.
+            self.g.run("declare-wiped", *removed, timeout=20)
         seen = bool(samples) and bool(self.search(van, samples, 0))
         t0 = now()
         self.record("erasing", v=van["v"], below=None, id=t0)

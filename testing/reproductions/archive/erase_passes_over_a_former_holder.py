@@ -1,6 +1,6 @@
 """A server is drained while it is down, and is started again. `erase --now` must not say that the bytes are gone, and
 name nobody, while that server has every report in a Parquet file. With `hung` its disk hangs instead, so that it
-must be named."""
+must be named, and the command must fail."""
 
 import glob
 import sys
@@ -58,7 +58,7 @@ at_once = held(victim)
 print(*group.status().get("advice", []), sep="\n")
 is_named = f"server {victim}" in done.stderr
 verdict(
-    done.returncode != 0 or (at_once and not is_named),
+    (done.returncode != 1 or not is_named) if mode == "hung" else (done.returncode != 0 or at_once),
     f"when `erase --now` exited {done.returncode}, server {victim} had {at_once} of the 50 reports, and was "
     f"{'' if is_named else 'not '}named",
 )

@@ -7,6 +7,7 @@ With `cure`, their backups are from before a fresh rekey, and must count only on
 import glob
 import sys
 
+from erasure_rig import erase_now
 from group import verdict
 from https import call
 from restore_rig import Fleet
@@ -40,7 +41,7 @@ if "archive" in sys.argv:
     read = group.run("query", "gone", "--format", "text")
     if read.stdout != "a\n" or not read.returncode:
         verdict(True, f"a query must give the archived report, and then fail: {read}")
-    done = group.run("erase", "gone", "--now", "--yes")
+    done = erase_now(group, "gone")
     left = glob.glob(f"{group.lake}/**/*.parquet", recursive=True)
     read = group.run("query", "gone", "--format", "text")
     verdict(done.returncode or read.stdout, f"{len(left)} objects are left: {done.stderr.strip()} {read}")

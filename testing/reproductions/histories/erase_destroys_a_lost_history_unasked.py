@@ -4,7 +4,7 @@ nothing. With --yes it must take them out of the store."""
 
 import time
 
-from erasure_rig import files_with, query, secrets, send, told, until
+from erasure_rig import files_with, must_erase_now, query, secrets, send, told, until
 from group import verdict
 from restore_rig import Fleet
 
@@ -30,7 +30,7 @@ print("query:", told(query(group, "van")), "; the store:", before)
 done = group.run("erase", "van", "--now")
 print("erase:", done.returncode, done.stdout, done.stderr)
 unasked = files_with(sent, group.lake)
-print(group.must("erase", "van", "--yes", "--now"))
+print(must_erase_now(group, "van"))
 agreed = files_with(sent, group.lake)
 verdict(
     bool(done.returncode != 1 or unasked != before or agreed),

@@ -11,7 +11,7 @@ import os
 import sys
 import time
 
-from erasure_rig import files_with, query, secrets, send, told, until
+from erasure_rig import erase_now, files_with, query, secrets, send, told, until
 from group import verdict
 from restore_rig import Fleet
 
@@ -53,11 +53,11 @@ def in_feed():
 
 
 print("before: the feed has", in_feed(), "of", len(sent), "and the store", files_with(sent, group.lake))
-done = group.run("erase", "van", "--now", "--yes", timeout=100)
+done = erase_now(group, "van", timeout=100)
 print("erase:", done.returncode, done.stdout, done.stderr)
 fed, stored = in_feed(), files_with(sent, group.lake)
 print("query:", told(query(group, "van")))
-again = group.run("erase", "van", "--now", "--yes", timeout=60)
+again = erase_now(group, "van", timeout=60)
 print("again:", again.returncode, again.stdout, again.stderr, in_feed(), files_with(sent, group.lake))
 group.show("at the end")
 verdict(

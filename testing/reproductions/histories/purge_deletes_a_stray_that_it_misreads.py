@@ -6,7 +6,17 @@ import glob
 import os
 import shutil
 
-from erasure_rig import abandon, await_archiving, files_with, lake_of, secrets, send, until, voters_of
+from erasure_rig import (
+    abandon,
+    await_archiving,
+    erase_now,
+    files_with,
+    lake_of,
+    secrets,
+    send,
+    until,
+    voters_of,
+)
 from group import verdict
 from history_rig import enroll, new_group, one_van_a_part, pieces
 
@@ -35,7 +45,7 @@ def garble_or_mend():
 garble_or_mend()
 enroll(group, "newcomer")
 send(group, "newcomer", secrets(1), via=survivors[0])
-erase = lambda seconds: group.run("erase", "newcomer", "--now", "--yes", timeout=seconds).returncode == 0
+erase = lambda seconds: erase_now(group, "newcomer", timeout=seconds).returncode == 0
 until(
     lambda: erase(5) or "which no shard lists" in str(group.status()),
     120,

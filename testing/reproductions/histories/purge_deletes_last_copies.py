@@ -7,7 +7,18 @@ vehicle of that shard: here, one that was enrolled afterwards."""
 
 import time
 
-from erasure_rig import abandon, await_archiving, files_with, lake_of, query, secrets, send, told, voters_of
+from erasure_rig import (
+    abandon,
+    await_archiving,
+    erase_now,
+    files_with,
+    lake_of,
+    query,
+    secrets,
+    send,
+    told,
+    voters_of,
+)
 from group import verdict
 from history_rig import enroll, new_group, one_van_a_part, pieces
 
@@ -31,7 +42,7 @@ time.sleep(12)
 print("query:", told(query(group, vans[0])), "; reports in the store:", before := in_store())
 enroll(group, "newcomer")
 send(group, "newcomer", secrets(1), via=survivors[0])
-done = group.run("erase", "newcomer", "--now", "--yes", timeout=60)
+done = erase_now(group, "newcomer", timeout=60)
 print("erase --now:", done.returncode, done.stdout.strip()[:140])
 anywhere = sum(files_with(everything, lake, *map(group.data, group.servers)).values())
 verdict(

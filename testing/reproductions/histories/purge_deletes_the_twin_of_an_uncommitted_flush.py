@@ -7,7 +7,7 @@ With `control` the two log no flush."""
 import sys
 import time
 
-from erasure_rig import files_with, objects_in, query, secrets, send, told, until
+from erasure_rig import files_with, must_erase_now, objects_in, query, secrets, send, told, until
 from group import verdict
 from history_rig import enroll
 from https import call, connect
@@ -48,7 +48,7 @@ until(lambda: group.status().get("condition") == "healthy", 150, "health")
 print(
     "the other van has", told(query(group, keeper)), "and its later ones are in", files_with(kept, group.lake)
 )
-print(group.must("erase", leaver, "--yes", "--now"), objects_in(group.lake))
+print(must_erase_now(group, leaver), objects_in(group.lake))
 kept_in, erased_in = files_with(kept, group.lake), files_with(erased, group.lake)
 verdict(
     not kept_in or bool(erased_in),

@@ -10,7 +10,7 @@ control: the van's home is an older site too."""
 import shutil
 import sys
 
-from erasure_rig import files_with, secrets, send, until
+from erasure_rig import files_with, must_erase_now, secrets, send, until
 from group import verdict
 from restore_rig import Fleet
 
@@ -40,7 +40,7 @@ def copy_the_store():
 
 def erase():
     for name in ("van", "older"):
-        print(group.must("erase", name, "--yes", "--now", timeout=240), flush=True)
+        print(must_erase_now(group, name, timeout=240), flush=True)
     assert not count(sent + older)
     group.await_backups()
 

@@ -13,7 +13,7 @@ import subprocess as sp
 import sys
 import time
 
-from erasure_rig import files_with, secrets, until
+from erasure_rig import files_with, must_erase_now, secrets, until
 from group import verdict
 from history_rig import enroll
 from restore_rig import Fleet, Restored
@@ -61,7 +61,7 @@ group = Restored(home).found()
 shutil.rmtree(f"{home.lake}/group-{home.id}")
 
 if mode == "fence":
-    group.must("erase", leaver, "--yes", "--now")
+    must_erase_now(group, leaver)
     lose_three()
     late = send(keeper, 10)
     is_archived = until(lambda: files_with(late, group.lake), 60)
@@ -80,7 +80,7 @@ def report_and_archive():
 lose_three(report_and_archive)
 print("before the purge, the other van's reports are in", files_with(kept, group.lake))
 send(keeper, 1)
-print(group.must("erase", leaver, "--yes", "--now"))
+print(must_erase_now(group, leaver))
 kept_in, erased_in = files_with(kept, group.lake), files_with(erased, group.lake)
 verdict(
     not kept_in or bool(erased_in),

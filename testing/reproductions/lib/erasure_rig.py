@@ -6,6 +6,7 @@ import glob
 import json
 import os
 import re
+import shlex
 import shutil
 import subprocess as sp
 import sys
@@ -33,6 +34,21 @@ def query(group, name, *args):
     if done.returncode:
         return done.stderr.strip()
     return [base64.b64decode(it["payload"]) for it in json.loads(done.stdout)]
+
+
+def erase_now(group, name, **options):
+    """For cases about the present store. It vouches for any removed server or former store that `erase --now` names."""
+    done = group.run("erase", name, "--yes", "--now", **options)
+    named = re.findall("`wrenfield (declare-wiped .*)`", done.stderr)
+    for command in named:
+        group.must(*shlex.split(command))
+    return group.run("erase", name, "--yes", "--now", **options) if named else done
+
+
+def must_erase_now(group, name, **options):
+    done = erase_now(group, name, **options)
+    assert done.returncode == 0, done
+    return done.stdout
 
 
 def told(answer):

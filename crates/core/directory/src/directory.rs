@@ -7,9 +7,9 @@ use serde::{Deserialize, Serialize};
 use wire::{Issuer, RootPublic, ShardId, SignedHandshakeKey};
 
 use crate::{
-    Archive, Autosplit, BlockedNames, Finalisation, FormatNumbers, GroupVersion, Layout, Quota,
-    RedundancySetting, Retention, Roots, Signed, Statements, Trust, since_v2,
-    validity::VERSION_BITS,
+    Archive, Autosplit, BlockedNames, Finalisation, FormatNumbers, GroupVersion, Layout,
+    LeftoverRecord, Quota, RedundancySetting, Retention, Roots, Signed, Statements, Trust,
+    since_v2, validity::VERSION_BITS,
 };
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -52,6 +52,12 @@ pub struct Directory {
         skip_serializing_if = "since_v2::is_left_out"
     )]
     pub finalisation: Option<Signed<Finalisation>>,
+    #[serde(
+        default,
+        with = "since_v2",
+        skip_serializing_if = "since_v2::is_left_out"
+    )]
+    pub leftover_record: LeftoverRecord,
 }
 
 impl Directory {

@@ -70,6 +70,7 @@ pub fn founding() -> Directory {
         blocked_names: Default::default(),
         pass_key: keys::PassKey(Secret::new([5; 32])),
         finalisation: None,
+        leftover_record: Default::default(),
         redundancy: Default::default(),
         archive: None,
     }

@@ -206,6 +206,8 @@ pub enum Request {
     Reinstate(Vec<KeyRecord>),
     /// Raises the group version. It takes effect without a quorum; the wait is for the control group.
     Finalise(Signed<directory::Finalisation>),
+    /// Takes a place off the directory's leftovers, if it is among them.
+    DeclareWiped(directory::Leftover),
 }
 
 /// Who may write to a session, as a backup has it.

@@ -250,6 +250,15 @@ impl<'p> Service<'p> {
             Call::ProbeArchive(probe, responder) => self
                 .storage
                 .probe_archive(probe, |probed| responder.answer(probed)),
+            Call::WipeLog(responder) => {
+                let status = self.server.status();
+                responder.answer(api::WipedLog {
+                    // Until the first listing, `on_disk` may lack a folder.
+                    is_wiped: self.storage.wipe_log() && status.listed_ms_ago.is_some(),
+                    on_disk: status.on_disk,
+                    directory_version: self.server.directory().version,
+                })
+            }
             Call::Look(responder) => responder.answer(Snapshot {
                 status: self.server.status(),
                 time: self.server.time(),

@@ -240,6 +240,11 @@ impl Storage {
         archive::probe(&self.shared, probe, answer);
     }
 
+    /// Returns whether the log is rid of every shard whose discard has been synced. If not, a wipe begins now.
+    pub fn wipe_log(&self) -> bool {
+        lock(&self.shared.wipes).ask()
+    }
+
     pub fn copy_source(&self) -> CopySource {
         CopySource::new(&self.shared)
     }

@@ -214,6 +214,9 @@ pub struct PublicDirectory {
     pub archive: Option<Archive>,
     /// How history is protected against lost disks.
     pub redundancy: Redundancy,
+    /// The places that no purge reaches, and that nobody has declared wiped.
+    #[serde(default)]
+    pub leftovers: std::collections::BTreeSet<directory::Leftover>,
 }
 
 impl PublicDirectory {
@@ -243,6 +246,7 @@ impl From<&Directory> for PublicDirectory {
             blocked_names: directory.blocked_names.clone(),
             archive: directory.archive.clone(),
             redundancy: directory.redundancy.scheme,
+            leftovers: directory.leftovers(),
         }
     }
 }
@@ -268,6 +272,17 @@ pub struct Erase {
     /// Only for `wrenfield restore`, which repeats an erasure from a backup.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub repeats: Option<directory::Asked>,
+}
+
+/// What one server has left of the shards that it once held.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct WipedLog {
+    /// Its disk has no bytes of any shard but those below.
+    pub is_wiped: bool,
+    /// The logs that it holds, or has yet to delete.
+    pub on_disk: Vec<directory::LogId>,
+    /// The latest that it has heard of.
+    pub directory_version: u64,
 }
 
 /// The body of a call to move every shard to a new key.

@@ -542,6 +542,16 @@ impl Client {
         self.call(self.request(Method::POST, "archive/probe").json(probe))
     }
 
+    /// Has this server wipe its write-ahead log of the shards that have left it. Repeat it until that is done.
+    pub fn wipe_log(&self) -> Result<crate::WipedLog, Error> {
+        self.call(self.request(Method::POST, "server/wipe-log"))
+    }
+
+    /// Takes a place off the directory's leftovers, if it is among them.
+    pub fn declare_wiped(&self, leftover: &directory::Leftover) -> Result<Progress, Error> {
+        self.call(self.request(Method::POST, "wiped").json(leftover))
+    }
+
     /// Sets how much each vehicle may save.
     pub fn set_quota(&self, quota: directory::Quota) -> Result<Progress, Error> {
         self.call(self.request(Method::PUT, "quota").json(&quota))

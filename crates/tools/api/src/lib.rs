@@ -22,7 +22,7 @@ pub mod vehicles;
 pub use bodies::{
     BlockQuery, Compact, Erase, FreshRekey, NewRoot, NewServer, Page, Problem, Progress,
     PublicDirectory, Recover, RegisterQuery, Registration, Rekey, ReplaceKeyQuery, Replicas,
-    Report, ReportsQuery, Retain, RevokeQuery, UnsafeRecovery, Vehicle,
+    Report, ReportsQuery, Retain, RevokeQuery, UnsafeRecovery, Vehicle, WipedLog,
 };
 pub use client::{Client, Error, TIMEOUT_HEADER};
 pub use counters::{Counters, PeerCounters, ProcessCounters, SocketCounters};

@@ -419,6 +419,7 @@ pub(crate) fn first_directory(
         // It is taken from the lineage when the group is written.
         pass_key: PassKey(Secret::new([0; 32])),
         finalisation: None,
+        leftover_record: Default::default(),
         archive: None,
         redundancy: Default::default(),
     }

@@ -15,6 +15,7 @@ mod logging;
 mod new_sites;
 mod overview;
 mod page;
+mod purging;
 mod readers;
 mod rehearsal;
 mod roll_call;

@@ -50,6 +50,9 @@ pub(super) fn apply(change: &Change, leader: &mut Leader, cx: &Context) -> Resul
             let stamp = cx.stamp().ok_or(Refusal::Unavailable(LogId::Control))?;
             draft.layout.reserve(request, stamp.time())?
         }
+        // The caller has heard of the finalisation first, and will ask again.
+        Change::DeclareWiped(_) if draft.group_version() < directory::GroupVersion::V2 => {}
+        Change::DeclareWiped(leftover) => draft.declare_wiped(leftover),
         Change::Quota(quota) => draft.quota = *quota,
         Change::Archive { wanted, .. } if has_archive(draft, wanted.as_deref()) => {}
         Change::Archive {
@@ -69,7 +72,7 @@ pub(super) fn apply(change: &Change, leader: &mut Leader, cx: &Context) -> Resul
                 return Err(Refusal::ArchiveNotPaused);
             }
             let epoch = (draft.version + 1).max(Directory::first_version_of(draft.seeds.series()));
-            draft.archive = archive.clone().map(|archive| Archive { epoch, ..*archive });
+            draft.set_archive(archive.clone().map(|archive| Archive { epoch, ..*archive }));
         }
     }
     Ok(())
@@ -145,6 +148,7 @@ pub(crate) fn outstanding(change: &Change, committed: &Directory) -> Vec<LogId> 
         Change::BlockName(name) if committed.blocked_names.contains(*name) => Vec::new(),
         Change::Autosplit(settings) if committed.autosplit == *settings => Vec::new(),
         Change::Reserve(request) if layout.reservations.have_granted(request) => Vec::new(),
+        Change::DeclareWiped(it) if !committed.leftovers().contains(it) => Vec::new(),
         Change::Quota(quota) if committed.quota == *quota => Vec::new(),
         Change::Credentials(list) if committed.signed.credentials.includes(list) => Vec::new(),
         Change::Finalise(version) if committed.group_version() >= *version => Vec::new(),

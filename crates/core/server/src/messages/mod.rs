@@ -354,6 +354,7 @@ pub(crate) enum Change {
     Split(ShardId),
     Autosplit(directory::Autosplit),
     Finalise(#[serde(serialize_with = "directory::since_v2::variant")] directory::GroupVersion),
+    DeclareWiped(#[serde(serialize_with = "directory::since_v2::variant")] directory::Leftover),
 }
 
 #[derive(Clone, Serialize, Deserialize)]

@@ -260,12 +260,12 @@ fn plan_as_listed(
                 directory.autosplit = directory.autosplit.at_most_usual();
                 directory.blocked_names = blocked_names;
                 // A thief may have named a store of their own, so nothing is written to any until `archive set` names it.
-                directory.archive = archive.map(|it| directory::Archive {
+                directory.set_archive(archive.map(|it| directory::Archive {
                     paused: true,
                     unconfirmed: it.stores().map(|(region, _)| region).collect(),
                     epoch: version,
                     ..*it
-                });
+                }));
             })
         }
         Request::Credentials(list) => {
@@ -298,6 +298,10 @@ fn plan_as_listed(
         Request::SetRedundancy(scheme) => to_control(Change::Redundancy(scheme)),
         Request::SetAutosplit(settings) => to_control(Change::Autosplit(settings)),
         Request::Reserve(request) => to_control(Change::Reserve(request)),
+        Request::DeclareWiped(_) if gossip.directory().group_version() < GroupVersion::V2 => {
+            Err(Refusal::NotFinalised)
+        }
+        Request::DeclareWiped(leftover) => to_control(Change::DeclareWiped(leftover)),
         Request::SetQuota(quota) => to_control(Change::Quota(quota)),
         Request::Split { shard } => to_control(Change::Split(shard)),
         Request::Drain { id } => to_control(Change::Drain(id)),

@@ -14,6 +14,7 @@ impl Server {
         let log = match done {
             Done::Send { to, message } => return self.rpc.send(to, Message::Read(message)),
             Done::Synced(batch) => {
+                self.discarding.retain(|(_, number)| *number > batch);
                 self.slow
                     .checks
                     .disk

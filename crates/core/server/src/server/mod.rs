@@ -72,6 +72,8 @@ pub struct Server {
     unlisted: BTreeMap<LogId, SavedReplica>,
     /// The logs that had a folder at the last listing, or have been discarded since.
     folders: Vec<LogId>,
+    /// The logs whose discards have yet to be synced, each with the number of its batch.
+    discarding: Vec<(LogId, u64)>,
     requests: Requests,
     health_monitor: HealthMonitor,
     slow: SlowServers,
@@ -132,6 +134,7 @@ impl Server {
             raft_groups: BTreeMap::new(),
             unlisted: saved.replicas,
             folders: Vec::new(),
+            discarding: Vec::new(),
             requests: Requests::default(),
             health_monitor: HealthMonitor::new(now, &mut rng),
             slow: SlowServers::new(now),

@@ -79,6 +79,7 @@ impl Server {
             .filter(|(_, raft_group)| raft_group.replica.has_forked())
             .map(|(&log, _)| log);
         let replicas = self.raft_groups.keys().chain(self.unlisted.keys());
+        let replicas = replicas.chain(self.discarding.iter().map(|(log, _)| log));
         let on_disk = std::collections::BTreeSet::from_iter(replicas.chain(&self.folders).copied());
         let wall_clock = WallTime::from_unix(self.wall_clock().unwrap_or_default());
         ServerStatus {

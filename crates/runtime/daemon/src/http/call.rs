@@ -28,6 +28,7 @@ pub enum Call {
     Ask(Request, Responder<Result<Answer, Refusal>>),
     Look(Responder<Snapshot>),
     ProbeArchive(api::ArchiveProbe, Responder<Result<api::Probed, String>>),
+    WipeLog(Responder<api::WipedLog>),
 }
 
 /// What a server can say about itself without asking anyone.
@@ -96,6 +97,7 @@ impl Call {
                 Ok(())
             }
             Self::Ask(_, Responder { holder, .. })
+            | Self::WipeLog(Responder { holder, .. })
             | Self::ProbeArchive(_, Responder { holder, .. })
             | Self::Look(Responder { holder, .. }) => access.check(holder),
         }
@@ -105,6 +107,7 @@ impl Call {
         match self {
             Self::Ask(_, responder) => drop(responder.answer.send(Err(why))),
             Self::ProbeArchive(_, responder) => drop(responder.answer.send(Err(why))),
+            Self::WipeLog(responder) => drop(responder.answer.send(Err(why))),
             Self::Look(responder) => drop(responder.answer.send(Err(why))),
         }
     }

@@ -211,6 +211,16 @@ pub fn routes() -> Vec<(&'static str, MethodRouter)> {
             post(async |api, Session(session)| ask(api, Request::Purge { session }).await),
         ),
         (
+            "/v1/server/wipe-log",
+            post(async |Extension(caller): Api| -> Reply {
+                Ok(Json(caller.call(Call::WipeLog).await?).into_response())
+            }),
+        ),
+        (
+            "/v1/wiped",
+            post(async |api, Json(leftover)| ask(api, Request::DeclareWiped(leftover)).await),
+        ),
+        (
             "/v1/flush",
             post(async |api| ask(api, Request::Flush).await),
         ),

@@ -102,10 +102,10 @@ fn keep_writing(
         if is_critical {
             log.record(SyncedLengths::save_both)?;
         }
-        shared.done(Done::Synced(number));
         if has_move {
             wipe::note_move(shared);
         }
+        shared.done(Done::Synced(number));
 
         // The engine copies a lingering entry forward on the tenth purge that it holds up. Purging by
         // volume, not by time, makes that mean the same at any load, and lets an idle server sleep.

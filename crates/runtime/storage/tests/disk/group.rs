@@ -683,6 +683,7 @@ pub fn directory(version: u64) -> Directory {
         blocked_names: Default::default(),
         pass_key: keys::PassKey(wire::Secret::new([5; 32])),
         finalisation: None,
+        leftover_record: Default::default(),
         archive: None,
         redundancy: Default::default(),
     }

@@ -1,26 +1,17 @@
 //! `erase`: destroys one vehicle's reports.
 
-use std::{
-    collections::BTreeSet,
-    thread,
-    time::{Duration, Instant},
-};
-
 use anyhow::{anyhow, ensure};
-use api::{Client, GroupStatus, Progress, Refusal};
+use api::{Client, Refusal};
 use authority::{Name, Paths};
-use directory::{LogId, ServerId};
+use directory::ServerId;
 use wire::SessionId;
 
 use crate::{
     consent::Consent,
     group::{Group, Target, is_given_up, unknown_vehicle},
+    purging::{destroy, purge},
     text,
 };
-
-const LOOK_EVERY: Duration = Duration::from_secs(3);
-/// A server deletes nothing for 10 s after it starts, and may list its folders only every 30 s.
-const FORMER_HOLDERS_TIMEOUT: Duration = Duration::from_secs(45);
 
 /// Erase all of one vehicle's reports, for good. It says how many, and asks first
 ///
@@ -30,7 +21,7 @@ const FORMER_HOLDERS_TIMEOUT: Duration = Duration::from_secs(45);
 pub struct Erase {
     /// The name that it was enrolled under, or its session id
     name: Name,
-    /// Destroy the bytes now, and wait until they are gone. That writes the history of its shard again
+    /// Destroy the bytes now, and wait until they are gone, or fail and say where they may be. That writes the history of its shard again
     // It destroys the bytes without the wait of up to 30 days. The gain was not measured. Off by default, since each
     // purge writes all of a shard's history again, so erasures are batched. Turn it on when a deadline is nearer than
     // that. See journal/erasure.md.
@@ -129,13 +120,11 @@ impl Erase {
             _ => println!("erased {reports} of {name}"),
         }
         if self.now {
-            purge(&mut group, |server| server.purge(session))?;
-            let status = await_former_holders(&mut group, session)?;
+            destroy(&mut group, session)?;
             // The store may have folders that no note leads to, such as an operator's own copy.
             println!(
-                "their bytes are gone from the servers that hold its shards, and from this group's folder in the archive"
+                "their bytes are gone from the group's servers, and from its folder in the archive"
             );
-            warn_of_other_copies(&status, session);
         } else if count > 0 || may_have_uncounted {
             println!(
                 "their bytes will be gone within 30 days; to destroy them now, repeat this with --now"
@@ -169,8 +158,7 @@ impl Erase {
         group.finish(|server| server.erase_as(session, &erase))?;
         println!("erased whatever was left of the reports of {name}");
         if self.now {
-            purge(group, |server| server.purge(session))?;
-            warn_of_other_copies(&await_former_holders(group, session)?, session);
+            destroy(group, session)?;
         }
         Ok(())
     }
@@ -199,7 +187,7 @@ impl Erase {
         })?;
         println!("erased whatever was left of the reports of {name}");
         // The site may have been added again meanwhile, and its own shard then has the erasure.
-        purge(group, |server| server.purge(session))?;
+        destroy(group, session)?;
         println!(
             "their bytes are gone from this group's folder in the archive; wipe the disks of any server that the restore left out"
         );
@@ -236,69 +224,4 @@ fn may_be_forgotten(group: &mut Group, session: SessionId) -> anyhow::Result<boo
     Ok(directory.has_lost_a_history()
         && !directory.signed.is_a_rehearsal()
         && directory.layout.shard_of(session).is_some())
-}
-
-/// Says what holds it up in the archive, since that may be for the operator to mend.
-fn purge(
-    group: &mut Group,
-    call: impl Fn(&Client) -> Result<Progress, api::Error>,
-) -> anyhow::Result<()> {
-    let (mut said, mut looked_at) = (BTreeSet::new(), Instant::now());
-    group.finish(|server| {
-        let progress = call(server)?;
-        if !progress.is_done() && looked_at.elapsed() > LOOK_EVERY {
-            looked_at = Instant::now();
-            let logs = server.status()?.logs.into_iter();
-            for (log, seen) in logs.filter(|(log, _)| progress.waiting_for.contains(log)) {
-                let obstacle = seen.and_then(|it| it.archive.obstacle);
-                if let Some(why) = obstacle.filter(|why| said.insert(why.clone())) {
-                    eprintln!("{log} is held up: {why}");
-                }
-            }
-        }
-        Ok(progress)
-    })
-}
-
-/// A purge waits only for a shard's holders. Returns the last status that was seen.
-fn await_former_holders(group: &mut Group, session: SessionId) -> anyhow::Result<GroupStatus> {
-    let deadline = Instant::now() + FORMER_HOLDERS_TIMEOUT;
-    loop {
-        let status = group.ask(Client::status)?;
-        if former_holders(&status, session).is_empty() || Instant::now() >= deadline {
-            return Ok(status);
-        }
-        thread::sleep(Duration::from_secs(1));
-    }
-}
-
-/// The servers that still have files of a shard which has the session's prefix, and which they do not hold.
-fn former_holders(status: &GroupStatus, session: SessionId) -> Vec<ServerId> {
-    let has_left = |id: &ServerId, log: LogId| {
-        matches!(log, LogId::Shard(shard) if shard.prefix() == session.prefix())
-            && (status.layout.placement(log)).is_none_or(|it| !it.holders.contains(id))
-    };
-    let servers = status.servers.iter();
-    let keepers = servers.filter(|(id, it)| it.on_disk.iter().any(|log| has_left(id, *log)));
-    keepers.map(|(id, _)| *id).collect()
-}
-
-/// A shard that has replaced a server no longer waits for it.
-fn warn_of_other_copies(status: &GroupStatus, session: SessionId) {
-    let late = former_holders(status, session);
-    if !late.is_empty() {
-        eprintln!(
-            "copies may be left on {}, which once held those shards and cannot yet delete them. See `wrenfield status`, \
-             and then repeat this, or wipe those disks",
-            text::servers(&late)
-        );
-    }
-    let members = status.layout.servers().map(|(id, _)| id);
-    let absent = Vec::from_iter(members.filter(|id| !status.servers.contains_key(id)));
-    if !absent.is_empty() {
-        eprintln!(
-            "not heard from: {}. A server that once held those shards has copies until it is back, or its disk is wiped",
-            text::servers(&absent)
-        );
-    }
 }

@@ -6,6 +6,7 @@ mod bootstrap;
 mod compact;
 mod completions;
 mod credential;
+mod declare_wiped;
 mod enroll;
 mod erase;
 mod export;
@@ -61,6 +62,7 @@ pub enum Command {
     Rekey(keys::Rekey),
     Revoke(keys::Revoke),
     Erase(erase::Erase),
+    DeclareWiped(declare_wiped::DeclareWiped),
     Credential(credential::Credential),
     Retain(retain::Retain),
     Redundancy(redundancy::Redundancy),
@@ -122,6 +124,7 @@ impl Command {
             Self::Rekey(command) => command.run(paths),
             Self::Revoke(command) => command.run(paths),
             Self::Erase(command) => command.run(paths),
+            Self::DeclareWiped(command) => command.run(paths),
             Self::Credential(command) => command.run(paths),
             Self::Recover(command) => command.run(paths),
             Self::Restore(command) => command.run(paths),

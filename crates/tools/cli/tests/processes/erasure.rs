@@ -227,6 +227,120 @@ fn no_byte_of_an_erased_vehicle_is_left_after_a_split_in_the_archive_or_on_an_ol
     assert_eq!(needles.found_in(&everything), [].into());
 }
 
+/// A group in which `van` has reported, and a server whose log has those reports.
+fn group_with_a_holder() -> (Group, Needles, u16) {
+    let group = Group::with("--vehicles 0");
+    let (mut van, mut needles) = (group.enroll("van"), Needles::default());
+    needles.report(&mut van, group.router(), 10);
+    let holder = (2..=6).find(|id| {
+        let found = needles.found_in(&group.paths.data_dir(ServerId(*id)));
+        any_is(&found, "log/", ".raftlog")
+    });
+    (group, needles, holder.unwrap())
+}
+
+#[test]
+fn erase_now_has_a_former_holder_wipe_its_log() {
+    let (group, needles, holder) = group_with_a_holder();
+    group.run(&format!("drain {holder}"));
+
+    group.run("erase van --now --yes");
+
+    assert_eq!(needles.found_in(&group.path("")), [].into());
+}
+
+#[test]
+fn erase_now_fails_until_a_former_holder_is_back() {
+    let (group, needles, holder) = group_with_a_holder();
+    let disk = group.paths.data_dir(ServerId(holder));
+    group.run(&format!("drain {holder}"));
+    group.kill(holder);
+
+    assert_mentions(
+        &group.refuse("erase van --now --yes"),
+        &[&format!("server {holder}: no answer. Start it")],
+    );
+    assert_ne!(needles.found_in(&disk), [].into());
+    assert_eq!(needles.found_in(&group.path("")), needles.found_in(&disk));
+    assert_mentions(
+        &group.refuse(&format!("declare-wiped {holder}")),
+        &["is not a removed server"],
+    );
+
+    let _back = group.start_server(holder);
+    wait_until("it to answer", || group.api(holder).directory().is_ok());
+    group.run("erase van --now --yes");
+    assert_eq!(needles.found_in(&group.path("")), [].into());
+}
+
+#[test]
+fn erase_now_fails_until_a_removed_holder_is_declared_wiped() {
+    let (group, needles, holder) = group_with_a_holder();
+    let disk = group.paths.data_dir(ServerId(holder));
+    group.run(&format!("drain {holder}"));
+    group.kill(holder);
+    group.run(&format!("remove {holder}"));
+
+    let declare = format!("declare-wiped {holder}");
+    assert_mentions(
+        &group.refuse("erase van --now --yes"),
+        &["Wipe its disk", &format!("`wrenfield {declare}`")],
+    );
+    assert_ne!(needles.found_in(&disk), [].into());
+
+    fs::remove_dir_all(disk).unwrap();
+    group.run(&declare);
+    group.run("erase van --now --yes");
+    assert_eq!(needles.found_in(&group.path("")), [].into());
+}
+
+#[test]
+fn erase_now_fails_until_a_store_that_was_left_is_declared_wiped() {
+    let mut group = Group::with("--vehicles 0 --archive lake --archive-after 1s");
+    let (mut van, mut needles) = (group.enroll("van"), Needles::default());
+    let (name, mut neighbour) = neighbour_of(&van, &group);
+    neighbour.report(group.router());
+    needles.report(&mut van, group.router(), 10);
+    let lake = group.path("lake");
+    wait_until("them to be archived", || {
+        any_is(&needles.found_in(&lake), "lake/", ".parquet")
+    });
+    let seen = group.api(1).directory().unwrap();
+    let (url, folder) = (
+        seen.archive.unwrap().url.unwrap(),
+        format!("group-{:016x}", seen.group),
+    );
+    group.run("archive pause");
+    group.copy("lake", "pond");
+    group.run("archive set pond");
+    group.stop();
+    group.resume("");
+
+    assert_mentions(
+        &group.refuse("erase van --now --yes"),
+        &[
+            &format!("delete {folder}/shard-*/"),
+            &format!("`wrenfield declare-wiped --store '{url}'`"),
+        ],
+    );
+    assert_ne!(needles.found_in(&lake), [].into());
+    assert_eq!(needles.found_in(&group.path("")), needles.found_in(&lake));
+    assert_mentions(
+        &group.refuse("declare-wiped --store pond"),
+        &["is not among the stores", &url],
+    );
+
+    for entry in fs::read_dir(lake.join(folder)).unwrap().flatten() {
+        if entry.file_name().to_string_lossy().starts_with("shard-") {
+            fs::remove_dir_all(entry.path()).unwrap();
+        }
+    }
+    group.run(&format!("declare-wiped --store {url}"));
+    group.run("erase van --now --yes");
+    assert_eq!(needles.found_in(&group.path("")), [].into());
+    assert_eq!(group.query(&name), neighbour.reports);
+}
+
 #[test]
 fn a_purge_deletes_earlier_versions_from_a_real_s3_server() {
     let (Ok(url), Some(credentials)) = (

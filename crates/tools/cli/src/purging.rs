@@ -1,0 +1,187 @@
+//! What `erase --now` does. It succeeds only once every place that may have had the reports is known to be rid of them.
+//!
+//! | Place | Who says so |
+//! |---|---|
+//! | A holder, or the store | The shard's purge |
+//! | Any other member | That server, once it has wiped its log |
+//! | A [`Leftover`] | The operator, with `declare-wiped` |
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    thread,
+    time::{Duration, Instant},
+};
+
+use anyhow::ensure;
+use api::{Client, Progress, PublicDirectory, WipedLog};
+use directory::{GroupVersion, Leftover, LogId, Placement, ServerId};
+use wire::SessionId;
+
+use crate::group::Group;
+
+const LOOK_EVERY: Duration = Duration::from_secs(3);
+const ASK_EVERY: Duration = Duration::from_secs(1);
+/// A server deletes nothing for 10 s after it starts, and may list its folders only every 30 s.
+const WIPE_TIMEOUT: Duration = Duration::from_secs(45);
+
+/// Says what holds it up in the archive, since that may be for the operator to mend.
+pub fn purge(
+    group: &mut Group,
+    call: impl Fn(&Client) -> Result<Progress, api::Error>,
+) -> anyhow::Result<()> {
+    let (mut said, mut looked_at) = (BTreeSet::new(), Instant::now());
+    group.finish(|server| {
+        let progress = call(server)?;
+        if !progress.is_done() && looked_at.elapsed() > LOOK_EVERY {
+            looked_at = Instant::now();
+            let logs = server.status()?.logs.into_iter();
+            for (log, seen) in logs.filter(|(log, _)| progress.waiting_for.contains(log)) {
+                let obstacle = seen.and_then(|it| it.archive.obstacle);
+                if let Some(why) = obstacle.filter(|why| said.insert(why.clone())) {
+                    eprintln!("{log} is held up: {why}");
+                }
+            }
+        }
+        Ok(progress)
+    })
+}
+
+/// Purges the session's shards, and fails with the next step for each other place that may still have its erased reports.
+pub fn destroy(group: &mut Group, session: SessionId) -> anyhow::Result<()> {
+    purge(group, |server| server.purge(session))?;
+    let deadline = Instant::now() + WIPE_TIMEOUT;
+    let (reach, answers) = loop {
+        let reach = Reach::of(group, session)?;
+        let members = reach.directory.layout.servers();
+        let asked = members.filter(|(id, _)| reach.may_have_left(*id));
+        let asked = asked.map(|(id, it)| (id, it.clone())).collect();
+        let mut answers = group.at_each(&asked, Client::wipe_log);
+        answers.retain(|id, answer| !answer.as_ref().is_ok_and(|it| reach.is_clean(*id, it)));
+        if !answers.values().any(Result::is_ok) || Instant::now() >= deadline {
+            // A shard may have gone back to a former holder. Its leader has heard of that by now, and waits for that disk.
+            purge(group, |server| server.purge(session))?;
+            if Reach::of(group, session)?.placements() == reach.placements() {
+                break (reach, answers);
+            }
+        }
+        thread::sleep(ASK_EVERY);
+    };
+    let leftovers = reach.leftovers(group)?;
+    let members = answers.iter().map(|(id, it)| about_member(*id, it));
+    let mut places = Vec::from_iter(members.chain(leftovers.iter().map(|it| reach.about(it))));
+    if !leftovers.is_empty() && reach.directory.group_version < GroupVersion::V2 {
+        places.push("`declare-wiped` needs the group's upgrade to be finalised first: see `wrenfield upgrade`".into());
+    }
+    ensure!(
+        places.is_empty(),
+        "the reports are erased and their shards are purged, but their bytes may still be in these places. See to each, \
+         and repeat this.\n  {}",
+        places.join("\n  ")
+    );
+    Ok(())
+}
+
+/// Where one session's reports can have been.
+struct Reach {
+    directory: PublicDirectory,
+    session: SessionId,
+}
+
+impl Reach {
+    fn of(group: &mut Group, session: SessionId) -> anyhow::Result<Self> {
+        let mut directory = group.latest_directory()?;
+        // A server of the previous release lists none.
+        if directory.group_version < GroupVersion::V2 {
+            let removed = directory.layout.removed.iter().copied();
+            (directory.leftovers).extend(
+                removed
+                    .map(Leftover::Server)
+                    .chain([Leftover::EarlierStores]),
+            );
+        }
+        Ok(Self { directory, session })
+    }
+
+    /// Of its shard, and of those that this has split from. There are none if a restore has lost its site.
+    fn placements(&self) -> BTreeMap<LogId, &Placement> {
+        let layout = &self.directory.layout;
+        let latest = layout.shard_of(self.session).into_iter();
+        let logs = latest.flat_map(|it| layout.ancestry(it)).map(LogId::Shard);
+        logs.filter_map(|log| Some((log, layout.placement(log)?)))
+            .collect()
+    }
+
+    /// Nothing records where a shard has been. So once one has moved, it may have been on any server of its region.
+    fn may_have_left(&self, server: ServerId) -> bool {
+        let layout = &self.directory.layout;
+        let region = layout.region_of_server(server);
+        let has_moved = |it: &Placement| {
+            it.revision > 0 && region.is_none_or(|region| region == layout.region_of(it.home))
+        };
+        self.directory.has_lost_a_history() || self.placements().into_values().any(has_moved)
+    }
+
+    fn is_clean(&self, server: ServerId, disk: &WipedLog) -> bool {
+        let placements = self.placements();
+        let is_unpurged = |log: &LogId| match placements.get(log) {
+            Some(placement) => !placement.holders.contains(&server),
+            None => {
+                matches!(log, LogId::Shard(it) if it.prefix() == self.session.prefix())
+                    && self.directory.layout.placement(*log).is_none()
+            }
+        };
+        disk.is_wiped
+            && disk.directory_version >= self.directory.version
+            && !disk.on_disk.iter().any(is_unpurged)
+    }
+
+    fn leftovers(&self, group: &mut Group) -> anyhow::Result<Vec<&Leftover>> {
+        let (placements, status) = (self.placements(), group.ask(Client::status)?);
+        let never_had_a_store = |log: &LogId| {
+            let mut seen = status
+                .logs
+                .iter()
+                .filter(|it| it.0 == *log)
+                .flat_map(|it| &it.1);
+            seen.any(|it| it.is_leading() && it.archive.epoch == 0)
+        };
+        let may_have_reports = |leftover: &&Leftover| match leftover {
+            Leftover::Server(id) => {
+                self.may_have_left(*id) || placements.values().any(|it| it.holders.contains(id))
+            }
+            Leftover::Store(_) | Leftover::EarlierStores => {
+                self.directory.has_lost_a_history() || !placements.keys().all(never_had_a_store)
+            }
+        };
+        Ok(self
+            .directory
+            .leftovers
+            .iter()
+            .filter(may_have_reports)
+            .collect())
+    }
+
+    fn about(&self, leftover: &Leftover) -> String {
+        let delete = format!(
+            "If it is the present store, even by another URL, delete nothing. Otherwise delete group-{:016x}/shard-*/ \
+             there, with any earlier versions",
+            self.directory.group
+        );
+        let (step, which) = match leftover {
+            Leftover::Server(id) => ("Wipe its disk", id.to_string()),
+            Leftover::Store(url) => (&*delete, format!("--store '{}'", url.escape_debug())),
+            Leftover::EarlierStores => (&*delete, "--earlier-stores".into()),
+        };
+        format!("{leftover}. {step}. Then run `wrenfield declare-wiped {which}`")
+    }
+}
+
+fn about_member(id: ServerId, answer: &Result<WipedLog, api::Error>) -> String {
+    let step = match answer {
+        Ok(_) => "it has yet to wipe what has left it. Give it time, or what `wrenfield status` says it needs".into(),
+        Err(api::Error::Unreachable { .. }) => "no answer. Start it".into(),
+        Err(api::Error::Rejected { status: 404, .. }) => "its release cannot be asked to wipe its log. Upgrade it".into(),
+        Err(error) => format!("{error}. Mend that"),
+    };
+    format!("server {id}: {step}, or if it is gone for good, run `wrenfield remove {id}`")
+}
