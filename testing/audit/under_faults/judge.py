@@ -396,6 +396,10 @@ class Judge:
             "since_ms" in ask or "until_ms" in ask,
         )
         self.rows(e, v, rows)
+        if timed and h == 1 and self.copied < NEVER and not self.expiry and not self.dates_step:
+            since, until = ask.get("since_ms", 0) / 1000, ask.get("until_ms", NEVER) / 1000
+            if max(since, self.copied) + 1 < min(until, self.disaster):
+                self.fail("a span has every report within it", e, "a restore in place has lost some of it")
         may_end_early = "until_ms" in ask or timed and self.dates_step
         if end is not None and not (0 if may_end_early else least) <= end <= most:
             self.fail("a query has no gaps", e, f"its end is {end}, and the count was from {least} to {most}")
@@ -717,6 +721,12 @@ class Judge:
                 )
             if "id" in e and any(loss["t1"] < e["t1"] for loss in self.of["unsafe_recovery"]):
                 return  # A cursor may be beyond the cut. The reader is still owed every report.
+            since, until = ask.get("since_ms", e.get("since")), ask.get("until_ms")
+            if h == 1 and self.copied < NEVER and (since or until):
+                gap = problem["refusal"]["Lost"]["gap"]
+                ends_in_time = gap["until"] <= 1000 * self.restored or self.dates_step
+                if ends_in_time and (since or 0) < gap["until"] and gap["from"] < (until or NEVER):
+                    return  # It asked for dates that the restore in place has lost.
             is_sure = v is not None and not {"since_ms", "until_ms", "last"} & set(ask)
             start = self.skip(h, v, ask.get("from", 0), e["t1"], expiry=True) if is_sure else 0
             stop = max(start + 1, min(ask.get("until", NEVER), start + ask.get("limit", NEVER)))

@@ -262,7 +262,7 @@ class Feed:
             try:
                 page = reader.call(
                     f"feed/{cursor}",
-                    facts={"id": self.id},
+                    facts={"id": self.id, "since": self.since},
                     page_bytes=reader.dice.choice([None, None, 3000, 30000]),
                 )
             except Refused as refused:

@@ -62,14 +62,16 @@ for sender in senders:
     sender.wait()
 
 
-def new_reports(since):
+def new_reports(since, *flags):
     return sum(
         base64.b64decode(json.loads(line)["payload"]).startswith(b"after")
-        for line in group.must("feed", "--since", since).splitlines()
+        for line in group.must("feed", "--since", since, *flags).splitlines()
     )
 
 
-saved, given = new_reports(int(began * 1000)), new_reports(re.search(r"--since ([^`\s]+)", said)[1])
+# The command began within the span that is lost.
+saved = new_reports(int(began * 1000), "--skip-lost")
+given = new_reports(re.search(r"--since ([^`\s]+)", said)[1])
 assert saved >= lines * len(vans), "the control failed"
 verdict(
     given < saved,

@@ -19,6 +19,7 @@ mod history;
 mod hung_disks;
 mod late_commands;
 mod lies;
+mod lost_spans;
 mod missing_disks;
 mod overload;
 mod queries;

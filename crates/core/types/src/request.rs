@@ -406,8 +406,7 @@ pub enum Refusal {
     },
     /// `resume` is where the feed goes on after that history.
     #[error(
-        "this needs history that was abandoned ({gap}); query later reports with --from or --last, \
-         or read the feed with --skip-lost"
+        "this needs history that was abandoned ({gap}); to read all that is left, give --skip-lost"
     )]
     Lost {
         /// Which reports are gone.

@@ -12,6 +12,7 @@ mod harm;
 mod histories;
 mod local;
 mod logging;
+mod losses;
 mod new_sites;
 mod overview;
 mod page;

@@ -6,7 +6,7 @@ use api::{Report, Start, WallTime};
 use authority::{Name, Paths};
 use serde::Serialize;
 
-use crate::{escape, group::Target, readers::ensure_in_order, times::moment};
+use crate::{escape, group::Target, losses::Skipper, readers::ensure_in_order, times::moment};
 
 /// Print a vehicle's reports in order: all that were acknowledged before the query began
 #[derive(clap::Args)]
@@ -25,6 +25,11 @@ pub struct Query {
     /// Stop before this time
     #[arg(long, value_name = "WHEN", value_parser = moment, conflicts_with = "last")]
     until: Option<WallTime>,
+    /// Print all that is left of a history which has losses, and name each loss, instead of failing
+    // It lets a query go on past a loss. The gain was not measured. Off by default, since the answer may then lack
+    // acknowledged reports. Turn it on once a query has been refused. See journal/lost-spans.md.
+    #[arg(long)]
+    skip_lost: bool,
     #[arg(long, value_enum, default_value_t = Format::Text)]
     format: Format,
     #[command(flatten)]
@@ -62,8 +67,8 @@ impl Query {
         // If a server fails half way, the next one carries on from the last report given, and up to the same end.
         let mut first_end = None;
         let mut start = self.last.map_or(Start::From(self.from), Start::Last);
-        group.ask(|server| {
-            for page in server.pages_between(session, start, self.since, self.until) {
+        let mut print = |server: &api::Client, start: &mut Start, skipper: &Skipper| {
+            for page in skipper.pages(server, *start) {
                 let page = page?;
                 if let Some(seq) = page.kept_from {
                     let fate = if page.erased {
@@ -79,15 +84,26 @@ impl Query {
                 let end = *first_end.get_or_insert(page.end);
                 for report in &page.reports {
                     if (self.from..end).contains(&report.seq)
+                        && skipper.wants(report)
                         && let Err(unwritten) = printer.print(report)
                     {
                         return Ok(Err(unwritten));
                     }
-                    start = Start::From(report.seq + 1);
+                    *start = Start::From(report.seq + 1);
                 }
             }
             Ok(Ok(()))
-        })??;
+        };
+        let mut skipper = Skipper::new(session, self.since, self.until);
+        loop {
+            match group.ask(|server| print(server, &mut start, &skipper)) {
+                Err(error) if self.skip_lost => match skipper.skip(error, &mut group, start)? {
+                    Some(next) => start = next,
+                    None => break,
+                },
+                outcome => break outcome??,
+            }
+        }
         Ok(printer.finish()?)
     }
 }

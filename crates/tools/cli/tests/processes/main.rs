@@ -25,6 +25,7 @@ mod health;
 mod history;
 mod hung_disks;
 mod keys;
+mod lost_spans;
 mod main_job;
 mod membership;
 mod mistakes;

@@ -108,6 +108,11 @@ fn restore_beside_the_old_group(url: &str, credentials: &str) {
     assert_eq!(whole.stdout(), "report 0\nreport 1\n");
     assert_mentions(&new.refuse("query van --from 2"), &["abandoned"]);
     assert_eq!(new.query("van --from 3"), ["report 4"]);
+    for dates in ["", "--since 1h"] {
+        let left = new.query(&format!("van --skip-lost {dates}"));
+        assert_eq!(left, ["report 0", "report 1", "report 4"]);
+    }
+    assert_eq!(new.query("van --last 2 --skip-lost"), ["report 4"]);
     let feed = new.run("feed --skip-lost");
     assert_eq!(feed.lines().count(), 4);
     assert_mentions(&feed, &["\"van\"", "\"stolen\""]);

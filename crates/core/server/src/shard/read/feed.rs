@@ -96,8 +96,15 @@ impl Window {
 }
 
 impl Feed<'_> {
-    /// A page ends with the first report, or millisecond of reports, that takes it to `max_bytes`.
-    pub fn after(&self, mut cursor: Cursor, max_bytes: usize) -> Result<Next, Refusal> {
+    /// A page ends with the first report, or millisecond of reports, that takes it to `max_bytes`. The reader has no use for
+    /// those dated `until` or later.
+    pub fn after(
+        &self,
+        cursor: Cursor,
+        until: Option<WallTime>,
+        max_bytes: usize,
+    ) -> Result<Next, Refusal> {
+        let mut cursor = until.map_or(cursor, |until| self.skip_from(until, cursor));
         let Self {
             state, memtable, ..
         } = *self;
@@ -119,7 +126,9 @@ impl Feed<'_> {
             });
         } else if !is_new && wanted < state.inherited_until {
             return Err(self.lost_by_parent(cursor, wanted));
-        } else if let Some(refusal) = self.in_an_overrun(cursor) {
+        } else if let Some(refusal) =
+            (self.in_an_overrun(cursor)).or_else(|| self.across_a_restore(cursor, until))
+        {
             return Err(refusal);
         }
         // A child compares this with where the feed ended when it opened. It is not 0, which is for a reader that
@@ -212,7 +221,7 @@ impl Feed<'_> {
     }
 
     /// Moves `cursor` to the end of the shard's reports, if all that it has yet to read are dated `until` or later.
-    pub fn skip_from(&self, until: WallTime, mut cursor: Cursor) -> Cursor {
+    fn skip_from(&self, until: WallTime, mut cursor: Cursor) -> Cursor {
         let wanted = self.state.calendar.dated_within(WallTime(0)..until);
         if cursor.from >= wanted.end && cursor.partly_read.is_none() && cursor.since.is_none() {
             cursor.from = cursor.from.max(self.state.reports_end());
@@ -269,20 +278,34 @@ impl Feed<'_> {
         session: SessionId,
         positions: Range<GroupTime>,
         dates: Range<WallTime>,
+        was_site_lost: bool,
     ) -> Option<Gap> {
         let from = positions.start.max(self.state.ledger.expire_before);
-        let span = self.state.unknown.iter().rfind(|it| {
+        let of_the_site = self.state.span_before_the_log().filter(|_| was_site_lost);
+        let spans = self.state.lost_spans().chain(of_the_site).filter(|it| {
             it.positions.start.max(from) < it.positions.end.min(positions.end)
                 || self.overruns_into(it, &dates)
-        })?;
-        let [from, until] =
-            [span.positions.start, span.positions.end].map(|it| self.state.calendar.date_of(it));
+        });
+        let dates = self.dates_of(spans)?;
         Some(Gap {
             first_session: session,
             last_session: session,
-            from,
-            until: until.max(span.overrun.end),
+            from: dates.start,
+            until: dates.end,
         })
+    }
+
+    /// From the start of the first of `spans` to the end of the last.
+    fn dates_of(&self, spans: impl Iterator<Item = Unknown>) -> Option<Range<WallTime>> {
+        let dates = spans.map(|Unknown { positions, overrun }| {
+            let [from, until] =
+                [positions.start, positions.end].map(|it| self.state.calendar.date_of(it));
+            match positions.is_empty() {
+                true => overrun,
+                false => from..until.max(overrun.end),
+            }
+        });
+        dates.reduce(|all, it| all.start.min(it.start)..all.end.max(it.end))
     }
 
     /// Whether a report that `span` stands for could have one of `dates` in its overrun, and not have expired.
@@ -299,10 +322,32 @@ impl Feed<'_> {
     fn in_an_overrun(&self, cursor: Cursor) -> Option<Refusal> {
         let since = cursor.since?;
         let dates = since..WallTime(since.0.saturating_add(1));
-        let span = (self.state.unknown.iter()).find(|it| self.overruns_into(it, &dates))?;
+        let mut spans = self.state.unknown.iter();
+        let span = spans.find(|it| !it.positions.is_empty() && self.overruns_into(it, &dates))?;
         let first = (span.positions.end).max(self.state.inherited_until);
         let resume = Cursor::new(cursor.shard, first);
         Some(Self::lost_between(span.overrun.clone(), resume))
+    }
+
+    /// Refuses a reader by date whose dates reach into a span that a restore in place has lost. No lost flush would stop it
+    /// there, and its later cursors have no date, so it is told as it begins. To go on from the refusal skips no report.
+    fn across_a_restore(&self, cursor: Cursor, until: Option<WallTime>) -> Option<Refusal> {
+        let since = match cursor.wants_oldest() {
+            true => until.map(|_| WallTime(0))?,
+            false => cursor.since?,
+        };
+        let (state, dates) = (self.state, since..until.unwrap_or(WallTime(u64::MAX)));
+        let oldest = state.timeline.starts.max(state.inherited_until);
+        let first = state
+            .calendar
+            .first_dated(since, cursor.from.max(oldest).max(GroupTime(1)));
+        // The children are given the date, and know of the same spans.
+        if state.stage.children().is_some() && first >= state.timeline.end {
+            return None;
+        }
+        let is_met = |it: &Unknown| it.positions.is_empty() && self.overruns_into(it, &dates);
+        let lost = self.dates_of(state.lost_spans().filter(is_met))?;
+        Some(Self::lost_between(lost, Cursor::new(cursor.shard, first)))
     }
 
     fn lost(&self, span: Range<GroupTime>, resume: Cursor) -> Refusal {
@@ -413,7 +458,7 @@ mod tests {
                 closed_before: GroupTime(0),
                 end: None,
             }
-            .after(cursor, 1)
+            .after(cursor, None, 1)
         };
         let Ok(Next::Page(page)) = after(&state, Cursor::new(ShardId(0), GroupTime(0))) else {
             panic!()
@@ -435,7 +480,7 @@ mod tests {
             closed_before: state.reports_end(),
             end: Some(state.reports_end()),
         };
-        feed.after(cursor, 1).map(|next| match next {
+        feed.after(cursor, None, 1).map(|next| match next {
             Next::Page(page) => page,
             _ => panic!("nothing is on disk"),
         })
@@ -512,9 +557,9 @@ mod tests {
             end,
         };
 
-        assert!(matches!(feed(None).after(cursor, 1), Ok(Next::Later)));
+        assert!(matches!(feed(None).after(cursor, None, 1), Ok(Next::Later)));
         assert!(matches!(
-            feed(Some(timeline.end)).after(cursor, 1),
+            feed(Some(timeline.end)).after(cursor, None, 1),
             Err(Refusal::ForeignCursor)
         ));
     }

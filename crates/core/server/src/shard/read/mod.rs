@@ -381,7 +381,10 @@ impl Reads {
                     return self.answer(read, Ok(Answer::Span(Span { first, from, until })), rpc);
                 }
                 let run = run.unwrap_or_default();
-                if let Some(gap) = feed.unknown_within(session, run.clone(), since..until) {
+                let was_site_lost = cx.directory().signed.prefixes.is_reserved(session.prefix());
+                if let Some(gap) =
+                    feed.unknown_within(session, run.clone(), since..until, was_site_lost)
+                {
                     return self.answer(read, Err(Refusal::Lost { gap, resume: None }), rpc);
                 }
                 let (from, until) = (run.start, run.end);
@@ -458,14 +461,13 @@ impl Reads {
                 if let Some(refusal) = feed.beyond_a_cut(cursor) {
                     return self.answer(read, Err(refusal), rpc);
                 }
-                let cursor = until.map_or(cursor, |until| feed.skip_from(until, cursor));
                 let is_local = read.requester.origin.server == cx.me;
                 let page_bytes = if is_local {
                     LOCAL_FEED_PAGE_BYTES
                 } else {
                     PAGE_BYTES
                 };
-                match feed.after(cursor, (max_bytes as usize).clamp(1, page_bytes)) {
+                match feed.after(cursor, until, (max_bytes as usize).clamp(1, page_bytes)) {
                     Ok(Next::Page(page)) => {
                         self.answer_feed(read, page, feed.state, Some(index), rpc)
                     }

@@ -57,6 +57,11 @@ impl Calendar {
         }
     }
 
+    /// Oldest first. The first is from position 0 to the first entry of the root's log.
+    pub fn blackouts(&self) -> &[Range<GroupTime>] {
+        &self.blackouts
+    }
+
     pub fn date_of(&self, position: GroupTime) -> WallTime {
         self.offset_at(position).date_at(position)
     }

@@ -242,6 +242,8 @@ impl Restored {
         for cut in &mut manifest.cuts {
             cut.is_inherited = true;
         }
+        // Some of them follow from the ledger.
+        state.unknown = state.lost_spans().collect();
         // With no era, its first leader ends every ticket and takes up the new group's series.
         let expire_before = state.ledger.expire_before;
         state.ledger = Ledger::default();

@@ -1,13 +1,17 @@
-//! Where any session may have had reports that its shard never knew of, since that went on from a backup.
+//! Lost spans: where any session may have had reports that its shard never knew of, since that went on from a backup or
+//! from a cold copy. See journal/lost-spans.md.
 
 use std::ops::Range;
 
 use keys::{GroupTime, WallTime};
 use serde::{Deserialize, Serialize};
 
-/// From a backup until the shard went on from it.
+use super::State;
+
+/// From a backup or a cold copy until the shard went on from it.
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Unknown {
+    /// Those of the lost flush that stands for the reports. A restore in place makes none, so its span has only dates.
     pub positions: Range<GroupTime>,
     /// The dates that come after those. A restore from the archive is dated by the operator's clock, which may be slow.
     /// So the loss runs on to the date of the new servers' first entry.
@@ -39,6 +43,42 @@ impl Unknown {
 
     pub fn has_ended(&self) -> bool {
         self.overrun.end != Self::NOT_YET
+    }
+}
+
+impl State {
+    pub fn lost_spans(&self) -> impl Iterator<Item = Unknown> {
+        let restored_at = self.ledger.copy.map(|it| it.until);
+        // A return to a copy is always a blackout. Nothing says which, since snapshots may run and stop before a restore.
+        let blackouts = (self.calendar.blackouts().iter())
+            .filter(move |it| it.start > GroupTime(0) && Some(it.start) <= restored_at)
+            .map(|it| self.span_of_dates(it.clone()));
+        let last = restored_at.and_then(|at| self.span_before_a_restore_at(at));
+        self.unknown.iter().cloned().chain(blackouts).chain(last)
+    }
+
+    /// The history that is lost may have run until the restore, or the clocks have been slow until then. `None` if the
+    /// log only began there.
+    fn span_before_a_restore_at(&self, at: GroupTime) -> Option<Unknown> {
+        let last = self
+            .calendar
+            .blackouts()
+            .iter()
+            .rfind(|it| it.start <= at)?;
+        let had_begun = last.start > GroupTime(0) || last.end < at;
+        had_begun.then(|| self.span_of_dates(last.start..last.end.max(at)))
+    }
+
+    /// For a site that a restore has lost, and that has been added again: all the time before its new log began.
+    pub fn span_before_the_log(&self) -> Option<Unknown> {
+        Some(self.span_of_dates(self.calendar.blackouts().first()?.clone()))
+    }
+
+    fn span_of_dates(&self, Range { start, end }: Range<GroupTime>) -> Unknown {
+        Unknown {
+            positions: end..end,
+            overrun: self.calendar.date_of(start)..self.calendar.date_of(end),
+        }
     }
 }
 

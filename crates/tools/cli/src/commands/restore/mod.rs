@@ -328,7 +328,8 @@ fn say_retention_is_off(last_known: Option<directory::Retention>) {
 
 /// `shut_at` must be from before the new history could take any report. `flags` are for `feed`.
 fn advise_readers(shut_at: WallTime, flags: &str) {
-    let now = date(shut_at);
+    // A whole second would be within the span that is lost.
+    let now = humantime::format_rfc3339_millis(UNIX_EPOCH + shut_at.since(WallTime(0)));
     println!(
         "Sequence numbers that were lost are given out again, so the feed refuses every cursor from before now. A reader \
          that had caught up should go on from {now}, as with `wrenfield feed --since {now}{flags}`."

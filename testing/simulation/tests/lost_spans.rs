@@ -1,0 +1,128 @@
+//! A span of dates that a restore has lost stays refused, whatever happens to the shard afterwards.
+
+use std::time::Duration;
+
+use directory::Archive;
+use keys::{GroupTime, WallTime};
+use server::{Answer, Cursor, FeedPage, Query, Refusal};
+use wrenfield_simulation::{Shape, SplitStep, World};
+
+const TIMEOUT: Duration = Duration::from_secs(60);
+
+fn group(seed: u64) -> World {
+    let shape = Shape {
+        periods_ms: &[300],
+        ..Shape::calm(3, 2, 4)
+    };
+    let mut world = World::new(seed, shape);
+    world.run_until_whole(TIMEOUT);
+    world
+}
+
+/// Returns a date from among those reports'.
+fn report(world: &mut World) -> WallTime {
+    world.run_until_whole(TIMEOUT);
+    world.is_reporting = true;
+    world.run_for(Duration::from_secs(5));
+    let date = world.true_date();
+    world.run_for(Duration::from_secs(5));
+    world.is_reporting = false;
+    world.run_until_acked(TIMEOUT);
+    date
+}
+
+fn split(world: &mut World) {
+    let parent = world.shard_of(0);
+    world.split(parent);
+    assert!(world.run_until_step(parent, *SplitStep::ALL.last().unwrap(), TIMEOUT));
+}
+
+/// Whether a query and the feed are refused the second that begins at `since`. They must agree.
+fn is_refused(world: &mut World, since: WallTime) -> bool {
+    let (session, until) = (world.session_of(0), WallTime(since.0 + 1000));
+    let query = world.read(Query::Between {
+        session,
+        since,
+        until,
+        after: GroupTime(0),
+    });
+    let mut cursor = Cursor::since(session.prefix().root(), since);
+    let feed = loop {
+        match world.read(Query::Feed {
+            cursor,
+            max_bytes: 1,
+            names: false,
+            until: Some(until),
+        }) {
+            Ok(Answer::Feed(FeedPage {
+                children: Some(children),
+                ..
+            })) => cursor = children[0],
+            answer => break answer,
+        }
+    };
+    match (query, feed) {
+        (Ok(_), Ok(_)) => false,
+        (Err(Refusal::Lost { .. }), Err(Refusal::Lost { .. })) => true,
+        answers => panic!("{answers:?}"),
+    }
+}
+
+#[test]
+fn a_span_that_a_restore_in_place_lost_outlives_splits_and_later_restores() {
+    let mut world = group(1);
+    world.set_archive(Archive::new("lake".into(), 3));
+    let mut kept = vec![report(&mut world)];
+    split(&mut world);
+    let mut lost = Vec::new();
+    let check = |world: &mut World, kept: &mut Vec<_>, lost: &[_]| {
+        kept.push(report(world));
+        assert!(lost.iter().all(|&date| is_refused(world, date)));
+        assert!(!kept.iter().any(|&date| is_refused(world, date)));
+    };
+
+    for history in [77, 78] {
+        let copy = world.take_cold_copy();
+        lost.push(report(&mut world));
+        world.return_to(&copy, true);
+        world.restore_in_place(history);
+        check(&mut world, &mut kept, &lost);
+        split(&mut world);
+        check(&mut world, &mut kept, &lost);
+    }
+
+    // To go on from the refusal skips nothing.
+    let root = world.session_of(0).prefix().root();
+    let [all, by_date] = [0, 1].map(|since| {
+        let (mut reports, _) = world
+            .feed_from(Cursor::since(root, WallTime(since)))
+            .unwrap();
+        reports.sort();
+        reports
+    });
+    assert!(!all.is_empty() && all == by_date);
+
+    world.run_for(TIMEOUT);
+    let new = world.restore_from(world.backups());
+    world.start_new_group(new);
+    check(&mut world, &mut kept, &lost);
+}
+
+#[test]
+fn snapshots_that_served_and_stopped_again_before_their_restore_refuse_what_they_lost() {
+    let mut world = group(2);
+    let kept = report(&mut world);
+    let copy = world.take_cold_copy();
+    let lost = report(&mut world);
+    world.return_to(&copy, false);
+    world.run_until_whole(TIMEOUT);
+    world.take_cold_copy();
+    world.run_until_whole(TIMEOUT);
+
+    world.sign_restoration(77, false);
+    world.sign_restoration(77, true);
+
+    let later = report(&mut world);
+    let refused = [kept, lost, later].map(|date| is_refused(&mut world, date));
+    assert_eq!(refused, [false, true, false]);
+}
