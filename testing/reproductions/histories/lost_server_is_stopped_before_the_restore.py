@@ -1,8 +1,8 @@
 """Four of five servers go back to snapshots, and follow server 3, which runs on. That is then `stopped`, or `emptied`.
 `restore --in-place` must refuse, and work once its advice has been followed.
 
-restarted: server 3 is stopped, and the snapshots are started again. That is bug 343, which is open. It is not among
-the cases, since it has not shown the harm reliably."""
+restarted: server 3 is emptied, and the snapshots are started again, so that their eras show nothing.
+given-up: likewise, but the operator takes the refusal's other way, and gives up what the disks lack."""
 
 import os
 import shutil
@@ -10,7 +10,7 @@ import subprocess as sp
 import sys
 
 from erasure_rig import until
-from group import verdict
+from group import is_refused, verdict
 from reader import Reader
 from restore_rig import Fleet
 
@@ -67,17 +67,23 @@ group.power_off(3)
 shutil.rmtree(group.data(3))
 if MODE == "emptied":
     group.start(3)
-if MODE == "restarted":
+if MODE in ("restarted", "given-up"):
     group.power_off(*BACK)
-    group.start(*BACK)
+    group.start(3, *BACK)
+    until(lambda: all(disk(it).get("in_last_era_ms", 0) > 3000 for it in BACK), 90, "a new era")
 
-if restore().returncode:
-    group.return_to_cold_copy()
+expected, flags = ["copied", "restored"], []
+if is_refused(restore(), "has reached the copies"):
+    if MODE == "given-up":
+        group.must("unsafe-recover", "--history", "--yes")
+        expected, flags = ["restored"], ["--skip-lost"]
+    else:
+        group.return_to_cold_copy()
     if restore().returncode:
         verdict(True, "the advice did not work")
 if not each_sends("restored"):
     verdict(True, "a report is not acknowledged")
 for van in vans:
-    if (found := group.query(van))[0] != ["copied", "restored"]:
+    if (found := group.query(van, *flags)) != (expected, 0):
         verdict(True, f"a query of {van} gives {found}")
 verdict(False, "every report of the copy is there")

@@ -210,14 +210,6 @@ mod tests {
         assert!(are_refused(in_an_era_of_age(60_000)));
     }
 
-    /// The copy ends in era 40, and 50 is the lost history's.
-    #[test]
-    #[should_panic(expected = "they pass for the copy")]
-    fn known_issue_343_snapshots_that_followed_a_lost_server_are_refused_after_a_restart() {
-        let disk = running(&[40, 50, 60]);
-        assert!(are_refused(disk), "they pass for the copy");
-    }
-
     #[test]
     fn copies_that_a_lost_leader_has_fed_are_not_admitted() {
         let fed = || DiskPast {

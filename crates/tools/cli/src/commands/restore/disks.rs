@@ -1,4 +1,5 @@
 //! Finds where the copies' logs end, and refuses to shut a group that has other disks among them, or lacks one.
+//! Refuses to open one whose logs list history that its disks lack.
 
 use std::{
     collections::BTreeMap,
@@ -6,11 +7,13 @@ use std::{
 };
 
 use anyhow::anyhow;
+use api::{Client, GroupStatus};
 use authority::Authority;
 use directory::{CopiedEras, DiskPast, Layout, SPARE_REPLICAS, ServerId};
 
 use super::Restore;
 use crate::{
+    archiving::with_history,
     group::Group,
     survey, text,
     waiting::{Look, Waiting},
@@ -20,6 +23,8 @@ use crate::{
 const TIMEOUT: Duration = Duration::from_secs(30);
 /// A server that the logs can do without is waited for this long.
 const STRAGGLERS: Duration = Duration::from_secs(5);
+/// For every shard to have a leader, and every holder to tell that what its disk has.
+const CENSUS_TIMEOUT: Duration = Duration::from_secs(60);
 
 pub(super) fn eras_of_copies(
     args: &Restore,
@@ -120,6 +125,57 @@ fn judge(
         ));
     }
     Ok(eras)
+}
+
+/// Eras cannot show every disk that the lost history has reached. Its logs may then list segments whose pieces only the lost
+/// disks had, in place of those that the copies have.
+pub(super) fn check_have_their_history(group: &mut Group) -> anyhow::Result<()> {
+    Waiting::up_to(CENSUS_TIMEOUT).until_clear(|| {
+        group.move_on();
+        Ok(judge_history(&group.ask(Client::status)?))
+    })?
+}
+
+/// Archived objects do not count, since those that a lost purge has replaced are made again once the group is open.
+fn judge_history(status: &GroupStatus) -> Look<anyhow::Result<()>> {
+    let (mut lacking, mut in_doubt) = (Vec::new(), Vec::new());
+    for (log, seen) in with_history(status) {
+        match (seen.as_ref()).and_then(|it| it.evidence.as_ref()?.census.as_ref()) {
+            _ if status.layout.is_yet_to_begin_again(*log) => {}
+            Some(census) if census.unreadable_segments == 0 => {}
+            Some(census) if census.silent.is_empty() => lacking.push(*log),
+            _ => in_doubt.push(*log),
+        }
+    }
+    let (seen, obstacle) = match (&lacking[..], &in_doubt[..]) {
+        ([], []) => (Ok(()), None),
+        ([], logs) => (
+            Err(anyhow!(
+                "the servers that answer have not shown that they have all the history of {}. The group stays shut. Start \
+                 or `wrenfield remove` any server that `wrenfield status` names, and run this again",
+                text::logs(logs)
+            )),
+            Some(format!(
+                "for every server of {} to say what its disk has",
+                text::logs(logs)
+            )),
+        ),
+        (logs, _) => (
+            Err(anyhow!(
+                "no disk has some of the history of {}, as happens when the history that is to be lost has reached the \
+                 copies. The group stays shut. Stop every server, put every disk back again, leave empty any that has no \
+                 copy, boot them all afresh, and run this again. If the cold copy itself lacks those reports, give them up \
+                 with `wrenfield unsafe-recover --history`, and run this again",
+                text::logs(logs)
+            )),
+            None,
+        ),
+    };
+    Look {
+        seen,
+        obstacle,
+        age_of_evidence: Duration::ZERO,
+    }
 }
 
 #[cfg(test)]
