@@ -10,7 +10,7 @@ import shutil
 import sys
 import time
 
-from group import Group, verdict
+from group import Group, is_refused, verdict
 from xxh3 import xxh3
 
 group, thief, new = Group([1] * 5).found(), Group([1] * 5), Group([1] * 5)
@@ -45,8 +45,8 @@ restored = new.run(
     f"{new.root}/plan.toml",
     "--yes",
 )
-if restored.returncode:
-    verdict(False, f"restore refused: {restored.stderr.strip()}")
+if is_refused(restored, "altered the backups"):
+    verdict("control" in sys.argv, f"restore refused: {restored.stderr.strip()}")
 new.start(*sorted(int(it) for it in os.listdir(f"{new.dir}/servers")))
 new.must("bootstrap")
 new.await_health()

@@ -32,8 +32,8 @@ time.sleep(12)
 meanwhile = group.count_reports("van", via=4)
 group.start(2, 3)
 time.sleep(12)
-afterwards = group.count_reports("van", via=2)
+afterwards = group.await_count("van", via=2)
 verdict(
-    meanwhile not in (None, 3) or afterwards not in (None, 3),
+    meanwhile not in (None, 3) or afterwards != 3,
     f"3 reports were acknowledged; a query gave {meanwhile} with servers 2 and 3 away, and {afterwards} with all back; status is {group.status().get('condition')}",
 )

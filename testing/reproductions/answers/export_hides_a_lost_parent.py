@@ -8,7 +8,7 @@ With `listing` it asks instead whether `unsafe-recover` and `status` name that l
 import sys
 import time
 
-from group import verdict
+from group import is_refused, verdict
 from reader import Reader
 from rig import Rig
 
@@ -43,7 +43,7 @@ if "listing" in sys.argv:
 def export(*flags):
     done = group.run("export", f"{group.root}/out.parquet", *flags)
     print("export", *flags, f"exited with {done.returncode}:", (done.stdout + done.stderr).strip())
-    return done.returncode == 0
+    return not is_refused(done, "abandoned")
 
 
 while_idle = export()

@@ -5,7 +5,7 @@ an export of all that is kept say that some reports have expired?"""
 import json
 import time
 
-from group import Group, verdict
+from group import Group, is_refused, verdict
 
 group = Group([2, 2, 2]).found()
 
@@ -13,6 +13,7 @@ group = Group([2, 2, 2]).found()
 def feed():
     done = group.run("feed", "--cursors", f"{group.root}/cursors", "--exec", "cat")
     print(done.stderr.strip())
+    is_refused(done, "expired unread")
     return done.returncode, [json.loads(line)["seq"] for line in done.stdout.splitlines()]
 
 

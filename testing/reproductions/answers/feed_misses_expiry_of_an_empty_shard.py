@@ -6,7 +6,7 @@ whose first run came after the shard's first report."""
 import json
 import time
 
-from group import Group, verdict
+from group import Group, is_refused, verdict
 
 group = Group([1] * 5).found()
 group.must("enroll", "van", "--home", "s1")
@@ -16,6 +16,7 @@ def feed(name):
     done = group.run("feed", "--cursors", f"{group.root}/{name}", "--exec", "cat")
     seqs = [json.loads(line)["seq"] for line in done.stdout.splitlines()]
     print(f"{name}: exit {done.returncode}, seqs {seqs} {done.stderr.strip()}")
+    is_refused(done, "expired unread")
     return done.returncode, seqs
 
 

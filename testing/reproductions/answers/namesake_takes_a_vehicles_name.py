@@ -11,7 +11,7 @@ import re
 import shutil
 import subprocess as sp
 
-from group import BINARY, Group, verdict
+from group import BINARY, Group, is_refused, verdict
 
 group = Group([1] * 5).found()
 group.must("credential", "issue", "enroller", "factory")
@@ -35,7 +35,7 @@ enroller = ["--credentials", f"{group.dir}/credentials/factory.enroller", "--api
 enrolled = wrenfield(
     "thief", "enroll", "--csv", f"{group.root}/fleet.csv", "--out", f"{group.root}/false.jsonl", *enroller
 )
-if enrolled.returncode:
+if is_refused(enrolled, "van-7 is already enrolled"):
     verdict(False, f"the second van-7 is refused: {enrolled.stderr.strip()}")
 false = json.load(open(f"{group.root}/false.jsonl"))
 kept = glob.glob(f"{group.dir}/**/van-7/credentials.json", recursive=True)[0]

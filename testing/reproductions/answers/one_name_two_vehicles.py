@@ -5,7 +5,7 @@ one session's reports or the other's, whichever shard answers first."""
 import os
 import subprocess as sp
 
-from group import BINARY, Group, verdict
+from group import BINARY, Group, is_refused, verdict
 
 group = Group([1] * 5).found()
 group.must("enroll", "van-7", "--home", "s1")
@@ -25,7 +25,7 @@ def elsewhere(folder, credentials, *args, server=1):
 
 single = elsewhere("factory", "factory.enroller", "enroll", "van-7", "--home", "s3")
 print("enroll van-7:", single.returncode, single.stderr.strip())
-assert single.returncode, "the control failed"
+assert is_refused(single, "already"), "the control failed"
 open(f"{group.root}/factory/fleet.csv", "w").write("name,home\nvan-7,s3\nvan-8,s3\n")
 fleet = elsewhere("factory", "factory.enroller", "enroll", "--csv", "fleet.csv", "--out", "fleet.jsonl")
 print("enroll --csv:", fleet.returncode, fleet.stdout.strip(), fleet.stderr.strip())
@@ -37,7 +37,5 @@ for server in range(1, 6):
     print(
         f"query van-7 at server {server}: exit {done.returncode}, {answers[server]} reports {done.stderr.strip()}"
     )
-short = [server for server, count in answers.items() if count not in (None, 100)]
-verdict(
-    short, f"van-7 has 100 acknowledged reports, and servers {short} gave a short answer with exit status 0"
-)
+short = [server for server, count in answers.items() if count != 100]
+verdict(short, f"van-7 has 100 acknowledged reports, and servers {short} failed, or gave a short answer")

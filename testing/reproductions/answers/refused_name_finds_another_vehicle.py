@@ -3,14 +3,14 @@ refused. These are such a pair. The group finds a vehicle by the hash alone, tho
 refused name, which is nobody's, gives the other vehicle's reports, and `revoke` and `erase` of it end and
 destroy the other vehicle's. The control is a name that was never tried."""
 
-from group import Group, verdict
+from group import Group, is_refused, verdict
 
 ENROLLED, REFUSED = "van-4275327", "van-20624869"
 group = Group([1] * 5).found()
 group.must("enroll", ENROLLED, "--home", "s1")
 assert group.send(ENROLLED, range(100), via=1)
 print(group.run("enroll", REFUSED, "--home", "s2").stderr, end="")
-assert group.run("query", "van-1").returncode, "the control failed"
+assert is_refused(group.run("query", "van-1"), "no vehicle with the name"), "the control failed"
 
 query = group.run("query", REFUSED)
 print(f"query {REFUSED}: exit {query.returncode}, {len(query.stdout.splitlines())} reports")
@@ -19,7 +19,7 @@ for command in ["revoke", REFUSED], ["erase", REFUSED, "--now", "--yes"]:
     print(done.stdout + done.stderr, end="")
 left, reports_still = group.count_reports(ENROLLED, via=1), group.send(ENROLLED, ["more"], via=1, patience=3)
 verdict(
-    query.stdout and not query.returncode or left != 100 or not reports_still,
+    not is_refused(query, "no vehicle with the name") or left != 100 or not reports_still,
     f"a query for {REFUSED} gave {len(query.stdout.splitlines())} reports of {ENROLLED}, which now has {left} of its 100, "
     f"and {'can' if reports_still else 'cannot'} report",
 )

@@ -29,6 +29,6 @@ done = group.run("enroll", "van", "--replace", "--public-key", PUBLIC)
 print((done.stdout + done.stderr).splitlines()[0])
 is_served = reports("after")
 verdict(
-    done.returncode == 0 and not is_served,
+    done.returncode or not is_served,
     f"--replace exits {done.returncode}, and the vehicle is served: {is_served}",
 )

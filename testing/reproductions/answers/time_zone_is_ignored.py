@@ -23,5 +23,5 @@ for when in before.isoformat(), before.astimezone(timezone(timedelta(hours=2))).
         )
         print(f"{command[0]} --since {when}: exit {done.returncode}, {count} reports {done.stderr.strip()}")
         assert count == 100 or not when.endswith("+00:00"), "the control failed"
-        short += [command[0]] * (done.returncode == 0 and count != 100)
-verdict(short, f"commands that gave a short answer and exit status 0: {short}")
+        short += [command[0]] * (done.returncode != 0 or count != 100)
+verdict(short, f"commands that failed, or gave a short answer: {short}")

@@ -53,7 +53,10 @@ if "control" not in sys.argv:
 
 done = group.run("erase", "van", "--now", "--yes", timeout=60)
 print("erase --now:", done.returncode, done.stdout.strip()[:110], "\nstatus:", advice(group))
-verdict(
-    done.returncode == 0 and bool(left()),
-    f"after `erase --now`, the store has the erased reports in {left()}",
-)
+if done.returncode:
+    until(
+        lambda: "check that they share the store" in advice(group), 120, "status to say why the purge waits"
+    )
+    strays.clear()
+    group.must("erase", "van", "--now", "--yes", timeout=300)
+verdict(bool(left()), f"after `erase --now`, the store has the erased reports in {left()}")

@@ -7,7 +7,7 @@ address, and the command asks."""
 
 import sys
 
-from group import noise, verdict
+from group import is_refused, noise, verdict
 from stores_rig import Bucket, Fleet
 
 store, group = Bucket(), Fleet().found()
@@ -22,6 +22,6 @@ store.objects.clear()
 done = group.run("archive", "set", store.url)
 print("archive set:", done.returncode, done.stdout.strip(), done.stderr.strip())
 verdict(
-    done.returncode == 0,
+    not is_refused(done, "would strand history"),
     f"`archive set` {'refused' if done.returncode else 'accepted, unasked,'} a store that has none of the archive",
 )

@@ -54,10 +54,10 @@ await_archiving(group, sent)
 lake_of(group, "1day")
 group.await_health()
 
-done = group.run("erase", van, "--now", "--yes", timeout=60)
+said = group.must("erase", van, "--now", "--yes", timeout=300)
 left = files_with(sent, lake)
-print("erase --now:", done.returncode, done.stdout.strip(), "\nstatus:", advice(group))
+print("erase --now:", said.strip(), "\nstatus:", advice(group))
 verdict(
-    done.returncode == 0 and bool(left),
+    bool(left),
     f"after `erase --now`, these files of the archive have so many of the 20 erased reports: {left}",
 )

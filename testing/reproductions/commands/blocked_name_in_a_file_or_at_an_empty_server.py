@@ -8,7 +8,7 @@ import shutil
 import sys
 from pathlib import Path
 
-from group import verdict
+from group import is_refused, verdict
 from restore_rig import Fleet, wait_for
 from rig import behind_proxies
 
@@ -32,4 +32,4 @@ group.delay = lambda a, b: None if 1 in (a, b) else 0
 group.start(1)
 wait_for("server 1", lambda: group.run("status", "--server", 1).stdout)
 done = group.run("enroll", "ghost", "--credentials", factory)
-verdict(not done.returncode, f"`enroll` exits {done.returncode}: {done.stderr}")
+verdict(not is_refused(done, "has blocked ghost"), f"`enroll` exits {done.returncode}: {done.stderr}")

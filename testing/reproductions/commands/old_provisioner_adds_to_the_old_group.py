@@ -3,7 +3,7 @@ one that is issued afterwards."""
 
 import time
 
-from group import verdict
+from group import is_refused, verdict
 from restore_rig import Fleet, Restored
 
 
@@ -13,7 +13,7 @@ def joins(provisioner):
         "add", "--site", "s1", "--listen", ",".join(new.addresses(new.count)), "--provisioner", provisioner
     )
     print(done.stdout, done.stderr)
-    if done.returncode:
+    if is_refused(done, "issue a new provisioner"):
         return None
     new.tune(new.count), new.start(new.count)
     time.sleep(12)

@@ -65,7 +65,7 @@ if "--control" not in sys.argv:
     group.run("add", "--resume", 9)  # Any `add` beside the root key catches up.
 for server in 6, 7, 8:
     if as_provisioner("--resume", server):
-        verdict(False, f"server {server} could not be resumed, so it never held anything")
+        sys.exit(f"set-up failed: server {server} could not be resumed")
     start(server)
 group.run("add", "--resume", 9)
 group.await_health()

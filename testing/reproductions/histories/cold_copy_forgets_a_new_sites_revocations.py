@@ -47,10 +47,7 @@ for server in old:
     os.rename(f"{group.root}/copy{server}", group.data(server))
 group.start(*old)
 time.sleep(3)
-restored = group.run("restore", "--in-place", "--yes")
-print(restored.stdout + restored.stderr)
-if restored.returncode:
-    verdict(False, "the restore was refused")
+print(group.must("restore", "--in-place", "--yes"))
 add_site(7)
 group.must("status", "--wait", "--timeout", "60s")
 

@@ -14,7 +14,7 @@ import subprocess as sp
 import sys
 import time
 
-from group import verdict
+from group import is_refused, verdict
 from rig import Rig
 
 everyone, group = range(1, 6), Rig([1] * 5, shim=True)
@@ -30,7 +30,11 @@ for van in "van", "other":
 
 def feed():
     with open(f"{group.root}/feed.jsonl", "a+") as out:
-        done = sp.run(group.command("feed", "--cursors", f"{group.root}/cursors"), stdout=out)
+        done = sp.run(
+            group.command("feed", "--cursors", f"{group.root}/cursors"), stdout=out, stderr=sp.PIPE, text=True
+        )
+        print(done.stderr)
+        is_refused(done, "abandoned")
         out.seek(0)
         return done.returncode, [
             (it["name"], it["seq"], base64.b64decode(it["payload"]).decode()) for it in map(json.loads, out)

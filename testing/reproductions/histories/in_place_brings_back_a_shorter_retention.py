@@ -7,7 +7,7 @@ paused: the archive is paused first, so no backup has the raise."""
 import sys
 import time
 
-from group import verdict
+from group import cannot_tell, verdict
 from restore_rig import Fleet
 
 AGE_S = 60
@@ -25,9 +25,7 @@ if is_paused:
     group.must("archive", "pause")
 group.must("retain", "30days")
 if time.monotonic() - began > AGE_S - 5 and group.query("van")[0] != ["a1", "a2"]:
-    verdict(
-        False, "this machine is too slow to tell, since the reports expired before the retention was raised"
-    )
+    cannot_tell("this machine is so slow that the reports expired before the retention was raised")
 if not (is_bare or is_paused):
     group.await_backups()
 

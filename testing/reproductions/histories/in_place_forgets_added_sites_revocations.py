@@ -22,10 +22,7 @@ group.await_backups()
 
 group.return_to_cold_copy()
 asked = group.run("restore", "--in-place")
-done = group.run("restore", "--in-place", "--yes")
-print(asked.stdout, asked.stderr, done.stdout, done.stderr)
-if done.returncode:
-    verdict(False, "restore refused")
+print(asked.stdout, asked.stderr, group.must("restore", "--in-place", "--yes"))
 group.start(6)
 again = group.run("add", "--resume", 6)
 print(again.stdout, again.stderr)

@@ -41,10 +41,7 @@ assert group.report("van", noise(3))
 time.sleep(6)
 
 group.return_to_cold_copy()
-done = group.run("restore", "--in-place", "--yes")
-print("restore --in-place:", done.returncode, done.stderr, done.stdout)
-if done.returncode:
-    verdict(False, "the restore was refused; check that its reason, above, is this very danger")
+print(group.must("restore", "--in-place", "--yes"))
 for site in ["paris", "dallas"] if "control" in sys.argv else ["dallas", "paris"]:
     group.start(added[site])
     done = group.run("add", "--resume", added[site])

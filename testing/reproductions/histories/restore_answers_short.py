@@ -8,7 +8,7 @@ import socket
 import subprocess as sp
 import time
 
-from group import verdict
+from group import is_refused, verdict
 from restore_rig import Fleet, Restored, wait_for
 
 
@@ -55,7 +55,7 @@ reads = {
     "feed": ["feed", "--since", since],
     "export": ["export", f"{new.root}/out", "--since", since],
 }
-short = [name for name, command in reads.items() if new.run(*command).returncode == 0]
+short = [name for name, command in reads.items() if not is_refused(new.run(*command), "abandoned")]
 delivered = new.report("unheard", [], old)
 is_readable = "bmV2ZXItYWNrbm93bGVkZ2Vk" in new.run("feed", "--skip-lost").stdout
 verdict(

@@ -39,6 +39,6 @@ span = new.query("van", "--since", since, "--until", until)
 later = new.query("van", "--since", began)
 feed = new.run("feed", *re.search(r"`wrenfield feed (--since .*?)`", new.said.stdout)[1].split())
 verdict(
-    not span[1] or later != (["new"], 0) or len(feed.stdout.splitlines()) != 1,
+    "abandoned" not in str(span[1]) or later != (["new"], 0) or len(feed.stdout.splitlines()) != 1,
     f"the lost span gives {span}, the time since the restore {later}, and the feed {feed.stdout}{feed.stderr}",
 )

@@ -1,8 +1,12 @@
 """`restore` runs on the machine that holds the folder store, and that machine's clock is behind the servers', though not
 behind the last backup. The span of a lost report is then answered without it, and no error.
 
-The servers' clocks are put forward after the last backup, which stands for time that has passed."""
+The servers' clocks are put forward after the last backup, which stands for time that has passed.
 
+set-back: the new servers' clocks then go back for a while, to before the lost report."""
+
+import json
+import sys
 import time
 
 from group import verdict
@@ -41,6 +45,19 @@ def is_answered():
     return not answers[-1][1] or "lost" in answers[-1][1]
 
 
+def is_dated(skew):
+    assert new.report("van", ["later"], home=old, patience=60)
+    (last,) = json.loads(new.must("query", "van", "--last", 1, "--format", "json"))
+    return abs(last["received_ms"] / 1000 - time.time() - skew) < SKEW_S / 4
+
+
 assert new.report("van", ["new"], home=old, patience=60)
+for skew in [SKEW_S // 2, SKEW_S] if "set-back" in sys.argv else []:
+    new.dial("clock", skew, *new.servers)
+    wait_for("a report with that date", lambda skew=skew: is_dated(skew), 180)
 wait_for("an answer", is_answered)
-verdict(not answers[-1][1], f"the span of an acknowledged, lost report gives {answers[-1]}")
+left = new.query("van", "--since", since, "--skip-lost")
+verdict(
+    not answers[-1][1] or left[0][:1] != ["new"] or left[1],
+    f"the span of an acknowledged, lost report gives {answers[-1]}, and with --skip-lost {left}",
+)

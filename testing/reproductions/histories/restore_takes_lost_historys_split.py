@@ -29,8 +29,6 @@ assert len(before) == 8 and not error and not old.report("stolen", ["thief"], pa
 old.lose_every_disk()
 new = Restored(old)
 print(new.said.stdout, new.said.stderr)
-if new.said.returncode:
-    verdict(False, "restore refused")
 new.found()
 after, error = new.query("van")
 print("archived before the disaster:", before, "\nafter the restore:           ", after, error or "")
@@ -38,7 +36,7 @@ thief_is_in = new.report("stolen", ["thief"], old, patience=8)
 reused = new.report("van", ["next"], old) and new.query("van")
 print("after one more report:       ", reused, "\nstatus:", new.status()["condition"])
 verdict(
-    after != before and not error or thief_is_in,
+    after != before or error or thief_is_in,
     f"a query gives {len(after)} of {len(before)} archived reports, with error {error or None}; "
     f"the revoked vehicle was {'accepted' if thief_is_in else 'refused'}",
 )

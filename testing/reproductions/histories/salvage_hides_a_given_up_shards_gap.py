@@ -7,7 +7,7 @@ import sys
 import time
 
 from erasure_rig import query, secrets, send, told
-from group import verdict
+from group import is_refused, verdict
 from history_rig import one_van_a_part
 from restore_rig import Fleet
 
@@ -31,6 +31,6 @@ feed = group.run("feed", "--shards", 0, timeout=40)
 print("query:", told(query(group, vans[0])))
 print("lost:", group.show("at the end")["shards"][0]["history"]["lost"])
 verdict(
-    feed.returncode == 0,
+    not is_refused(feed, "abandoned"),
     f"`feed` exits {feed.returncode} with {len(feed.stdout.splitlines())} of 75 acknowledged reports: {feed.stderr[:300]}",
 )

@@ -1,8 +1,18 @@
 """A van is erased at 50 reports. The group goes back to a copy that has 10, and then, since that was the
 wrong one, to a later copy that has all 50. The latest backup only says that 10 are erased."""
 
-from erasure_rig import await_backups, lake_of, query, restored, secrets, send, take_cold_copy, told
-from group import verdict
+from erasure_rig import (
+    await_backups,
+    lake_of,
+    query,
+    restored,
+    return_to_cold_copy,
+    secrets,
+    send,
+    take_cold_copy,
+    told,
+)
+from group import is_refused, verdict
 from history_rig import enroll, new_group
 
 group = new_group()
@@ -19,6 +29,8 @@ restored(group, "first")
 await_backups(lake)
 group.must("rekey", "--fresh")
 await_backups(lake)
-restored(group, "second")
+# The last backups of the first history, which alone have the whole erasure, are from before the rekey.
+if is_refused(return_to_cold_copy(group, "second"), "give --trust-earlier-backups"):
+    group.must("restore", "--in-place", "--yes", "--trust-earlier-backups")
 answer = query(group, "van")
 verdict(answer != [], f"a query of the erased van gives {told(answer)}")

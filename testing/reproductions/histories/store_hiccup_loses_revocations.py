@@ -29,9 +29,6 @@ if "--mounted" not in sys.argv:
     os.rename(f"{group.lake}.unmounted", group.lake)
 time.sleep(60)  # The operator walks to the machine with the root key.
 group.show("before the restore")
-done = group.run("restore", "--in-place", "--yes")
-print(done.stdout, done.stderr)
-if done.returncode:
-    verdict(False, "restore refused")
+print(group.must("restore", "--in-place", "--yes"))
 accepted = [n for n in SITES if group.report(f"stolen{n}", ["thief"], patience=4)]
 verdict(accepted, f"{len(accepted)} of 5 revoked vehicles are accepted after the restore")

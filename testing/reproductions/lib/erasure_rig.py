@@ -12,7 +12,7 @@ import subprocess as sp
 import sys
 import time
 
-from group import pieces_in, verdict
+from group import pieces_in
 
 
 def secrets(count, size=600):
@@ -146,16 +146,8 @@ def return_to_cold_copy(group, name="copy", *args):
 
 def restored(group, name="copy"):
     done = return_to_cold_copy(group, name)
-    print(
-        "restore --in-place:",
-        done.returncode,
-        done.stderr.strip() if done.returncode else done.stdout.splitlines()[0],
-        flush=True,
-    )
-    if done.returncode == 124:
-        sys.exit("set-up failed: the restore did not return")
-    elif done.returncode:
-        verdict(False, "the restore was refused; check that its reason, above, is this very danger")
+    if done.returncode:
+        sys.exit(f"set-up failed: restore --in-place: {done.stderr}")
 
 
 def advice(group):

@@ -19,6 +19,7 @@ import time
 from types import MappingProxyType
 
 BINARY = os.environ.get("WRENFIELD", "target/release/wrenfield")
+TIMED_OUT = 124
 signal.signal(signal.SIGTERM, lambda *_: sys.exit(1))
 
 
@@ -34,6 +35,18 @@ def pieces_in(folders):
 def verdict(broken, summary):
     print(("BROKEN: " if broken else "held: ") + summary)
     sys.exit(bool(broken))
+
+
+def cannot_tell(why):
+    print(f"skipped: {why}")
+    sys.exit()
+
+
+def is_refused(done, reason):
+    """Whether a command failed, and said `reason`. One that hung, or failed for another, has shown nothing."""
+    if done.returncode and (done.returncode == TIMED_OUT or reason not in f"{done.stdout}{done.stderr}"):
+        sys.exit(f"set-up failed: expected {reason!r}, and got exit {done.returncode}: {done.stderr!r}")
+    return bool(done.returncode)
 
 
 def claim_network():
@@ -104,7 +117,7 @@ class Group:
         try:
             return sp.run(self.command(*args), capture_output=True, text=True, input=input, timeout=timeout)
         except sp.TimeoutExpired:
-            return sp.CompletedProcess(args, 124, "", "timed out")
+            return sp.CompletedProcess(args, TIMED_OUT, "", "timed out")
 
     def must(self, *args, **options):
         done = self.run(*args, **options)
@@ -167,6 +180,15 @@ class Group:
         """None if the query gave an error, which is allowed where a short answer is not."""
         done = self.run("query", name, "--server", via, timeout=6)
         return None if done.returncode else len(done.stdout.splitlines())
+
+    def await_count(self, name, via):
+        """The count in the first answer, for a group that must give one."""
+        deadline = time.monotonic() + 120
+        while (count := self.count_reports(name, via)) is None:
+            if time.monotonic() > deadline:
+                sys.exit(f"set-up failed: no query of {name} is answered")
+            time.sleep(0.5)
+        return count
 
     def close(self):
         self.kill(*self.servers)

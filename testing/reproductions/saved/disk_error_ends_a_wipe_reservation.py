@@ -5,7 +5,7 @@ import sys
 import time
 
 import rig
-from group import verdict
+from group import is_refused, verdict
 
 rig.SHIM = rig.SHIM.replace("#include <time.h>", "#include <time.h>\n#include <errno.h>").replace(
     "usleep(50000);\n", 'usleep(50000);\n    if (dial("errors", text)) { errno = EIO; return -1; }\n'
@@ -19,4 +19,7 @@ time.sleep(4)
 group.dial("errors", "", 1)
 group.await_health()
 second = group.run("safe-to", "wipe", 2, "--wait", "--timeout", "15s")
-verdict(second.returncode == 0, f"with server 1 still to be wiped, server 2 is told: {second.stdout.strip()}")
+verdict(
+    not is_refused(second, "has reserved server 1"),
+    f"with server 1 still to be wiped, server 2 is told: {second.stdout.strip()}",
+)

@@ -48,8 +48,8 @@ print(
     "errors logged by the three:",
     sum(open(f"{group.root}/server{it}.log").read().count("ERROR") for it in (1, 2, 3)),
 )
-count, condition = group.count_reports("van", via=4), group.show("after the power cut").get("condition")
+count, condition = group.await_count("van", via=4), group.show("after the power cut").get("condition")
 verdict(
-    count is not None and count < 25_100,
+    count < 25_100,
     f"a query gave {count} of 25100 acknowledged reports, and status said {condition}",
 )

@@ -16,6 +16,7 @@ import subprocess as sp
 import sys
 import time
 
+from erasure_rig import until
 from group import noise, verdict
 from rig import Rig, end_of_log, flip
 
@@ -46,6 +47,8 @@ sp.run(
     ["grep", "-o", r"the data directory is a copy\|the log is unreadable from", f"{group.root}/server3.log"]
 )
 count, condition = group.count_reports("van", via=4), group.show("after the power cut").get("condition")
+if count is None:
+    until(lambda: group.status().get("condition") == "stalled", 90, "status to explain the failed query")
 verdict(
     count is not None and count < 101,
     f"a query gave {count} of 101 acknowledged reports, and status said {condition}",

@@ -54,9 +54,9 @@ group.delay = lambda a, b: None if OLD in (a, b) else 0
 time.sleep(15)
 print("servers that have died:", [n for n, it in group.servers.items() if it.poll() is not None])
 sp.run(f"grep -h -A1 panicked {group.root}/server*.log | head -4", shell=True)
-found = {name: [group.count_reports(name, via) for via in (1, 3)] for name in acked}
+found = {name: [group.await_count(name, via) for via in (1, 3)] for name in acked}
 group.show("after the heal")
-is_short = any(count is not None and count < acked[name] for name in acked for count in found[name])
+is_short = any(count < acked[name] for name in acked for count in found[name])
 verdict(
     is_short or min(acked.values()) > 1,
     f"acknowledged {acked}, and queries through servers 1 and 3 gave {found}",

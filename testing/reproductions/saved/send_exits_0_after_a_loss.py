@@ -35,5 +35,6 @@ said, code = send.stderr.read(), send.wait()
 saved = group.must("query", "van").splitlines()
 print(said, "the group has: ", saved, sep="")
 verdict(
-    code == 0 and saved != lines, f"`send` exits {code}, and {len(saved)} of its {len(lines)} lines are saved"
+    saved != lines and (code == 0 or "the outbox lost" not in said),
+    f"`send` exits {code}, and {len(saved)} of its {len(lines)} lines are saved",
 )
