@@ -124,9 +124,7 @@ impl State {
         let (mut previous_time, mut previous_era) = (self.time, self.ledger.era);
         self.time = header.time;
         self.calendar.add_entry(self.time, header.offset);
-        for span in &mut self.unknown {
-            span.add_entry(header.offset.date_at(self.time), is_step);
-        }
+        self.end_lost_spans(is_step);
         if header.reports > 0 {
             self.reports += u64::from(header.reports);
             self.timeline.add_reports(self.time);
@@ -160,7 +158,10 @@ impl State {
                 Command::Import { reports_until, .. } => {
                     self.inherited_until = self.inherited_until.max(reports_until)
                 }
-                Command::Restored { history, .. } => self.cut(history, 0),
+                Command::Restored { history, copy } => {
+                    self.keep_the_last_restores_span(copy);
+                    self.cut(history, 0);
+                }
                 Command::UnsafeRecovery { count, history } => self.cut(history, count),
                 Command::Rekey { .. } => self.ledger.keys_since = Some(self.time),
                 Command::Probe => effects.probe = true,

@@ -3,10 +3,11 @@
 
 use std::ops::Range;
 
+use directory::GroupVersion;
 use keys::{GroupTime, WallTime};
 use serde::{Deserialize, Serialize};
 
-use super::State;
+use super::{State, ledger::ColdCopy};
 
 /// From a backup or a cold copy until the shard went on from it.
 #[derive(Clone, Serialize, Deserialize)]
@@ -33,20 +34,39 @@ impl Unknown {
         Self { positions, overrun }
     }
 
-    /// A later step of the clocks counts too, or a start with fast ones would have new reports refused long after they
-    /// were mended. But a step to before the restore mends nothing, and nor does running on from there.
-    pub fn add_entry(&mut self, date: WallTime, is_step: bool) {
-        if !self.has_ended() || is_step && self.overrun.contains(&date) {
-            self.overrun.end = date;
-        }
-    }
-
     pub fn has_ended(&self) -> bool {
         self.overrun.end != Self::NOT_YET
     }
 }
 
 impl State {
+    /// Call for each entry, once the calendar has it. The first fixes where a span ends: clocks that are wrongly set back
+    /// look just like fast ones being mended, so no later step may move that.
+    pub(super) fn end_lost_spans(&mut self, is_step: bool) {
+        let date = self.calendar.date_of(self.time);
+        // Replicas of the previous release do move it, and all must come to the same state.
+        let may_shrink = is_step && self.ledger.version < GroupVersion::V2;
+        for span in &mut self.unknown {
+            if !span.has_ended() || may_shrink && span.overrun.contains(&date) {
+                span.overrun.end = date;
+            }
+        }
+    }
+
+    /// The ledger knows only the last restore in place, and is about to have the `next`. If both are of one copy, the last
+    /// was a rehearsal, and the history that is lost has run on beside it.
+    pub(super) fn keep_the_last_restores_span(&mut self, next: ColdCopy) {
+        if let Some(last) = self.ledger.copy
+            && self.ledger.version >= GroupVersion::V2
+        {
+            let rehearsed = last.until..self.time;
+            let rehearsed = (last.taken_in == next.taken_in).then(|| self.span_of_dates(rehearsed));
+            let spans = [self.span_before_a_restore_at(last.until), rehearsed];
+            self.unknown.extend(spans.into_iter().flatten());
+        }
+    }
+
+    /// Those of the last restore in place follow from the ledger, so they need no group version.
     pub fn lost_spans(&self) -> impl Iterator<Item = Unknown> {
         let restored_at = self.ledger.copy.map(|it| it.until);
         // A return to a copy is always a blackout. Nothing says which, since snapshots may run and stop before a restore.
@@ -84,34 +104,93 @@ impl State {
 
 #[cfg(test)]
 mod tests {
-    use super::*;
+    use keys::ClockOffset;
+    use wire::ShardId;
 
-    #[test]
-    fn the_overrun_shrinks_when_fast_clocks_are_mended_but_not_when_clocks_fall_behind_the_restore()
-    {
-        let mut span = Unknown::at_least(GroupTime(0)..GroupTime(100), WallTime(100));
-        let mut end_after = |date, is_step| {
-            span.add_entry(WallTime(date), is_step);
-            span.overrun.end.0
-        };
-        assert_eq!(end_after(900, false), 900);
-        assert_eq!(end_after(200, true), 200);
-        assert_eq!(end_after(50, true), 200);
-        assert_eq!(end_after(150, false), 200);
-        assert_eq!(end_after(400, true), 200);
+    use super::*;
+    use crate::{
+        shard::state::{
+            Command,
+            entry::{Draft, Record},
+        },
+        time::Era,
+    };
+
+    fn apply(state: &mut State, time: u64, date: u64, commands: impl IntoIterator<Item = Command>) {
+        let (time, mut draft) = (
+            GroupTime(time),
+            Draft::after(state.time, state.calendar.offset()),
+        );
+        draft.follow_clock(time, ClockOffset::between(time, WallTime(date)));
+        for command in commands {
+            draft.push(&Record::Command(command));
+        }
+        state.apply(&draft.finish());
+    }
+
+    fn is_lost(state: &State, date: u64) -> bool {
+        state
+            .lost_spans()
+            .any(|it| it.overrun.contains(&WallTime(date)))
+    }
+
+    fn restored(history: u64, taken_in: u32, until: u64) -> Command {
+        let (taken_in, until) = ((0, taken_in), GroupTime(until));
+        let copy = ColdCopy { taken_in, until };
+        Command::Restored { history, copy }
     }
 
     /// The true date is 1,000 at a restore whose clock says 100. The new servers start right, and are later set back.
     #[test]
-    #[should_panic(expected = "a lost report's date is outside the span")]
-    fn known_issue_341_clocks_that_are_wrongly_set_back_leave_the_overrun_whole() {
-        let mut span = Unknown::at_least(GroupTime(0)..GroupTime(100), WallTime(100));
-        span.add_entry(WallTime(1_010), false);
-        span.add_entry(WallTime(200), true);
-        span.add_entry(WallTime(1_030), true);
-        assert!(
-            span.overrun.contains(&WallTime(900)),
-            "a lost report's date is outside the span"
+    fn no_step_of_the_clocks_shortens_a_span_once_every_replica_knows_that_rule() {
+        for (version, end) in [(GroupVersion::V1, 200), (GroupVersion::V2, 1_010)] {
+            let mut state = State::new(ShardId(0));
+            state.ledger.version = version;
+            state.unknown = vec![Unknown::at_least(
+                GroupTime(0)..GroupTime(100),
+                WallTime(100),
+            )];
+            for (time, date) in [(1_010, 1_010), (1_020, 200), (1_025, 50), (1_030, 1_030)] {
+                apply(&mut state, time, date, [Command::Probe]);
+            }
+            assert_eq!(state.unknown[0].overrun, WallTime(100)..WallTime(end));
+        }
+    }
+
+    /// The copy ends at 100. Its servers start at 200, and are restored at 300 and again at 500.
+    #[test]
+    fn a_later_restore_keeps_the_span_and_lengthens_that_of_a_rehearsal() {
+        for was_rehearsed in [false, true] {
+            let mut state = State::new(ShardId(0));
+            state.ledger.version = GroupVersion::V2;
+            apply(&mut state, 10, 10, [Command::EnterEra(Era(1))]);
+            apply(&mut state, 100, 100, [Command::Probe]);
+            apply(&mut state, 200, 200, [Command::EnterEra(Era(2))]);
+            assert!(!is_lost(&state, 150), "a blackout alone loses nothing");
+            apply(&mut state, 300, 300, [restored(7, 0, 300)]);
+            let (taken_in, until) = if was_rehearsed { (0, 300) } else { (1, 500) };
+            apply(&mut state, 400, 400, [Command::Probe]);
+            apply(
+                &mut state,
+                500,
+                500,
+                [restored(8, taken_in, until), Command::EnterEra(Era(3))],
+            );
+
+            let lost = [5, 50, 150, 250, 350, 450, 500].map(|date| is_lost(&state, date));
+            assert_eq!(lost, [false, false, true, true, was_rehearsed, true, false]);
+        }
+    }
+
+    #[test]
+    fn a_log_that_begins_after_a_restore_has_lost_nothing() {
+        let mut state = State::new(ShardId(0));
+        apply(
+            &mut state,
+            301,
+            301,
+            [restored(7, 0, 300), Command::EnterEra(Era(2))],
         );
+        assert_eq!(state.lost_spans().count(), 0);
     }
 }
