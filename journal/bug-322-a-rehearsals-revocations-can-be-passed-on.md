@@ -1,12 +1,13 @@
 # Bug 322: a rehearsal's revocations can be passed on
 
-Status: open, and narrowed. Found by review of the fix of [bug 284](bug-284-a-rehearsals-restoration-stopped-the-running-group.md).
+Status: fixed for an unedited disk, and open for a thief. Found by review of the fix of [bug 284](bug-284-a-rehearsals-restoration-stopped-the-running-group.md).
 
 A rehearsal in place keeps the real root. If the operator revokes a credential there, or runs `unsafe-recover`, the root signs a statement that names the group and no history.
 A thief who has a spare machine's directory, and a key that the running group takes for a server's, can put those statements into the running group's directory. Its servers then revoke that credential, and abandon those servers.
 Any stolen server can remove others, but `recover` undoes that. It keeps what the root has signed.
 
-A spare machine does not do this by itself, since its directory is a rival's. It takes a thief who edits one.
+We first wrote that this takes a thief, since a rehearsal's directory is a rival's. That was wrong. Until `restore --rehearse` has run, it is nobody's rival.
+A review revoked a reader on spare machines before then, and started one real server on its unedited spare disk. The real group refused its reader, in two runs of two.
 
 ## What is fixed
 
@@ -17,11 +18,26 @@ The cost is that those commands can be tried only in a rehearsal from the archiv
 
 `a_rehearsal_in_place_is_given_nothing_that_would_end_a_key_or_a_server_of_the_real_group` failed without this, on real processes.
 
+## A spare disk saves nothing
+
+A server on a known copy, or an empty one that has heard from such a group, now saves its directory only once it has the group's time or a restoration has shut it (`Server::save_directory`).
+Copies have no quorum, so they get the time only from a running group. They obey commands meanwhile, and their disks stay as they were copied. No format changes.
+
+| Option | Why not |
+|---|---|
+| Refuse those commands on copies | The real group on its cold copy looks the same, and may have to shut out a thief, or take a new server key, before it can be restored. Each later command would also need the check |
+| Save the directory, but give it only to other copies | A real server that has just started cannot be told from a copy without a new field in the frame, which release 0.1.0 would not heed |
+
+The cost is that real copies forget a command if they all restart before the restore. `restore` repeats the revocations and removals that its folder has noted. Away from the root key, `credential revoke` therefore fails there, and says to repeat it.
+
+`spare_disk_passes_on_what_it_was_told.py` shows the fix, for a copy and for an empty disk. With `restored`, it shows that cost and its cure.
+
 ## What is left
 
 A server still takes any such statement that the root has signed. By reading, a spare machine can still come by one in these ways.
 
-- The command is run before `restore --in-place --rehearse`, when nothing tells spare machines from the real group on its cold copy.
+- The spare disks are snapshots that nobody has marked as copies. They cannot be told from the real group after a blackout, so this one needs no thief.
+- The command is run before `restore --in-place --rehearse`, which then saves it in the rehearsal's directory. Until then it is in the servers' memory, so they must be kept cut off from the real group.
 - No server gives the command its directory, or it is run from the real group's folder while some spare server has missed the rehearsal.
 - A new name is issued in the rehearsal. Its record may displace one of the same name in the real group.
 - `recover` is run in the rehearsal. Its statement names no history either.

@@ -11,7 +11,7 @@ use directory::{Directory, DiskPast, LogId, Provenance, Restoration, ServerId};
 
 use super::Server;
 use crate::{
-    LogChange, Outbox, Saved,
+    Job, LogChange, Outbox, Saved, SavedDirectory,
     messages::{Header, Message},
     rpc::Frame,
     shard::state::State,
@@ -145,6 +145,21 @@ impl Server {
                 && (!it.eras.admit(&self.disk_past(), !it.is_open)
                     || it.is_open && self.may_have_run_on())
         })
+    }
+
+    /// Copies that await a restoration may be spare machines, and so may the empty servers among them. What they are told
+    /// meanwhile is of no history yet, so it stays off their disks, which could carry it to the running group.
+    pub(super) fn save_directory(&mut self, out: &mut Outbox) {
+        let cx = &self.cx;
+        let may_be_spare =
+            cx.disk.is_a_copy || cx.gossip.started_empty() && cx.directory().version > 0;
+        let is_of_a_history = !may_be_spare || cx.stamp().is_some() || cx.directory().is_shut();
+        if is_of_a_history && std::mem::take(&mut self.is_directory_unsaved) {
+            out.jobs.push(Job::SaveDirectory(SavedDirectory {
+                directory: self.followed.clone(),
+                secrets: cx.gossip.wrapped_secrets(&self.disk_key),
+            }));
+        }
     }
 
     /// For `wrenfield restore --in-place`.

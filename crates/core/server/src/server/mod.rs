@@ -26,7 +26,7 @@ use wire::Secret;
 
 use crate::{
     Entropy, Job, LogChange, OpenedBatch, Opener, Outbox, Proofs, Request, RequestId, Saved,
-    SavedDirectory, SavedReplica, WorkedHandshake,
+    SavedReplica, WorkedHandshake,
     batching::BatchTimer,
     context::{Context, Gossip},
     health::HealthMonitor,
@@ -65,6 +65,7 @@ pub struct Server {
     disk_key: Secret,
     saved_series: u16,
     saved_group_version: directory::GroupVersion,
+    is_directory_unsaved: bool,
     /// The directory that its replicas last went by.
     followed: Arc<Directory>,
     raft_groups: BTreeMap<LogId, RaftGroup>,
@@ -110,10 +111,9 @@ impl Server {
             secret,
         });
         let wrapped = saved.directory.iter().flat_map(|saved| &saved.secrets);
-        let secrets = wrapped
-            .filter_map(|secret| secret.unwrap(&disk_key))
-            .chain(first)
-            .collect();
+        let mut secrets = Vec::from_iter(wrapped.filter_map(|secret| secret.unwrap(&disk_key)));
+        let saved_series = secrets.last().map_or(0, SeriesSecret::series);
+        secrets.extend(first);
         let directory = saved
             .directory
             .map(|saved| Arc::unwrap_or_clone(saved.directory));
@@ -130,7 +130,8 @@ impl Server {
             rpc: Rpc::new(me, now, &mut rng),
             load: Load::default(),
             disk_key,
-            saved_series: 0,
+            saved_series,
+            is_directory_unsaved: false,
             raft_groups: BTreeMap::new(),
             unlisted: saved.replicas,
             folders: Vec::new(),
@@ -271,7 +272,7 @@ impl Server {
             return;
         }
         let Some(directory) = self.cx.gossip.take_change() else {
-            return;
+            return self.save_directory(out);
         };
         self.past.follow(&self.followed, &directory);
         if directory.history() != self.followed.history() {
@@ -281,11 +282,8 @@ impl Server {
         if let Some(secret) = self.cx.gossip.secret_of(directory.latest_key()) {
             out.jobs.push(Job::UseStoreKey(secret.store_key().into()));
         }
-        let secrets = self.cx.gossip.wrapped_secrets(&self.disk_key);
-        out.jobs.push(Job::SaveDirectory(SavedDirectory {
-            directory: directory.clone(),
-            secrets,
-        }));
+        self.is_directory_unsaved = true;
+        self.save_directory(out);
         // An idle group's logs hold no recent time to come back to after a blackout.
         directory
             .time_reached()

@@ -17,7 +17,9 @@ use directory::{CredentialList, Member, ServerId};
 use crate::{
     consent::Consent,
     group::{Group, PROBE_TIMEOUT, Target, find_server, local_members},
-    harm, rehearsal, survey, text,
+    harm,
+    overview::Overview,
+    rehearsal, survey, text,
 };
 
 /// A server answers within 4 s, even with the control group down.
@@ -128,7 +130,7 @@ impl Credential {
                 let mut audience = Audience::find(&target, paths)?;
                 audience.refuse_a_rehearsal(paths)?;
                 audience.ask_before_publishing(&list, &consent)?;
-                audience.publish(&list)
+                audience.publish(&list).map(drop)
             }
         }
     }
@@ -351,9 +353,16 @@ impl Revoke {
         let records = records.into();
         audience.refuse_a_rehearsal(paths)?;
         audience.ask_before_publishing(&records, &self.consent)?;
-        audience
+        let is_recorded = audience
             .publish(&records)
             .with_context(|| format!("{holder} is not revoked"))?;
+        let authority = Authority::open(paths.dir());
+        // A restore repeats what the authority's folder has noted.
+        ensure!(
+            is_recorded || authority.is_ok() || !audience.is_on_copies(),
+            "{holder} is refused for now, but the servers are on copies of their disks, and forget that if they all \
+             restart before `wrenfield restore --in-place`. Repeat this after that, or beside the root key"
+        );
         println!("revoked {holder}");
 
         if matches!(holder, Identity::Provisioner(_)) {
@@ -362,8 +371,7 @@ impl Revoke {
                 "if it was stolen, the thief has had the group secret: run `wrenfield rekey --fresh`"
             );
         }
-        Ok(Authority::open(paths.dir())
-            .map_or(Ok(()), |authority| authority.note_credentials(&records))?)
+        Ok(authority.map_or(Ok(()), |authority| authority.note_credentials(&records))?)
     }
 }
 
@@ -399,6 +407,11 @@ impl Audience {
 
     fn refuse_a_rehearsal(&self, paths: &Paths) -> anyhow::Result<()> {
         (self.directory.iter()).try_for_each(|seen| rehearsal::refuse(&self.group, seen, paths))
+    }
+
+    fn is_on_copies(&self) -> bool {
+        let statuses = self.group.statuses(&self.servers);
+        Overview::sign_that_needs_a_restore(&statuses) == Some(api::Rollback::CopiedDisk)
     }
 
     fn harms_of_a_new_key(&mut self, id: ServerId) -> Vec<String> {
@@ -471,8 +484,8 @@ impl Audience {
         ))
     }
 
-    /// Servers also tell each other, but only an answer shows that one has heard.
-    fn publish(&self, records: &CredentialList) -> anyhow::Result<()> {
+    /// Servers also tell each other, but only an answer shows that one has heard. Returns whether the control group has.
+    fn publish(&self, records: &CredentialList) -> anyhow::Result<bool> {
         let answers = self.group.at_each(&self.servers, |server| {
             server.with_timeout(PUBLISH_TIMEOUT).publish(records)
         });
@@ -510,12 +523,12 @@ impl Audience {
                 .flatten()
                 .any(|progress| progress.is_done())
         };
-        if !iter::repeat_with(is_recorded)
+        let is_recorded = iter::repeat_with(is_recorded)
             .take_while(|_| Instant::now() < deadline)
-            .any(|is_done| is_done)
-        {
+            .any(|is_done| is_done);
+        if !is_recorded {
             println!("the control group has yet to record it, and `wrenfield status` may say why");
         }
-        Ok(())
+        Ok(is_recorded)
     }
 }

@@ -1,0 +1,69 @@
+"""Spare machines are started on copies, and given commands before `restore --rehearse` has marked them. One real server
+is then started on its spare disk, which nobody has edited. The real group must take nothing from it.
+
+empty: that spare machine had no copy, and started on an empty disk.
+restored: the copies are the real group after all. A revocation that succeeded must outlast their restart and restore."""
+
+import os
+import shutil
+import sys
+
+from erasure_rig import until
+from group import is_refused, verdict
+from https import call
+from reader import Reader
+from restore_rig import Fleet, wait_for
+
+ALL = [1, 2, 3, 4, 5]
+group = Fleet([1] * 5).found()
+group.enroll("van")
+assert group.report("van", ["copied"], patience=60)
+group.take_cold_copy()
+spare = group.copy_folder("spare")
+if "empty" in sys.argv:
+    shutil.rmtree(f"{group.root}/copy5")
+    os.mkdir(f"{group.root}/copy5")
+
+
+def swap_disks(servers, out, back):
+    group.power_off(*(it for it in servers if it in group.servers))
+    for it in servers:
+        os.rename(group.data(it), f"{group.root}/{out}{it}")
+        os.rename(f"{group.root}/{back}{it}", group.data(it))
+    group.start(*servers)
+
+
+def readers_status(server):
+    return Reader(group, server).get("vehicles")[0]
+
+
+swap_disks(ALL, "real", "copy")
+wait_for("the spare machines", lambda: "restore --in-place" in str(group.status().get("advice")))
+assert not group.run_from(spare, "credential", "revoke", "analyst").returncode
+wait_for("spare server 5 to obey", lambda: readers_status(5) == 403)
+if "restored" in sys.argv:
+    keyless = group.copy_folder("keyless")
+    shutil.rmtree(f"{keyless}/authority")
+    if not is_refused(group.run_from(keyless, "credential", "revoke", "analyst"), "Repeat this after"):
+        verdict(True, "a revocation that nothing has saved is reported as done")
+    group.power_off(*ALL)
+    group.start(*ALL)
+    wait_for("the copies", lambda: "restore --in-place" in str(group.status().get("advice")))
+    assert not group.run_from(spare, "restore", "--in-place", "--revoked", os.devnull, "--yes").returncode
+    group.await_health()
+    found = {readers_status(it) for it in ALL}, group.query("van")
+    verdict(found != ({403}, (["copied"], 0)), f"the revoked reader and an admin's query get {found}")
+group.power_off(1, 2, 3)
+if not is_refused(group.run_from(spare, "unsafe-recover", 1, 2, 3, "--yes", "--server", 4), "copied disks"):
+    verdict(True, "the spare machines took an unsafe recovery")
+
+swap_disks(ALL, "spare", "real")
+group.await_health()
+swap_disks([5], "real", "spare")
+until(lambda: readers_status(1) == 403 or group.status().get("condition") == "healthy", 120, "server 5")
+statuses, answer = [readers_status(it) for it in ALL], group.query("van")
+removed = call(group, 1, "admin", "GET", "/v1/directory")[1]["layout"]["removed"]
+verdict(
+    403 in statuses or removed or answer != (["copied"], 0),
+    f"the real group's reader gets {statuses}, a query gives {answer}, and servers {removed} are removed",
+)
