@@ -12,4 +12,4 @@ It costs this. If the new servers start with fast clocks, and the clock under `r
 
 Clocks that are wrongly set back to just that stretch, between the restore and the new servers' start, look exactly like fast ones being mended. They still end the span early, as clocks that are slow from the start do. That is [bug 341](bug-341-clocks-that-are-set-back-end-a-lost-span-early.md).
 
-`the_overrun_shrinks_when_fast_clocks_are_mended_but_not_when_clocks_fall_behind_the_restore` shows it.
+The fix of that bug replaced this rule and its test: [no step moves the end](lost-spans.md).

@@ -1,6 +1,6 @@
 # Bug 343: restarted snapshots hide a lost server
 
-Status: open. Found by review of the fixes of [bug 323](bug-323-the-copies-had-followed-a-lost-server.md) and [bug 340](bug-340-stopping-the-lost-server-got-past-the-refusal.md).
+Status: fixed. Found by review of the fixes of [bug 323](bug-323-the-copies-had-followed-a-lost-server.md) and [bug 340](bug-340-stopping-the-lost-server-got-past-the-refusal.md).
 
 Most servers go back to snapshots, and follow one that has kept its disk of the lost history. The snapshots are then started again. By reading, `restore --in-place` succeeds, and reports that the copy had may be unreadable until every disk is put back again.
 By reading, the same can happen if the lost server was booted with the snapshots, and is stopped or emptied before the restore.
@@ -10,5 +10,21 @@ The disks then say just what those of a sound group say after two blackouts. Not
 
 We did not try having the operator name that era, or having each disk save that it had joined an era late. The second would change the log's format, and every server that misses a cold start does the same.
 
-`known_issue_343_snapshots_that_followed_a_lost_server_are_refused_after_a_restart` shows that the checks pass such disks. `lost_server_is_stopped_before_the_restore.py restarted` tries it with real processes.
-That did not show the harm: one run kept every report, for a reason that we did not find, and two were cut off after 85 s before `restore` had returned.
+## The harm was real
+
+Our first script left the lost server down. `restore` waited for it, and the script took that hang for a refusal. With the server started empty, a review saw `restore` exit 0 and all five vehicles' queries time out, in six runs of six.
+The snapshots' logs listed the lost history's segments, whose pieces only the lost disks had.
+
+## The fix
+
+We added no third sign. Before it opens the group, `restore` asks for the thing that matters: each leader's census must show no unreadable segment (`cli/src/commands/restore/disks.rs`).
+If one is unreadable and every holder has answered, it refuses, and the group stays shut. If a holder is silent for 60 s, it refuses too.
+
+| Option | Why not |
+|---|---|
+| Poll `status` for 10 s, as a first sketch did | It held in two runs of two, but a slow census would pass for a clean one |
+| Go back to the copy's own manifest | The snapshots may already have deleted its pieces. That needs a restore which reads disks as sources |
+
+Snapshots that took only entries from the lost server still pass. The group then keeps more than the copy had, and all of it is readable.
+
+`lost_server_is_stopped_before_the_restore.py` expects this refusal. With `restarted` it puts every disk back, and with `given-up` it runs `unsafe-recover --history`. Each then reads every vehicle.
