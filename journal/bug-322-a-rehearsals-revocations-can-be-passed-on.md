@@ -22,6 +22,7 @@ The cost is that those commands can be tried only in a rehearsal from the archiv
 
 A server on a known copy, or an empty one that has heard from such a group, now saves its directory only once it has the group's time or a restoration has shut it (`Server::save_directory`).
 Copies have no quorum, so they get the time only from a running group. They obey commands meanwhile, and their disks stay as they were copied. No format changes.
+An unsafe recovery is the exception, since it gives copies a quorum. The real group may need that, so the command refuses them unless it is given `--on-copies`.
 
 | Option | Why not |
 |---|---|
@@ -30,7 +31,7 @@ Copies have no quorum, so they get the time only from a running group. They obey
 
 The cost is that real copies forget a command if they all restart before the restore. `restore` repeats the revocations and removals that its folder has noted. Away from the root key, `credential revoke` therefore fails there, and says to repeat it.
 
-`spare_disk_passes_on_what_it_was_told.py` shows the fix, for a copy and for an empty disk. With `restored`, it shows that cost and its cure.
+`spare_disk_passes_on_what_it_was_told.py` shows the fix, for a copy and for an empty disk. With `restored` and `abandoned`, the copies are the real group, and it follows each refusal's advice.
 
 ## What is left
 

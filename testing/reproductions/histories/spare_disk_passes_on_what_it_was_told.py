@@ -2,10 +2,12 @@
 is then started on its spare disk, which nobody has edited. The real group must take nothing from it.
 
 empty: that spare machine had no copy, and started on an empty disk.
-restored: the copies are the real group after all. A revocation that succeeded must outlast their restart and restore."""
+restored: the copies are the real group after all. A revocation that succeeded must outlast their restart and restore.
+abandoned: likewise, but only two are left, and the operator says so to `unsafe-recover`."""
 
 import os
 import shutil
+import subprocess as sp
 import sys
 
 from erasure_rig import until
@@ -56,6 +58,15 @@ if "restored" in sys.argv:
 group.power_off(1, 2, 3)
 if not is_refused(group.run_from(spare, "unsafe-recover", 1, 2, 3, "--yes", "--server", 4), "copied disks"):
     verdict(True, "the spare machines took an unsafe recovery")
+if "abandoned" in sys.argv:
+    command = group.command("unsafe-recover", 1, 2, 3, "--yes", "--server", 4, "--on-copies")
+    recovery = sp.Popen(command, stdout=sp.PIPE, text=True)
+    assert any("waiting for repair" in line for line in recovery.stdout)
+    restore = sp.Popen(group.command("restore", "--in-place", "--revoked", os.devnull, "--yes"))
+    for site in "s1", "s2", "s3":
+        group.add(site)
+    found = recovery.wait(600) or restore.wait(600), group.query("van", "--skip-lost")
+    verdict(found != (0, (["copied"], 0)), f"the recovery and a query give {found}")
 
 swap_disks(ALL, "spare", "real")
 group.await_health()

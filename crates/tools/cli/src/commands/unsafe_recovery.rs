@@ -9,7 +9,7 @@ use std::{
 use anyhow::{Context, bail, ensure};
 use api::{Gap, HistoryStatus, Progress, PublicDirectory, ShardStage};
 use authority::{Authority, Paths};
-use directory::{Layout, LogId, Phase, ReplicaReports, ServerId};
+use directory::{CopiedEras, Layout, LogId, Phase, ReplicaReports, ServerId};
 
 use super::membership::note_removal;
 use crate::{
@@ -47,6 +47,12 @@ pub struct UnsafeRecovery {
     // the store. See journal/bug-158-an-heir-believed-a-thiefs-backup.md.
     #[arg(long, conflicts_with = "history")]
     trust_earlier_backups: bool,
+    /// The servers that are left are the real group's, although they run on copies of their data directories
+    // It lets a group go on from the copies of one or two disks. The gain was not measured. Off by default, since spare
+    // machines look the same, and one of their disks would then make the real group abandon those servers. Turn it on
+    // when the originals are gone. See journal/bug-322-a-rehearsals-revocations-can-be-passed-on.md.
+    #[arg(long, conflicts_with = "history")]
+    on_copies: bool,
     #[command(flatten)]
     consent: Consent,
     #[command(flatten)]
@@ -127,6 +133,12 @@ impl UnsafeRecovery {
         if let Some((id, _)) = layout.servers().find(|(id, _)| !replicas.contains_key(id)) {
             bail!("server {id} must answer: start it, or name it as lost too");
         }
+        ensure!(
+            self.on_copies || !are_on_copies(&group, &layout),
+            "the servers that are left are on copied disks, as spare machines are, and were told nothing. Try this in a \
+             rehearsal from the archive. If they are all that is left of the real group, give --on-copies, and run \
+             `wrenfield restore --in-place` while this waits for repair"
+        );
         self.consent.ask(&format!(
             "Servers {} may have the only copies of some of {}. Abandoning them loses those reports for good, so \
              go on only if they cannot be brought back with their disks.{given_up}{forgotten}",
@@ -274,6 +286,12 @@ fn replicas_left(group: &Group, layout: &Layout) -> ReplicaReports {
         .filter(|(id, it)| it.server == *id)
         .map(|(id, it)| (id, it.replicas))
         .collect()
+}
+
+fn are_on_copies(group: &Group, layout: &Layout) -> bool {
+    let servers = layout.servers().map(|(id, it)| (id, it.clone())).collect();
+    let disks = survey::ask_each(group, &servers, |it| Ok(it.replicas()?.disk));
+    CopiedEras::are_held_up(&disks)
 }
 
 /// The last directory of a control group that has just been lost may still be spreading, so this gives that 10 s.
