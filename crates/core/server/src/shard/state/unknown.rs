@@ -59,8 +59,9 @@ impl State {
         if let Some(last) = self.ledger.copy
             && self.ledger.version >= GroupVersion::V2
         {
-            let rehearsed = last.until..self.time;
-            let rehearsed = (last.taken_in == next.taken_in).then(|| self.span_of_dates(rehearsed));
+            // A child inherits no history, so its log begins by repeating its parent's last restore.
+            let was_rehearsed = last.taken_in == next.taken_in && self.ledger.history != 0;
+            let rehearsed = was_rehearsed.then(|| self.span_of_dates(last.until..self.time));
             let spans = [self.span_before_a_restore_at(last.until), rehearsed];
             self.unknown.extend(spans.into_iter().flatten());
         }
