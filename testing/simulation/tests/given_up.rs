@@ -451,42 +451,76 @@ fn a_control_group_whose_last_replicas_missed_a_move_goes_on() {
 
 #[test]
 fn the_control_groups_heir_may_restart_lose_its_disk_or_be_lost_itself() {
-    for fate in [Some(OnDisk::Kept), Some(OnDisk::Empty), None] {
-        let mut had_another_heir = false;
-        for after_ms in [0, 100, 300, 600, 1000, 2000, 4000] {
-            eprintln!("{fate:?} after {after_ms} ms");
-            let mut world = running(1, false);
-            (1..=2).for_each(|site| world.inflict(Fault::Add(SiteId(site))));
-            finish_commands(&mut world);
-            let mut lost = lose_all_that_saw_a_move(&mut world, LogId::Control, 2);
-            let mut layout = world.directory().layout.clone();
-            layout.removed.extend(&lost);
-            layout
-                .give_up_the_emptied(&world.replica_reports())
-                .unwrap();
-            let heir = layout.new_control_log().unwrap().voters[0];
-            world.inflict(Fault::UnsafeRecovery(lost.clone()));
-            world.run_for(Duration::from_millis(after_ms));
+    try_the_control_groups_heir(1, Some(OnDisk::Kept));
+    try_the_control_groups_heir(1, None);
+    // Every seed must pass, as far as one in which the wiped heir stays in the group.
+    assert!((1..20).any(|seed| try_the_control_groups_heir(seed, Some(OnDisk::Empty))));
+}
 
-            match fate {
-                Some(disk) => world.inflict(Fault::Restart(heir, disk)),
-                None => {
-                    world.inflict(Fault::CutPower(heir));
-                    lost.push(heir);
-                }
-            }
-            world.run_for(Duration::from_secs(20));
-            if !matches!(fate, Some(OnDisk::Kept)) {
-                world.inflict(Fault::UnsafeRecovery(lost));
-            }
+/// Returns whether the heir stayed in the group each time.
+fn try_the_control_groups_heir(seed: u64, fate: Option<OnDisk>) -> bool {
+    let (mut had_another_heir, mut has_stayed) = (false, true);
+    for after_ms in [0, 100, 300, 600, 1000, 2000, 4000] {
+        eprintln!("seed {seed}: {fate:?} after {after_ms} ms");
+        let mut world = running(seed, false);
+        (1..=2).for_each(|site| world.inflict(Fault::Add(SiteId(site))));
+        finish_commands(&mut world);
+        let mut lost = lose_all_that_saw_a_move(&mut world, LogId::Control, 2);
+        let mut layout = world.directory().layout.clone();
+        layout.removed.extend(&lost);
+        layout
+            .give_up_the_emptied(&world.replica_reports())
+            .unwrap();
+        let heir = layout.new_control_log().unwrap().voters[0];
+        world.inflict(Fault::UnsafeRecovery(lost.clone()));
+        world.run_for(Duration::from_millis(after_ms));
 
-            assert_control_goes_on(&mut world);
-            let last = &world.directory().layout.unsafe_recoveries.control;
-            had_another_heir |= last.as_ref().is_some_and(|it| it.voters[0] != heir);
+        match fate {
+            Some(disk) => world.inflict(Fault::Restart(heir, disk)),
+            None => {
+                world.inflict(Fault::CutPower(heir));
+                lost.push(heir);
+            }
         }
-        // A wiped heir cannot know whether it has begun the log already, so it must never do so.
-        assert_eq!(had_another_heir, !matches!(fate, Some(OnDisk::Kept)));
+        world.run_for(Duration::from_secs(20));
+        // The empty disk may be a shard's third loss. `unsafe-recover` then says to name that server as lost too.
+        if matches!(fate, Some(OnDisk::Empty)) && is_a_log_stopped_by(&mut world, heir) {
+            world.inflict(Fault::CutPower(heir));
+            lost.push(heir);
+        }
+        has_stayed &= !lost.contains(&heir);
+        if !matches!(fate, Some(OnDisk::Kept)) {
+            world.inflict(Fault::UnsafeRecovery(lost));
+        }
+
+        assert_control_goes_on(&mut world);
+        let last = &world.directory().layout.unsafe_recoveries.control;
+        had_another_heir |= last.as_ref().is_some_and(|it| it.voters[0] != heir);
     }
+    // A wiped heir cannot know whether it has begun the log already, so it must never do so.
+    assert_eq!(had_another_heir, !matches!(fate, Some(OnDisk::Kept)));
+    has_stayed
+}
+
+/// As `unsafe-recover` judges it. That must not depend on which server it asks.
+fn is_a_log_stopped_by(world: &mut World, empty: ServerId) -> bool {
+    let (layout, replicas) = (world.directory().layout.clone(), world.replica_reports());
+    let (yes, no): (Vec<ServerId>, _) = replicas.keys().partition(|server| {
+        let Ok(Answer::Status(status)) = world.answer_at(**server, Request::Status) else {
+            panic!("server {server} gives no status")
+        };
+        status.logs.iter().any(|(log, seen)| {
+            let blank = seen.as_ref().map_or(&[][..], |it| &it.replica.blank);
+            let voters = layout.empty_voters_that_stop(*log, &replicas, blank);
+            voters.is_some_and(|it| it.contains(&empty))
+                && !seen.as_ref().is_some_and(|it| it.is_leading())
+        })
+    });
+    assert!(
+        yes.is_empty() || no.is_empty(),
+        "{no:?} miss the empty disk"
+    );
+    no.is_empty()
 }
 
 /// Each is given the restore's checkpoint again, which has nothing that the shard has archived since.

@@ -38,7 +38,11 @@ impl Witnesses {
             }
             awaited.is_empty()
         };
-        let weight = |it: &LogStatus| (it.is_leading(), it.replica.leader == Some(it.seen_by));
+        // A holder that has yet to join knows neither who votes nor whose disk is empty.
+        let weight = |it: &LogStatus| {
+            let leads = it.replica.leader == Some(it.seen_by);
+            (it.is_leading(), leads, it.replica.applied > 0)
+        };
         if self
             .logs
             .get(&log)
