@@ -2,9 +2,9 @@
 
 use std::{
     collections::HashMap,
+    io,
     net::{SocketAddr, ToSocketAddrs},
-    sync::mpsc::{Receiver, SyncSender, sync_channel},
-    thread,
+    thread::{self, JoinHandle},
     time::Duration,
 };
 
@@ -12,26 +12,29 @@ use tracing::warn;
 
 /// A name in use is looked up again this often, so that a peer which moved is found.
 const REFRESH_EVERY: Duration = Duration::from_secs(5);
-/// A name that does not fit is asked for again at its next refresh.
-const MAX_WAITING: usize = 1024;
 
-#[derive(Default)]
 pub struct Resolver {
     /// One entry for each name that the directory has held.
     names: HashMap<String, Name>,
-    /// Started by the first name, so a group of plain addresses never pays for the thread.
-    lookups: Option<Lookups>,
+    look_up: fn(&str) -> io::Result<Vec<SocketAddr>>,
 }
 
 #[derive(Default)]
 struct Name {
+    /// The first is the next to try.
     addresses: Vec<SocketAddr>,
     refresh_at: Duration,
+    /// At most one at a time, and on a thread of its own, so that a name which times out delays no other.
+    lookup: Option<JoinHandle<io::Result<Vec<SocketAddr>>>>,
 }
 
-struct Lookups {
-    questions: SyncSender<String>,
-    answers: Receiver<(String, Vec<SocketAddr>)>,
+impl Default for Resolver {
+    fn default() -> Self {
+        Self {
+            names: HashMap::new(),
+            look_up: |host_port| Ok(host_port.to_socket_addrs()?.collect()),
+        }
+    }
 }
 
 impl Resolver {
@@ -41,14 +44,17 @@ impl Resolver {
         if let Ok(address) = host_port.parse() {
             return Some(address);
         }
-        let lookups = self.lookups.get_or_insert_with(Lookups::start);
-        for (host_port, addresses) in lookups.answers.try_iter() {
-            self.names.entry(host_port).or_default().addresses = addresses;
-        }
+        let complain = |error| warn!(host_port, %error, "cannot look up a peer's address");
         let name = self.names.entry(host_port.into()).or_default();
-        if now >= name.refresh_at {
+        if let Some(lookup) = name.lookup.take_if(|it| it.is_finished()) {
+            let found = lookup.join().expect("a lookup does not panic");
+            found.map_or_else(complain, |it| name.learn(it));
+        }
+        if now >= name.refresh_at && name.lookup.is_none() {
             name.refresh_at = now + REFRESH_EVERY;
-            lookups.questions.try_send(host_port.into()).ok();
+            let (look_up, asked) = (self.look_up, host_port.to_owned());
+            let thread = thread::Builder::new().name("resolver".into());
+            name.lookup = thread.spawn(move || look_up(&asked)).map_err(complain).ok();
         }
         let address = *name.addresses.first()?;
         name.addresses.rotate_left(1);
@@ -56,22 +62,58 @@ impl Resolver {
     }
 }
 
-impl Lookups {
-    fn start() -> Self {
-        let (questions, asked) = sync_channel::<String>(MAX_WAITING);
-        let (answer, answers) = sync_channel(MAX_WAITING);
-        let look_up = move || {
-            for host_port in asked {
-                match host_port.to_socket_addrs() {
-                    Ok(addresses) => drop(answer.send((host_port, addresses.collect()))),
-                    Err(error) => warn!(host_port, %error, "cannot look up a peer's address"),
+impl Name {
+    /// New addresses go first. The rest keep their turns, or the last of many would never have one.
+    fn learn(&mut self, mut found: Vec<SocketAddr>) {
+        found.sort_by_key(|new| self.addresses.iter().position(|it| it == new));
+        self.addresses = found;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::{collections::BTreeSet, time::Instant};
+
+    use super::*;
+
+    fn resolver() -> Resolver {
+        Resolver {
+            look_up: |name| {
+                while name.starts_with("dead") {
+                    thread::park();
                 }
-            }
-        };
-        thread::Builder::new()
-            .name("resolver".into())
-            .spawn(look_up)
-            .expect("a thread can be started");
-        Self { questions, answers }
+                Ok((1..=8).map(|it| ([127, 0, 0, it], 1).into()).collect())
+            },
+            ..Resolver::default()
+        }
+    }
+
+    /// Resolves `live:1`, and waits for any lookup that this has begun.
+    fn resolve_live(resolver: &mut Resolver, now: Duration) -> Option<SocketAddr> {
+        let (address, began) = (resolver.resolve("live:1", now), Instant::now());
+        while !resolver.names["live:1"]
+            .lookup
+            .iter()
+            .all(JoinHandle::is_finished)
+        {
+            assert!(began.elapsed().as_secs() < 120, "the lookup never ends");
+            thread::sleep(Duration::from_millis(1));
+        }
+        address
+    }
+
+    #[test]
+    fn a_name_that_is_never_answered_holds_up_no_other() {
+        let mut resolver = resolver();
+        assert_eq!(resolver.resolve("dead:1", Duration::ZERO), None);
+        resolve_live(&mut resolver, Duration::ZERO);
+        assert!(resolve_live(&mut resolver, Duration::ZERO).is_some());
+    }
+
+    #[test]
+    fn every_address_has_a_turn_though_the_name_is_refreshed_between_dials() {
+        let mut resolver = resolver();
+        let tried = (0..=8).filter_map(|nth| resolve_live(&mut resolver, REFRESH_EVERY * nth));
+        assert_eq!(BTreeSet::from_iter(tried).len(), 8);
     }
 }
