@@ -4,11 +4,11 @@ import argparse
 import json
 import os
 import select
-import socket
 import sys
 import time
 
 from handshake import Credentials
+from uplink import Uplink
 from vehicle import Vehicle
 
 PATIENCE_S = 30
@@ -27,12 +27,10 @@ def main():
     credentials = Credentials.from_json(json.load(arguments.credentials))
     vehicle = Vehicle(credentials, declaration=arguments.declare)
     host, _, port = arguments.address.rpartition(":")
-    family, kind, _, _, address = socket.getaddrinfo(host.strip("[]"), port, type=socket.SOCK_DGRAM)[0]
-    with socket.socket(family, kind) as link:
-        deliver(vehicle, link, address)
+    deliver(vehicle, Uplink(host.strip("[]"), port))
 
 
-def deliver(vehicle, link, address):
+def deliver(vehicle, link):
     sources, unfinished_line = [link, sys.stdin], b""
     position, progressed = vehicle.position, time.monotonic()
     mismatches = vehicle.mismatches
@@ -46,10 +44,10 @@ def deliver(vehicle, link, address):
             why = "the path drops the oldest" if vehicle.oldest_is_too_long() else "is the group running?"
             sys.exit(f"{held} reports are not acknowledged after {PATIENCE_S} s; {why}")
         while datagram := vehicle.poll(now):
-            link.sendto(datagram, address)
+            link.send(datagram)
         ready = select.select(sources, [], [], POLL_S)[0]
-        if link in ready and (reply := vehicle.receive(link.recv(2048), time.monotonic())):
-            link.sendto(reply, address)
+        if link in ready and (reply := vehicle.receive(link.receive(), time.monotonic())):
+            link.send(reply)
         if vehicle.mismatches != mismatches:
             mismatches = vehicle.mismatches
             why = GROUP_IS_BEHIND if vehicle.group_was_behind else VEHICLE_IS_BEHIND

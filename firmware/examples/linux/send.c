@@ -18,10 +18,13 @@
 
 #include "wrenfield.h"
 
-enum { SECTOR_BYTES = 4096, SECTORS = 64 };
+enum { SECTOR_BYTES = 4096, SECTORS = 64, MAX_PATIENCE_MS = 16000 };
 
 static wrenfield_vehicle vehicle;
-static int outbox, group, has_lost;
+static int outbox, group = -1, is_connected, has_lost;
+static struct addrinfo *addresses, *address;
+/* When to give up on the address in use, or 0 if it has answered since the last datagram. */
+static uint64_t move_at_ms, patience_ms = 1000;
 
 void wrenfield_panic(void) { abort(); }
 
@@ -49,18 +52,36 @@ static uint64_t now_ms(void) {
     return (uint64_t)now.tv_sec * 1000 + (uint64_t)now.tv_nsec / 1000000;
 }
 
+static void connect_to_next_address(void) {
+    address = address && address->ai_next ? address->ai_next : addresses;
+    if (group >= 0) close(group);
+    group = socket(address->ai_family, SOCK_DGRAM, 0);
+    is_connected = !connect(group, address->ai_addr, address->ai_addrlen);
+}
+
+static void transmit(const uint8_t *datagram, size_t length) {
+    if (move_at_ms && now_ms() >= move_at_ms && (addresses->ai_next || !is_connected)) {
+        connect_to_next_address();
+        move_at_ms = 0;
+        if (patience_ms < MAX_PATIENCE_MS) patience_ms *= 2;
+    }
+    if (!move_at_ms) move_at_ms = now_ms() + patience_ms;
+    /* A failure to send is what being out of coverage looks like, and is retried like any loss. */
+    send(group, datagram, length, 0);
+}
+
 /* Sends what is due, then waits for one datagram or for the next deadline. */
 static void step(void) {
     uint8_t datagram[WRENFIELD_MAX_DATAGRAM_BYTES];
     size_t length;
-    /* A failure to send is what being out of coverage looks like, and is retried like any loss. */
-    while ((length = wrenfield_poll_transmit(&vehicle, now_ms(), datagram))) send(group, datagram, length, 0);
+    while ((length = wrenfield_poll_transmit(&vehicle, now_ms(), datagram))) transmit(datagram, length);
 
     uint64_t now = now_ms(), deadline = wrenfield_next_deadline(&vehicle);
     uint64_t wait_ms = deadline > now ? deadline - now : 0;
     if (poll(&(struct pollfd){.fd = group, .events = POLLIN}, 1, wait_ms < 1000 ? (int)wait_ms : 1000) < 1) return;
     ssize_t received = recv(group, datagram, sizeof datagram, MSG_DONTWAIT);
     if (received < 0) return;
+    move_at_ms = 0;
 
     switch (wrenfield_receive(&vehicle, now_ms(), datagram, (size_t)received)) {
     case WRENFIELD_RENUMBERED:
@@ -88,11 +109,8 @@ int main(int argc, char **argv) {
     outbox = open(argv[2], O_RDWR | O_CREAT | O_DSYNC, 0600);
     if (outbox >= 0 && flock(outbox, LOCK_EX | LOCK_NB)) err(1, "cannot lock %s; is another run using it?", argv[2]);
     if (outbox < 0 || ftruncate(outbox, SECTORS * SECTOR_BYTES)) err(1, "%s", argv[2]);
-    struct addrinfo *address;
-    if (getaddrinfo(argv[3], argv[4], &(struct addrinfo){.ai_socktype = SOCK_DGRAM}, &address)) errx(1, "no such address");
-    group = socket(address->ai_family, SOCK_DGRAM, 0);
-    if (connect(group, address->ai_addr, address->ai_addrlen)) err(1, "%s", argv[3]);
-    freeaddrinfo(address);
+    if (getaddrinfo(argv[3], argv[4], &(struct addrinfo){.ai_socktype = SOCK_DGRAM}, &addresses)) errx(1, "no such address");
+    connect_to_next_address();
 
     wrenfield_platform platform = {
         .random = random_bytes,

@@ -2,20 +2,19 @@
 
 use std::{
     io::{self, ErrorKind},
-    net::{Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket},
+    net::{SocketAddr, ToSocketAddrs},
     time::{Duration, Instant},
 };
 
 use wire::{BadCredentials, Credentials, MAX_DATAGRAM_BYTES, PrivateKey, Secret};
 
-use crate::{Acked, Event, Outbox, Outcome, PushError, Renumbered, Vehicle};
+use crate::{Acked, Event, Outbox, Outcome, PushError, Renumbered, Vehicle, uplink::Uplink};
 
 /// Sends a vehicle's reports to the group's address. It has no thread: it works only while one of
 /// [`step`](Self::step), [`run_for`](Self::run_for) and [`flush`](Self::flush) is running.
 pub struct Client<O, K = Secret> {
     vehicle: Vehicle<O, K>,
-    socket: UdpSocket,
-    group: SocketAddr,
+    uplink: Uplink,
     started: Instant,
 }
 
@@ -76,18 +75,23 @@ impl<O: Outbox<Error = io::Error>, K: PrivateKey> Client<O, K> {
         credentials: Credentials<K>,
         outbox: O,
     ) -> Result<Self, ClientError> {
+        Self::to_any(group, credentials, outbox)
+    }
+
+    /// Likewise for a name such as `"ingest.example:7100"`, which is looked up once, or for a slice of addresses.
+    /// It sends to one at a time, and moves to the next when that one leaves it unanswered for some seconds.
+    pub fn to_any(
+        group: impl ToSocketAddrs,
+        credentials: Credentials<K>,
+        outbox: O,
+    ) -> Result<Self, ClientError> {
         credentials.check()?;
-        let any = if group.is_ipv4() {
-            Ipv4Addr::UNSPECIFIED.into()
-        } else {
-            Ipv6Addr::UNSPECIFIED.into()
-        };
-        // Not connected, so that it follows the vehicle from one network to the next.
-        let socket = UdpSocket::bind(SocketAddr::new(any, 0)).map_err(ClientError::Socket)?;
+        let uplink = group
+            .to_socket_addrs()
+            .and_then(|it| Uplink::new(it.collect()));
         Ok(Self {
             vehicle: Vehicle::new(credentials, outbox),
-            socket,
-            group,
+            uplink: uplink.map_err(ClientError::Socket)?,
             started: Instant::now(),
         })
     }
@@ -122,7 +126,7 @@ impl<O: Outbox<Error = io::Error>, K: PrivateKey> Client<O, K> {
                 }
                 let unacknowledged = self.vehicle.outbox().len();
                 return Err(ClientError::Stalled {
-                    group: self.group,
+                    group: self.uplink.address(),
                     unacknowledged,
                     patience,
                 });
@@ -150,8 +154,8 @@ impl<O: Outbox<Error = io::Error>, K: PrivateKey> Client<O, K> {
             self.vehicle
                 .poll_transmit(self.started.elapsed(), rng, &mut buffer)
         {
-            // No route is what being out of coverage looks like. It is a loss, and is retried as one.
-            let _ = self.socket.send_to(&buffer[..transmit.len], self.group);
+            self.uplink
+                .send(&buffer[..transmit.len], self.started.elapsed());
         }
 
         let until_due = self
@@ -162,14 +166,18 @@ impl<O: Outbox<Error = io::Error>, K: PrivateKey> Client<O, K> {
         let wait = until_due
             .map_or(wait, |due| due.min(wait))
             .max(Duration::from_micros(1));
-        self.socket
+        self.uplink
+            .socket
             .set_read_timeout(Some(wait))
             .map_err(ClientError::Socket)?;
-        match self.socket.recv(&mut buffer) {
+        match self.uplink.socket.recv(&mut buffer) {
             Ok(len) => {
                 let event =
                     self.vehicle
                         .handle_datagram(self.started.elapsed(), rng, &buffer[..len]);
+                if !matches!(event, Ok(Event::Ignored(_))) {
+                    self.uplink.note_answer();
+                }
                 match event.map_err(ClientError::Outbox)? {
                     Event::Acked(Acked {
                         renumbered: Some(it),

@@ -53,6 +53,8 @@ mod outbox;
 mod path;
 mod timing;
 mod trend;
+#[cfg(feature = "std")]
+mod uplink;
 mod vehicle;
 
 #[cfg(feature = "std")]

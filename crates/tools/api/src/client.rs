@@ -19,6 +19,7 @@ use crate::{
     any_server::AnyServer,
     feed,
     limiter::{Lane, Limiter, lane_of},
+    names::Names,
     share::Share,
     vehicles::{VehiclePage, VehiclesQuery},
 };
@@ -44,6 +45,7 @@ pub struct Client {
     address: Arc<str>,
     timeout: Duration,
     limiter: Arc<Limiter>,
+    names: Arc<Names>,
     is_patient: bool,
 }
 
@@ -114,6 +116,7 @@ impl Error {
 
 impl Client {
     /// `address` is a server's API address, as `host:port`. Nothing is dialled until the first call.
+    /// If the host has several addresses, calls go to the first at which a server answers, until one gets no answer.
     pub fn new(credentials: &Credentials, address: impl ToString) -> Self {
         let mut tls = credentials.dialling();
         let (verifier, revoked) = (credentials.server_verifier(), credentials.revoked().clone());
@@ -142,6 +145,7 @@ impl Client {
             address: address.to_string().into(),
             timeout: DEFAULT_TIMEOUT,
             limiter,
+            names: Arc::default(),
             is_patient: false,
         }
     }
@@ -673,15 +677,22 @@ impl Client {
         request: RequestBuilder,
         timeout: Duration,
     ) -> Result<Bytes, Error> {
-        let request = request
-            .timeout(timeout)
-            .header(TIMEOUT_HEADER, timeout.as_millis().to_string());
+        let request = request.header(TIMEOUT_HEADER, timeout.as_millis().to_string());
         let address = || self.address.to_string();
         let exchange = async {
-            let response = request.send().await?;
+            let mut request = request.build()?;
+            if let Some(chosen) = self.names.choose(&self.address, &self.http).await {
+                request.url_mut().set_ip_host(chosen.ip()).ok();
+            }
+            let response = self.http.execute(request).await?;
             Ok::<_, reqwest::Error>((response.status(), response.bytes().await?))
         };
-        let (status, body) = exchange.await.map_err(|error| match root_cause(&error) {
+        let exchanged = match tokio::time::timeout(timeout, exchange).await {
+            Ok(exchanged) => exchanged.map_err(io::Error::other),
+            Err(_) => Err(io::Error::other("operation timed out")),
+        };
+        let exchanged = exchanged.inspect_err(|_| self.names.forget(&self.address));
+        let (status, body) = exchanged.map_err(|error| match root_cause(&error) {
             cause if is_revocation(cause) => Error::Distrusted { address: address() },
             cause => Error::Unreachable {
                 address: address(),

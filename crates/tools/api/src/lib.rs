@@ -15,6 +15,7 @@ mod counters;
 pub mod credentials;
 pub mod feed;
 mod limiter;
+mod names;
 pub mod share;
 mod trust;
 pub mod vehicles;

@@ -2,6 +2,7 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
+    io::{self, Write},
     net::{Ipv4Addr, Ipv6Addr, SocketAddr},
     path::PathBuf,
     sync::{Arc, Mutex, PoisonError},
@@ -13,7 +14,7 @@ use anyhow::{Context, anyhow, bail, ensure};
 use api::{Client, Credentials, Health, Identity, Progress, PublicDirectory, Refusal, Revoked};
 use authority::{Name, Paths};
 use directory::{CredentialList, Member, ServerId};
-use rand::seq::IteratorRandom;
+use rand::seq::{IteratorRandom, SliceRandom};
 use wire::SessionId;
 
 use crate::{histories::Histories, text};
@@ -22,6 +23,8 @@ use crate::{histories::Histories, text};
 const TIMEOUT: Duration = Duration::from_secs(10);
 /// A server that takes longer than this to say how it is doing is paused or cut off.
 pub const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
+/// Once silent or hung servers have used up the timeout, this many that answer a probe are still called.
+const MAX_LATE_CALLS: usize = 2;
 const RETRY_AFTER: Duration = Duration::from_millis(200);
 /// A command that is done sooner than this says nothing of its progress.
 const PROGRESS_EVERY: Duration = Duration::from_secs(2);
@@ -267,11 +270,7 @@ impl Group {
             }
             _ => None,
         };
-        thread::scope(|scope| {
-            let probes = self.servers.iter().map(|it| scope.spawn(|| probe(it)));
-            let mut probes = Vec::from_iter(probes).into_iter();
-            probes.find_map(|it| it.join().expect("a call does not panic"))
-        })
+        at_once(&self.servers, probe).into_iter().flatten().next()
     }
 
     /// Makes the next call at the first server whose address is wanted. Returns whether that is another.
@@ -338,11 +337,7 @@ impl Group {
             let seen = server.with_timeout(PROBE_TIMEOUT).directory();
             seen.ok().map(|it| it.version)
         };
-        let versions = thread::scope(|scope| {
-            let calls = Vec::from_iter(self.servers.iter().map(|it| scope.spawn(|| version(it))));
-            let calls = calls.into_iter();
-            Vec::from_iter(calls.map(|it| it.join().expect("a call does not panic")))
-        });
+        let versions = at_once(&self.servers, version);
         // Not the latest, which a thief could claim to have.
         let mut known = Vec::from_iter(versions.iter().flatten().copied());
         known.sort_unstable();
@@ -453,7 +448,8 @@ impl Group {
             match self.try_each(&mut call)? {
                 Ok(answer) => return Ok(answer),
                 Err(setback) if said_at.elapsed() > TIMEOUT => {
-                    eprintln!("still trying: {}", self.explain(setback));
+                    // Whatever read these may have gone, which is no reason to stop.
+                    writeln!(io::stderr(), "still trying: {}", self.explain(setback)).ok();
                     said_at = Instant::now();
                 }
                 Err(_) => thread::sleep(RETRY_AFTER),
@@ -580,7 +576,7 @@ impl Group {
         &mut self,
         call: &mut impl FnMut(&Client) -> Result<T, api::Error>,
     ) -> Result<Result<T, Transient>, api::Error> {
-        let (deadline, mut untried) = (Instant::now() + TIMEOUT, self.servers.len());
+        let (mut deadline, mut untried) = (Some(Instant::now() + TIMEOUT), self.servers.len());
         loop {
             untried -= 1;
             let server = &self.servers[0];
@@ -594,8 +590,12 @@ impl Group {
                 Some(Err(error)) if !error.is_transient() => return Err(error),
                 Some(Err(
                     error @ (api::Error::Unreachable { .. } | api::Error::Distrusted { .. }),
-                )) => (untried == 0 || Instant::now() > deadline)
-                    .then_some(Transient::NobodyAnswers(error)),
+                )) => {
+                    if deadline.take_if(|it| Instant::now() > *it).is_some() {
+                        untried = self.bring_forward_some_that_answer(untried);
+                    }
+                    (untried == 0).then_some(Transient::NobodyAnswers(error))
+                }
                 Some(Err(error)) => Some(Transient::NotNow(error)),
             };
             self.servers.rotate_left(1);
@@ -603,6 +603,24 @@ impl Group {
                 return Ok(Err(setback));
             }
         }
+    }
+
+    /// Probes all `count` servers that follow the first at once, and puts those that answer ahead of the rest. Returns
+    /// how many are worth a call.
+    fn bring_forward_some_that_answer(&mut self, count: usize) -> usize {
+        let rest = &mut self.servers.make_contiguous()[1..=count];
+        // Neighbours in the list share a site, and so its troubles.
+        rest.shuffle(&mut rand::rng());
+        let answers = at_once(&*rest, |server| {
+            let health = server.with_timeout(PROBE_TIMEOUT).health();
+            health.is_ok_and(|it| !matches!(it, Health::Removed | Health::Stopping))
+        });
+        let answering = (0..count).filter(|&nth| answers[nth]);
+        let chosen = Vec::from_iter(answering.take(MAX_LATE_CALLS));
+        for (to, &from) in chosen.iter().enumerate() {
+            rest.swap(to, from);
+        }
+        chosen.len()
     }
 
     fn explain(&self, setback: Transient) -> anyhow::Error {
@@ -618,6 +636,18 @@ impl Group {
             Transient::NobodyAnswers(error) | Transient::NotNow(error) => error.into(),
         }
     }
+}
+
+/// Makes `call` at all of `servers`, and gives the outcomes in their order.
+fn at_once<'s, T: Send>(
+    servers: impl IntoIterator<Item = &'s Client>,
+    call: impl Fn(&Client) -> T + Sync,
+) -> Vec<T> {
+    thread::scope(|scope| {
+        let calls = Vec::from_iter(servers.into_iter().map(|it| scope.spawn(|| call(it))));
+        let calls = calls.into_iter();
+        Vec::from_iter(calls.map(|it| it.join().expect("a call does not panic")))
+    })
 }
 
 pub fn unknown_vehicle(word: &Name) -> String {

@@ -37,7 +37,7 @@ pub struct Send {
     /// Its credentials, as `enroll` wrote them, if they are not in the group's directory
     #[arg(long, value_name = "FILE")]
     credentials: Option<PathBuf>,
-    /// The group's address [default: its router's]
+    /// The group's address. Each address of a name is tried in turn [default: its router's]
     #[arg(long, value_name = "HOST:PORT")]
     to: Option<String>,
     /// Give up once nothing has been acknowledged for this long
@@ -47,7 +47,7 @@ pub struct Send {
 
 impl Send {
     pub fn run(self, paths: &Paths) -> anyhow::Result<()> {
-        let to = self.address(paths)?;
+        let to = self.addresses(paths)?;
         let file = match (self.credentials, &self.name) {
             (Some(file), _) => file,
             (None, name) => paths
@@ -75,7 +75,7 @@ impl Send {
         }
 
         let mut sender = Sender {
-            client: Client::new(to, credentials, outbox)?,
+            client: Client::to_any(&to[..], credentials, outbox)?,
             patience: self.patience,
             lines: read_lines(),
             awaiting_room: None,
@@ -117,11 +117,11 @@ impl Send {
         Ok(())
     }
 
-    fn address(&self, paths: &Paths) -> anyhow::Result<SocketAddr> {
+    fn addresses(&self, paths: &Paths) -> anyhow::Result<Vec<SocketAddr>> {
         let address = match &self.to {
             Some(address) => address.clone(),
             None if paths.router_config().exists() => {
-                return Ok(router::Config::load(&paths.router_config())?.listen);
+                return Ok(vec![router::Config::load(&paths.router_config())?.listen]);
             }
             // On real anycast, every server's address for vehicles is the group's.
             None => {
@@ -133,10 +133,7 @@ impl Send {
                     .vehicles
             }
         };
-        let found = address
-            .to_socket_addrs()
-            .ok()
-            .and_then(|mut found| found.next());
+        let found = address.to_socket_addrs().ok().map(Vec::from_iter);
         found.with_context(|| {
             format!("cannot resolve {address}; give the group's address as --to HOST:PORT")
         })
