@@ -1,6 +1,11 @@
 //! Which failures are worth another try. The exit status tells the sink.
 
-use std::{fmt, process, sync::Mutex};
+use std::{
+    fmt,
+    io::{self, Write},
+    process,
+    sync::Mutex,
+};
 
 use rdkafka::error::{KafkaError, RDKafkaErrorCode as Code};
 
@@ -39,7 +44,8 @@ pub fn exit(lane: i32, error: &anyhow::Error) -> ! {
         None => (format!("{said}{noted}; trying again\n"), TRY_AGAIN),
     };
     let line = format!("lane {lane}: {line}");
-    eprint!("{line}");
+    // Whatever read these may have gone, and the status must still be right.
+    io::stderr().write_all(line.as_bytes()).ok();
     process::exit(status)
 }
 

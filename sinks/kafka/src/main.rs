@@ -6,13 +6,14 @@
 //! - `commit CURSORS` commits those records and these cursors, all or none.
 //!
 //! It recovers from nothing itself. It exits, and a new helper learns from Kafka what was committed.
+//! The sink sets `WRENFIELD_LANE_HAS_RUN` once a helper has been ready, which shows that both topics were there.
 
 mod cursors;
 mod failure;
 mod transactions;
 
 use std::{
-    fs,
+    env, fs,
     io::{self, BufRead, BufReader},
     path::PathBuf,
     time::Duration,
@@ -60,8 +61,14 @@ fn serve(arguments: &Arguments) -> anyhow::Result<()> {
         partition: arguments.lane,
     };
     let mut transactions = Transactions::new(&settings, &log)?;
-    let replicas = transactions.ensure_exists(&arguments.topic)?;
-    log.create(&settings, arguments.lanes, replicas)?;
+    let has_run = env::var_os("WRENFIELD_LANE_HAS_RUN").is_some();
+    let replicas = transactions.ensure_exists(&arguments.topic, has_run)?;
+    if has_run {
+        // To make it again would have every report delivered again.
+        transactions.ensure_exists(log.topic, has_run)?;
+    } else {
+        log.create(&settings, arguments.lanes, replicas)?;
+    }
     let mark = transactions.take_over()?;
     println!("ready {}", log.read_up_to(mark, &settings)?);
 

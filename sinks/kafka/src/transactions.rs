@@ -77,7 +77,7 @@ impl<'a> Transactions<'a> {
     }
 
     /// Gives the number of replicas that the topic has.
-    pub fn ensure_exists(&self, topic: &str) -> anyhow::Result<usize> {
+    pub fn ensure_exists(&self, topic: &str, has_existed: bool) -> anyhow::Result<usize> {
         let known = self
             .producer
             .client()
@@ -89,6 +89,10 @@ impl<'a> Transactions<'a> {
             .map(Into::into)
         {
             None => Ok(cursors::replicas_in(&known)),
+            // Brokers say this for a while after they start.
+            Some(RDKafkaErrorCode::UnknownTopicOrPartition) if has_existed => Err(anyhow!(
+                "the brokers no longer know the topic {topic} (if it was deleted, restart the sink)"
+            )),
             Some(RDKafkaErrorCode::UnknownTopicOrPartition) => Err(anyhow!(Permanent(format!(
                 "there is no topic {topic}; create it, with as many partitions as its consumers will need"
             )))),

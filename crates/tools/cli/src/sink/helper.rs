@@ -62,6 +62,7 @@ impl Helper {
             "" => None,
             saved => Some(parse(saved).context("cannot read the committed cursors")?),
         };
+        command.env("WRENFIELD_LANE_HAS_RUN", "1");
         Ok((helper, committed))
     }
 
