@@ -511,3 +511,21 @@ tests:
     promql_expr_test:
       - *quiet
       - { expr: *firing, eval_time: 30m, exp_samples: [{ labels: '{alertname="WrenfieldServerSlow"}', value: 1 }] }
+
+  - name: a host that keeps dropping datagrams or has no room for the proof, but not one that had a burst
+    interval: 1m
+    input_series:
+      - *shards
+      - *acknowledging
+      - *control
+      - { series: 'wrenfield_kernel_dropped_total{instance="a"}', values: 0x15 1+1x20 }
+      - { series: 'wrenfield_kernel_dropped_total{instance="b"}', values: 0x15 900x20 }
+      - { series: 'wrenfield_restart_proof_kept{instance="a"}', values: 1x35 }
+      - { series: 'wrenfield_restart_proof_kept{instance="b"}', values: 1x15 0x20 }
+    promql_expr_test:
+      - *quiet
+      - expr: *firing
+        eval_time: 30m
+        exp_samples:
+          - { labels: '{alertname="WrenfieldKernelDropsDatagrams"}', value: 1 }
+          - { labels: '{alertname="WrenfieldNoRestartProof"}', value: 1 }

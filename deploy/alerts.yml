@@ -272,3 +272,17 @@ groups:
         labels: { severity: ticket }
         annotations:
           summary: "{{ $labels.instance }} cannot read what a peer sends. Compare their versions."
+
+      - alert: WrenfieldKernelDropsDatagrams
+        expr: rate(wrenfield_kernel_dropped_total[5m]) > 0
+        for: 10m
+        labels: { severity: ticket }
+        annotations:
+          summary: "The socket of {{ $labels.instance }} keeps overflowing. `wrenfield status` says if its buffer is small; otherwise it lacks CPU."
+
+      - alert: WrenfieldNoRestartProof
+        expr: wrenfield_restart_proof_kept == 0
+        for: 10m
+        labels: { severity: ticket }
+        annotations:
+          summary: "A crash of {{ $labels.instance }} would count as a reboot. `wrenfield status` says what its runtime directory lacks."

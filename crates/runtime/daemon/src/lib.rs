@@ -12,6 +12,7 @@
 
 mod clock;
 mod credentials;
+mod descriptors;
 mod error;
 mod handshakes;
 mod http;
@@ -19,6 +20,7 @@ mod inbox;
 mod mesh;
 mod pacer;
 mod process;
+mod proof_keeper;
 mod service;
 mod signals;
 #[cfg(test)]

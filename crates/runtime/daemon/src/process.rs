@@ -8,23 +8,24 @@ use std::{
     time::Duration,
 };
 
-use api::{Holder, ProcessCounters};
+use api::{Holder, HostCounters, ProcessCounters};
 use directory::Directory;
 use keys::GroupSecret;
 use mio::{Token, Waker};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
-use server::{Opener, Proofs, Replies};
+use server::{Opener, Replies};
 use socket2::SockRef;
-use storage::{DataDir, Failure, OpenError, Outage, ProofFile, Storage};
+use storage::{DataDir, Failure, OpenError, Outage, Storage};
 use tracing::{error, info, warn};
 
 use crate::{
     Config, Error, clock,
     credentials::ServerCredentials,
-    http,
+    descriptors, http,
     inbox::{Inbox, Input},
     mesh::{Endpoint, copies::Dialler},
     pacer::{NextTurn, Pacer},
+    proof_keeper::ProofKeeper,
     service::{Ended, Service},
     vehicles::VehicleSocket,
 };
@@ -45,9 +46,7 @@ pub struct Process {
     pub disk_key: wire::Secret,
     pub founding: Directory,
     pub data_dir: DataDir,
-    /// The replicas' latest, for the next service of this process. The file is for the next process.
-    pub proofs: Proofs,
-    pub proof_file: Option<ProofFile>,
+    pub proofs: ProofKeeper,
     pub endpoint: Arc<Endpoint>,
     pub peer_listener: TcpListener,
     pub vehicles: VehicleSocket,
@@ -62,7 +61,7 @@ impl Process {
     pub fn start(config: Config) -> Result<Self, Error> {
         let Config { id, listen, .. } = config;
         allow_many_files();
-        if let Some(limit @ ..MIN_OPEN_FILES) = getrlimit(Resource::Nofile).current {
+        if let limit @ ..MIN_OPEN_FILES = descriptors::limit() {
             return Err(Error::FewOpenFiles(limit));
         }
         let ServerCredentials {
@@ -88,11 +87,7 @@ impl Process {
                 .and_then(|it| data_dir.begin_from(&it))
                 .map_err(OpenError::from)?;
         }
-        let runtime_dir = config
-            .runtime_dir
-            .clone()
-            .unwrap_or_else(ProofFile::default_folder);
-        let proof_file = ProofFile::open(&runtime_dir, &config.data_dir, founding.group, id);
+        let proofs = ProofKeeper::open(&config, founding.group);
 
         let failed = |key, address| {
             move |cause| Error::Listen {
@@ -113,12 +108,8 @@ impl Process {
         let api = http::Api::start(api_listener, &credentials, inbox.sender())?;
         let endpoint = Arc::new(Endpoint::new(id, &credentials, config.dial_from));
         info!(server = %id, vehicles = %listen.vehicles, peers = %listen.peers, api = %listen.api, "listening");
-        let unusable = |why: &io::Error| {
-            warn!(folder = %runtime_dir.display(), %why, "no proof of the disk can be kept, so a restart will be doubted");
-        };
         Ok(Self {
-            proofs: proof_file.as_ref().map(ProofFile::load).unwrap_or_default(),
-            proof_file: proof_file.inspect_err(unusable).ok(),
+            proofs,
             config,
             secret,
             disk_key,
@@ -136,6 +127,15 @@ impl Process {
     }
 
     pub fn run(mut self) -> Result<(), Error> {
+        let host = self.host_counters();
+        if host.has_small_buffers() {
+            warn!(
+                host.receive_buffer_bytes,
+                host.send_buffer_bytes,
+                "the socket's buffers are small, so a burst may be dropped; set net.core.rmem_max and wmem_max to {}",
+                HostCounters::BUFFER_BYTES
+            );
+        }
         let mut has_served = false;
         loop {
             let (failure, storage) = match Service::start(&mut self) {
@@ -179,6 +179,18 @@ impl Process {
             started_ms: self.started_wall.as_millis() as u64,
             cpu_us: clock::cpu().as_micros() as u64,
             peak_rss_bytes: peak_rss_bytes().unwrap_or(0),
+        }
+    }
+
+    pub fn host_counters(&self) -> HostCounters {
+        let socket = self.vehicles.socket();
+        HostCounters {
+            receive_buffer_bytes: socket.receive_buffer_bytes().unwrap_or(0) as u64,
+            send_buffer_bytes: socket.send_buffer_bytes().unwrap_or(0) as u64,
+            kernel_dropped: socket.kernel_drops().unwrap_or(0).into(),
+            max_open_files: descriptors::limit(),
+            log_lines_dropped: host::stderr::dropped_lines(),
+            no_restart_proof: self.proofs.trouble(),
         }
     }
 

@@ -70,7 +70,7 @@ impl<'p> Service<'p> {
             dialler.for_storage(),
             notify,
         )?;
-        saved.add_proofs(&process.proofs);
+        saved.add_proofs(process.proofs.latest());
 
         let credentials = process
             .config
@@ -181,13 +181,7 @@ impl<'p> Service<'p> {
                 .on_cpu_time(now, clock::thread_cpu(), clock::thread_wait());
         }
         let due = self.server.end_turn(now, clock::wall(), &mut self.out);
-        if let Some(proofs) = self.out.proofs.take() {
-            self.process
-                .proof_file
-                .iter()
-                .try_for_each(|file| file.replace(&proofs))?;
-            self.process.proofs = proofs;
-        }
+        self.process.proofs.keep(self.out.proofs.take(), now)?;
         self.carry_out(now);
 
         let health = self.server.health();
@@ -277,6 +271,7 @@ impl<'p> Service<'p> {
                     storage: self.storage.status(),
                     turns: self.turns,
                     process: self.process.counters(),
+                    host: Some(self.process.host_counters()),
                 },
             }),
         }

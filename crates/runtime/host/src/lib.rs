@@ -6,6 +6,7 @@
 
 pub mod fs;
 mod scheduler;
+pub mod stderr;
 pub mod sync;
 pub mod thread;
 pub mod time;

@@ -74,10 +74,12 @@ thread_local! {
 pub fn abort_on_panic() {
     let print = panic::take_hook();
     panic::set_hook(Box::new(move |panic| {
-        print(panic);
-        if !IS_CATCHING.get() {
-            std::process::abort();
+        if IS_CATCHING.get() {
+            return print(panic);
         }
+        crate::stderr::before_last_words(std::process::abort);
+        print(panic);
+        std::process::abort();
     }));
 }
 

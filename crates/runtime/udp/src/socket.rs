@@ -132,6 +132,15 @@ impl Socket {
         self.inner.recv_buffer_size()
     }
 
+    pub fn send_buffer_bytes(&self) -> io::Result<usize> {
+        self.inner.send_buffer_size()
+    }
+
+    /// Datagrams that arrived and could not be read, mostly because the buffer was full.
+    pub fn kernel_drops(&self) -> io::Result<u32> {
+        sys::drops(self.as_fd())
+    }
+
     /// Replaces the contents of `incoming` with a batch of waiting datagrams, and says how many.
     pub fn receive(&self, incoming: &mut Incoming) -> io::Result<usize> {
         incoming.arrivals.clear();

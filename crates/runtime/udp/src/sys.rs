@@ -111,6 +111,23 @@ pub fn force_buffers(socket: BorrowedFd<'_>, bytes: usize) -> io::Result<()> {
     set_option(socket, libc::SOL_SOCKET, libc::SO_SNDBUFFORCE, bytes)
 }
 
+/// The count that `/proc/net/udp` gives as `drops`.
+pub fn drops(socket: BorrowedFd<'_>) -> io::Result<u32> {
+    let mut figures = [0u32; libc::SK_MEMINFO_DROPS as usize + 1];
+    let mut length = size_of_val(&figures) as libc::socklen_t;
+    // SAFETY: both pointers are to live locals, and the kernel writes at most `length` bytes.
+    check(unsafe {
+        libc::getsockopt(
+            socket.as_raw_fd(),
+            libc::SOL_SOCKET,
+            libc::SO_MEMINFO,
+            figures.as_mut_ptr().cast(),
+            &mut length,
+        )
+    })?;
+    Ok(figures[libc::SK_MEMINFO_DROPS as usize])
+}
+
 pub fn ask_for_packet_info(socket: BorrowedFd<'_>, family_of: SocketAddr) -> io::Result<()> {
     match family_of {
         SocketAddr::V4(_) => set_option(socket, libc::IPPROTO_IP, libc::IP_PKTINFO, 1),

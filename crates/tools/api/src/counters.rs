@@ -17,6 +17,38 @@ pub struct Counters {
     pub turns: u64,
     /// What it has cost its machine.
     pub process: ProcessCounters,
+    /// What its machine allows it. `None` from release 0.1.0.
+    #[serde(default)]
+    pub host: Option<HostCounters>,
+}
+
+/// What a server's machine may withhold without any error.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HostCounters {
+    /// The kernel's buffer for vehicles' datagrams, which is twice what it granted.
+    pub receive_buffer_bytes: u64,
+    /// Likewise for replies.
+    pub send_buffer_bytes: u64,
+    /// Datagrams that the kernel dropped before the server could read them. It wraps at 2³².
+    pub kernel_dropped: u64,
+    /// The limit on open files.
+    pub max_open_files: u64,
+    /// Lines of the log that its reader did not take.
+    pub log_lines_dropped: u64,
+    /// Why no proof is kept with which it would count at once after a restart.
+    pub no_restart_proof: Option<String>,
+}
+
+impl HostCounters {
+    /// What a server asks for, each way.
+    pub const BUFFER_BYTES: u64 = 16 << 20;
+    /// With a lower limit, callers get fewer connections.
+    pub const ENOUGH_OPEN_FILES: u64 = 16_384;
+
+    /// Whether `net.core.rmem_max` or `wmem_max` has cut a buffer.
+    pub fn has_small_buffers(&self) -> bool {
+        self.receive_buffer_bytes.min(self.send_buffer_bytes) < 2 * Self::BUFFER_BYTES
+    }
 }
 
 /// The whole process, through any failures of its disk.

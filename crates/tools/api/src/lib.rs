@@ -26,7 +26,7 @@ pub use bodies::{
     Report, ReportsQuery, Retain, RevokeQuery, UnsafeRecovery, Vehicle, WipedLog,
 };
 pub use client::{Client, Error, TIMEOUT_HEADER};
-pub use counters::{Counters, PeerCounters, ProcessCounters, SocketCounters};
+pub use counters::{Counters, HostCounters, PeerCounters, ProcessCounters, SocketCounters};
 pub use credentials::{Credentials, CredentialsError};
 pub use directory::Identity;
 pub use keys::{GroupTime, WallTime};

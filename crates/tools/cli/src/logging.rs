@@ -26,7 +26,9 @@ enum Format {
 }
 
 impl Logging {
+    /// From now on the process also outlives the signals of a tool that rotates logs.
     pub fn start(&self) -> anyhow::Result<()> {
+        crate::signals::ignore_reloads();
         let filter: Targets = env::var("WRENFIELD_LOG")
             .as_deref()
             .unwrap_or(DEFAULT_FILTER)
@@ -34,7 +36,8 @@ impl Logging {
             .with_context(|| {
                 format!("WRENFIELD_LOG should look like `debug` or `{DEFAULT_FILTER}`")
             })?;
-        let lines = tracing_subscriber::fmt::layer().with_writer(io::stderr);
+        let queue = host::stderr::Queue::start()?;
+        let lines = tracing_subscriber::fmt::layer().with_writer(move || queue.clone());
         let lines = match self.log_format {
             Format::Text => lines.with_ansi(io::stderr().is_terminal()).boxed(),
             Format::Json => lines.json().flatten_event(true).boxed(),

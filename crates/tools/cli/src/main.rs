@@ -22,6 +22,7 @@ mod rehearsal;
 mod roll_call;
 mod safety;
 mod selection;
+mod signals;
 mod sink;
 mod spreadsheet;
 mod survey;
@@ -70,7 +71,10 @@ fn main() -> ExitCode {
     daemon::abort_on_panic();
     let Arguments { dir, command } = Arguments::parse();
     match command.run(&Paths::new(dir)) {
-        Ok(code) => code,
+        Ok(code) => {
+            host::stderr::flush();
+            code
+        }
         // As in `wrenfield query van | head`: the reader has all that it wanted.
         Err(error)
             if error.downcast_ref().map(io::Error::kind) == Some(io::ErrorKind::BrokenPipe) =>
@@ -78,6 +82,7 @@ fn main() -> ExitCode {
             ExitCode::SUCCESS
         }
         Err(error) => {
+            host::stderr::before_last_words(|| std::process::exit(1));
             eprintln!("error: {error:#}");
             ExitCode::FAILURE
         }

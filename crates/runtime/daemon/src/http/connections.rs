@@ -1,6 +1,13 @@
 //! Who gets a connection to the API, for how long, and on which thread.
 
-use std::{collections::VecDeque, io, os::fd::AsFd, pin::pin, sync::Arc, time::Duration};
+use std::{
+    collections::VecDeque,
+    io,
+    os::fd::{AsFd, OwnedFd},
+    pin::pin,
+    sync::Arc,
+    time::Duration,
+};
 
 use api::{Credentials, Holder, Identity, Revoked};
 use axum::{Extension, Router, http::StatusCode};
@@ -12,6 +19,7 @@ use hyper_util::{
 };
 use socket2::SockRef;
 use tokio::{
+    io::{AsyncRead, AsyncWrite},
     net::{TcpListener, TcpStream},
     runtime,
     sync::Semaphore,
@@ -26,8 +34,9 @@ use super::{
     call::Caller,
     routes::{self, Failure},
     shares::Shares,
+    stalls::Evictable,
 };
-use crate::inbox;
+use crate::{descriptors, inbox};
 
 /// Connections that have yet to show a certificate. Beyond this the oldest is dropped, so that strangers
 /// cannot lock anyone out by holding some open.
@@ -41,8 +50,10 @@ const MAX_TURNED_AWAY: usize = 256;
 const TURN_AWAY_TIMEOUT: Duration = Duration::from_secs(1);
 /// A key that has ended may still publish the root's records, and is told why it can do nothing else.
 const ENDED_KEY_TIMEOUT: Duration = Duration::from_secs(10);
-/// With no call, or with nothing read of an answer.
+/// With no call, or with no room for more of an answer while another caller wants its place.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
+/// With no room for more of an answer, though nobody wants its place.
+const STALL_TIMEOUT: Duration = Duration::from_secs(3600);
 /// Bounds a request's head.
 const BUFFER_BYTES: usize = 16 << 10;
 /// The kernel would otherwise keep megabytes for each caller that has stopped reading.
@@ -96,7 +107,7 @@ pub async fn accept(listener: TcpListener, gate: Arc<Gate>) {
             }
         };
         unproven.retain(|(_, task)| !task.is_finished());
-        if unproven.len() == MAX_UNPROVEN
+        if unproven.len() >= MAX_UNPROVEN.min(descriptors::for_strangers())
             && let Some((began, mut oldest)) = unproven.pop_front()
             && time::timeout_at(began + MIN_TIME_TO_PROVE, &mut oldest)
                 .await
@@ -112,7 +123,7 @@ pub async fn accept(listener: TcpListener, gate: Arc<Gate>) {
 async fn admit(socket: TcpStream, gate: Arc<Gate>) -> Option<()> {
     socket.set_nodelay(true).ok()?;
     let options = SockRef::from(&socket);
-    options.set_tcp_user_timeout(Some(IDLE_TIMEOUT)).ok();
+    options.set_tcp_user_timeout(Some(STALL_TIMEOUT)).ok();
     options.set_tcp_notsent_lowat(UNSENT_BYTES).ok();
     let stream = gate
         .tls
@@ -135,9 +146,14 @@ async fn admit(socket: TcpStream, gate: Arc<Gate>) -> Option<()> {
         Identity::Admin(_) => (gate.for_admins.clone(), gate.shares.of(&holder)),
         _ => (gate.for_data.clone(), gate.shares.of(&holder)),
     };
-    match share.take_connection() {
+    let kept = stream.get_ref().0.as_fd().try_clone_to_owned().ok()?;
+    let place = match descriptors::can_spare(&kept) {
+        true => share.take_connection(),
+        false => share.take_reserved_connection(),
+    };
+    match place {
         Some(place) => thread.spawn(async move {
-            let caller = Caller::new(gate.inbox.clone(), holder, share);
+            let caller = Caller::new(gate.inbox.clone(), holder, share.clone());
             let router = gate
                 .router
                 .clone()
@@ -149,11 +165,12 @@ async fn admit(socket: TcpStream, gate: Arc<Gate>) -> Option<()> {
                 let _place = (!is_current).then_some(place);
                 time::sleep(ENDED_KEY_TIMEOUT).await;
             };
-            if let Ok(stream) = move_here(stream) {
+            if let Ok(stream) = move_here(stream, kept) {
+                let stream = Evictable::new(stream, share, IDLE_TIMEOUT);
                 future::select(pin!(serve(stream, router, is_current)), pin!(ending)).await;
             }
         }),
-        None if !is_current => return None,
+        None if !is_current || !descriptors::can_spare_briefly(stream.get_ref().0) => return None,
         None => {
             let permit = gate.turned_away.clone().try_acquire_owned().ok()?;
             let why = format!(
@@ -174,13 +191,13 @@ async fn admit(socket: TcpStream, gate: Arc<Gate>) -> Option<()> {
 }
 
 /// A socket is polled by the runtime that made it, so each call would otherwise wake the first thread too.
-fn move_here(mut stream: TlsStream<TcpStream>) -> io::Result<TlsStream<TcpStream>> {
+fn move_here(mut stream: TlsStream<TcpStream>, copy: OwnedFd) -> io::Result<TlsStream<TcpStream>> {
     let (socket, _) = stream.get_mut();
-    *socket = TcpStream::from_std(socket.as_fd().try_clone_to_owned()?.into())?;
+    *socket = TcpStream::from_std(copy.into())?;
     Ok(stream)
 }
 
-async fn serve(stream: TlsStream<TcpStream>, router: Router, keep_alive: bool) {
+async fn serve(stream: impl AsyncRead + AsyncWrite + Unpin, router: Router, keep_alive: bool) {
     let connection = http1::Builder::new()
         .timer(TokioTimer::new())
         .header_read_timeout(IDLE_TIMEOUT)

@@ -18,6 +18,7 @@ pub fn render(seen: &Snapshot) -> String {
     page.claims(seen);
     page.condition(seen);
     page.traffic(&seen.counters);
+    seen.counters.host.iter().for_each(|it| page.host(it));
     page.logs(seen);
     page.disk(&seen.counters.storage);
     page.archive(seen);
@@ -255,6 +256,39 @@ impl Page {
             "cpu_seconds_total",
             "User and system.",
             process.cpu_us as f64 / 1e6,
+        );
+    }
+
+    fn host(&self, host: &api::HostCounters) {
+        self.gauge(
+            "receive_buffer_bytes",
+            "Of the vehicles' socket. Under 32 MiB, net.core.rmem_max has cut it.",
+            host.receive_buffer_bytes as f64,
+        );
+        self.gauge(
+            "send_buffer_bytes",
+            "Likewise, for net.core.wmem_max.",
+            host.send_buffer_bytes as f64,
+        );
+        self.counter(
+            "kernel_dropped_total",
+            "Datagrams that the kernel dropped before they could be read.",
+            host.kernel_dropped as f64,
+        );
+        self.gauge(
+            "max_open_files",
+            "The process's limit.",
+            host.max_open_files as f64,
+        );
+        self.counter(
+            "stderr_lines_dropped_total",
+            "Lines of the log that its reader did not take.",
+            host.log_lines_dropped as f64,
+        );
+        self.gauge(
+            "restart_proof_kept",
+            "1 if the server would count at once after a crash.",
+            host.no_restart_proof.is_none().into(),
         );
     }
 

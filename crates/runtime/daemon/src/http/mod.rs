@@ -10,6 +10,7 @@ mod reports;
 mod roles;
 mod routes;
 mod shares;
+mod stalls;
 #[cfg(test)]
 mod tests;
 mod vehicles;

@@ -5,7 +5,10 @@
 
 use std::{
     collections::BTreeMap,
-    sync::{Arc, Mutex},
+    sync::{
+        Arc, Mutex,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
 };
 
 use api::{Holder, Identity};
@@ -34,8 +37,8 @@ pub struct Shares {
 }
 
 struct Pool {
-    connections: Arc<Semaphore>,
-    kib: Arc<Semaphore>,
+    connections: Stock,
+    kib: Stock,
 }
 
 #[derive(Clone)]
@@ -48,9 +51,16 @@ pub struct Share {
 /// Some that is reserved, and some more for as long as the pool has it.
 #[derive(Clone)]
 struct Room {
-    reserved: Arc<Semaphore>,
-    more: Arc<Semaphore>,
-    pool: Arc<Semaphore>,
+    reserved: Stock,
+    more: Stock,
+    pool: Stock,
+}
+
+#[derive(Clone)]
+struct Stock {
+    permits: Arc<Semaphore>,
+    /// How often a caller has been refused for want of it.
+    shortages: Arc<AtomicU64>,
 }
 
 /// Room that is given back when this is dropped.
@@ -58,8 +68,22 @@ pub struct Taken {
     _permits: (OwnedSemaphorePermit, Option<OwnedSemaphorePermit>),
 }
 
-fn permits(count: usize) -> Arc<Semaphore> {
-    Arc::new(Semaphore::new(count))
+fn permits(count: usize) -> Stock {
+    Stock {
+        permits: Arc::new(Semaphore::new(count)),
+        shortages: Arc::default(),
+    }
+}
+
+impl Stock {
+    fn take(&self, count: u32) -> Option<OwnedSemaphorePermit> {
+        self.permits.clone().try_acquire_many_owned(count).ok()
+    }
+
+    fn fall_short<T>(&self) -> Option<T> {
+        self.shortages.fetch_add(1, Relaxed);
+        None
+    }
 }
 
 impl Shares {
@@ -95,7 +119,7 @@ impl Shares {
 }
 
 impl Share {
-    fn new(connections: Arc<Semaphore>, kib: Arc<Semaphore>) -> Self {
+    fn new(connections: Stock, kib: Stock) -> Self {
         let room = |reserved, max: usize, pool| Room {
             reserved: permits(reserved),
             more: permits(max - reserved),
@@ -104,12 +128,29 @@ impl Share {
         Self {
             connections: room(RESERVED_CONNECTIONS, MAX_FOR_ONE_IDENTITY, connections),
             kib: room(RESERVED_KIB, MAX_KIB_FOR_ONE_IDENTITY, kib),
-            calls: permits(MAX_FOR_ONE_IDENTITY),
+            calls: permits(MAX_FOR_ONE_IDENTITY).permits,
         }
     }
 
     pub fn take_connection(&self) -> Option<Taken> {
         self.connections.take(1)
+    }
+
+    /// For when the server is short of descriptors.
+    pub fn take_reserved_connection(&self) -> Option<Taken> {
+        let Room { reserved, pool, .. } = &self.connections;
+        let _permits = (reserved.take(1).or_else(|| pool.fall_short())?, None);
+        Some(Taken { _permits })
+    }
+
+    /// It rises whenever anyone is refused room of a kind that this share may be holding.
+    pub fn shortages(&self) -> u64 {
+        let stocks = [&self.connections, &self.kib].map(|it| [&it.more, &it.pool]);
+        stocks
+            .iter()
+            .flatten()
+            .map(|it| it.shortages.load(Relaxed))
+            .sum()
     }
 
     pub fn take_memory(&self, bytes: usize) -> Option<Taken> {
@@ -119,8 +160,8 @@ impl Share {
 
 impl Room {
     fn take(&self, count: u32) -> Option<Taken> {
-        let take = |from: &Arc<Semaphore>| from.clone().try_acquire_many_owned(count).ok();
-        let _permits = match take(&self.reserved) {
+        let take = |from: &Stock| from.take(count).or_else(|| from.fall_short());
+        let _permits = match self.reserved.take(count) {
             Some(reserved) => (reserved, None),
             None => (take(&self.more)?, Some(take(&self.pool)?)),
         };

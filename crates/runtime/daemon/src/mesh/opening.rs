@@ -52,7 +52,8 @@ impl Mesh {
     }
 
     fn make_room(&mut self, now: Duration) {
-        if self.opening.len() > MAX_OPENING
+        let affordable = self.dials() + crate::descriptors::for_strangers();
+        if self.opening.len() > MAX_OPENING.min(affordable)
             && let Some(&(oldest, _)) = self
                 .opening
                 .iter()
@@ -194,11 +195,15 @@ impl Mesh {
     /// A server with no links cannot hear of congestion. If it is its handshakes that are too many to finish in time,
     /// to begin them all again would keep that so. Callers do not count, since anyone can call.
     pub(super) fn allowance_for_dials(&self) -> Duration {
-        let dials = self
-            .opening
-            .iter()
-            .filter(|(key, _)| self.links[*key].was_dialled());
-        MAX_ALLOWANCE_FOR_DIALS.min(ALLOWANCE_PER_DIAL * dials.skip(FEW_DIALS).count() as u32)
+        MAX_ALLOWANCE_FOR_DIALS
+            .min(ALLOWANCE_PER_DIAL * self.dials().saturating_sub(FEW_DIALS) as u32)
+    }
+
+    fn dials(&self) -> usize {
+        let opening = self.opening.iter();
+        opening
+            .filter(|(key, _)| self.links[*key].was_dialled())
+            .count()
     }
 
     pub(super) fn abandon_slow_handshakes(&mut self, allowance: Duration, now: Duration) {

@@ -58,6 +58,7 @@ impl VehicleSocket {
         // Bound to one address, we can reply from no other.
         let packet_info = address.ip().is_unspecified() && routers.is_none();
         let options = udp::Options {
+            buffer_bytes: api::HostCounters::BUFFER_BYTES as usize,
             packet_info,
             gso: routers.is_some(),
             ..udp::Options::default()
@@ -117,6 +118,10 @@ impl VehicleSocket {
     /// Since when some datagram may have been waiting for the loop.
     pub fn waiting_since(&self) -> Option<Duration> {
         self.inbound.waiting_since()
+    }
+
+    pub fn socket(&self) -> &udp::Socket {
+        &self.socket
     }
 
     pub fn counters(&self) -> SocketCounters {

@@ -22,6 +22,7 @@ const BOOT_ID: &str = "/proc/sys/kernel/random/boot_id";
 /// Its length, and then the checksummed proofs with their owner.
 pub struct ProofFile {
     file: File,
+    path: PathBuf,
     /// The boot, the group and the server.
     owner: (String, u64, ServerId),
 }
@@ -67,10 +68,11 @@ impl ProofFile {
             .create(true)
             .truncate(false)
             .mode(0o600)
-            .open(path)?;
+            .open(&path)?;
         file.try_lock()?;
         Ok(Self {
             file,
+            path,
             owner: (fs::read_to_string(BOOT_ID)?, group, server),
         })
     }
@@ -88,13 +90,22 @@ impl ProofFile {
         read().unwrap_or_default()
     }
 
+    /// Whether the next process would find this file.
+    pub fn is_in_place(&self) -> bool {
+        let identity = |it: io::Result<fs::Metadata>| it.map(|it| (it.dev(), it.ino())).ok();
+        identity(fs::metadata(&self.path)) == identity(self.file.metadata())
+    }
+
     /// After an error the file may still hold older proofs, so the server must promise nothing more.
+    pub fn clear(&self) -> io::Result<()> {
+        self.file.set_len(0)
+    }
+
+    /// After an error the file must be [cleared](Self::clear).
     pub fn replace(&self, proofs: &Proofs) -> io::Result<()> {
         let checksummed = checksummed::encode(&(&self.owner, proofs));
         let bytes = [&(checksummed.len() as u32).to_le_bytes(), &checksummed[..]].concat();
-        self.file
-            .write_all_at(&bytes, 0)
-            .or_else(|_| self.file.set_len(0))
+        self.file.write_all_at(&bytes, 0)
     }
 }
 

@@ -4,18 +4,13 @@ use std::{
     collections::BTreeMap,
     io,
     path::{Path, PathBuf},
-    sync::{
-        Arc,
-        atomic::{AtomicBool, Ordering},
-        mpsc::RecvTimeoutError,
-    },
+    sync::{atomic::Ordering, mpsc::RecvTimeoutError},
     time::{Duration, Instant},
 };
 
 use anyhow::anyhow;
 use api::{Cursor, FeedPage, WallTime, feed::FeedReport};
 use authority::Paths;
-use signal_hook::consts::{SIGINT, SIGTERM};
 use wire::ShardId;
 
 use crate::{
@@ -24,11 +19,11 @@ use crate::{
     group::Target,
     readers::{Until, cursor_moves},
     selection::{Saved, Selection, Starts},
+    signals::{LOOK_FOR_SIGNALS_EVERY, stop_on_signals},
 };
 
 /// How long a batch lasts, and so how much is given again after a crash.
 const BATCH_INTERVAL: Duration = Duration::from_secs(1);
-const LOOK_FOR_SIGNALS_EVERY: Duration = Duration::from_millis(100);
 
 /// Give every saved report, each vehicle's in order, as lines of JSON
 ///
@@ -118,16 +113,6 @@ impl Feed {
         };
         progress.end_batch(delivery).and(outcome)
     }
-}
-
-pub fn stop_on_signals() -> io::Result<Arc<AtomicBool>> {
-    let stop = Arc::new(AtomicBool::new(false));
-    for signal in [SIGINT, SIGTERM] {
-        // A second signal ends the process even if nobody is reading its output.
-        signal_hook::flag::register_conditional_default(signal, stop.clone())?;
-        signal_hook::flag::register(signal, stop.clone())?;
-    }
-    Ok(stop)
 }
 
 /// How far each shard's reports have got.

@@ -18,16 +18,15 @@ use api::{
 };
 use authority::Paths;
 
-use super::feed::stop_on_signals;
 use crate::{
     group::Target,
+    signals::{LOOK_FOR_SIGNALS_EVERY, stop_on_signals},
     sink::{self, find_helper},
     times::moment,
 };
 
 /// For the lanes to end their transactions. One that is left open holds up consumers until the broker ends it.
 const STOP_TIMEOUT: Duration = Duration::from_secs(15);
-const LOOK_FOR_SIGNALS_EVERY: Duration = Duration::from_millis(100);
 
 /// Deliver every saved report to another system, exactly once
 #[derive(clap::Args)]

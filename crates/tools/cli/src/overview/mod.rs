@@ -10,6 +10,7 @@ mod clocks;
 mod disks;
 mod erasures;
 mod history;
+mod hosts;
 mod render;
 mod splits;
 mod upgrade;
@@ -46,6 +47,8 @@ pub struct Overview {
     pub age_of_evidence: Duration,
     /// What is wrong and what to do about it, most urgent first.
     pub advice: Vec<String>,
+    /// What servers' machines withhold from them.
+    host_notes: Vec<String>,
     /// How long reports could go on being acknowledged with the control group down.
     keys_last_s: Option<u64>,
     /// How far the dates that reports are given are ahead of this machine's clock.
@@ -239,6 +242,7 @@ impl Overview {
                 .into(),
             age_of_evidence: health::age_of_verdict(&status),
             advice: Vec::new(),
+            host_notes: Vec::new(),
             keys_last_s: status
                 .keys_until
                 .zip(status.time)
@@ -261,6 +265,7 @@ impl Overview {
             upgrade: health::Upgrade::of(&status),
         };
         overview.advice = overview.advise();
+        overview.host_notes = overview.about_hosts();
         Ok(overview)
     }
 

@@ -57,6 +57,10 @@ impl Overview {
                 .iter()
                 .map(|advice| format!("* {advice}\n"))
                 .collect(),
+            self.host_notes
+                .iter()
+                .map(|note| format!("note: {note}\n"))
+                .collect(),
         ];
         parts
             .into_iter()
