@@ -357,13 +357,17 @@ impl World {
 
     /// As its leader has it.
     pub fn status_of(&self, log: LogId) -> LogStatus {
+        self.status_if_led(log).expect("it has a leader")
+    }
+
+    pub fn status_if_led(&self, log: LogId) -> Option<LogStatus> {
         let logs = self
             .machines
             .values()
             .flat_map(|it| it.running())
             .flat_map(|it| it.server.logs());
         let mut logs = logs.filter(|(id, status)| *id == log && status.is_leading());
-        logs.next().expect("it has a leader").1
+        logs.next().map(|(_, status)| status)
     }
 
     /// Every file on a server's disk, oldest first within a folder, with how many bytes come before its last zeros.

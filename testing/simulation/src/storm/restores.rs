@@ -3,6 +3,7 @@
 //! Each history that is lost has splits, erasures and purges of its own, among restarts, partitions and the store's
 //! faults. No disk is lost and no server is added, since a cold copy is of the servers that there were. In one storm
 //! of four, a server is then booted on a copy of its lost disk, and after that on its cold copy.
+//! Snapshots must be noticed before anybody declares them, and no mere blackout may be taken for them.
 
 use std::time::Duration;
 
@@ -49,7 +50,11 @@ pub fn storm_of_restores(seed: u64) -> u64 {
         spell(&mut world, &mut rng);
         let late = world.servers()[seed as usize % 6];
         let lost = seed.is_multiple_of(4).then(|| world.copy_disk_of(late));
-        world.return_to(&copy, rng.random());
+        let file_by_file = rng.random();
+        world.return_to(&copy, file_by_file);
+        if !file_by_file {
+            world.run_until_snapshots_are_noticed();
+        }
         world.restore_in_place(history);
         if let Some(lost) = lost {
             world.boot_on(late, &lost, &[]);
