@@ -9,6 +9,7 @@ mod congestion;
 mod damage;
 mod erasure;
 mod failover;
+mod footprints;
 mod forgeries;
 mod former_voters;
 mod full_disks;

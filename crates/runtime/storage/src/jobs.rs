@@ -96,7 +96,13 @@ impl Jobs {
             Job::Sweep(sweep) => archive::sweep(shared, sweep),
             Job::Sample(sample) => archive::sample(shared, sample),
             Job::BackUp { epoch, backup } => archive::back_up(shared, epoch, *backup),
-            Job::FindBackup { shard } => archive::find_backup(shared, shard),
+            Job::FindTraces { shard, log } => archive::find_traces(shared, shard, log),
+            Job::LeaveFootprint {
+                shard,
+                name,
+                log,
+                rank,
+            } => archive::leave_footprint(shared, (shard, name), log, rank),
             Job::ReadEndings { shard } => archive::read_backup(shared, shard, move |backup| {
                 let endings = backup.as_ref().map(server::Endings::of);
                 Done::ReadEndings { shard, endings }
@@ -266,7 +272,8 @@ fn carry_out(
         | Job::Sweep(_)
         | Job::UseStoreKey(_)
         | Job::BackUp { .. }
-        | Job::FindBackup { .. }
+        | Job::FindTraces { .. }
+        | Job::LeaveFootprint { .. }
         | Job::ReadEndings { .. }
         | Job::ReadBackup { .. }
         | Job::Sample(_) => {

@@ -20,24 +20,49 @@ use server::Backup;
 const CLAIM: &str = "claim";
 const FAREWELL: &str = "farewell";
 
-/// The number of the last claim, and the history that owns the store. One that no server has tagged counts for nothing.
-fn last_claim(store: &Store, group: u64, roots: &Roots) -> Result<(u64, u64), Error> {
-    let listed = store.list(&format!("group-{group:016x}/owners"))?;
-    let claims = BTreeSet::from_iter(listed.iter().filter_map(|it| {
-        let (number, history) = it.name.split_once('-')?;
-        Some((number.parse().ok()?, u64::from_str_radix(history, 16).ok()?))
-    }));
-    for claim in claims.into_iter().rev() {
-        let path = claim_path(group, claim);
-        let tag = match store.read_whole(&path) {
-            Err(Error::Missing(_)) => continue,
-            read => postcard::from_bytes::<StoreTag>(&read?),
-        };
-        if tag.is_ok_and(|it| is_genuine(&it, (group, roots), CLAIM, &path)) {
-            return Ok(claim);
+/// The histories that have claimed a store, in order, each with its claim's number. The group's first needs no claim.
+pub(crate) struct Owners(Vec<(u64, u64)>);
+
+impl Owners {
+    /// A claim that no server has tagged counts for nothing.
+    pub fn read(store: &Store, directory: &Directory) -> Result<Self, Error> {
+        let (group, roots) = (directory.group, &directory.roots());
+        let listed = store.list(&format!("group-{group:016x}/owners"))?;
+        let claims = BTreeSet::from_iter(listed.iter().filter_map(|it| {
+            let (number, history) = it.name.split_once('-')?;
+            Some((number.parse().ok()?, u64::from_str_radix(history, 16).ok()?))
+        }));
+        let mut owners = vec![(0, group)];
+        for claim in claims {
+            let path = claim_path(group, claim);
+            let tag = match store.read_whole(&path) {
+                Err(Error::Missing(_)) => continue,
+                read => postcard::from_bytes::<StoreTag>(&read?),
+            };
+            if tag.is_ok_and(|it| is_genuine(&it, (group, roots), CLAIM, path.as_bytes())) {
+                owners.push(claim);
+            }
         }
+        Ok(Self(owners))
     }
-    Ok((0, group))
+
+    fn last_claim(&self) -> (u64, u64) {
+        self.0[self.0.len() - 1]
+    }
+
+    pub fn present(&self) -> u64 {
+        self.last_claim().1
+    }
+
+    pub fn include(&self, history: u64) -> bool {
+        self.0.iter().any(|it| it.1 == history)
+    }
+
+    /// Whether `history` is `ours`, or has had the store since `ours` last did.
+    pub fn is_or_follows(&self, history: u64, ours: u64) -> bool {
+        let turn = |history| self.0.iter().rposition(|it| it.1 == history);
+        history == ours || turn(ours).is_some() && turn(history) > turn(ours)
+    }
 }
 
 fn claim_path(group: u64, (number, history): (u64, u64)) -> String {
@@ -45,14 +70,19 @@ fn claim_path(group: u64, (number, history): (u64, u64)) -> String {
 }
 
 /// Any series' key will do, since these outlast a fresh rekey. So will the next root's, which a later history may have.
-fn is_genuine(tag: &StoreTag, (group, roots): (u64, &Roots), kind: &str, text: &str) -> bool {
+pub(crate) fn is_genuine(
+    tag: &StoreTag,
+    (group, roots): (u64, &Roots),
+    kind: &str,
+    bytes: &[u8],
+) -> bool {
     let certificate = &tag.certificate;
     let is_successors = certificate.terms.group == group && certificate.is_from(&roots.successor());
-    (is_successors || roots.have_certified(group, certificate)) && tag.covers(kind, text.as_bytes())
+    (is_successors || roots.have_certified(group, certificate)) && tag.covers(kind, bytes)
 }
 
 pub fn owner(store: &Store, directory: &Directory) -> Result<u64, Error> {
-    Ok(last_claim(store, directory.group, &directory.roots())?.1)
+    Ok(Owners::read(store, directory)?.present())
 }
 
 /// Only after a roll call that nobody has answered.
@@ -62,7 +92,7 @@ pub fn claim(
     history: u64,
     key: &StoreKey,
 ) -> Result<(), Error> {
-    let (last, _) = last_claim(store, directory.group, &directory.roots())?;
+    let (last, _) = Owners::read(store, directory)?.last_claim();
     let path = claim_path(directory.group, (last.saturating_add(1), history));
     let tag = postcard::to_stdvec(&key.tag(CLAIM, path.as_bytes()));
     store.put(&path, &tag.expect("a vector never fills"))
@@ -169,7 +199,7 @@ impl Farewell {
         };
         let parse = || {
             let (tag, text) = postcard::from_bytes::<(StoreTag, String)>(&tagged).ok()?;
-            is_genuine(&tag, (group, roots), FAREWELL, &text).then_some(())?;
+            is_genuine(&tag, (group, roots), FAREWELL, text.as_bytes()).then_some(())?;
             let mut fields = text.splitn(4, ' ');
             let history = (fields.next()?.parse().ok()?, fields.next()?.parse().ok()?);
             Some(Self {

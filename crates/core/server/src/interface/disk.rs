@@ -146,9 +146,18 @@ pub enum Job {
         epoch: u64,
         backup: Box<Backup<Flush>>,
     },
-    /// Asks for the rank of the shard's latest backup.
-    FindBackup {
+    /// Asks the store for whatever is from beyond the end of `log`.
+    FindTraces {
         shard: ShardId,
+        log: Box<crate::LogOutline>,
+    },
+    /// Writes the footprint of the end of `log` over any other of that name. It is always answered.
+    LeaveFootprint {
+        shard: ShardId,
+        name: u64,
+        log: Box<crate::LogOutline>,
+        /// What a leader of release 0.1.0 would have left instead.
+        rank: Option<Rank>,
     },
     /// Reads the shard's latest backup. It is answered only if that succeeds.
     ReadEndings {
@@ -372,9 +381,14 @@ pub enum Done {
         shard: ShardId,
         erasures: u32,
     },
-    FoundBackup {
+    FoundTraces {
         shard: ShardId,
-        found: Result<Option<Rank>, String>,
+        found: Result<crate::Traces, String>,
+    },
+    LeftFootprint {
+        shard: ShardId,
+        name: u64,
+        outcome: Result<crate::Footprinted, String>,
     },
     ReadEndings {
         shard: ShardId,

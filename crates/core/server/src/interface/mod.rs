@@ -4,6 +4,7 @@ mod archive;
 mod backup;
 mod disk;
 mod endings;
+mod footprint;
 mod reads;
 mod replies;
 
@@ -17,6 +18,7 @@ pub use disk::{
     SavedReplica, Scan, Task, TaskKind,
 };
 pub use endings::Endings;
+pub use footprint::{Footprint, Footprinted, LogOutline, Traces};
 pub use reads::{CallId, HistoryRead, ReadMessage, ReadReply, ReadRequest};
 pub use replies::{Replies, ReturnPath};
 // What callers of the API see too, and so is defined below this crate.

@@ -44,7 +44,8 @@ impl Server {
             | Done::Wiped { shard, .. }
             | Done::Swept { shard, .. }
             | Done::BackedUp { shard, .. }
-            | Done::FoundBackup { shard, .. }
+            | Done::FoundTraces { shard, .. }
+            | Done::LeftFootprint { shard, .. }
             | Done::ReadEndings { shard, .. }
             | Done::ReadBackup { shard, .. }
             | Done::Sampled { shard, .. } => LogId::Shard(shard),

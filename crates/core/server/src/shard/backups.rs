@@ -1,9 +1,6 @@
 //! When a leader puts a new [backup](crate::Backup) of its shard in the archive.
 //!
 //! Nothing waits for one but the deletion of archived objects. While the store fails, the last backup grows older.
-//!
-//! While the archive is paused, only a backup's rank is written, and only by a leader that has left no other trace. So
-//! [snapshots of the disks](super::rollback) can still find that the group has run since.
 
 use std::{sync::Arc, time::Duration};
 
@@ -38,7 +35,6 @@ pub(super) struct Backups {
     /// How many [`BackUp`](super::state::Command::BackUp) commands have been applied.
     requests: u64,
     not_before: Duration,
-    has_left_a_rank: bool,
     /// Why the last attempt failed.
     pub obstacle: Option<String>,
 }
@@ -63,7 +59,6 @@ impl Backups {
             last_tried: None,
             requests: 0,
             not_before: now + FIRST_AFTER,
-            has_left_a_rank: false,
             obstacle: None,
         }
     }
@@ -121,8 +116,7 @@ impl Backups {
         cx: &Context,
     ) -> Option<Job> {
         let directory = cx.directory();
-        let has_left_a_trace = self.last.is_some() || self.has_left_a_rank;
-        let Some(archive) = archive_for(cx).filter(|it| !(it.paused && has_left_a_trace)) else {
+        let Some(archive) = archive_for(cx) else {
             self.obstacle = None;
             return None;
         };
@@ -137,11 +131,7 @@ impl Backups {
             self.obstacle = None;
             return None;
         }
-        let rank = Rank {
-            series: state.ledger.series_rank(),
-            position: replica.position(),
-            time: state.time,
-        };
+        let rank = rank_of(state, replica);
         let secret = cx.gossip.secret_of(directory.latest_key());
         let Some(secret) = secret.filter(|it| it.handshake_key().id().rank() >= rank.series) else {
             self.obstacle = Some("its leader has yet to get the key that tags its backups".into());
@@ -185,10 +175,6 @@ impl Backups {
             return;
         };
         self.not_before = now + ((now - taken.began) * 9).clamp(MIN_REST, MAX_REST);
-        if (taken.directory.archive.as_ref()).is_some_and(|it| it.paused) {
-            self.has_left_a_rank = outcome.is_ok();
-            return;
-        }
         self.obstacle = outcome.err();
         if self.obstacle.is_none() {
             self.last = Some(taken);
@@ -196,16 +182,20 @@ impl Backups {
     }
 }
 
-/// The settings under which this server may write to its store, if only a rank. While a restoration has the group shut, the backups
+pub(super) fn rank_of(state: &State, replica: &Replica) -> Rank {
+    Rank {
+        series: state.ledger.series_rank(),
+        position: replica.position(),
+        time: state.time,
+    }
+}
+
+/// The settings under which this server may write to its store. While a restoration has the group shut, the backups
 /// there are the only record of what it has lost.
 fn archive_for(cx: &Context) -> Option<&Archive> {
     let directory = cx.directory();
-    let (archive, region) = (
-        directory.archive.as_ref()?,
-        directory.layout.region_of_server(cx.me)?,
-    );
-    let is_ours = archive.url_in(region).is_some() && !archive.unconfirmed.contains(region);
-    (is_ours && !directory.is_shut()).then_some(archive)
+    let may_write = directory.may_write_to_store(cx.me) && !directory.is_shut();
+    directory.archive.as_ref().filter(|_| may_write)
 }
 
 /// Whether a restore would take the same from both. It places the shards afresh.

@@ -26,7 +26,7 @@ pub(super) struct StandIns {
 
 impl Shard {
     pub(super) fn is_kept_waiting_by_the_store(&self, replica: &Replica, cx: &Context) -> bool {
-        self.rollback.is_unchecked(&self.state, replica, cx) || self.replay.is_late(cx.now)
+        self.is_unchecked(replica, cx) || self.replay.is_late(cx.now)
     }
 
     pub(super) fn look_for_stand_ins(&mut self, replica: &Replica, cx: &Context, rpc: &mut Rpc) {
@@ -42,11 +42,14 @@ impl Shard {
         }
     }
 
-    pub fn try_store_for(&mut self, leader: ServerId, endings: bool) -> Job {
+    pub fn try_store_for(&mut self, leader: ServerId, endings: bool, cx: &Context) -> Option<Job> {
         self.stand_ins.asked_by = Some(leader);
-        match endings {
-            true => Job::ReadEndings { shard: self.id },
-            false => Job::FindBackup { shard: self.id },
+        if endings {
+            Some(Job::ReadEndings { shard: self.id })
+        } else if self.has_only_begun_the_era(cx) {
+            self.leave_footprint(None, cx)
+        } else {
+            Some(self.find_traces(cx))
         }
     }
 

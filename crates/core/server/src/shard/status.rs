@@ -66,7 +66,10 @@ impl Shard {
         let view = history_view(&self.state, &self.memtable, replica, cx);
         let archive = self.history.archive_progress(&view);
         status.archive = ArchiveProgress {
-            obstacle: archive.obstacle.or(self.backups.obstacle.clone()),
+            obstacle: archive
+                .obstacle
+                .or(self.backups.obstacle.clone())
+                .or(self.footprints.obstacle.clone()),
             backed_up: self.backups.date(),
             ..archive
         };
@@ -78,10 +81,7 @@ impl Shard {
         let signs = [
             (cx.directory().is_shut(), Rollback::Shut),
             (cx.awaits_restoration(), Rollback::CopiedDisk),
-            (
-                self.rollback.is_behind(&self.state, replica, cx),
-                Rollback::BehindBackup,
-            ),
+            (self.is_behind(replica, cx), Rollback::BehindBackup),
             (
                 self.is_kept_waiting_by_the_store(replica, cx),
                 Rollback::Unchecked,

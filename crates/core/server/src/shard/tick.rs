@@ -28,8 +28,8 @@ impl Shard {
         out: &mut Outbox,
     ) {
         if self.leader.is_some() {
-            out.jobs
-                .extend(self.rollback.tick(self.id, &self.state, replica, cx));
+            out.jobs.extend(self.tick_rollback_check(replica, cx));
+            out.jobs.extend(self.tick_footprints(replica, cx));
             self.look_for_stand_ins(replica, cx, rpc);
         }
         self.tick_leader(replica, cx, load);

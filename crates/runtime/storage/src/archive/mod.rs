@@ -8,15 +8,18 @@ mod check;
 pub mod copies;
 mod earlier_versions;
 mod fence;
+mod footprints;
 pub mod indexes;
 mod inspect;
 mod object;
 mod owner;
 mod probe;
 mod purge;
+mod ranks;
 mod sample;
 mod strays;
 mod sweep;
+mod traces;
 mod transfer;
 pub mod vouchers;
 
@@ -29,12 +32,14 @@ use types::ArchiveStatus;
 use wire::ShardId;
 
 pub use self::{
-    back_up::{back_up, find_backup, read_backup},
+    back_up::{back_up, read_backup},
     check::check,
+    footprints::leave_footprint,
     inspect::{ArchiveInspection, ArchiveListing},
     probe::probe,
     sample::sample,
     sweep::sweep,
+    traces::find_traces,
     transfer::transfer,
 };
 use crate::{Threads, lock, pacing::Throttle, pieces::cache::Cache, shared::Shared};
@@ -90,6 +95,7 @@ pub enum Work {
     Sample(ShardId),
     BackUp(ShardId),
     FindBackup(ShardId),
+    LeaveFootprint(ShardId),
 }
 
 impl Default for ArchiveClient {
@@ -137,7 +143,7 @@ impl ArchiveClient {
 /// Does `job` on a new thread, unless too much such work is under way. Returns whether it began.
 pub fn spawn(shared: &Arc<Shared>, work: Work, job: impl FnOnce(&Shared) + Send + 'static) -> bool {
     let limit = match work {
-        Work::Probe | Work::FindBackup(_) => MAX_PROBES,
+        Work::Probe | Work::FindBackup(_) | Work::LeaveFootprint(_) => MAX_PROBES,
         Work::Transfer(..)
         | Work::Purge(..)
         | Work::Compare(_)

@@ -62,6 +62,13 @@ impl Calendar {
         &self.blackouts
     }
 
+    /// Where the era of the entry at `position` began. `None` if that is so long ago that eras have been joined.
+    pub fn era_at(&self, position: GroupTime) -> Option<GroupTime> {
+        let begun = self.blackouts.partition_point(|it| it.start < position);
+        let began = self.blackouts[..begun].last().map(|it| it.end);
+        (begun > 1 || self.blackouts.len() < MAX_BLACKOUTS).then(|| began.unwrap_or_default())
+    }
+
     pub fn date_of(&self, position: GroupTime) -> WallTime {
         self.offset_at(position).date_at(position)
     }

@@ -93,6 +93,8 @@ pub(crate) struct Effects {
     pub compact: bool,
     pub probe: bool,
     pub back_up: bool,
+    /// It begins an era after a span that nobody measured, and not on the word of a restoration.
+    pub ends_a_blackout: bool,
     pub manifest_changes: Vec<ManifestChange>,
 }
 
@@ -130,7 +132,7 @@ impl State {
             self.timeline.add_reports(self.time);
             self.ledger.keys_since.get_or_insert(self.time);
         }
-        let mut effects = Effects::default();
+        let (mut effects, mut is_accounted_for) = (Effects::default(), false);
         for command in header.commands() {
             match command {
                 Command::Open(ref handover) => {
@@ -172,11 +174,13 @@ impl State {
                 }
                 _ => {}
             }
+            is_accounted_for |= matches!(command, Command::EnterEra(_) | Command::Restored { .. });
             self.ledger.apply(&command);
             self.stage.apply(&command);
         }
         if self.ledger.era != previous_era {
             self.calendar.add_blackout(previous_time..self.time);
+            effects.ends_a_blackout = !is_accounted_for && previous_era != Default::default();
         }
         (entry, effects)
     }

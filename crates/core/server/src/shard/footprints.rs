@@ -1,0 +1,173 @@
+//! When a leader leaves a [footprint](Footprint) in the store.
+//!
+//! Only the first after a blackout is [waited for](super::rollback). The rest let snapshots of a running group be
+//! noticed too. A pause stops none of them.
+
+use std::time::Duration;
+
+use rand::Rng;
+use replication::Replica;
+
+use super::{Shard, backups::rank_of, state::State};
+use crate::{Checkpoint, Footprint, Footprinted, Job, LogOutline, context::Context};
+
+/// While reports arrive. Snapshots of a running group can lack this much and go unnoticed.
+const RENEW_EVERY: Duration = Duration::from_secs(60);
+/// A new leader has more urgent work.
+const FIRST_AFTER: Duration = Duration::from_secs(2);
+/// So that a fleet's registration, or a store that fails at once, costs few requests.
+const REST: Duration = Duration::from_millis(500);
+
+/// The last entry that a replica has applied, apart from Raft's own.
+#[derive(Clone, Copy)]
+pub(super) struct LastEntry {
+    pub index: u64,
+    /// A leader adds nothing to such an entry until the store has its footprint. So any later entry tells the next
+    /// leader that it need not wait.
+    pub ends_a_blackout: bool,
+}
+
+/// Of one leader's term.
+pub(super) struct Footprints {
+    /// Of the object that this leader writes over, so that a copy of the store never finds a name gone.
+    name: Option<u64>,
+    last: Option<(Attempt, Footprinted)>,
+    under_way: Option<Attempt>,
+    /// How many [`BackUp`](super::state::Command::BackUp) commands have been applied.
+    requests: u64,
+    is_behind_the_backup: bool,
+    first_at: Duration,
+    not_before: Duration,
+    /// Why the last attempt failed.
+    pub obstacle: Option<String>,
+}
+
+struct Attempt {
+    footprint: Footprint,
+    url: String,
+    began: Duration,
+    reports: u64,
+    requests: u64,
+}
+
+impl LastEntry {
+    pub fn at(checkpoint: Option<&Checkpoint>, state: &State) -> Self {
+        Self {
+            index: checkpoint.map_or(0, |it| it.at.milestone().index),
+            ends_a_blackout: state.calendar.era_at(state.time) == Some(state.time),
+        }
+    }
+}
+
+impl Footprints {
+    pub fn new(now: Duration) -> Self {
+        Self {
+            name: None,
+            last: None,
+            under_way: None,
+            requests: 0,
+            is_behind_the_backup: false,
+            first_at: now + FIRST_AFTER,
+            not_before: now,
+            obstacle: None,
+        }
+    }
+
+    pub fn on_requested(&mut self) {
+        self.requests += 1;
+    }
+
+    pub fn on_backed_up(&mut self) {
+        self.is_behind_the_backup = true;
+    }
+
+    /// `None` until the store has answered about the footprint of that entry.
+    pub fn outcome_at(&self, index: u64) -> Option<Footprinted> {
+        let (attempt, outcome) = self.last.as_ref()?;
+        (attempt.footprint.index == index).then_some(*outcome)
+    }
+
+    pub fn on_done(&mut self, name: u64, outcome: Result<Footprinted, String>, now: Duration) {
+        let Some(attempt) = self.under_way.take_if(|_| self.name == Some(name)) else {
+            return;
+        };
+        self.not_before = now + REST;
+        match outcome {
+            Ok(outcome) => (self.last, self.obstacle) = (Some((attempt, outcome)), None),
+            // It may yet arrive, and must not replace a later one.
+            Err(why) => (self.name, self.obstacle) = (None, Some(why)),
+        }
+    }
+}
+
+impl Shard {
+    /// Of the last entry.
+    pub(super) fn footprint(&self, cx: &Context) -> Footprint {
+        let State { calendar, time, .. } = &self.state;
+        Footprint {
+            history: cx.directory().history(),
+            recovery: self.state.ledger.unsafe_recoveries(),
+            index: self.last_entry.index,
+            era: calendar.era_at(*time).unwrap_or_default(),
+            position: *time,
+        }
+    }
+
+    pub(super) fn outline(&self, cx: &Context) -> Box<LogOutline> {
+        Box::new(LogOutline {
+            end: self.footprint(cx),
+            calendar: self.state.calendar.clone(),
+        })
+    }
+
+    /// Call while leading.
+    pub(super) fn tick_footprints(&mut self, replica: &Replica, cx: &Context) -> Option<Job> {
+        if !self.answers_to_a_store(replica, cx) || cx.directory().is_shut() {
+            self.footprints.obstacle = None;
+            return None;
+        }
+        let is_due = self.owes_a_footprint(replica, cx)
+            || self.is_footprint_stale(cx) && self.as_leader(replica, cx).is_some();
+        is_due.then(|| self.leave_footprint(Some(replica), cx))?
+    }
+
+    fn is_footprint_stale(&self, cx: &Context) -> bool {
+        let (ours, directory) = (&self.footprints, cx.directory());
+        let Some((last, _)) = &ours.last else {
+            return cx.now >= ours.first_at || ours.requests > 0;
+        };
+        ours.obstacle.is_some()
+            || last.requests != ours.requests
+            || last.reports != self.state.reports && cx.now >= last.began + RENEW_EVERY
+            || ours.is_behind_the_backup && directory.may_write_to_store(cx.me)
+            || last.footprint.history != directory.history()
+            || last.footprint.recovery != self.state.ledger.unsafe_recoveries()
+            || Some(&last.url) != directory.store_of(cx.me)
+    }
+
+    /// Whatever a replica has applied is committed, so a follower may leave one too. It gives no `leader`.
+    pub(super) fn leave_footprint(
+        &mut self,
+        leader: Option<&Replica>,
+        cx: &Context,
+    ) -> Option<Job> {
+        if self.footprints.under_way.is_some() || cx.now < self.footprints.not_before {
+            return None;
+        }
+        let (log, ours) = (self.outline(cx), &mut self.footprints);
+        ours.under_way = Some(Attempt {
+            footprint: log.end,
+            url: cx.directory().store_of(cx.me)?.clone(),
+            began: cx.now,
+            reports: self.state.reports,
+            requests: ours.requests,
+        });
+        ours.is_behind_the_backup = false;
+        Some(Job::LeaveFootprint {
+            shard: self.id,
+            name: *ours.name.get_or_insert_with(|| self.rng.random()),
+            log,
+            rank: leader.map(|replica| rank_of(&self.state, replica)),
+        })
+    }
+}
