@@ -14,18 +14,19 @@ group.enroll("van")
 assert group.report("van", ["a1"])
 wait_for("the first backups", lambda: sum(map(bool, group.backups().values())) == 5)
 group.must("archive", "pause")
+at_the_pause = group.backups()
 group.await_health = lambda: group.report("van", ["a2"], patience=60)
 group.take_cold_copy(snapshot=True)
 first = group.lake
 group.lake = shutil.copytree(
     first,
     f"{group.root}/" + ("archive" if "control" in sys.argv else "l'archive"),
-    ignore=shutil.ignore_patterns("ranks"),
+    ignore=shutil.ignore_patterns("*#*"),
 )
 group.with_archive(after="1day")
 # The snapshots and the note are then all that a command which was killed before its change leaves.
 group.lose_every_disk()
-shutil.rmtree(f"{first}/group-{group.id}/ranks", ignore_errors=True)
+group.remove_traces(first, at_the_pause)
 shutil.rmtree(group.lake)
 shutil.copytree(first, group.lake)
 os.remove(f"{group.lake}/group-{group.id}/left")

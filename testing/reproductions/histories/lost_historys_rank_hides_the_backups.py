@@ -34,7 +34,7 @@ time.sleep(2)
 print(g.must("restore", "--in-place", "--yes", "--revoked", "/dev/null"))
 g.with_archive(after="1day")
 if "control" in sys.argv:
-    shutil.rmtree(f"{g.lake}/group-{g.id}/ranks")
+    shutil.rmtree(f"{g.lake}/group-{g.id}/ranks", ignore_errors=True)
 assert g.report("van", ["a1"], patience=40)
 time.sleep(3)
 for it in g.copied:

@@ -1,43 +1,67 @@
-"""Snapshots are taken. The group is started and paused at once, as in bug 346. In the pause a van is revoked, there is a
-`rekey --fresh`, and the servers are restarted. Back on the snapshots it must serve nobody. control: no rekey."""
+"""Snapshots are taken, and the archive is paused before any backup can be made. In the pause a van is revoked, there is a
+`rekey --fresh`, and the servers are restarted. Back on the snapshots the group must serve nobody, keep its store, and
+advise the restore that then brings it back.
 
-import glob
+unbacked: none of the later backups has reached the store."""
+
 import os
 import sys
-import time
 
 from erasure_rig import until
 from group import verdict
 from restore_rig import Fleet
 
-g = Fleet([1] * 5).found().with_archive(after="1day")
-for n in ("stolen", "van"):
-    g.enroll(n)
-    assert g.report(n, ["a1"], patience=60)
-until(lambda: sum(map(bool, g.backups().values())) == 5, 60, "backups")
-print("checkpoints before any flush:", glob.glob(f"{g.data(1)}/shards/*/checkpoint"))
-g.await_health = lambda: time.sleep(0.3)
-g.take_cold_copy(snapshot=True)
-before = g.backups()
-until(lambda: not g.run("archive", "pause").returncode, 60, "the pause")
-assert g.report("van", ["a2"], patience=60)
-g.must("revoke", "stolen")
-if "control" not in sys.argv:
-    g.must("rekey", "--fresh")
-if "norestart" not in sys.argv:
-    time.sleep(2)
-    s = list(g.servers)
-    g.stop()
-    g.start(*s)
-assert g.report("van", ["a3"], patience=40)
-time.sleep(6)
-print(
-    "race won:",
-    before == g.backups(),
-    g.backups(),
-    {os.path.basename(p): open(p).read() for p in glob.glob(f"{g.lake}/group-*/ranks/*")},
-)
-g.return_to_cold_copy()
-if g.report("stolen", ["x"], patience=12):
-    verdict(True, f"the revoked van is acknowledged, and a1 a2 a3 are read as {g.query('van')}")
-verdict(False, g.status().get("condition"))
+group = Fleet([1] * 5).found().with_archive(after="1day")
+for name in ("stolen", "van"):
+    group.enroll(name)
+    assert group.report(name, ["a1"], patience=120)
+until(lambda: sum(map(bool, group.backups().values())) == 5, 120, "the first backups")
+
+
+def start_without_the_store(*servers):
+    os.rename(group.lake, f"{group.root}/away")
+    Fleet.start(group, *servers)
+
+
+group.start, group.await_health = start_without_the_store, lambda: None
+group.take_cold_copy(snapshot=True)
+del group.start
+until(lambda: not group.run("archive", "pause").returncode, 120, "the pause")
+until(lambda: "cannot be asked" in group.run("status").stdout, 120, "the wait for the store")
+early = group.run("archive", "off")
+if not early.returncode or "waiting to compare their logs" not in early.stderr:
+    verdict(True, f"before any footprint, `archive off` says: {early.stdout}{early.stderr}")
+os.rename(f"{group.root}/away", group.lake)
+
+assert group.report("van", ["a2"], patience=120)
+group.must("revoke", "stolen")
+group.must("rekey", "--fresh")
+group.stop()
+before = group.backups()
+group.start(*group.copied)
+assert group.report("van", ["a3"], patience=120)
+until(lambda: all(it - before[shard] for shard, it in group.backups().items()), 120, "later backups")
+
+group.lose_every_disk()
+options = []
+if "unbacked" in sys.argv:
+    os.rename(f"{group.lake}/group-{group.id}/backups", f"{group.root}/backups")
+    open(revoked := f"{group.root}/revoked", "w").write("stolen")
+    options = ["--revoked", revoked]
+group.return_to_cold_copy()
+is_served = lambda: group.report("stolen", ["x"], patience=3)
+signs = lambda: [it["rolled_back"] for it in group.status().get("shards", [])]
+until(lambda: signs() == ["behind_backup"] * 5 or is_served(), 120, "every shard's sign, or an ack")
+if is_served():
+    verdict(True, f"the revoked van is acknowledged, and a1 a2 a3 are read as {group.query('van')}")
+assert "run `wrenfield restore --in-place`" in str(group.status()["advice"])
+os.mkdir(empty := f"{group.root}/empty")
+for change in (["off"], ["set", empty, "--yes"]):
+    said = group.run("archive", *change)
+    if not said.returncode or "later backups or footprints" not in said.stderr:
+        verdict(True, f"on the snapshots, `archive {change[0]}` says: {said.stdout}{said.stderr}")
+
+group.must("restore", "--in-place", "--yes", *options)
+assert group.report("van", ["b1"], patience=120)
+read, is_accepted = group.query("van"), is_served()
+verdict(is_accepted or read != (["a1", "b1"], 0), f"restored; van gives {read}; stolen saves: {is_accepted}")

@@ -2,7 +2,6 @@
 revoked. Back on the snapshots, the group must serve nobody.
 control: the pause comes 8 s after the start."""
 
-import glob
 import sys
 import time
 
@@ -20,8 +19,6 @@ group.take_cold_copy(snapshot=True)
 until(lambda: not group.run("archive", "pause").returncode, 60, "the pause")
 assert group.report("van", ["a2"], patience=120)
 group.must("revoke", "stolen")
-time.sleep(10)
-print("ranks:", len(glob.glob(f"{group.lake}/group-*/ranks/*")))
 
 group.return_to_cold_copy()
 if group.report("stolen", ["x"], patience=15):

@@ -20,6 +20,7 @@ for name in ("stolen", "van"):
     assert group.report(name, ["a1"])
 until(lambda: sum(map(bool, group.backups().values())) == 5, 120, "the first backups")
 group.must("archive", "pause")
+at_the_pause = group.backups()
 group.await_health = lambda: until(lambda: group.report("van", ["a2"]), 120, "an ack")
 group.take_cold_copy(snapshot=True)
 del group.await_health
@@ -28,16 +29,16 @@ first, copied = group.lake, group.backups()
 if is_off:
     group.must("archive", "off")
 else:
-    group.lake = shutil.copytree(first, f"{group.root}/second", ignore=shutil.ignore_patterns("ranks"))
+    group.lake = shutil.copytree(first, f"{group.root}/second", ignore=shutil.ignore_patterns("*#*"))
     group.with_archive(after="1day")
     until(lambda: all(it - copied[shard] for shard, it in group.backups().items()), 120, "later backups")
 
 # They are a sign of their own (bug 332), and would hide a failure to follow the note.
-shutil.rmtree(f"{first}/group-{group.id}/ranks", ignore_errors=True)
+group.lose_every_disk()
+group.remove_traces(first, at_the_pause)
 
 if "interrupted" in sys.argv:
     # The snapshots and the note are then all that a command which was killed before its change leaves.
-    group.lose_every_disk()
     shutil.rmtree(group.lake)
     shutil.copytree(first, group.lake)
     os.remove(f"{group.lake}/group-{group.id}/left")

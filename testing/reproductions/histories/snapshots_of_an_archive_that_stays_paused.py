@@ -2,8 +2,6 @@
 revoked. Every disk goes back to its snapshot. The group must serve nobody until `restore --in-place`.
 A mere blackout in the pause must stop nothing, before the restore or after it."""
 
-import os
-
 from erasure_rig import until
 from group import verdict
 from restore_rig import Fleet
@@ -19,9 +17,6 @@ group.await_health = lambda: None
 group.take_cold_copy(snapshot=True)
 assert group.report("van", ["a2"], patience=120)
 group.must("revoke", "stolen")
-# Like a backup, the sign takes a new leader a few seconds.
-ranks = f"{group.lake}/group-{group.id}/ranks"
-until(lambda: all(os.path.exists(f"{ranks}/{shard}") for shard in range(5)), 60)
 
 group.return_to_cold_copy()
 is_served = lambda: group.report("stolen", ["x"], patience=3)

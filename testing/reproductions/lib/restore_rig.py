@@ -56,6 +56,15 @@ class Fleet(Rig):
             int(os.path.basename(it)): {name for name in os.listdir(it) if "#" not in name} for it in folders
         }
 
+    def remove_traces(self, lake, backups):
+        """Takes from `lake` whatever shows that the group has run since it had those `backups`."""
+        for folder in ("footprints", "ranks"):
+            shutil.rmtree(f"{lake}/group-{self.id}/{folder}", ignore_errors=True)
+        for shard, names in backups.items():
+            for path in glob.glob(f"{lake}/group-{self.id}/backups/{shard}/*"):
+                if os.path.basename(path) not in names:
+                    os.remove(path)
+
     def await_backups(self):
         """Until each shard has been backed up twice more, so that the backups have all that has happened
         so far."""

@@ -34,15 +34,16 @@ fn report(world: &mut World) {
     world.run_until_acked(TIMEOUT);
 }
 
-fn folder(world: &World) -> String {
+/// The paths of the first vehicle's shard's.
+fn objects_in(world: &World, folder: &str) -> Vec<String> {
     let (group, shard) = (world.directory().group, world.shard_of(0));
-    format!("group-{group:016x}/footprints/{shard}")
+    let folder = format!("group-{group:016x}/{folder}/{shard}");
+    let names = world.store_at("lake").names(&folder).unwrap();
+    Vec::from_iter(names.iter().map(|it| format!("{folder}/{it}")))
 }
 
-/// Of the first vehicle's shard.
 fn footprints(world: &World) -> Vec<String> {
-    let names = world.store_at("lake").names(&folder(world)).unwrap();
-    Vec::from_iter(names.iter().map(|it| format!("{}/{it}", folder(world))))
+    objects_in(world, "footprints")
 }
 
 fn assert_is_held_up(world: &mut World) {
@@ -105,10 +106,8 @@ fn snapshots_of_a_running_group_are_noticed_a_minute_after_a_report_or_at_once_a
         pause(&mut world);
         world.run_for(seconds(20));
         let copy = world.take_snapshots_while_running();
-        let (shard, mut others) = (world.shard_of(0), 1..12);
-        let neighbour = others.find(|it| world.shard_of(*it) == shard).unwrap();
         match revokes {
-            true => world.inflict(Fault::Revoke(neighbour)),
+            true => (1..12).for_each(|it| world.inflict(Fault::Revoke(it))),
             false => report(&mut world),
         }
         world.run_for(seconds(if revokes { 15 } else { 75 }));
@@ -147,7 +146,8 @@ fn a_leader_that_takes_over_before_the_footprint_is_stored_waits_for_the_store_t
     let (epoch, before) = (world.status_of(log).epoch.unwrap(), footprints(&world));
     world.reboot_all();
     // The entry that begins an era takes a step in the keys.
-    while (world.status_if_led(log).and_then(|it| it.epoch)).is_none_or(|it| it.step == epoch.step) {
+    while (world.status_if_led(log).and_then(|it| it.epoch)).is_none_or(|it| it.step == epoch.step)
+    {
         world.run_for(Duration::from_millis(1));
     }
     world.inflict(Fault::Store(StoreFault::Down, seconds(40)));
@@ -197,7 +197,10 @@ fn footprints_do_not_pile_up_and_one_that_no_server_wrote_stops_nothing() {
         report(&mut world);
         world.run_for(seconds(75));
         assert_eq!(footprints(&world), names);
-        assert_ne!(world.store_at("lake").read_whole(&names[0]).unwrap(), before);
+        assert_ne!(
+            world.store_at("lake").read_whole(&names[0]).unwrap(),
+            before
+        );
     }
 }
 
@@ -206,10 +209,6 @@ fn a_store_with_no_footprint_is_judged_by_its_backup_and_its_rank_apart() {
     for (seed, is_paused) in [(11, false), (12, true)] {
         let mut world = archiving(seed);
         let copy = world.take_cold_copy();
-        if is_paused {
-            world.inflict(Fault::Store(StoreFault::Down, seconds(15)));
-            pause(&mut world);
-        }
         report(&mut world);
         world.run_for(seconds(20));
         let (store, shard) = (world.store_at("lake"), world.shard_of(0));
@@ -220,10 +219,40 @@ fn a_store_with_no_footprint_is_judged_by_its_backup_and_its_rank_apart() {
         let rank = format!("1-1-0-1-1-{}", if is_paused { now } else { 1 });
         let path = format!("group-{:016x}/ranks/{shard}", world.directory().group);
         store.put(&path, rank.as_bytes()).unwrap();
-        for path in footprints(&world) {
+        let backups = objects_in(&world, "backups").into_iter();
+        for path in (backups.filter(|_| is_paused)).chain(footprints(&world)) {
             store.delete(&path).unwrap();
         }
 
         assert_is_held_up(&mut world);
     }
+}
+
+#[test]
+fn a_pause_stops_routine_backups_and_deletions_but_a_revocation_in_it_survives_a_restore() {
+    let mut world = archiving(13);
+    let copy = world.take_cold_copy();
+    world.set_archive(Archive {
+        paused: true,
+        ..Archive::new("lake".into(), 1)
+    });
+    report(&mut world);
+    world.run_for(seconds(60));
+    let before = objects_in(&world, "backups");
+    report(&mut world);
+    world.run_for(seconds(20));
+    assert_eq!(objects_in(&world, "backups"), before);
+
+    world.inflict(Fault::Revoke(0));
+    world.run_for(seconds(20));
+    let after = objects_in(&world, "backups");
+    assert!(before.iter().all(|it| after.contains(it)));
+    world.return_to(&copy, false);
+    world.run_until_snapshots_are_noticed();
+    world.restore_in_place(77);
+
+    let acked = [0, 1].map(|it| world.acked(it));
+    (0..2).for_each(|it| world.push_reports(it, 1));
+    world.run_for(seconds(30));
+    assert_eq!([0, 1].map(|it| world.acked(it)), [acked[0], acked[1] + 1]);
 }

@@ -193,7 +193,7 @@ pub enum Rollback {
     Unchecked,
     /// The data directory is a copy, and no server that has an original has begun an era.
     CopiedDisk,
-    /// The archive has a backup from after the end of its log.
+    /// The archive has a backup or a footprint from after the end of its log.
     BehindBackup,
     /// The root key has said so, and has yet to open the group.
     Shut,

@@ -97,12 +97,9 @@ impl Jobs {
             Job::Sample(sample) => archive::sample(shared, sample),
             Job::BackUp { epoch, backup } => archive::back_up(shared, epoch, *backup),
             Job::FindTraces { shard, log } => archive::find_traces(shared, shard, log),
-            Job::LeaveFootprint {
-                shard,
-                name,
-                log,
-                rank,
-            } => archive::leave_footprint(shared, (shard, name), log, rank),
+            Job::LeaveFootprint { shard, name, log } => {
+                archive::leave_footprint(shared, shard, name, log)
+            }
             Job::ReadEndings { shard } => archive::read_backup(shared, shard, move |backup| {
                 let endings = backup.as_ref().map(server::Endings::of);
                 Done::ReadEndings { shard, endings }

@@ -156,8 +156,6 @@ pub enum Job {
         shard: ShardId,
         name: u64,
         log: Box<crate::LogOutline>,
-        /// What a leader of release 0.1.0 would have left instead.
-        rank: Option<Rank>,
     },
     /// Reads the shard's latest backup. It is answered only if that succeeds.
     ReadEndings {

@@ -1,6 +1,9 @@
 //! When a leader puts a new [backup](crate::Backup) of its shard in the archive.
 //!
 //! Nothing waits for one but the deletion of archived objects. While the store fails, the last backup grows older.
+//!
+//! While the archive is paused, somebody may be copying the store. So a leader makes only its first backup, and one
+//! after each change that a restore must not lose, such as a revocation.
 
 use std::{sync::Arc, time::Duration};
 
@@ -127,11 +130,22 @@ impl Backups {
         }
         let interval = archive.after().clamp(MIN_INTERVAL, MAX_INTERVAL);
         let is_recent = |last: &Taken| cx.now < last.began + interval;
-        if self.last.as_ref().is_some_and(is_recent) && self.is_current(state, directory) {
+        let will_do = match archive.paused {
+            true => self.last.as_ref().is_some_and(|it| {
+                (it.requests, it.manifest.erasures.count())
+                    == (self.requests, state.manifest.erasures.count())
+            }),
+            false => self.last.as_ref().is_some_and(is_recent) && self.is_current(state, directory),
+        };
+        if will_do {
             self.obstacle = None;
             return None;
         }
-        let rank = rank_of(state, replica);
+        let rank = Rank {
+            series: state.ledger.series_rank(),
+            position: replica.position(),
+            time: state.time,
+        };
         let secret = cx.gossip.secret_of(directory.latest_key());
         let Some(secret) = secret.filter(|it| it.handshake_key().id().rank() >= rank.series) else {
             self.obstacle = Some("its leader has yet to get the key that tags its backups".into());
@@ -182,20 +196,16 @@ impl Backups {
     }
 }
 
-pub(super) fn rank_of(state: &State, replica: &Replica) -> Rank {
-    Rank {
-        series: state.ledger.series_rank(),
-        position: replica.position(),
-        time: state.time,
-    }
-}
-
-/// The settings under which this server may write to its store. While a restoration has the group shut, the backups
-/// there are the only record of what it has lost.
+/// The settings under which this server may write to its store, if only a backup. While a restoration has the group
+/// shut, the backups there are the only record of what it has lost.
 fn archive_for(cx: &Context) -> Option<&Archive> {
     let directory = cx.directory();
-    let may_write = directory.may_write_to_store(cx.me) && !directory.is_shut();
-    directory.archive.as_ref().filter(|_| may_write)
+    let (archive, region) = (
+        directory.archive.as_ref()?,
+        directory.layout.region_of_server(cx.me)?,
+    );
+    let is_ours = archive.url_in(region).is_some() && !archive.unconfirmed.contains(region);
+    (is_ours && !directory.is_shut()).then_some(archive)
 }
 
 /// Whether a restore would take the same from both. It places the shards afresh.

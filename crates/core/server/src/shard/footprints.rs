@@ -8,7 +8,7 @@ use std::time::Duration;
 use rand::Rng;
 use replication::Replica;
 
-use super::{Shard, backups::rank_of, state::State};
+use super::{Shard, state::State};
 use crate::{Checkpoint, Footprint, Footprinted, Job, LogOutline, context::Context};
 
 /// While reports arrive. Snapshots of a running group can lack this much and go unnoticed.
@@ -128,7 +128,7 @@ impl Shard {
         }
         let is_due = self.owes_a_footprint(replica, cx)
             || self.is_footprint_stale(cx) && self.as_leader(replica, cx).is_some();
-        is_due.then(|| self.leave_footprint(Some(replica), cx))?
+        is_due.then(|| self.leave_footprint(cx))?
     }
 
     fn is_footprint_stale(&self, cx: &Context) -> bool {
@@ -145,12 +145,8 @@ impl Shard {
             || Some(&last.url) != directory.store_of(cx.me)
     }
 
-    /// Whatever a replica has applied is committed, so a follower may leave one too. It gives no `leader`.
-    pub(super) fn leave_footprint(
-        &mut self,
-        leader: Option<&Replica>,
-        cx: &Context,
-    ) -> Option<Job> {
+    /// Whatever a replica has applied is committed, so a follower may leave one too.
+    pub(super) fn leave_footprint(&mut self, cx: &Context) -> Option<Job> {
         if self.footprints.under_way.is_some() || cx.now < self.footprints.not_before {
             return None;
         }
@@ -167,7 +163,6 @@ impl Shard {
             shard: self.id,
             name: *ours.name.get_or_insert_with(|| self.rng.random()),
             log,
-            rank: leader.map(|replica| rank_of(&self.state, replica)),
         })
     }
 }

@@ -47,7 +47,7 @@ impl Shard {
         if endings {
             Some(Job::ReadEndings { shard: self.id })
         } else if self.has_only_begun_the_era(cx) {
-            self.leave_footprint(None, cx)
+            self.leave_footprint(cx)
         } else {
             Some(self.find_traces(cx))
         }

@@ -11,6 +11,10 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::{Work, connect, spawn};
 use crate::{backups, disk::checksummed, shared::Shared};
 
+/// In a pause no backup is deleted, since a program that copies the store may have listed it. But vehicles may be
+/// enrolled all through a long one, so beyond this many each replaces the last.
+const KEPT_IN_A_PAUSE: usize = 16;
+
 pub fn back_up(shared: &Arc<Shared>, epoch: u64, backup: Backup<Flush>) {
     let (shard, rank) = (backup.shard, backup.rank);
     let answer = move |shared: &Shared, outcome| {
@@ -63,6 +67,7 @@ fn carry_out(shared: &Shared, epoch: u64, backup: Backup<Flush>) -> Result<(), E
     let connection = connect(shared, Some(epoch))?;
     let (group, shard, rank) = (connection.group, backup.shard, backup.rank);
     let history = backup.group.signed.history_rank();
+    let is_paused = backup.group.archive.as_ref().is_some_and(|it| it.paused);
     let key = (shared.store_key())
         .filter(|it| it.certificate().id() == backup.group.key)
         .ok_or_else(|| Error::Unavailable("a new series of keys has just begun".into()))?;
@@ -104,5 +109,6 @@ fn carry_out(shared: &Shared, epoch: u64, backup: Backup<Flush>) -> Result<(), E
     earlier
         .iter()
         .filter(|it| !is_kept(it))
+        .skip(if is_paused { KEPT_IN_A_PAUSE } else { 0 })
         .try_for_each(|&earlier| store.delete(&backups::path(group, shard, earlier)))
 }

@@ -11,10 +11,10 @@ use std::sync::Arc;
 use archive::{Error, Store};
 use directory::{Directory, Trust};
 use keys::StoreTag;
-use server::{Done, Footprint, Footprinted, LogOutline, Rank};
+use server::{Done, Footprint, Footprinted, LogOutline};
 use wire::ShardId;
 
-use super::{Work, connect, ranks, spawn};
+use super::{Work, connect, spawn};
 use crate::{
     disk::checksummed,
     ownership::{Owners, is_genuine},
@@ -36,12 +36,7 @@ struct Found {
     root_number: Option<u8>,
 }
 
-pub fn leave_footprint(
-    shared: &Arc<Shared>,
-    (shard, name): (ShardId, u64),
-    log: Box<LogOutline>,
-    rank: Option<Rank>,
-) {
+pub fn leave_footprint(shared: &Arc<Shared>, shard: ShardId, name: u64, log: Box<LogOutline>) {
     let answer = move |shared: &Shared, outcome: Result<_, Error>| {
         shared.done(Done::LeftFootprint {
             shard,
@@ -49,7 +44,7 @@ pub fn leave_footprint(
             outcome: outcome.map_err(|error| format!("it cannot leave a footprint: {error}")),
         })
     };
-    let job = move |shared: &Shared| answer(shared, leave(shared, (shard, name), &log, rank));
+    let job = move |shared: &Shared| answer(shared, leave(shared, shard, name, &log));
     if !spawn(shared, Work::LeaveFootprint(shard), job) {
         let busy = Error::Unavailable("earlier ones have yet to arrive".into());
         answer(shared, Err(busy));
@@ -58,9 +53,9 @@ pub fn leave_footprint(
 
 fn leave(
     shared: &Shared,
-    (shard, name): (ShardId, u64),
+    shard: ShardId,
+    name: u64,
     log: &LogOutline,
-    rank: Option<Rank>,
 ) -> Result<Footprinted, Error> {
     let connection = connect(shared, None)?;
     let (directory, key) = (shared.directory().zip(shared.store_key()))
@@ -75,9 +70,6 @@ fn leave(
     let tagged = checksummed::encode(&(key.tag(KIND, &bytes), bytes));
     let folder = connection.call(|store| {
         store.put(&path, &tagged)?;
-        if let Some(rank) = rank.filter(|_| owners.present() == log.end.history) {
-            ranks::leave(store, &directory, shard, rank)?;
-        }
         Folder::read(store, &directory, shard)
     })?;
     let is_ours = |it: &&Found| it.path == path && it.footprint == Some(log.end);

@@ -2,15 +2,15 @@
 //! name and, since it makes no backup in a pause, by one in `group-5f0c…/ranks/12`.
 
 use archive::{Error, Store};
-use directory::Directory;
+use directory::{Directory, GroupVersion};
 use server::Rank;
 use wire::ShardId;
 
 use crate::backups;
 
 /// Whether a server of that release may lead a shard.
-pub(super) fn are_in_use(_directory: &Directory) -> bool {
-    true
+pub(super) fn are_in_use(directory: &Directory) -> bool {
+    directory.group_version() < GroupVersion::V2
 }
 
 /// Each must be judged by itself, since either may be of a lost history and outrank the other.
@@ -21,7 +21,7 @@ pub(super) fn read(
 ) -> Result<Vec<Rank>, Error> {
     let (backup, path) = (
         backups::latest_of(store, directory.group, shard)?,
-        path(directory, shard),
+        format!("group-{:016x}/ranks/{shard}", directory.group),
     );
     let name = match store.read_whole(&path) {
         Err(Error::Missing(_)) => return Ok(Vec::from_iter(backup)),
@@ -29,7 +29,7 @@ pub(super) fn read(
     };
     let left = str::from_utf8(&name).ok().and_then(Rank::from_name);
     // None is ever deleted, so one from an old pause may have rotted.
-    if left.is_none() && is_paused(directory) {
+    if left.is_none() && directory.archive.as_ref().is_some_and(|it| it.paused) {
         return Err(Error::Invalid(format!(
             "{path} is damaged; delete it if these are the latest disks"
         )));
@@ -37,25 +37,4 @@ pub(super) fn read(
         tracing::info!("{path} is later than every backup of shard {shard}");
     }
     Ok(backup.into_iter().chain(left).collect())
-}
-
-/// Leaves what a leader of that release would look for.
-pub(super) fn leave(
-    store: &Store,
-    directory: &Directory,
-    shard: ShardId,
-    rank: Rank,
-) -> Result<(), Error> {
-    match are_in_use(directory) && is_paused(directory) {
-        true => store.put(&path(directory, shard), rank.to_string().as_bytes()),
-        false => Ok(()),
-    }
-}
-
-fn is_paused(directory: &Directory) -> bool {
-    directory.archive.as_ref().is_some_and(|it| it.paused)
-}
-
-fn path(directory: &Directory, shard: ShardId) -> String {
-    format!("group-{:016x}/ranks/{shard}", directory.group)
 }

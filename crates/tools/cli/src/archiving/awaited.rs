@@ -9,11 +9,17 @@ use std::{
     time::Duration,
 };
 
+use anyhow::{Context, ensure};
 use api::{Check, GroupStatus, LogStatus, Rollback};
 use directory::{Archive, Member, ServerId};
 
 use super::with_history;
-use crate::{consent::Consent, group::Group, overview::Overview};
+use crate::{
+    consent::Consent,
+    group::Group,
+    overview::Overview,
+    waiting::{Look, Waiting},
+};
 
 /// A leader says that the store keeps it waiting only after 5 s, and a status may be a little old.
 const LOOK_EVERY: Duration = Duration::from_secs(7);
@@ -146,6 +152,45 @@ pub fn ask_if_gone_back(group: &mut Group, consent: &Consent) -> anyhow::Result<
     let servers = latest.layout.servers().map(|(id, it)| (id, it.clone()));
     Backups::look(group, &servers.collect(), latest.archive.as_ref(), false)
         .ask_before_a_cure(consent)
+}
+
+/// Comes before any change of store or of its owner, after which shards that have gone back would find nothing amiss.
+pub fn refuse_if_gone_back(status: &GroupStatus) -> anyhow::Result<()> {
+    ensure!(
+        signs(status).all(|it| it != Rollback::BehindBackup),
+        "the archive has later backups or footprints than the servers' disks, so to change it now would undo revocations \
+         and lose reports in silence. Go back to the latest disks, or run `wrenfield restore --in-place` first. If \
+         `wrenfield archive` shows a thief's store, run `wrenfield recover`"
+    );
+    Ok(())
+}
+
+/// After a blackout, lets every leader leave its footprint in the store that snapshots would name. Only with `consent`
+/// may that store be given up first.
+pub fn await_footprints(group: &mut Group, consent: Option<&Consent>) -> anyhow::Result<()> {
+    let status = Waiting::up_to(LOOK_EVERY).until_clear(|| {
+        let status = group.ask(api::Client::status)?;
+        let may_be_waiting = |it: &LogStatus| {
+            let probe = it.evidence.as_ref().map(|it| it.probe);
+            it.rolled_back.is_none() && probe.is_some_and(|it| it != Check::Passed)
+        };
+        let obstacle = with_history(&status)
+            .find(|(_, seen)| seen.as_ref().is_some_and(may_be_waiting))
+            .map(|(log, _)| format!("{log} has yet to commit anything"));
+        Ok(Look {
+            obstacle,
+            seen: status,
+            age_of_evidence: Duration::ZERO,
+        })
+    })?;
+    refuse_if_gone_back(&status)?;
+    if signs(&status).all(|it| it != Rollback::Unchecked) {
+        return Ok(());
+    }
+    let risk = "Shards are waiting to compare their logs with the present store. To give that up would end the wait, \
+                and might undo revocations and lose reports in silence. Let them reach it first, or if it is gone for \
+                good, follow `wrenfield status`.";
+    consent.context(risk)?.ask(risk)
 }
 
 fn signs(status: &GroupStatus) -> impl Iterator<Item = Rollback> {

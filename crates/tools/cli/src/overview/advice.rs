@@ -164,7 +164,7 @@ impl Overview {
             Some(Rollback::Unchecked) => {
                 return format!(
                     "After a blackout or an unsafe recovery, the archive cannot be asked what the logs have lost, so nothing \
-                     is served: {logs}. They go on as soon as their leaders can reach the store. If it is gone for good, \
+                     is served: {logs}. They go on as soon as their leaders can read and write the store. If it is gone for good, \
                      run `wrenfield restore --in-place --revoked FILE` after a blackout, and then `wrenfield archive set` with another. \
                      If the store has a note that the group was leaving it, they need the next store too, and the leaders' logs say what to do."
                 );
@@ -178,7 +178,7 @@ impl Overview {
             }
             Some(Rollback::Shut) => "A restore has shut the group, and has yet to open it",
             Some(Rollback::BehindBackup) => {
-                "The archive has later backups than the disks have logs"
+                "The archive has later backups or footprints than the disks have logs"
             }
             _ => "The servers have been started on copies of their data directories",
         };
