@@ -5,6 +5,7 @@
 
 use std::time::Duration;
 
+use directory::GroupVersion;
 use rand::Rng;
 use replication::Replica;
 
@@ -48,6 +49,11 @@ struct Attempt {
     began: Duration,
     reports: u64,
     requests: u64,
+}
+
+/// Until an upgrade from release 0.1.0 is finalised, backups must do instead. A group that is shut serves nobody.
+pub(super) fn are_left(cx: &Context) -> bool {
+    cx.directory().group_version() >= GroupVersion::V2 && !cx.directory().is_shut()
 }
 
 impl LastEntry {
@@ -122,7 +128,7 @@ impl Shard {
 
     /// Call while leading.
     pub(super) fn tick_footprints(&mut self, replica: &Replica, cx: &Context) -> Option<Job> {
-        if !self.answers_to_a_store(replica, cx) || cx.directory().is_shut() {
+        if !self.answers_to_a_store(replica, cx) || !are_left(cx) {
             self.footprints.obstacle = None;
             return None;
         }

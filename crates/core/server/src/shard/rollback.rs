@@ -14,7 +14,7 @@ use std::time::Duration;
 
 use replication::Replica;
 
-use super::Shard;
+use super::{Shard, footprints};
 use crate::{Footprinted, Job, Rank, Traces, context::Context, time::Era};
 
 /// `status` says so once the store has kept a shard waiting for this long.
@@ -126,12 +126,11 @@ impl Shard {
             && self.answers_to_a_store(replica, cx)
     }
 
-    /// A group that is shut need not stop there, since it serves nobody.
     #[inline]
     pub(super) fn has_only_begun_the_era(&self, cx: &Context) -> bool {
         self.last_entry.ends_a_blackout
             && !self.ends_before_a_blackout(cx)
-            && !cx.directory().is_shut()
+            && footprints::are_left(cx)
     }
 
     /// Whether it has yet to take step 2.

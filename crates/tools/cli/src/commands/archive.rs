@@ -45,7 +45,7 @@ enum Verb {
         #[command(flatten)]
         target: Target,
     },
-    /// Stop changing the store, so that it can be copied. It is still read, and new history stays local
+    /// Stop changing the store's history, so that it can be copied. It is still read, and new history stays local
     Pause {
         #[command(flatten)]
         target: Target,
