@@ -107,7 +107,7 @@ fn snapshots_of_a_running_group_are_noticed_a_minute_after_a_report_or_at_once_a
         world.run_for(seconds(20));
         let copy = world.take_snapshots_while_running();
         match revokes {
-            true => (1..12).for_each(|it| world.inflict(Fault::Revoke(it))),
+            true => (0..12).for_each(|it| world.inflict(Fault::Revoke(it))),
             false => report(&mut world),
         }
         world.run_for(seconds(if revokes { 15 } else { 75 }));
