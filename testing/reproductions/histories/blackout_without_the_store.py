@@ -1,0 +1,55 @@
+"""After a blackout the store cannot be reached. The group must serve nobody, say why, and go on by itself once the store
+is back. A failover without the store must then hold nothing up.
+
+unwritable: the store can be read, but takes no footprint.
+gone: the store never comes back, and the operator does as `status` says."""
+
+import os
+import shutil
+import sys
+
+from erasure_rig import until
+from group import verdict
+from restore_rig import Fleet
+
+group = Fleet([1] * 5).found().with_archive(after="1day")
+group.enroll("van"), group.enroll("early")
+assert group.report("van", ["a1"], patience=120)
+until(lambda: sum(map(bool, group.backups().values())) == 5, 120, "the first backups")
+
+servers, away = list(group.servers), f"{group.root}/away"
+footprints = f"{group.lake}/group-{group.id}/footprints"
+group.power_off(*servers)
+if "unwritable" in sys.argv:
+    # Permissions would not stop root.
+    shutil.rmtree(footprints)
+    os.symlink(away, footprints)
+else:
+    os.rename(group.lake, away)
+group.start(*servers)
+
+signs = lambda: [it["rolled_back"] for it in group.status().get("shards", [])]
+is_served = lambda: group.report("early", ["x"], patience=3)
+until(lambda: signs() == ["unchecked"] * 5 or is_served(), 120, "every shard's sign, or an ack")
+print(said := group.run("status").stdout)
+if is_served():
+    verdict(True, "a report was acknowledged before the store had a footprint")
+assert "as soon as their leaders can read and write the store" in said
+
+if "unwritable" in sys.argv:
+    assert "cannot leave a footprint" in said
+    os.mkdir(away)
+elif "gone" in sys.argv:
+    assert "run `wrenfield restore --in-place --revoked FILE`" in said
+    group.must("restore", "--in-place", "--revoked", os.devnull, "--yes")
+    group.lake = f"{group.root}/another"
+    group.with_archive(after="1day")
+else:
+    os.rename(away, group.lake)
+assert group.report("van", ["a2"], patience=120)
+
+os.rename(group.lake, f"{group.root}/away again")
+group.power_off(1)
+is_acknowledged = group.report("van", ["a3"], patience=120)
+read = group.query("van")
+verdict(not is_acknowledged or read != (["a1", "a2", "a3"], 0), f"it waited, went on, and gives {read}")

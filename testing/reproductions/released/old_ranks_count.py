@@ -1,0 +1,46 @@
+"""470dfff1 runs on from snapshots with its archive paused, so it leaves nothing but ranks. Today's servers must take a
+mere blackout for what it is, but serve nobody on those snapshots until they have been restored."""
+
+import os
+
+from group import BINARY, verdict
+from previous_release import previous
+from restore_rig import Fleet, wait_for
+
+group = Fleet([1] * 5, binary=previous()).found().with_archive(after="1day")
+for name in ("stolen", "van"):
+    group.enroll(name)
+    assert group.report(name, ["a1"], patience=120)
+wait_for("the first backups", lambda: sum(map(bool, group.backups().values())) == 5)
+group.must("archive", "pause")
+group.await_health = lambda: None
+group.take_cold_copy(snapshot=True)
+assert group.report("van", ["a2"], patience=120)
+group.must("revoke", "stolen")
+ranks = f"{group.lake}/group-{group.id}/ranks"
+wait_for("the ranks", lambda: all(os.path.exists(f"{ranks}/{shard}") for shard in range(5)))
+
+group.stop()
+backups, group.binary = group.backups(), BINARY
+group.start(*group.copied)
+if not group.report("van", ["a3"], patience=120):
+    verdict(True, "the latest disks are held up: " + group.run("status").stdout)
+group.lose_every_disk()
+assert not os.path.exists(f"{group.lake}/group-{group.id}/footprints"), "the upgrade is not finalised"
+os.rename(ranks, f"{group.root}/ranks")
+group.remove_traces(group.lake, backups)
+os.rename(f"{group.root}/ranks", ranks)
+
+group.return_to_cold_copy()
+is_served = lambda: group.report("stolen", ["x"], patience=3)
+signs = lambda: [it["rolled_back"] for it in group.status().get("shards", [])]
+wait_for("every shard's sign, or an ack", lambda: signs() == ["behind_backup"] * 5 or is_served())
+if is_served():
+    verdict(True, f"the revoked van is acknowledged, and a1 a2 a3 are read as {group.query('van')}")
+assert "run `wrenfield restore --in-place`" in str(group.status()["advice"])
+
+open(revoked := f"{group.root}/revoked", "w").write("stolen")
+group.must("restore", "--in-place", "--revoked", revoked, "--yes")
+assert group.report("van", ["b1"], patience=120)
+read, is_accepted = group.query("van"), is_served()
+verdict(is_accepted or read != (["a1", "b1"], 0), f"restored; van gives {read}; stolen saves: {is_accepted}")
