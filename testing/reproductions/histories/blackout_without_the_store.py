@@ -37,7 +37,7 @@ if is_served():
 assert "as soon as their leaders can read and write the store" in said
 
 if "unwritable" in sys.argv:
-    assert "cannot leave a footprint" in said
+    assert "File exists" in said, "the store's own error is shown"
     os.mkdir(away)
 elif "gone" in sys.argv:
     assert "run `wrenfield restore --in-place --revoked FILE`" in said

@@ -5,6 +5,7 @@ advise the restore that then brings it back.
 unbacked: none of the later backups has reached the store."""
 
 import os
+import subprocess as sp
 import sys
 
 from erasure_rig import until
@@ -26,12 +27,15 @@ def start_without_the_store(*servers):
 group.start, group.await_health = start_without_the_store, lambda: None
 group.take_cold_copy(snapshot=True)
 del group.start
-until(lambda: not group.run("archive", "pause").returncode, 120, "the pause")
 until(lambda: "cannot be asked" in group.run("status").stdout, 120, "the wait for the store")
 early = group.run("archive", "off")
 if not early.returncode or "waiting to compare their logs" not in early.stderr:
     verdict(True, f"before any footprint, `archive off` says: {early.stdout}{early.stderr}")
+# The command ends only when the shards go on, but the pause begins at once.
+pause = sp.Popen(group.command("archive", "pause"))
+until(lambda: (group.status().get("archive") or {}).get("paused"), 120, "the pause")
 os.rename(f"{group.root}/away", group.lake)
+pause.wait()
 
 assert group.report("van", ["a2"], patience=120)
 group.must("revoke", "stolen")
