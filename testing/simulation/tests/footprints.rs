@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use directory::{Archive, LogId};
-use server::Rollback;
+use server::{Request, Rollback};
+use wire::SessionId;
 use wrenfield_simulation::{Fault, Shape, StoreFault, World};
 
 const TIMEOUT: Duration = Duration::from_secs(60);
@@ -98,23 +99,28 @@ fn snapshots_are_noticed_after_a_fresh_rekey_in_a_pause() {
     assert_is_held_up_until_restored(&mut world);
 }
 
+/// Each shard speaks for itself, so each is given a revocation.
 #[test]
-fn snapshots_of_a_running_group_are_noticed_a_minute_after_a_report_or_at_once_after_a_revocation()
-{
+fn snapshots_of_a_running_group_are_noticed_after_a_minute_or_at_once_after_a_revocation() {
     for (seed, revokes) in [(5, false), (6, true)] {
         let mut world = archiving(seed);
         pause(&mut world);
         world.run_for(seconds(20));
         let copy = world.take_snapshots_while_running();
-        match revokes {
-            true => (0..12).for_each(|it| world.inflict(Fault::Revoke(it))),
-            false => report(&mut world),
+        if revokes {
+            for shard in Vec::from_iter(world.directory().layout.roots()) {
+                let session = SessionId::new(shard.prefix(), 99);
+                world.command(Request::Revoke { session });
+            }
+        } else {
+            report(&mut world);
         }
         world.run_for(seconds(if revokes { 15 } else { 75 }));
 
         world.return_to(&copy, false);
 
         assert_is_held_up(&mut world);
+        world.run_until_snapshots_are_noticed();
     }
 }
 

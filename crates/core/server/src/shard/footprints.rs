@@ -12,7 +12,8 @@ use replication::Replica;
 use super::{Shard, state::State};
 use crate::{Checkpoint, Footprint, Footprinted, Job, LogOutline, context::Context};
 
-/// While reports arrive. Snapshots of a running group can lack this much and go unnoticed.
+/// Snapshots of a running group can lack this much and go unnoticed. Even a shard with no reports must notice, or it
+/// would grant nonces again, for servers to use under the lost history's keys.
 const RENEW_EVERY: Duration = Duration::from_secs(60);
 /// A new leader has more urgent work.
 const FIRST_AFTER: Duration = Duration::from_secs(2);
@@ -47,7 +48,6 @@ struct Attempt {
     footprint: Footprint,
     url: String,
     began: Duration,
-    reports: u64,
     requests: u64,
 }
 
@@ -144,7 +144,7 @@ impl Shard {
         };
         ours.obstacle.is_some()
             || last.requests != ours.requests
-            || last.reports != self.state.reports && cx.now >= last.began + RENEW_EVERY
+            || last.footprint.index != self.last_entry.index && cx.now >= last.began + RENEW_EVERY
             || ours.is_behind_the_backup && directory.may_write_to_store(cx.me)
             || last.footprint.history != directory.history()
             || last.footprint.recovery != self.state.ledger.unsafe_recoveries()
@@ -161,7 +161,6 @@ impl Shard {
             footprint: log.end,
             url: cx.directory().store_of(cx.me)?.clone(),
             began: cx.now,
-            reports: self.state.reports,
             requests: ours.requests,
         });
         ours.is_behind_the_backup = false;
