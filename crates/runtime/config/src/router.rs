@@ -13,6 +13,11 @@ use serde::{Deserialize, Serialize};
 pub struct Config {
     /// The one address that vehicles send to.
     pub listen: SocketAddr,
+    /// Another address for the same routes, with as many threads of its own, so that its datagrams hold up none of the first's.
+    // It keeps a drill's fresh reports from queueing behind its backlogs. Off by default, since real vehicles know one
+    // address. The drill turns it on when vehicles go offline. See journal/fresh-reports-first-in-the-driver.md.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub bulk_listen: Option<SocketAddr>,
     /// Where commands are taken, over TCP.
     pub control: SocketAddr,
     /// Commands carry no credential, so `control` must be a loopback address unless this is set.
@@ -76,6 +81,7 @@ impl Config {
         let (threads, converge_ms) = (default_threads(), default_converge_ms());
         Self {
             listen,
+            bulk_listen: None,
             control,
             allow_remote_control: false,
             threads,

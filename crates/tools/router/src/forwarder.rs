@@ -330,7 +330,7 @@ mod tests {
         for (socket, count) in [(&vehicles, requests), (&servers, replies)] {
             (0..count).for_each(|_| _ = sender.send_to(b"x", socket.local_addr()).unwrap());
         }
-        let shared = Shared::new(vehicles.local_addr(), true);
+        let shared = Shared::new(vehicles.local_addr(), None, true);
         (Forwarder::new(vehicles, servers).unwrap(), shared)
     }
 

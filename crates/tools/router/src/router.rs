@@ -64,21 +64,25 @@ pub enum StartError {
 impl Router {
     pub fn start(config: Config) -> Result<Self, StartError> {
         config.check()?;
-        let packet_info = config.listen.ip().is_unspecified();
-        let options = Options {
-            packet_info,
-            gso: true,
-            gro: true,
-            ..Options::default()
-        };
-        let vehicle_sockets =
-            Socket::bind_shared(config.listen, options, config.threads).map_err(|cause| {
+        let bind = |key, address: SocketAddr| {
+            let options = Options {
+                packet_info: address.ip().is_unspecified(),
+                gso: true,
+                gro: true,
+                ..Options::default()
+            };
+            Socket::bind_shared(address, options, config.threads).map_err(|cause| {
                 StartError::Bind {
-                    key: "listen",
-                    address: config.listen,
+                    key,
+                    address,
                     cause,
                 }
-            })?;
+            })
+        };
+        let vehicle_sockets = bind("listen", config.listen)?;
+        let bulk_sockets = config
+            .bulk_listen
+            .map_or(Ok(Vec::new()), |address| bind("bulk_listen", address))?;
         let listener = TcpListener::bind(config.control).map_err(|cause| StartError::Bind {
             key: "control",
             address: config.control,
@@ -92,6 +96,7 @@ impl Router {
             .is_ipv4();
         let shared = Arc::new(Shared::new(
             vehicle_sockets[0].local_addr(),
+            bulk_sockets.first().map(Socket::local_addr),
             servers_use_ipv4,
         ));
         for server in config.servers {
@@ -109,7 +114,7 @@ impl Router {
             failed,
             failures,
         };
-        for socket in vehicle_sockets {
+        for socket in vehicle_sockets.into_iter().chain(bulk_sockets) {
             let forwarder = Forwarder::new(socket, router.shared.socket_towards_servers(true)?)?;
             router.spawn("forward", move |shared| forwarder.run(shared))?;
         }
@@ -161,6 +166,7 @@ impl Drop for Router {
 /// What the threads have in common. Forwarders take each lock once a batch.
 pub struct Shared {
     pub address: SocketAddr,
+    pub bulk_address: Option<SocketAddr>,
     servers_use_ipv4: bool,
     started: Instant,
     table: RwLock<Table>,
@@ -171,10 +177,15 @@ pub struct Shared {
 const NOT_POISONED: &str = "no thread of the router has panicked";
 
 impl Shared {
-    pub fn new(address: SocketAddr, servers_use_ipv4: bool) -> Self {
+    pub fn new(
+        address: SocketAddr,
+        bulk_address: Option<SocketAddr>,
+        servers_use_ipv4: bool,
+    ) -> Self {
         let (table, counters, stopping) = Default::default();
         Self {
             address,
+            bulk_address,
             servers_use_ipv4,
             started: Instant::now(),
             table,

@@ -2,11 +2,12 @@
 
 use std::{ops::Range, time::Duration};
 
-use rayon::prelude::*;
-use wire::{Position, SessionId};
 use workload::{ServerName, Timeline, Workload};
 
-use crate::record::{Lane, Note, Record, Time, Unreadable};
+use crate::{
+    copies::Copies,
+    record::{Note, Record, Time, Unreadable},
+};
 
 /// Reports are still "disturbed" for this long after the router has caught up with an event's last change.
 const SETTLING: Duration = Duration::from_secs(10);
@@ -27,22 +28,13 @@ pub(crate) struct RunContext<'a> {
     pub(crate) surveys: Vec<Survey<'a>>,
     /// In order, and apart from each other.
     disturbed: Vec<Range<Time>>,
-    /// By session.
-    copies: Vec<DiskCopy>,
+    pub(crate) copies: Copies,
 }
 
 pub(crate) struct Survey<'a> {
     pub(crate) id: u32,
     pub(crate) at: Time,
     pub(crate) unread: &'a [ServerName],
-}
-
-/// How much of a session one disk held in one survey.
-pub(crate) struct DiskCopy {
-    pub(crate) survey: u32,
-    pub(crate) server: ServerName,
-    pub(crate) position: Position,
-    session: SessionId,
 }
 
 impl<'a> RunContext<'a> {
@@ -95,22 +87,6 @@ impl<'a> RunContext<'a> {
             span.end = span.end.max(at);
         }
 
-        let held = record.read(Lane::DISKS)?.into_iter();
-        let mut copies: Vec<_> = held
-            .map(|item| {
-                let (server, session, position) = item.what;
-                DiskCopy {
-                    survey: item.subject,
-                    server,
-                    position,
-                    session,
-                }
-            })
-            .collect();
-        copies.par_sort_unstable_by_key(|copy| (copy.session, copy.survey, copy.server));
-        // A disk that was recorded twice is still one disk.
-        copies.dedup_by_key(|copy| (copy.session, copy.survey, copy.server));
-
         Ok(Self {
             workload,
             notes,
@@ -122,7 +98,7 @@ impl<'a> RunContext<'a> {
             spans,
             rekeys,
             surveys,
-            copies,
+            copies: Copies::read(record)?,
         })
     }
 
@@ -131,13 +107,6 @@ impl<'a> RunContext<'a> {
         self.disturbed
             .get(next)
             .is_some_and(|span| span.start <= at)
-    }
-
-    pub(crate) fn copies_of(&self, session: SessionId) -> impl Iterator<Item = &DiskCopy> {
-        let first = self.copies.partition_point(|copy| copy.session < session);
-        self.copies[first..]
-            .iter()
-            .take_while(move |copy| copy.session == session)
     }
 
     /// Seconds from time 0; negative before it.

@@ -6,6 +6,7 @@
 
 mod checks;
 mod context;
+mod copies;
 mod figures;
 mod history;
 pub mod record;
@@ -49,20 +50,17 @@ fn examine(
     part: u32,
 ) -> Result<(Evidence, Tally), Unreadable> {
     let (mut evidence, mut tally) = (Evidence::default(), Tally::default());
-    for seen in record
-        .read(Lane::of_vehicle(part))?
-        .chunk_by(|a, b| a.subject == b.subject)
-    {
+    record.for_each_subject(Lane::of_vehicle(part), |seen| {
         let history = History::new(context, seen)?;
         evidence.vehicle(context, &history);
         tally.vehicle(context, &history);
-    }
-    for attacks in record
-        .read(Lane::of_attacker(part))?
-        .chunk_by(|a, b| a.subject == b.subject)
-    {
+        Ok(())
+    })?;
+    record.for_each_subject(Lane::of_attacker(part), |attacks| {
         evidence.attacker(context, attacks);
         tally.attacker(attacks);
-    }
+        Ok(())
+    })?;
+    evidence.trim();
     Ok((evidence, tally))
 }

@@ -1,4 +1,4 @@
-//! What driving a load takes, whoever runs the servers: credentials, a router's settings, and progress.
+//! What driving a load takes, whoever runs the servers: a router's settings, and progress.
 
 use std::{
     sync::mpsc::{self, RecvTimeoutError},
@@ -6,10 +6,10 @@ use std::{
     time::{Duration, Instant},
 };
 
-use authority::Authority;
-use directory::SiteId;
 use load::{Phase, Progress, Remote};
-use workload::{Site, Vehicle, Workload};
+use workload::{Action, Workload};
+
+use crate::host::Usage;
 
 /// What one of the router's threads forwards, acks included, with room to catch up after a stall of the machine.
 const REPORTS_PER_S_PER_ROUTER_THREAD: f64 = 50_000.0;
@@ -21,17 +21,13 @@ const MAX_ROUTER_THREADS: usize = 16;
 
 const PROGRESS_EVERY: Duration = Duration::from_secs(2);
 
-/// Vehicle 7 is enrolled as `PREFIX-7`.
-pub fn enroller(
-    authority: &Authority,
-    prefix: String,
-) -> impl Fn(Vehicle, Site) -> wire::Credentials + Sync + use<> {
-    let enroller = authority.enroller();
-    move |vehicle, home| enroller.derive(&format!("{prefix}-{vehicle}"), SiteId(home))
-}
-
 pub fn fit_router(config: &mut router::Config, workload: &Workload) -> anyhow::Result<()> {
     config.converge_ms = workload.cluster.converge.as_millis().try_into()?;
+    let has_backlogs = workload
+        .events
+        .iter()
+        .any(|event| matches!(event.action, Action::Offline { .. }));
+    config.bulk_listen = has_backlogs.then(|| (config.listen.ip(), 0).into());
     let rates = workload
         .groups
         .iter()
@@ -73,6 +69,25 @@ pub fn with_progress<T>(remote: &Remote, zero: Instant, work: impl FnOnce() -> T
         drop(working);
         outcome
     })
+}
+
+/// Says how long each stage of a run took, and what the driver's own process used in it.
+pub struct Stopwatch(Instant, Duration);
+
+impl Stopwatch {
+    pub fn start() -> Self {
+        Self(Instant::now(), Usage::own().cpu)
+    }
+
+    pub fn lap(&mut self, stage: &str) {
+        let Self(began, cpu) = std::mem::replace(self, Self::start());
+        eprintln!(
+            "{stage} took {:.1} s; the driver used {:.1} s of CPU, and has held {} MiB",
+            began.elapsed().as_secs_f64(),
+            self.1.saturating_sub(cpu).as_secs_f64(),
+            Usage::own().peak_rss_bytes >> 20,
+        );
+    }
 }
 
 fn describe(phase: Phase, before: Progress, now: Progress) -> String {

@@ -6,6 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use directory::{Piece, PieceId, Pieces, Segment, SegmentId};
+use rayon::prelude::*;
 use storage::{Inspection, ShardOnDisk};
 use wire::{Position, SessionId};
 use workload::ServerName;
@@ -19,24 +20,33 @@ pub fn without_their_past(
     archived: &HashMap<SessionId, Position>,
     spare: usize,
 ) -> BTreeSet<SessionId> {
-    let mut saved = BTreeMap::<_, Vec<_>>::new();
-    for (&server, disk) in disks {
-        for (&session, seqs) in disk.shards.values().flat_map(|it| &it.saved) {
-            saved.entry(session).or_default().push((server, seqs));
-        }
+    let shards = || {
+        disks
+            .iter()
+            .flat_map(|(&server, disk)| disk.shards.values().map(move |it| (server, &it.saved)))
+    };
+    if shards().all(|(_, saved)| saved.values().all(|seqs| seqs.start == 0)) {
+        return BTreeSet::new();
     }
-    saved.retain(|session, saved| {
+    let mut saved = Vec::from_iter(shards().flat_map(|(server, saved)| {
+        saved
+            .iter()
+            .map(move |(&session, seqs)| (session, server, seqs.clone()))
+    }));
+    saved.par_sort_unstable_by_key(|(session, ..)| *session);
+    let orphans = saved.par_chunk_by(|a, b| a.0 == b.0).filter_map(|saved| {
+        let session = &saved[0].0;
         let is_safe = |seq: u64| {
-            let holders = saved.iter().filter(|(_, seqs)| seqs.contains(&seq));
-            let holders = BTreeSet::from_iter(holders.map(|(server, _)| *server));
+            let holders = saved.iter().filter(|(.., seqs)| seqs.contains(&seq));
+            let holders = BTreeSet::from_iter(holders.map(|(_, server, _)| *server));
             let sites = BTreeSet::from_iter(holders.iter().map(|it| it.site));
             archived.get(session).is_some_and(|it| seq < it.next)
                 || holders.len() > spare && (spare < 2 || sites.len() > 1)
         };
-        let mut last_inherited = saved.iter().filter_map(|(_, it)| it.start.checked_sub(1));
-        !last_inherited.all(is_safe)
+        let mut last_inherited = saved.iter().filter_map(|(.., it)| it.start.checked_sub(1));
+        (!last_inherited.all(is_safe)).then_some(*session)
     });
-    saved.into_keys().collect()
+    orphans.collect()
 }
 
 /// A flush that would not survive the loss of some `spare` disks, or with two to spare of some site,

@@ -16,11 +16,12 @@ use load::{Drained, Fleet, Remote, Slice};
 use workload::{Timeline, Workload};
 
 use crate::{
-    driver::{enroller, with_progress},
+    driver::{Stopwatch, with_progress},
     events::{Clock, Spawner, Stage, Work},
     group::{Founding, Group, Spent},
     host::{PrivateMounts, PrivateNetwork, Scratch, disk_totals},
     logbook::Logbook,
+    names::enroller,
     needs::Needs,
     survey::{Surveys, compact_history},
 };
@@ -93,7 +94,9 @@ impl Drill {
             record = kept;
         }
         eprintln!("judging the record");
+        let mut stopwatch = Stopwatch::start();
         let verdict = check::judge(&[&record])?;
+        stopwatch.lap("judging");
         verdict.write(&self.out)?;
         Ok(verdict)
     }
@@ -119,7 +122,7 @@ impl Drill {
     ) -> anyhow::Result<()> {
         let logbook = Logbook::create(record, "servers", &self.workload)?;
         logbook.note(Note::Founded);
-        let remote = Remote::default();
+        let (remote, mut stopwatch) = (Remote::default(), Stopwatch::start());
         let setup = load::Setup {
             workload: &self.workload,
             timeline,
@@ -131,7 +134,7 @@ impl Drill {
                 .servers()
                 .map(|name| group.servers[&name].for_load())
                 .collect(),
-            enroll: &enroller(&group.authority, "vehicle".to_owned()),
+            enroll: &enroller(&group.authority, &self.workload, "vehicle".to_owned()),
             record,
             remote: remote.clone(),
         };
@@ -139,6 +142,7 @@ impl Drill {
         // A server that died meanwhile explains a failure better than the load can.
         group.watch(&logbook)?;
         let fleet = fleet?;
+        stopwatch.lap("setting up");
 
         group.ask_counters();
         let clock = Clock::starting_at(Instant::now() + LEAD_IN);
@@ -154,11 +158,13 @@ impl Drill {
         };
         let (drained, [at_zero, at_end]) =
             with_progress(&remote, clock.zero, || self.play(fleet, &stage))?;
+        stopwatch.lap("playing");
 
         eprintln!("reading sessions back, and then the disks");
         let requests = || group.store.as_ref().map(|store| store.requests());
         let (archived_bytes, requests_before) = (group.archived_bytes(), requests());
         with_progress(&remote, clock.zero, || drained.audit())?;
+        stopwatch.lap("the audit");
         if let Some((before, after)) = requests_before.zip(requests()) {
             let (mib, by_audit) = (archived_bytes >> 20, after - before);
             eprintln!(
@@ -169,6 +175,7 @@ impl Drill {
         // Work that was put off beyond the drain is no saving, so what is written counts until now.
         let at_rest = group.spent();
         let histories = surveys.finish(group, is_repaired, &logbook)?;
+        stopwatch.lap("compacting and reading the disks");
         for (nth, &server) in group.servers.keys().enumerate() {
             let Spent {
                 cpu,

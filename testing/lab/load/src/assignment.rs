@@ -1,6 +1,6 @@
 //! Where each vehicle is: its source address, and which driver and thread move it.
 //!
-//! Vehicles are lined up by home site and given consecutive addresses, so the router learns two million
+//! Vehicles are lined up by home site and given consecutive addresses, so the router learns millions of
 //! homes as one range a site. Each driver takes one stretch of that line, so that it can be placed near
 //! its vehicles' homes, and deals it out to its workers.
 
@@ -18,16 +18,23 @@ use crate::Slice;
 
 /// Loopback, so that a reply that went astray could reach nobody else.
 const FIRST_ADDRESS: u32 = Ipv4Addr::new(127, 128, 0, 0).to_bits();
+/// Attackers' addresses begin after so many. A larger fleet has a reserved block, which no network routes.
+/// Either way an address is only a name in a PROXY header, and nothing is sent to it.
+const LOOPBACK_ADDRESSES: u32 = 1 << 22;
+const FIRST_RESERVED_ADDRESS: u32 = Ipv4Addr::new(240, 0, 0, 0).to_bits();
 
 pub struct Assignment {
-    line: Vec<Vehicle>,
-    /// By vehicle: its index in `line`.
+    first_address: u32,
+    /// By vehicle: its place in the line.
     places: Vec<u32>,
-    /// This driver's places.
+    /// By site, from site 1: the places of the vehicles whose home it is.
+    homes: Vec<Range<u32>>,
+    /// This driver's places, and who is in each.
     ours: Range<u32>,
-    workers: u32,
-    /// By vehicle, once it has had a session.
+    vehicles: Vec<Vehicle>,
+    /// For each of those, once it has had a session.
     sessions: Vec<OnceLock<SessionId>>,
+    workers: u32,
 }
 
 /// A vehicle's index within its worker.
@@ -35,30 +42,48 @@ pub type Seat = u32;
 
 impl Assignment {
     pub fn new(workload: &Workload, slice: Slice, workers: u32) -> Self {
-        let mut line: Vec<Vehicle> = (0..workload.vehicle_count()).collect();
+        let count = workload.vehicle_count();
+        let mut by_home = vec![Vec::new(); workload.cluster.sites.into()];
         // Groups are mixed within a home, or a slice's edge could cut off all of that home's busiest vehicles.
-        line.sort_by_cached_key(|&vehicle| (workload.home(vehicle), vehicle.reverse_bits()));
-        let mut places = vec![0; line.len()];
-        for (place, &vehicle) in (0..).zip(&line) {
-            places[vehicle as usize] = place;
+        let unused_bits = count.leading_zeros();
+        let mixed = (0..=u32::MAX >> unused_bits).map(|nth| nth.reverse_bits() >> unused_bits);
+        for vehicle in mixed.filter(|&vehicle| vehicle < count) {
+            by_home[usize::from(workload.home(vehicle)) - 1].push(vehicle);
         }
-        let ours = slice.share_of(workload.vehicle_count());
+        let mut end = 0;
+        let homes = Vec::from_iter(by_home.iter().map(|vehicles| {
+            end += vehicles.len() as u32;
+            end - vehicles.len() as u32..end
+        }));
+
+        let ours = slice.share_of(count);
+        let (mut places, mut vehicles) = (vec![0; count as usize], Vec::with_capacity(ours.len()));
+        for (place, vehicle) in (0..).zip(by_home.into_iter().flatten()) {
+            places[vehicle as usize] = place;
+            vehicles.extend(ours.contains(&place).then_some(vehicle));
+        }
         Self {
-            sessions: vec![OnceLock::new(); line.len()],
-            line,
+            first_address: if count <= LOOPBACK_ADDRESSES {
+                FIRST_ADDRESS
+            } else {
+                FIRST_RESERVED_ADDRESS
+            },
+            sessions: vec![OnceLock::new(); vehicles.len()],
             places,
+            homes,
             ours,
+            vehicles,
             workers,
         }
     }
 
     pub fn geography(&self, workload: &Workload) -> Geography {
-        let neighbours = self
-            .line
-            .chunk_by(|&a, &b| workload.home(a) == workload.home(b));
-        let homes = neighbours.map(|vehicles| Home {
-            sources: self.address(vehicles[0])..=self.address(vehicles[vehicles.len() - 1]),
-            site: router::Site(workload.home(vehicles[0])),
+        let inhabited = (1..)
+            .zip(&self.homes)
+            .filter(|(_, places)| !places.is_empty());
+        let homes = inhabited.map(|(site, places)| Home {
+            sources: self.address_at(places.start)..=self.address_at(places.end - 1),
+            site: router::Site(site),
         });
         let sites = || 1..=workload.cluster.sites;
         let detours = sites()
@@ -75,19 +100,20 @@ impl Assignment {
     }
 
     pub fn address(&self, vehicle: Vehicle) -> IpAddr {
-        Ipv4Addr::from_bits(FIRST_ADDRESS + self.places[vehicle as usize]).into()
+        self.address_at(self.places[vehicle as usize])
     }
 
     /// A worker's vehicles and their addresses, by seat.
     pub fn worker(&self, worker: u32) -> impl Iterator<Item = (Vehicle, IpAddr)> {
-        let dealt = self
-            .ours
-            .clone()
-            .skip(worker as usize)
-            .step_by(self.workers as usize);
-        dealt
-            .map(|place| self.line[place as usize])
-            .map(|vehicle| (vehicle, self.address(vehicle)))
+        let all = self.vehicles.iter().zip(self.ours.clone());
+        let dealt = all.skip(worker as usize).step_by(self.workers as usize);
+        dealt.map(|(&vehicle, place)| (vehicle, self.address_at(place)))
+    }
+
+    /// All of this driver's, with the session of each once it has had one.
+    pub fn sessions(&self) -> impl Iterator<Item = (Vehicle, Option<SessionId>)> {
+        let sessions = self.sessions.iter().map(|it| it.get().copied());
+        self.vehicles.iter().copied().zip(sessions)
     }
 
     pub fn is_ours(&self, vehicle: Vehicle) -> bool {
@@ -99,7 +125,7 @@ impl Assignment {
         let IpAddr::V4(address) = address else {
             return None;
         };
-        let place = address.to_bits().wrapping_sub(FIRST_ADDRESS);
+        let place = address.to_bits().wrapping_sub(self.first_address);
         let nth = self
             .ours
             .contains(&place)
@@ -107,8 +133,13 @@ impl Assignment {
         (nth % self.workers == worker).then(|| nth / self.workers)
     }
 
+    /// Of one of this driver's vehicles.
     pub fn session(&self, vehicle: Vehicle) -> &OnceLock<SessionId> {
-        &self.sessions[vehicle as usize]
+        &self.sessions[(self.places[vehicle as usize] - self.ours.start) as usize]
+    }
+
+    fn address_at(&self, place: u32) -> IpAddr {
+        Ipv4Addr::from_bits(self.first_address + place).into()
     }
 }
 
@@ -140,6 +171,20 @@ mod tests {
         }
         driven.sort_unstable();
         assert_eq!(driven, Vec::from_iter(0..500));
+    }
+
+    #[test]
+    fn no_vehicle_of_a_large_fleet_has_an_attackers_address_or_one_that_can_be_routed() {
+        let source = workload().source.replace("500", "4_194_305");
+        let assignment = Assignment::new(
+            &Workload::parse(&source).unwrap(),
+            "100/100".parse().unwrap(),
+            1,
+        );
+        let (vehicle, address) = assignment.worker(0).last().unwrap();
+        assert_eq!(address, Ipv4Addr::new(240, 64, 0, 0));
+        assert_eq!(assignment.address(vehicle), address);
+        assert_eq!(assignment.seat(0, address), Some(41_943));
     }
 
     #[test]

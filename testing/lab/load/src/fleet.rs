@@ -17,8 +17,12 @@ use check::record::{Note, Time, Writer};
 use workload::{Timeline, Workload};
 
 use crate::{
-    Error, Phase, Remote, Setup, Slice, assignment::Assignment, flaps::Flaps, queries::Readers,
-    remote::lock, worker::Worker,
+    Error, Phase, Remote, Setup, Slice,
+    assignment::Assignment,
+    flaps::Flaps,
+    queries::{Readers, Subjects},
+    remote::lock,
+    worker::Worker,
 };
 
 const MAX_WORKERS: u32 = 16;
@@ -48,8 +52,12 @@ pub struct World<'a> {
     pub timeline: &'a Timeline,
     pub slice: Slice,
     pub assignment: Assignment,
+    /// For each stream of queries.
+    pub subjects: Vec<Subjects>,
     /// The anycast address.
     pub router: SocketAddr,
+    /// The router's address for vehicles with a backlog.
+    pub bulk_router: SocketAddr,
     pub remote: Remote,
     record: &'a Path,
 }
@@ -68,7 +76,11 @@ impl<'a> Fleet<'a> {
             remote,
         } = setup;
         let mut router = router::Client::connect(router_control)?;
-        let address = router.status()?.address;
+        let router::Status {
+            address,
+            bulk_address,
+            ..
+        } = router.status()?;
         if !(address.is_ipv4() && address.ip().is_loopback()) {
             return Err(Error::RouterNotLocal(address));
         }
@@ -87,8 +99,14 @@ impl<'a> Fleet<'a> {
             workload,
             timeline,
             slice,
+            subjects: workload
+                .queries
+                .iter()
+                .map(|it| Subjects::of(it, workload, &assignment))
+                .collect(),
             assignment,
             router: address,
+            bulk_router: bulk_address.unwrap_or(address),
             remote,
             record,
         });
@@ -120,6 +138,7 @@ impl<'a> Fleet<'a> {
         let (busy, is_over) = (&AtomicUsize::new(workers.len()), &AtomicBool::new(false));
         let readers = &Readers::new(world, record)?;
         lock(record).note(Note::Began { at: zero });
+        let dropped_before = router.status()?.counters.congested;
 
         let mut jobs: Vec<Box<dyn FnOnce() -> Result<(), Error> + Send>> = Vec::new();
         for worker in workers {
@@ -143,6 +162,10 @@ impl<'a> Fleet<'a> {
             steered.and(flaps.send_home(router))
         }));
         in_parallel("worker", remote, jobs, |job| job())?;
+        lock(record).note(Note::Strain {
+            longest_put_off_us: remote.progress().longest_put_off.as_micros() as u64,
+            router_dropped: router.status()?.counters.congested - dropped_before,
+        });
         Ok(Drained { fleet: self })
     }
 }

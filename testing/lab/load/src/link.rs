@@ -44,7 +44,7 @@ impl Fate {
 
 #[derive(Clone, Copy)]
 pub enum Way {
-    ToRouter { from: SocketAddr },
+    ToRouter { from: SocketAddr, is_bulk: bool },
     ToVehicle { seat: Seat, at: SocketAddr },
 }
 

@@ -10,10 +10,11 @@ use check::record::{Asked, Query, Returned, Seen, Time, Writer};
 use rand::{Rng, rngs::SmallRng, seq::IndexedRandom};
 use tokio::runtime::{self, Runtime};
 use wire::SessionId;
-use workload::{QueryStream, Vehicle};
+use workload::{QueryStream, Vehicle, Workload};
 
 use crate::{
     Error, Progress, Remote,
+    assignment::Assignment,
     draws::{Stream, exponential, seconds},
     fleet::{World, in_parallel},
     remote::lock,
@@ -22,7 +23,9 @@ use crate::{
 /// The audit is untimed. This only keeps a hung server from hanging the driver.
 const AUDIT_TIMEOUT: Duration = Duration::from_secs(60);
 /// Queries hold no thread while they wait. The client bounds their connections, and refuses any more at once.
-const THREADS: usize = 4;
+const MIN_THREADS: usize = 4;
+const MAX_THREADS: usize = 16;
+const QUERIES_PER_S_PER_THREAD: f64 = 3_000.0;
 /// A stream sends all that has fallen due this often, since a wake-up for each would cost as much as the query.
 const TICK: Duration = Duration::from_millis(1);
 /// One that is this late fails. Or once the driver had fallen behind, it would send every query with no time left.
@@ -38,6 +41,25 @@ pub struct Readers<'a> {
     runtime: Runtime,
 }
 
+/// The vehicles that one stream asks this driver's queries about. Listing them takes too long to leave until time 0.
+pub struct Subjects {
+    ours: Vec<Vehicle>,
+    /// Of the whole stream.
+    share: f64,
+}
+
+impl Subjects {
+    pub fn of(stream: &QueryStream, workload: &Workload, assignment: &Assignment) -> Self {
+        let everyone =
+            || (0..workload.vehicle_count()).filter(|&it| workload.matches(&stream.vehicles, it));
+        let ours = Vec::from_iter(everyone().filter(|&vehicle| assignment.is_ours(vehicle)));
+        Self {
+            share: ours.len() as f64 / everyone().count().max(1) as f64,
+            ours,
+        }
+    }
+}
+
 #[derive(Clone, Copy)]
 struct Job {
     due: Time,
@@ -49,8 +71,11 @@ struct Job {
 
 impl<'a> Readers<'a> {
     pub fn new(world: &'a World<'a>, record: &'a Mutex<Writer>) -> Result<Self, Error> {
+        let streams = world.workload.queries.iter().zip(&world.subjects);
+        let per_s: f64 = streams.map(|(stream, it)| stream.per_s * it.share).sum();
+        let threads = ((per_s / QUERIES_PER_S_PER_THREAD) as usize).clamp(MIN_THREADS, MAX_THREADS);
         let runtime = runtime::Builder::new_multi_thread()
-            .worker_threads(THREADS)
+            .worker_threads(threads)
             .thread_name("query")
             .enable_all()
             .build()?;
@@ -65,21 +90,13 @@ impl<'a> Readers<'a> {
     pub fn stream(&self, index: usize, zero: Time) -> Result<(), Error> {
         let World {
             workload,
-            assignment,
             remote,
             slice,
             ..
         } = self.world;
-        let QueryStream {
-            per_s,
-            vehicles,
-            last,
-        } = &workload.queries[index];
-        let everyone =
-            (0..workload.vehicle_count()).filter(|&vehicle| workload.matches(vehicles, vehicle));
-        let (ours, others): (Vec<_>, Vec<_>) =
-            everyone.partition(|&vehicle| assignment.is_ours(vehicle));
-        let mean_gap = (ours.len() + others.len()) as f64 / ours.len() as f64 / per_s;
+        let QueryStream { per_s, last, .. } = &workload.queries[index];
+        let Subjects { ours, share } = &self.world.subjects[index];
+        let mean_gap = 1.0 / (share * per_s);
         let asked = if *last == 0 {
             Asked::From(0)
         } else {
@@ -101,7 +118,7 @@ impl<'a> Readers<'a> {
                     .for_each(|(job, query)| self.note(job, query));
                 remote.sleep(due.since(Time::now()).max(TICK))?;
             }
-            let Some((vehicle, session)) = self.draw_session(&ours, &mut chance) else {
+            let Some((vehicle, session)) = self.draw_session(ours, &mut chance) else {
                 continue;
             };
             let job = Job {
@@ -137,10 +154,16 @@ impl<'a> Readers<'a> {
     /// Reads back the whole session of each audited vehicle that has had one.
     pub fn audit(&self) -> Result<(), Error> {
         let World {
-            workload, remote, ..
+            workload,
+            assignment,
+            remote,
+            ..
         } = self.world;
-        let audited = (0..workload.vehicle_count()).filter(|&vehicle| workload.is_audited(vehicle));
-        let mut sessions = Vec::from_iter(audited.filter_map(|vehicle| self.with_session(vehicle)));
+        let audited = assignment
+            .sessions()
+            .filter(|&(vehicle, _)| workload.is_audited(vehicle));
+        let mut sessions =
+            Vec::from_iter(audited.filter_map(|(vehicle, session)| Some((vehicle, session?))));
         // In the order in which they are stored, or an archive would be fetched a hundred times over.
         sessions.sort_by_key(|(_, session)| (session.0 << u16::BITS, *session));
         let sessions = Mutex::new(sessions.into_iter());

@@ -64,6 +64,8 @@ pub struct Progress {
     pub audited: u64,
     /// The latest that the driver has been in handing a report to its vehicle.
     pub worst_lag: Duration,
+    /// The longest that it has put off sending a backlog's packet, or a hello, since time 0.
+    pub longest_put_off: Duration,
 }
 
 impl Progress {
@@ -83,6 +85,7 @@ impl AddAssign for Progress {
             query_errors,
             audited,
             worst_lag,
+            longest_put_off,
         } = more;
         self.enrolled += enrolled;
         self.handshakes += handshakes;
@@ -92,6 +95,7 @@ impl AddAssign for Progress {
         self.query_errors += query_errors;
         self.audited += audited;
         self.worst_lag = self.worst_lag.max(worst_lag);
+        self.longest_put_off = self.longest_put_off.max(longest_put_off);
     }
 }
 

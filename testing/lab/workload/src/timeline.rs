@@ -102,7 +102,7 @@ impl Timeline {
     }
 
     /// The steps of the events that are `wanted`, in order. They are made as they are asked for, since one
-    /// event may have two million targets.
+    /// event may have millions of targets.
     ///
     /// Ties run in file order, except that what earlier runs leave to do comes before new beginnings: a
     /// server may be stopped at the moment at which another event restarts it.
@@ -110,10 +110,22 @@ impl Timeline {
         &self,
         wanted: F,
     ) -> impl Iterator<Item = Step> + Send + use<'_, F> {
-        let entry = move |run: usize, phase: Phase, nth: usize| {
+        self.steps_among(wanted, |_| true)
+    }
+
+    /// The same, passing over the steps of any vehicle that is not `ours`.
+    pub fn steps_among<F: Fn(&Event) -> bool, G: Fn(Vehicle) -> bool + Copy + Send>(
+        &self,
+        wanted: F,
+        ours: G,
+    ) -> impl Iterator<Item = Step> + Send + use<'_, F, G> {
+        let entry = move |run: usize, phase: Phase, mut nth: usize| {
             let Run {
                 at: started, event, ..
             } = self.runs[run];
+            if let Some(vehicles) = &self.vehicles[event] {
+                nth += vehicles[nth..].iter().position(|&vehicle| ours(vehicle))?;
+            }
             let at = self.step(run, phase, nth)?.at;
             let is_brief = self.event_of(run).lasts == Some(Duration::ZERO);
             let goes_first = phase != Phase::Begin && at != started && !is_brief;
@@ -193,6 +205,7 @@ impl<T> Default for Newest<T> {
 
 impl<T> Newest<T> {
     pub fn begin(&mut self, run: usize, effect: T) {
+        self.0.reserve_exact(1); // Millions of vehicles may have one each.
         self.0.push((run, effect));
     }
 

@@ -72,7 +72,7 @@ fn obey(command: Command, shared: &Shared) -> Result<Answer, Refusal> {
 #[cfg(fuzzing)]
 pub fn obey_offline(lines: &[u8]) {
     let vehicle = ([127, 0, 0, 1], 1).into();
-    let shared = Shared::new(vehicle, true);
+    let shared = Shared::new(vehicle, None, true);
     for line in lines.split(|&byte| byte == b'\n') {
         serde_json::from_slice::<Answer>(line).ok();
         let Ok(Request { command, .. }) = serde_json::from_slice(line) else {
@@ -100,6 +100,7 @@ fn status(shared: &Shared) -> Status {
     let shifts = table.shifts(shared.now()).cloned().collect();
     Status {
         address: shared.address,
+        bulk_address: shared.bulk_address,
         servers: servers.collect(),
         shifts,
         counters,

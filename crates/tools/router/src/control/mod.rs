@@ -63,6 +63,8 @@ enum Answer {
 pub struct Status {
     /// Where vehicles send.
     pub address: SocketAddr,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub bulk_address: Option<SocketAddr>,
     pub servers: Vec<ServerStatus>,
     /// Those in force, oldest first.
     pub shifts: Vec<Shift>,

@@ -3,6 +3,7 @@
 //! This is pure logic. Time and chance are arguments.
 
 mod geography;
+mod pins;
 mod shift;
 #[cfg(test)]
 mod tests;
@@ -22,7 +23,11 @@ use rand::Rng;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-use self::{geography::Map, shift::ActiveShift};
+use self::{
+    geography::Map,
+    pins::{MAX_BLOCKS, MAX_ROUTES, Pins},
+    shift::ActiveShift,
+};
 pub use self::{
     geography::{Detour, Geography, Home},
     shift::Shift,
@@ -31,8 +36,6 @@ use crate::{Health, Server, Site};
 
 /// Every datagram is tried against each shift. One more ends the oldest.
 const MAX_SHIFTS: usize = 16;
-/// Twice the fleet, at about 50 bytes each.
-const MAX_PINS: usize = 4 << 20;
 
 #[derive(Default)]
 pub struct Table {
@@ -43,7 +46,7 @@ pub struct Table {
     announced: BTreeMap<Site, Vec<usize>>,
     by_address: HashMap<SocketAddr, usize>,
     map: Map,
-    pins: HashMap<IpAddr, Route>,
+    pins: Pins,
     shifts: VecDeque<ActiveShift>,
 }
 
@@ -78,7 +81,9 @@ pub enum Refusal {
     UnknownSite(Site),
     #[error("a share is between 0 and 1, and {0} is not")]
     Share(f64),
-    #[error("the router holds at most {MAX_PINS} pinned addresses")]
+    #[error(
+        "the router pins addresses in at most {MAX_BLOCKS} blocks of 256, to at most {MAX_ROUTES} routes"
+    )]
     TooManyPins,
 }
 
@@ -92,7 +97,7 @@ impl Table {
             .or_else(|| self.hashed_home(flow))?;
         let mut route = self
             .pins
-            .get(&source.ip())
+            .get(source.ip())
             .cloned()
             .unwrap_or(Route::Site(home));
         for shift in &self.shifts {
@@ -238,14 +243,9 @@ impl Table {
 
     /// Gives each of `sources` this route in place of its home, or with `None` sends it home again.
     pub fn pin(&mut self, sources: &[IpAddr], route: Option<&Route>) -> Result<(), Refusal> {
-        if route.is_some() && self.pins.len() + sources.len() > MAX_PINS {
-            return Err(Refusal::TooManyPins);
-        }
-        for source in sources {
-            match route {
-                Some(route) => self.pins.insert(*source, route.clone()),
-                None => self.pins.remove(source),
-            };
+        match route {
+            Some(route) => self.pins.pin(sources, route)?,
+            None => self.pins.unpin(sources),
         }
         Ok(())
     }

@@ -12,7 +12,7 @@ use super::{Check, Findings, finding::Victim, old_keys::GRACE};
 use crate::{
     context::RunContext,
     history::History,
-    record::{Ack, Key, Outcome, Reply, Seen, Time},
+    record::{Ack, Key, Outcome, Reply, Seal, Seen, Time},
 };
 
 /// A nonce starts with the range that its server process was granted.
@@ -44,13 +44,9 @@ impl Epochs {
             if let Some((sent, _)) = answer.packet {
                 self.note_taken((shard, answer.ack.key.epoch), [answer.at, sent]);
             }
-            takers.extend(
-                answer
-                    .datagram
-                    .nonce
-                    .as_ref()
-                    .map(|nonce| (answer.ack.key, &nonce[..RANGE_BYTES])),
-            );
+            if let Seal::Ack(nonce) = &answer.datagram.seal {
+                takers.push((answer.ack.key, &nonce[..RANGE_BYTES]));
+            }
         }
         takers.sort_unstable();
         takers.dedup();

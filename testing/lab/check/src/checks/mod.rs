@@ -50,6 +50,11 @@ impl Evidence {
         amplification::check_attacker(context, attacks, &mut self.findings);
     }
 
+    /// For when its part of the record has all been seen.
+    pub(crate) fn trim(&mut self) {
+        self.nonces.trim();
+    }
+
     pub(crate) fn merge(&mut self, other: Self) {
         self.findings.merge(other.findings);
         self.vehicles += other.vehicles;

@@ -5,7 +5,8 @@
 //! A repeat under the same key would wait for the same vehicle to draw the same count again by luck.
 //!
 //! A salt would hide a range that was granted twice, so each range's counts must also be one run, with none repeated.
-//! A second process would begin a run of its own, at a random count.
+//! A second process would begin a run of its own, at a random count. A welcome has no range: its bytes are
+//! random, and among 25 million, two are likely to begin alike.
 
 use std::sync::Mutex;
 
@@ -17,17 +18,18 @@ use super::{Check, Findings, finding::Victim};
 use crate::{
     context::RunContext,
     history::History,
-    record::{Attack, Datagram, Item, Nonce, Seen, Time},
+    record::{Attack, Datagram, Item, Nonce, Seal, Seen, Time},
 };
 
 /// Every sealed datagram, in a pile that its nonce's range chooses, so that the piles can be
 /// searched side by side.
 pub(super) struct Sealed {
-    piles: Vec<Vec<Use>>,
+    /// Those of acks, and then as many of welcomes. Each is in pieces, one from each part of the record.
+    piles: Vec<Vec<Vec<Use>>>,
     sessions: Vec<(Vehicle, SessionId)>,
 }
 
-/// Kept small: a run has up to 60 million.
+/// Kept small: a run has up to 500 million.
 #[derive(Clone, Copy)]
 #[repr(Rust, packed(2))]
 struct Use {
@@ -37,6 +39,7 @@ struct Use {
     vehicle: Vehicle,
 }
 
+const PILES: usize = 256;
 const ATTACKER: Vehicle = Vehicle::MAX;
 /// A nonce is a range, a counter and a salt.
 const RANGE_BYTES: usize = 6;
@@ -47,7 +50,7 @@ const MAX_UNSEEN: u32 = 1 << 18;
 impl Default for Sealed {
     fn default() -> Self {
         Self {
-            piles: vec![Vec::new(); 256],
+            piles: vec![vec![Vec::new()]; 2 * PILES],
             sessions: Vec::new(),
         }
     }
@@ -72,14 +75,25 @@ impl Sealed {
     }
 
     fn add(&mut self, at: Time, vehicle: Vehicle, datagram: &Datagram) {
-        if let Some(nonce @ [_, prefix, _, _, _, grant, ..]) = datagram.nonce {
-            self.piles[usize::from(prefix ^ grant.reverse_bits())].push(Use {
-                nonce,
-                digest: datagram.digest,
-                at,
-                vehicle,
-            });
-        }
+        let (nonce @ [_, prefix, _, _, _, grant, ..], first_pile) = match datagram.seal {
+            Seal::None => return,
+            Seal::Ack(nonce) => (nonce, 0),
+            Seal::Welcome(nonce) => (nonce, PILES),
+        };
+        self.piles[first_pile + usize::from(prefix ^ grant.reverse_bits())][0].push(Use {
+            nonce,
+            digest: datagram.digest,
+            at,
+            vehicle,
+        });
+    }
+
+    /// Gives back the room that its piles have grown to spare.
+    pub(super) fn trim(&mut self) {
+        self.piles
+            .iter_mut()
+            .flatten()
+            .for_each(|piece| *piece = piece.to_vec());
     }
 
     pub(super) fn merge(&mut self, other: Self) {
@@ -93,14 +107,32 @@ impl Sealed {
     pub(super) fn conclude(mut self, context: &RunContext, findings: &mut Findings) {
         self.sessions.par_sort_unstable();
         let findings = Mutex::new(findings);
-        self.piles.into_par_iter().for_each(|pile| {
-            let found = search(context, &self.sessions, pile);
-            findings
-                .lock()
-                .expect("no search has panicked")
-                .merge(found);
-        });
+        self.piles
+            .into_par_iter()
+            .enumerate()
+            .for_each(|(nth, pieces)| {
+                let mut pile = Vec::with_capacity(pieces.iter().map(Vec::len).sum());
+                pieces.into_iter().for_each(|piece| pile.extend(piece));
+                pile.par_sort_unstable_by_key(|used| {
+                    (as_number(used.nonce), used.at, used.vehicle)
+                });
+                let mut found = search(context, &self.sessions, &pile);
+                if nth < PILES {
+                    check_ranges(&pile, &mut found);
+                }
+                findings
+                    .lock()
+                    .expect("no search has panicked")
+                    .merge(found);
+            });
     }
+}
+
+/// In the same order as its bytes, and quicker to compare.
+fn as_number(nonce: Nonce) -> u128 {
+    let mut bytes = [0; 16];
+    bytes[..nonce.len()].copy_from_slice(&nonce);
+    u128::from_be_bytes(bytes)
 }
 
 /// Two nonces among these sorted uses of one range that the same process cannot have made.
@@ -123,9 +155,7 @@ fn of_two_processes(uses: &[Use]) -> Option<[Nonce; 2]> {
         .or_else(|| Some([ends.next()?[0], ends.next()?[0]]))
 }
 
-fn search(context: &RunContext, sessions: &[(Vehicle, SessionId)], mut pile: Vec<Use>) -> Findings {
-    let mut findings = Findings::default();
-    pile.sort_unstable_by_key(|used| (used.nonce, used.at, used.vehicle));
+fn check_ranges(pile: &[Use], findings: &mut Findings) {
     for uses in pile.chunk_by(|a, b| a.nonce[..RANGE_BYTES] == b.nonce[..RANGE_BYTES]) {
         if let Some(nonces) = of_two_processes(uses) {
             let [first, other] = nonces.map(hex::encode);
@@ -136,6 +166,10 @@ fn search(context: &RunContext, sessions: &[(Vehicle, SessionId)], mut pile: Vec
             );
         }
     }
+}
+
+fn search(context: &RunContext, sessions: &[(Vehicle, SessionId)], pile: &[Use]) -> Findings {
+    let mut findings = Findings::default();
     for uses in pile.chunk_by(|a, b| a.nonce == b.nonce) {
         findings.examined(Check::Nonces, 1);
         let first = &uses[0];

@@ -82,7 +82,8 @@ fn check_disks(context: &RunContext, history: &History, findings: &mut Findings)
         let acknowledged = history.acknowledged.before(survey.at);
         let mut holders = Vec::new();
         for copy in context
-            .copies_of(history.session)
+            .copies
+            .of(history.session)
             .filter(|copy| copy.survey == survey.id)
         {
             if !history.could_be_at(copy.position, context.end.max(survey.at)) {

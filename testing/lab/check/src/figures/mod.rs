@@ -52,6 +52,10 @@ pub struct Figures {
     pub wait_ms_without_loss: ByClass<Summary>,
     pub query_ms: Queries,
     pub driver_lag_ms: Summary,
+    /// The longest that a driver put off a backlog's packet or a hello, to send fresh reports first.
+    pub driver_put_off_ms: Option<f64>,
+    /// Datagrams that the drivers' routers had no time for.
+    pub router_dropped: Option<u64>,
     pub per_report: PerReport,
     pub disk: disk::Disk,
     pub wan: Option<site_links::Wan>,
@@ -159,6 +163,15 @@ impl Tally {
             Note::LateCpu { server, cpu_us } => Some((server.to_string(), *cpu_us)),
             _ => None,
         }));
+        let strains = || {
+            context.notes.iter().filter_map(|note| match *note {
+                Note::Strain {
+                    longest_put_off_us,
+                    router_dropped,
+                } => Some((longest_put_off_us, router_dropped)),
+                _ => None,
+            })
+        };
         let queries = traffic.query_times.summary();
         let wan = site_links::Wan::from_notes(context.notes);
         let acks_in = |second: u64| per_second.get(second as usize).map_or(0, |it| it.acks);
@@ -195,6 +208,13 @@ impl Tally {
                 answers_by_second: traffic.answers,
             },
             driver_lag_ms: traffic.lag.summary(),
+            driver_put_off_ms: strains()
+                .map(|(us, _)| us)
+                .max()
+                .and_then(|us| ratio(us, 1000)),
+            router_dropped: strains()
+                .map(|(_, dropped)| dropped)
+                .reduce(u64::saturating_add),
             per_report: PerReport {
                 datagrams: ratio(traffic.datagrams, acked),
                 link_bytes: ratio(traffic.bytes, acked),

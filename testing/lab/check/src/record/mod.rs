@@ -13,7 +13,7 @@ mod writer;
 pub use note::{DiskTotals, LinkTotals, Note, QueueTotals, Usage, WanTotals};
 pub use observation::{
     Ack, Asked, Attack, AttackKind, Datagram, Key, Nonce, Outcome, Packet, Query, Reply, Returned,
-    Seen,
+    Seal, Seen,
 };
 pub use reader::{Contents, Unreadable};
 pub use stream::Item;

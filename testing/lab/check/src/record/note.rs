@@ -42,6 +42,12 @@ pub enum Note {
         how: String,
     },
     Usage(Usage),
+    /// How far a driver fell short of its vehicles, beyond the lag of their reports: the longest that it put off a
+    /// backlog's packet or a hello, and the datagrams that its router had no time for.
+    Strain {
+        longest_put_off_us: u64,
+        router_dropped: u64,
+    },
     /// What a server that was running used in the last 20 s of the workload.
     LateCpu {
         server: ServerName,

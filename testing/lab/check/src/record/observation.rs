@@ -97,21 +97,33 @@ pub type Nonce = [u8; wire::AckNonce::BYTES];
 pub struct Datagram {
     pub bytes: u16,
     pub digest: [u8; 4],
-    /// Present if it is sealed.
-    pub nonce: Option<Nonce>,
+    pub seal: Seal,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Seal {
+    None,
+    Ack(Nonce),
+    Welcome(Nonce),
 }
 
 impl Datagram {
     pub fn new(payload: &[u8]) -> Self {
-        let nonce = match wire::Datagram::parse(payload) {
-            Ok(wire::Datagram::Ack(ack)) => Some(ack.nonce.to_bytes()),
-            Ok(wire::Datagram::Welcome(welcome)) => welcome.ephemeral().0.first_chunk().copied(),
-            _ => None,
+        let seal = match wire::Datagram::parse(payload) {
+            Ok(wire::Datagram::Ack(ack)) => Seal::Ack(ack.nonce.to_bytes()),
+            Ok(wire::Datagram::Welcome(welcome)) => Seal::Welcome(
+                *welcome
+                    .ephemeral()
+                    .0
+                    .first_chunk()
+                    .expect("a key is longer"),
+            ),
+            _ => Seal::None,
         };
         Self {
             bytes: payload.len() as u16,
             digest: digest(payload),
-            nonce,
+            seal,
         }
     }
 }

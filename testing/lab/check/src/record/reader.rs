@@ -14,8 +14,11 @@ use workload::Workload;
 
 use super::{
     Attack, NOTES_EXTENSION, Note, PARTS, STREAM_EXTENSION, Seen, WORKLOAD_FILE,
-    stream::{self, CHUNK_HEADER_BYTES, Item, Lane},
+    stream::{self, CHUNK_HEADER_BYTES, Chunk, Item, Lane},
 };
+
+/// So much of a lane is sorted at once, which a core's cache can hold.
+const HEAP_BYTES: usize = 256 << 10;
 
 /// Why a record cannot be judged. None of these says anything about the servers.
 #[derive(Debug, thiserror::Error)]
@@ -122,30 +125,97 @@ impl Record {
     }
 
     /// All of a lane's items, by subject and then time.
-    pub(crate) fn read<T: DeserializeOwned>(&self, lane: Lane) -> Result<Vec<Item<T>>, Unreadable> {
-        let mut items = Vec::new();
-        let mut chunk = Vec::new();
-        for Stream { path, file, chunks } in &self.streams {
-            for &(offset, len) in chunks.get(&lane).into_iter().flatten() {
-                chunk.resize(CHUNK_HEADER_BYTES + len, 0);
-                file.read_exact_at(&mut chunk, offset)
-                    .map_err(unreadable(path))?;
-                let (header, bytes) = chunk.split_at(CHUNK_HEADER_BYTES);
-                if header != stream::chunk_header(lane, bytes) {
-                    return Err(damaged(
-                        path,
-                        format!("the chunk at byte {offset} fails its checksum"),
-                    ));
-                }
-                stream::parse_items(bytes, &mut items).map_err(|error| damaged(path, error))?;
-            }
+    fn read<T: DeserializeOwned + Clone>(&self, lane: Lane) -> Result<Vec<Item<T>>, Unreadable> {
+        let mut all = Vec::new();
+        self.for_each_subject(lane, |items| {
+            all.extend_from_slice(items);
+            Ok(())
+        })?;
+        Ok(all)
+    }
+
+    /// Shows `examine` each subject of a lane, with its items in order of time.
+    ///
+    /// Items take several times the room once parsed. So the lane is dealt into heaps as it is, and one is parsed at a time.
+    pub(crate) fn for_each_subject<T: DeserializeOwned>(
+        &self,
+        lane: Lane,
+        mut examine: impl FnMut(&[Item<T>]) -> Result<(), Unreadable>,
+    ) -> Result<(), Unreadable> {
+        let bytes: usize = self.chunks(lane).map(|(_, (_, len))| len).sum();
+        let mut heaps = Vec::from_iter((0..bytes.div_ceil(HEAP_BYTES)).map(|_| Chunk::default()));
+        let count = heaps.len();
+        for (stream, chunk) in self.chunks(lane) {
+            stream.parse(lane, chunk, |item: Item<T>, encoded| {
+                heaps[(item.subject / PARTS) as usize % count].push_encoded(
+                    item.at,
+                    item.subject,
+                    encoded,
+                )
+            })?;
         }
-        items.sort_by_cached_key(|item| (item.subject, item.at));
-        Ok(items)
+        let mut items = Vec::new();
+        for heap in heaps {
+            items.clear();
+            stream::parse_items(&heap.items, |item, _| items.push(item))
+                .expect("they have been parsed before");
+            items.sort_by_cached_key(|item| (item.subject, item.at));
+            items
+                .chunk_by(|a, b| a.subject == b.subject)
+                .try_for_each(&mut examine)?;
+        }
+        Ok(())
+    }
+
+    /// What `keep` makes of each of a lane's items, in no order. It takes every core.
+    pub(crate) fn gather<T: DeserializeOwned, U: Send>(
+        &self,
+        lane: Lane,
+        keep: impl Fn(Item<T>) -> U + Sync,
+    ) -> Result<Vec<U>, Unreadable> {
+        let chunks = Vec::from_iter(self.chunks(lane))
+            .into_par_iter()
+            .map(|(stream, chunk)| {
+                let mut kept = Vec::new();
+                stream
+                    .parse(lane, chunk, |item, _| kept.push(keep(item)))
+                    .map(|()| kept)
+            });
+        let chunks: Vec<_> = chunks.collect::<Result<_, _>>()?;
+        let mut all = Vec::with_capacity(chunks.iter().map(Vec::len).sum());
+        chunks.into_iter().for_each(|kept| all.extend(kept));
+        Ok(all)
+    }
+
+    fn chunks(&self, lane: Lane) -> impl Iterator<Item = (&Stream, (u64, usize))> {
+        self.streams.iter().flat_map(move |stream| {
+            let chunks = stream.chunks.get(&lane).into_iter().flatten();
+            chunks.map(move |&chunk| (stream, chunk))
+        })
     }
 }
 
 impl Stream {
+    fn parse<T: DeserializeOwned>(
+        &self,
+        lane: Lane,
+        (offset, len): (u64, usize),
+        take: impl FnMut(Item<T>, &[u8]),
+    ) -> Result<(), Unreadable> {
+        let (path, mut chunk) = (&self.path, vec![0; CHUNK_HEADER_BYTES + len]);
+        self.file
+            .read_exact_at(&mut chunk, offset)
+            .map_err(unreadable(path))?;
+        let (header, bytes) = chunk.split_at(CHUNK_HEADER_BYTES);
+        if header != stream::chunk_header(lane, bytes) {
+            return Err(damaged(
+                path,
+                format!("the chunk at byte {offset} fails its checksum"),
+            ));
+        }
+        stream::parse_items(bytes, take).map_err(|error| damaged(path, error))
+    }
+
     fn index(path: PathBuf) -> Result<Self, Unreadable> {
         let file = File::open(&path).map_err(unreadable(&path))?;
         let read =

@@ -18,7 +18,7 @@ pub(super) const MAGIC: &[u8; 16] = b"wrenfield record";
 pub(super) const VERSION: u32 = 3;
 pub(super) const CHUNK_HEADER_BYTES: usize = 16;
 
-/// Lanes of each kind. The largest workload then has about a million items in each.
+/// Lanes of each kind.
 pub(crate) const PARTS: u32 = 256;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -51,6 +51,11 @@ impl Chunk {
         postcard::to_io(&(delta, subject, what), &mut self.items)
             .expect("writing to memory cannot fail");
     }
+
+    pub(super) fn push_encoded(&mut self, at: Time, subject: u32, what: &[u8]) {
+        self.push(at, subject, &());
+        self.items.extend_from_slice(what);
+    }
 }
 
 pub(super) fn chunk_header(lane: Lane, items: &[u8]) -> [u8; CHUNK_HEADER_BYTES] {
@@ -65,6 +70,7 @@ pub(super) fn parse_chunk_header(header: [u8; CHUNK_HEADER_BYTES]) -> (Lane, usi
 }
 
 /// One observation, read back.
+#[derive(Clone)]
 pub struct Item<T> {
     pub at: Time,
     /// A vehicle, an attacker's address or a survey.
@@ -72,15 +78,20 @@ pub struct Item<T> {
     pub what: T,
 }
 
+/// Gives `take` each of a chunk's items, and the bytes of what was seen.
 pub(super) fn parse_items<T: DeserializeOwned>(
     mut bytes: &[u8],
-    items: &mut Vec<Item<T>>,
+    mut take: impl FnMut(Item<T>, &[u8]),
 ) -> postcard::Result<()> {
     let mut at = Time::default();
     while !bytes.is_empty() {
-        let ((delta, subject, what), rest) = postcard::take_from_bytes(bytes)?;
+        let ((delta, subject), encoded) = postcard::take_from_bytes(bytes)?;
+        let (what, rest) = postcard::take_from_bytes(encoded)?;
         at = Time(at.0.wrapping_add_signed(delta));
-        items.push(Item { at, subject, what });
+        take(
+            Item { at, subject, what },
+            &encoded[..encoded.len() - rest.len()],
+        );
         bytes = rest;
     }
     Ok(())

@@ -22,10 +22,11 @@ impl Verdict {
                 number(it.wait_ms.calm.p99),
             ),
             format!(
-                "acks:     lowest {}/s; backlog cleared in {} s; {} left",
+                "acks:     lowest {}/s; backlog cleared in {} s; {} left; peak server memory {} MiB",
                 number(it.lowest_acks_per_s.map(|acks| acks as f64)),
                 number(it.backlog_cleared_s),
                 whole(it.due - it.acked),
+                number(it.peak_server_rss_mib),
             ),
             format!(
                 "a report: {} µs of CPU; {} datagrams; bytes: {} by radio, {} between servers, {} between sites",
@@ -36,10 +37,11 @@ impl Verdict {
                 number(per.wan_bytes),
             ),
             format!(
-                "machine:  peak server memory {} MiB; driver lag p99 {} ms, max {}",
-                number(it.peak_server_rss_mib),
+                "driver:   lag p99 {} ms, max {}; put off backlogs and hellos by up to {} ms; its router dropped {}",
                 number(it.driver_lag_ms.p99),
                 number(it.driver_lag_ms.max),
+                number(it.driver_put_off_ms),
+                number(it.router_dropped.map(|count| count as f64)),
             ),
         ];
         if let Some(wan) = &it.wan {

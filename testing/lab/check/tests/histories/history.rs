@@ -8,7 +8,7 @@ use wrenfield_check::{
     Check, Status, Verdict, judge,
     record::{
         Ack, Asked, Attack, AttackKind, Datagram, Key, Note, Outcome, Packet, Query, Reply,
-        Returned, Seen, Time, Usage, Writer,
+        Returned, Seal, Seen, Time, Usage, Writer,
     },
 };
 
@@ -214,7 +214,7 @@ impl History {
         Datagram {
             bytes: 48,
             digest: self.datagrams.to_le_bytes(),
-            nonce: Some([0, 0, 0, 0, a, d % 2, b, c, d, 0, 0, 0]),
+            seal: Seal::Ack([0, 0, 0, 0, a, d % 2, b, c, d, 0, 0, 0]),
         }
     }
 

@@ -5,7 +5,8 @@ use wire::Position;
 use wrenfield_check::{
     Check, Status,
     record::{
-        Asked, Attack, AttackKind, Datagram, Key, Note, Outcome, Packet, Reply, Returned, Seen,
+        Asked, Attack, AttackKind, Datagram, Key, Note, Outcome, Packet, Reply, Returned, Seal,
+        Seen,
     },
 };
 
@@ -140,7 +141,10 @@ fn a_range_that_is_granted_twice_is_caught_though_its_salts_differ() {
         let mut history = History::good();
         history.nonce_counter = start;
         let mut datagram = history.seal();
-        datagram.nonce.as_mut().unwrap()[11] = 1;
+        let Seal::Ack(nonce) = &mut datagram.seal else {
+            unreachable!()
+        };
+        nonce[11] = 1;
         let (kind, bytes) = (AttackKind::Mutated, 148);
         history
             .attacks
@@ -150,6 +154,26 @@ fn a_range_that_is_granted_twice_is_caught_though_its_salts_differ() {
             .push((31_005, 99, Attack::Answered(datagram)));
         history.fails(&[Check::Nonces], "was granted twice");
     }
+}
+
+#[test]
+fn welcomes_keys_may_begin_alike_but_not_be_the_same() {
+    let with_keys_ending = |ends: [u8; 2]| {
+        let mut history = History::good();
+        for end in ends {
+            let seal = Seal::Welcome([9, 9, 9, 9, 9, 9, end, 0, 0, 0, 0, 0]);
+            let datagram = Datagram {
+                seal,
+                ..history.seal()
+            };
+            history
+                .seen
+                .push((31_000, VAN, Seen::Reply(datagram, Reply::Other)));
+        }
+        history
+    };
+    assert!(with_keys_ending([1, 100]).judge().passed());
+    with_keys_ending([1, 1]).fails(&[Check::Nonces], "sealed one datagram");
 }
 
 #[test]
@@ -253,7 +277,7 @@ fn a_server_that_refuses_a_current_key_is_caught() {
         let hint = Datagram {
             bytes: 17,
             digest: [0; 4],
-            nonce: None,
+            seal: Seal::None,
         };
         history
             .seen

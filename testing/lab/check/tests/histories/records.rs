@@ -167,3 +167,32 @@ fn records_of_different_runs_are_not_mixed() {
     history.write(second.path());
     assert!(error_of(&[first.path(), second.path()]).contains("another workload"));
 }
+
+#[test]
+fn a_lane_too_long_to_sort_at_once_still_gives_each_vehicle_whole_and_in_order() {
+    use wrenfield_check::record::{Contents, Time, Writer};
+
+    let dir = tempfile::tempdir().unwrap();
+    let mut writer = Writer::create(dir.path(), "long", &History::empty().workload).unwrap();
+    for reports in 0..30_000 {
+        for vehicle in (0..7).map(|nth| nth * 256) {
+            // Each pair is written before the one that it follows, and its two share a time.
+            writer.vehicle(
+                Time(15_000 - reports / 2),
+                vehicle,
+                &Seen::Acked { reports },
+            );
+        }
+    }
+    writer.finish().unwrap();
+
+    let items = Contents::read(dir.path()).unwrap().vehicles;
+    let vehicles = Vec::from_iter(items.chunk_by(|a, b| a.subject == b.subject));
+    assert_eq!(vehicles.len(), 7);
+    for seen in vehicles {
+        let expected = (0..30_000)
+            .rev()
+            .map(|nth| Seen::Acked { reports: nth ^ 1 });
+        assert!(seen.iter().map(|item| item.what.clone()).eq(expected));
+    }
+}

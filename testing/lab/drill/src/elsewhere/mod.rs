@@ -22,9 +22,10 @@ use workload::{Action, ServerName, Timeline, Workload};
 
 use self::meter::Meter;
 use crate::{
-    driver::{enroller, fit_router, with_progress},
+    driver::{Stopwatch, fit_router, with_progress},
     events::{Clock, Operator, befalls_servers},
     logbook::Logbook,
+    names::enroller,
     run::LEAD_IN,
 };
 
@@ -41,6 +42,7 @@ pub struct Load {
 impl Load {
     /// Writes a record for `check` to judge.
     pub fn run(&self) -> anyhow::Result<()> {
+        crate::host::raise_file_limit()?;
         let authority = Authority::open(&self.group)?;
         let servers = self.find_servers(&authority)?;
         for event in self
@@ -61,7 +63,7 @@ impl Load {
 
         // Each run gets vehicles of its own, so that its sessions start empty.
         let Time(run_id) = self.start_at.map_or_else(Time::now, Time::from);
-        let remote = Remote::default();
+        let (remote, mut stopwatch) = (Remote::default(), Stopwatch::start());
         let timeline = self.workload.timeline();
         let setup = load::Setup {
             workload: &self.workload,
@@ -69,11 +71,12 @@ impl Load {
             slice: self.slice,
             router_control: router.control_address(),
             servers: servers.clone(),
-            enroll: &enroller(&authority, format!("load-{run_id}")),
+            enroll: &enroller(&authority, &self.workload, format!("load-{run_id}")),
             record: &self.record,
             remote: remote.clone(),
         };
         let fleet = with_progress(&remote, Instant::now(), || Fleet::prepare(setup))?;
+        stopwatch.lap("setting up");
 
         let wait = self
             .start_at

@@ -10,7 +10,7 @@ mod volume;
 
 pub use device::disk_totals;
 pub use preload::{Dials, Syncs};
-pub use process::Process;
+pub use process::{Process, Usage};
 pub use scratch::{Scratch, remove_if_present};
 pub use sys::{drop_from_page_cache, raise_file_limit};
 pub use tunnel::PrivateNetwork;

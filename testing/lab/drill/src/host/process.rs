@@ -28,6 +28,18 @@ pub struct Usage {
     pub written_bytes: u64,
 }
 
+impl Usage {
+    /// Of this process.
+    pub fn own() -> Self {
+        Process {
+            pid: std::process::id() as libc::pid_t,
+            ended: None,
+            usage: Self::default(),
+        }
+        .usage()
+    }
+}
+
 impl Process {
     /// Starts `command` with its output appended to `log`.
     pub fn start(scratch: &Scratch, command: &mut Command, log: &Path) -> anyhow::Result<Self> {

@@ -44,7 +44,11 @@ impl Worker<'_> {
                     .schedule
                     .set_pace(pace.current().copied().unwrap_or(1.0), step.at);
             }
-            Action::Offline { backlog } => self.go_or_return(seat, step, backlog, at),
+            Action::Offline { backlog } => {
+                member.has_backlog = true;
+                self.go_or_return(seat, step, backlog, at);
+                self.members[seat as usize].note_if_caught_up();
+            }
             Action::Rebind => member.rebind(),
             Action::Reboot => self.reboot(seat, at),
             ref other => unreachable!("{other:?} does not befall vehicles"),

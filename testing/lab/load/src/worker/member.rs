@@ -8,6 +8,7 @@ use std::{
 use wire::Credentials;
 use workload::{Link, Newest, Workload};
 
+use super::{events::befalls_vehicles, put_off::Chore};
 use crate::{
     decoder::Decoder,
     outbox::CountingOutbox,
@@ -23,6 +24,10 @@ pub struct Member<'a> {
     /// When it starts, until it has.
     pub starts: Option<Duration>,
     pub has_connected: bool,
+    /// From going offline until its queue is next empty, as the record's judge has it.
+    pub has_backlog: bool,
+    /// Whether any event will befall it.
+    pub has_steps: bool,
     pub schedule: Schedule,
     pub decoder: Decoder,
     /// Most vehicles never meet one.
@@ -43,12 +48,19 @@ impl<'a> Member<'a> {
         address: IpAddr,
         credentials: Credentials,
     ) -> Self {
+        let events = workload
+            .events
+            .iter()
+            .filter(|event| befalls_vehicles(event));
+        let mut filters = events.filter_map(|event| event.vehicles.as_ref());
         Self {
             number,
             vehicle: vehicle::Vehicle::new(credentials, CountingOutbox::new(workload, number)),
             address: SocketAddr::new(address, FIRST_PORT),
             starts: schedule::start(workload, number),
             has_connected: false,
+            has_backlog: false,
+            has_steps: filters.any(|filter| workload.matches(filter, number)),
             schedule: Schedule::new(workload, number),
             decoder: Decoder::default(),
             events: None,
@@ -60,6 +72,19 @@ impl<'a> Member<'a> {
             .as_ref()
             .and_then(|events| events.link.current())
             .unwrap_or(&workload.link)
+    }
+
+    /// What it would send next, if that is not a fresh report.
+    pub fn chore(&self) -> Option<Chore> {
+        if self.has_backlog {
+            Some(Chore::Backlog)
+        } else {
+            (!self.vehicle.is_connected()).then_some(Chore::Handshake)
+        }
+    }
+
+    pub fn note_if_caught_up(&mut self) {
+        self.has_backlog &= self.is_offline() || !self.vehicle.outbox().counters().is_empty();
     }
 
     pub fn is_offline(&self) -> bool {

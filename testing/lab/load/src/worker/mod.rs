@@ -3,6 +3,7 @@
 
 mod events;
 mod member;
+mod put_off;
 mod traffic;
 
 use std::{hint, mem, sync::Arc, thread, time::Duration};
@@ -18,7 +19,7 @@ use udp::{BATCH, Incoming};
 use wire::Credentials;
 use workload::{Site, Vehicle};
 
-use self::member::Member;
+use self::{member::Member, put_off::PutOff};
 use crate::{
     Error, Progress,
     assignment::Seat,
@@ -36,8 +37,11 @@ const WARM_UP_WINDOW: usize = 768;
 const WARM_UP_TIMEOUT: Duration = Duration::from_secs(60);
 /// More than a tick's worth at three times the fleet's rate, so that they leave in one send.
 const MIN_ALARMS_PER_TURN: usize = 4 * BATCH;
-/// A step is mostly another worker's, and then costs next to nothing.
-const STEPS_PER_TURN: usize = 16 * BATCH;
+/// How long a turn may spend on steps, and on what was put off. A fresh report waits for no more than that.
+const STEPS_SLICE: Duration = Duration::from_millis(2);
+const PUT_OFF_SLICE: Duration = Duration::from_micros(500);
+/// Vehicles that were put off have their memory fetched this many at a time.
+const PUT_OFF_BATCH: usize = 8;
 
 pub struct Worker<'a> {
     world: Arc<World<'a>>,
@@ -50,7 +54,10 @@ pub struct Worker<'a> {
     /// Steps that fall together take several turns, and no schedule may run past one that would change it.
     next_step: Option<Time>,
     wheel: Wheel,
+    put_off: PutOff,
     front: Front,
+    /// For vehicles with a backlog.
+    bulk_front: Front,
     in_flight: InFlight,
     attackers: Attackers<'a>,
     chance: SmallRng,
@@ -87,7 +94,9 @@ impl<'a> Worker<'a> {
         }
         Ok(Self {
             wheel: Wheel::new(origin, members.len()),
+            put_off: PutOff::new(members.len()),
             front: Front::new(world.router)?,
+            bulk_front: Front::in_order(world.bulk_router)?,
             in_flight: InFlight::default(),
             attackers: Attackers::new(&world, number, handshake_key)?,
             chance: Stream::Link.rng(workload, world.lane(number).into()),
@@ -145,7 +154,16 @@ impl<'a> Worker<'a> {
         is_over: impl Fn() -> bool,
     ) -> Result<(), Error> {
         let (workload, timeline) = (self.world.workload, self.world.timeline);
-        let mut steps = timeline.steps(events::befalls_vehicles).peekable();
+        let (world, number) = (self.world.clone(), self.number);
+        let assignment = &world.assignment;
+        let is_ours = |vehicle| {
+            assignment
+                .seat(number, assignment.address(vehicle))
+                .is_some()
+        };
+        let mut steps = timeline
+            .steps_among(events::befalls_vehicles, is_ours)
+            .peekable();
         let mut incoming = Self::buffer();
         let mut drained = Some(drained);
         self.zero = Some(zero);
@@ -153,15 +171,14 @@ impl<'a> Worker<'a> {
 
         while !is_over() {
             let now = Time::now();
-            let mut taken = 0;
-            while taken < STEPS_PER_TURN
-                && let Some(step) = steps.next_if(|step| zero + step.at <= now)
-            {
+            while let Some(step) = steps.next_if(|step| zero + step.at <= now) {
                 self.take(step, zero);
-                taken += 1;
+                if Time::now() > now + STEPS_SLICE {
+                    break;
+                }
             }
             self.next_step = steps.peek().map(|step| zero + step.at);
-            if self.turn(&mut incoming)? || taken == STEPS_PER_TURN {
+            if self.turn(&mut incoming)? || self.next_step.is_some_and(|step| step <= now) {
                 continue;
             }
             let is_done = now >= zero + workload.duration + TICK && steps.peek().is_none();
@@ -184,20 +201,8 @@ impl<'a> Worker<'a> {
     fn turn(&mut self, incoming: &mut Incoming) -> Result<bool, Error> {
         self.world.remote.carry_on()?;
         let replies = self.front.receive(incoming)?;
-        let (world, number) = (self.world.clone(), self.number);
-        let ours = front::replies(incoming).filter_map(|(address, datagram)| {
-            Some((
-                world.assignment.seat(number, address.ip())?,
-                address,
-                datagram,
-            ))
-        });
-        for replies in Vec::from_iter(ours).chunks(BATCH) {
-            self.prefetch(replies.iter().map(|(seat, ..)| *seat));
-            for &(seat, address, datagram) in replies {
-                self.on_reply(seat, address, datagram);
-            }
-        }
+        let has_more_replies = incoming.is_full();
+        self.on_replies(incoming);
         // One receive can yield thousands, with GRO. Falling behind on reports would close the loop.
         let (now, most) = (Time::now(), replies.max(MIN_ALARMS_PER_TURN));
         let arrivals = Vec::from_iter((0..most).map_while(|_| self.in_flight.pop(now)));
@@ -212,13 +217,67 @@ impl<'a> Worker<'a> {
             self.prefetch(seats.iter().copied());
             seats.iter().for_each(|seat| self.on_alarm(*seat));
         }
+        let is_behind = has_more_replies
+            || arrivals.len().max(alarms.len()) == most
+            || self.next_step.is_some_and(|step| step + STEPS_SLICE < now);
 
         // Attackers go first, so that their copy can win the race with its original.
         let elapsed = self.elapsed(now);
         let attacks = self.attackers.turn(elapsed, incoming, &mut self.record)?;
         self.front.flush();
+        self.bulk_front.flush();
+
+        self.bulk_front.receive(incoming)?;
+        let is_behind = is_behind || incoming.is_full();
+        self.on_replies(incoming);
+        self.send_what_was_put_off(if is_behind {
+            Duration::ZERO
+        } else {
+            PUT_OFF_SLICE
+        });
         self.world.remote.count(mem::take(&mut self.tally));
-        Ok(replies.max(attacks) >= BATCH || arrivals.len().max(alarms.len()) == most)
+        let has_more = is_behind
+            || !self.put_off.is_empty()
+            || !self.front.is_empty()
+            || !self.bulk_front.is_empty();
+        Ok(has_more || replies.max(attacks) >= BATCH)
+    }
+
+    fn on_replies(&mut self, incoming: &Incoming) {
+        let (world, number) = (self.world.clone(), self.number);
+        let ours = front::replies(incoming).filter_map(|(address, datagram)| {
+            Some((
+                world.assignment.seat(number, address.ip())?,
+                address,
+                datagram,
+            ))
+        });
+        for replies in Vec::from_iter(ours).chunks(BATCH) {
+            self.prefetch(replies.iter().map(|(seat, ..)| *seat));
+            for &(seat, address, datagram) in replies {
+                self.on_reply(seat, address, datagram);
+            }
+        }
+    }
+
+    /// For that long, and one batch in any case.
+    fn send_what_was_put_off(&mut self, time: Duration) {
+        let until = Time::now() + time;
+        while !self.put_off.is_empty() {
+            let batch = Vec::from_iter((0..PUT_OFF_BATCH).map_while(|_| self.put_off.pop()));
+            self.prefetch(batch.iter().map(|(seat, _)| *seat));
+            for (seat, since) in batch {
+                let now = Time::now();
+                let waited = self
+                    .zero
+                    .map_or(Duration::ZERO, |zero| now.since(since.max(zero)));
+                self.tally.longest_put_off = self.tally.longest_put_off.max(waited);
+                self.transmit(seat, now);
+            }
+            if Time::now() >= until {
+                break;
+            }
+        }
     }
 
     /// Asks for these vehicles' memory, and then for what that points to. None of it is in the cache, and met one

@@ -16,16 +16,23 @@ use crate::{
 impl Worker<'_> {
     pub(super) fn on_alarm(&mut self, seat: Seat) {
         let now = Time::now();
-        self.catch_up(seat, self.next_step.map_or(now, |step| step.min(now)));
-        self.transmit(seat, now);
+        let next_step = self
+            .next_step
+            .filter(|_| self.members[seat as usize].has_steps);
+        self.catch_up(seat, next_step.map_or(now, |step| step.min(now)));
+        self.transmit_or_put_off(seat, now);
     }
 
-    pub(super) fn set_alarm(&mut self, seat: Seat) {
+    fn next_in_schedule(&self, seat: Seat) -> Option<Time> {
         let member = &self.members[seat as usize];
         let scheduled = member
             .starts
             .or_else(|| member.schedule.next(self.world.workload));
-        let scheduled = self.zero.zip(scheduled).map(|(zero, at)| zero + at);
+        self.zero.zip(scheduled).map(|(zero, at)| zero + at)
+    }
+
+    pub(super) fn set_alarm(&mut self, seat: Seat) {
+        let (member, scheduled) = (&self.members[seat as usize], self.next_in_schedule(seat));
         // `Time` counts whole microseconds, and to round down would wake the vehicle too soon.
         let deadline = member
             .vehicle
@@ -85,7 +92,20 @@ impl Worker<'_> {
         self.unacknowledged += 1;
     }
 
-    fn transmit(&mut self, seat: Seat, now: Time) {
+    fn transmit_or_put_off(&mut self, seat: Seat, now: Time) {
+        let member = &self.members[seat as usize];
+        let is_due = |at| at <= now.since(self.origin);
+        match member.chore() {
+            Some(chore) if member.vehicle.next_deadline().is_some_and(is_due) => {
+                self.put_off.push(seat, chore, now);
+                // Its reports still fall due on time.
+                self.wheel.set(seat, self.next_in_schedule(seat));
+            }
+            _ => self.transmit(seat, now),
+        }
+    }
+
+    pub(super) fn transmit(&mut self, seat: Seat, now: Time) {
         let buffer = &mut [0; MAX_DATAGRAM_BYTES];
         while let vehicle = &mut self.members[seat as usize].vehicle
             && let Some(Transmit { len, sent }) =
@@ -100,6 +120,7 @@ impl Worker<'_> {
         let member = &self.members[seat as usize];
         let way = Way::ToRouter {
             from: member.address,
+            is_bulk: member.has_backlog,
         };
         let fate = self.cross_link(seat, way, datagram, now);
 
@@ -172,7 +193,11 @@ impl Worker<'_> {
 
     pub(super) fn arrive(&mut self, way: Way, datagram: &[u8]) {
         match way {
-            Way::ToRouter { from } => self.front.push(from, datagram),
+            Way::ToRouter {
+                from,
+                is_bulk: false,
+            } => self.front.push(from, datagram),
+            Way::ToRouter { from, .. } => self.bulk_front.push(from, datagram),
             Way::ToVehicle { seat, at } => {
                 let member = &self.members[seat as usize];
                 if member.address == at && !member.is_offline() {
@@ -197,6 +222,7 @@ impl Worker<'_> {
                 let reports = member.vehicle.outbox().counters().start;
                 self.record
                     .vehicle(now, member.number, &Seen::Acked { reports });
+                member.note_if_caught_up();
                 self.tally.acked += acked.released.end - acked.released.start;
                 self.unacknowledged -= acked.released.end - acked.released.start;
             }
@@ -210,7 +236,7 @@ impl Worker<'_> {
                 .get_or_init(|| member.vehicle.session());
             self.connected += 1;
         }
-        self.transmit(seat, now);
+        self.transmit_or_put_off(seat, now);
     }
 }
 
