@@ -57,6 +57,11 @@ pub struct Listen {
 pub struct Routers {
     /// A router vouches for each vehicle's address, so datagrams from anywhere else are dropped.
     pub addresses: Vec<IpAddr>,
+    /// Send each reply by itself, as to real vehicles, and never several in one buffer (UDP segmentation offload).
+    // It gains nothing but an honest figure. Off by default, since it costs CPU. Turn it on to measure, behind a
+    // router, what a report would cost on real anycast. See journal/cpu-a-report.md.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub reply_singly: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -222,6 +222,7 @@ impl Provisioner {
             listen: server.listen,
             behind_router: self.plan.router.as_ref().map(|at| config::server::Routers {
                 addresses: at.sources(),
+                reply_singly: false,
             }),
             tuning: config::server::Tuning::default(),
         };

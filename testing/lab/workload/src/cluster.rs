@@ -30,6 +30,8 @@ pub struct Cluster {
     pub archive: bool,
     /// `None` leaves it to the product.
     pub archive_after: Option<Duration>,
+    /// Whether servers may hand the kernel several replies in one buffer, which real anycast does not allow.
+    pub segmentation_offload: bool,
 }
 
 impl Cluster {
@@ -68,6 +70,7 @@ impl Cluster {
         Ok(Self {
             archive,
             archive_after,
+            segmentation_offload: keys.optional("segmentation_offload")?.unwrap_or(true),
             sites,
             servers_per_site,
             site_rtt,

@@ -60,7 +60,7 @@ impl VehicleSocket {
         let options = udp::Options {
             buffer_bytes: api::HostCounters::BUFFER_BYTES as usize,
             packet_info,
-            gso: routers.is_some(),
+            gso: routers.is_some_and(|routers| !routers.reply_singly),
             ..udp::Options::default()
         };
         let socket = Arc::new(udp::Socket::bind(address, options)?);
@@ -229,6 +229,7 @@ mod tests {
     fn only_a_listed_router_may_vouch_for_an_address_or_probe() {
         let routers = Routers {
             addresses: vec![[127, 0, 0, 2].into()],
+            reply_singly: false,
         };
         let (mut vehicles, _poll) = bind("127.0.0.1:0", Some(&routers));
         let server = vehicles.socket.local_addr();
@@ -260,6 +261,37 @@ mod tests {
             router.send_to(&proxy::PROBE, server).unwrap();
             wait_and_turn(&mut vehicles, healthy);
             assert_eq!(answer(&router).0, proxy::probe_answer(healthy));
+        }
+    }
+
+    #[test]
+    fn replies_to_a_router_share_a_buffer_unless_they_are_to_go_singly() {
+        for reply_singly in [false, true] {
+            let options = udp::Options {
+                gro: true,
+                ..udp::Options::default()
+            };
+            let router = udp::Socket::bind(([127, 0, 0, 2], 0).into(), options).unwrap();
+            let routers = Routers {
+                addresses: vec![router.local_addr().ip()],
+                reply_singly,
+            };
+            let (mut vehicles, _poll) = bind("127.0.0.1:0", Some(&routers));
+            let path = ReturnPath {
+                vehicle: ([127, 0, 0, 3], 5).into(),
+                to: vehicles.socket.local_addr(),
+                router: Some(router.local_addr()),
+            };
+            let mut replies = Replies::default();
+            (0..udp::BATCH).for_each(|_| replies.push(path, b"ack"));
+            vehicles.send(&mut replies);
+            drop(vehicles);
+
+            let mut incoming = udp::Incoming::for_gro(1500);
+            router.wait(TIMEOUT).unwrap();
+            assert_eq!(router.receive(&mut incoming).unwrap(), udp::BATCH);
+            // Each buffer takes a slot.
+            assert_eq!(incoming.is_full(), reply_singly);
         }
     }
 

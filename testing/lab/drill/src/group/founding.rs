@@ -90,6 +90,9 @@ impl Founding<'_> {
                 .arg(authority.paths().server_config(id));
             let runtime_dir = self.scratch.memory_dir().join(name.to_string());
             command.arg("--runtime-dir").arg(&runtime_dir);
+            if !cluster.segmentation_offload {
+                reply_singly(&authority.paths().server_config(id))?;
+            }
             let folder = authority.paths().server_folder(id);
             let dials = self
                 .needs
@@ -138,4 +141,14 @@ impl Founding<'_> {
         }
         plan
     }
+}
+
+fn reply_singly(config_file: &Path) -> anyhow::Result<()> {
+    let mut config = config::server::Config::load(config_file)?;
+    config
+        .behind_router
+        .as_mut()
+        .expect("the plan has a router")
+        .reply_singly = true;
+    Ok(fs::write(config_file, config.to_toml()?)?)
 }
