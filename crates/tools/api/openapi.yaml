@@ -115,6 +115,8 @@ paths:
                   connected: { type: boolean, description: Whether any packet of it has been accepted. }
                   revoked: { type: boolean }
                   key_replacements: { type: integer, description: "How many times it has been given a new key, or its own again after a revocation. From 240 on, it means at least 240." }
+                  perhaps_incomplete: { $ref: "#/components/schemas/PerhapsIncomplete" }
+                  alarm: { $ref: "#/components/schemas/Alarm" }
                   supports: { type: integer, description: "The 16 bits that it declared with its latest ticket, or 0. Their meaning is the application's." }
                   last_refusal:
                     description: As far as its shard's present leader remembers.
@@ -147,6 +149,8 @@ paths:
       responses:
         "200":
           description: The reports.
+          headers:
+            Wrenfield-Perhaps-Incomplete: { description: A stream has this in the place of `perhaps_incomplete`., schema: { const: "true" } }
           content:
             application/json:
               schema:
@@ -155,6 +159,7 @@ paths:
                 properties:
                   reports: { type: array, items: { $ref: "#/components/schemas/Report" } }
                   end: { type: integer, description: "How many reports the session has saved or, if this page has reached the end of a span of times, the number of the first beyond it." }
+                  perhaps_incomplete: { $ref: "#/components/schemas/PerhapsIncomplete" }
                   kept_from: { $ref: "#/components/schemas/KeptFrom" }
                   erased: &erased { const: true, description: Present if some of the reports asked for have been erased. }
             application/x-ndjson:
@@ -555,6 +560,20 @@ paths:
         - { name: unregistered, in: query, description: Revoke it even so., schema: { type: boolean } }
       responses: *command
 
+  /v1/sessions/{session}/alarm:
+    delete:
+      operationId: clearAlarm
+      summary: Forget a vehicle's alarm, so that its reports are no longer flagged as perhaps incomplete
+      description: If its shard has had more alarms than it can list, the flag stays until all are cleared.
+      parameters: [{ $ref: "#/components/parameters/session" }]
+      responses: *command
+
+  /v1/alarms:
+    delete:
+      operationId: clearAlarms
+      summary: Forget every vehicle's alarm
+      responses: *command
+
   /v1/blocked-names/{name}:
     put:
       operationId: blockName
@@ -771,6 +790,19 @@ components:
     Time: { type: integer, minimum: 0 }
     Cursor: { type: string, description: "Opaque, and safe in a URL. Good on any server while the reports after it are kept." }
     KeptFrom: { type: integer, description: "Where the session's history now starts. Given only if the reports first asked for have expired or been erased." }
+    PerhapsIncomplete:
+      type: boolean
+      description: |
+        The session may lack reports that were acknowledged: its vehicle has raised an alarm, or its shard has had more alarms than it can list.
+        It stays until an operator clears it. Left out if it is false.
+    Alarm:
+      type: object
+      description: The vehicle's word that the group has lost some of its reports, which nothing can check. Left out if there is none.
+      required: [found, acknowledged, raised_ms]
+      properties:
+        found: { type: integer, description: How many reports the group had. Sequence numbers from here on have been given out again. }
+        acknowledged: { type: integer, description: "How many the vehicle says were acknowledged. If that is no more, it says that they were other reports." }
+        raised_ms: { $ref: "#/components/schemas/Time" }
     Vehicle:
       type: object
       required: [name, session, reports, last_heard_ms, connected, revoked]
@@ -782,6 +814,8 @@ components:
         connected: { type: boolean }
         revoked: { type: boolean }
         key_replacements: { type: integer, description: "How many times it has been given a new key, or its own again after a revocation. From 240 on, it means at least 240. Left out if it is 0." }
+        perhaps_incomplete: { $ref: "#/components/schemas/PerhapsIncomplete" }
+        alarm: { $ref: "#/components/schemas/Alarm" }
         latest: { $ref: "#/components/schemas/Report" }
         missing:
           description: Why `latest` was asked for and is not given, if it has any reports. Only `unavailable` is worth asking again.

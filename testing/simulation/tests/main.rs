@@ -1,5 +1,6 @@
 //! The simulation's tests, as one program, so that the server is linked once.
 
+mod alarms;
 mod archive;
 mod backups;
 mod blackouts;

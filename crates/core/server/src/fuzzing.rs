@@ -18,7 +18,7 @@ pub fn empty_frame() -> Bytes {
 
 pub fn read_forwarded(batch: &[u8]) {
     for forwarded in Forwarded::all_in(batch) {
-        if let Forwarded::Packet { packet, .. } = forwarded {
+        if let Forwarded::Packet { packet, .. } | Forwarded::Opening { packet, .. } = forwarded {
             packet.reports.for_each(drop);
         }
     }

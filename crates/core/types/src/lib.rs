@@ -4,6 +4,7 @@
 
 #![warn(missing_docs)]
 
+mod alarms;
 mod counters;
 mod evidence;
 mod feed;
@@ -18,6 +19,7 @@ mod storage;
 mod throttle;
 mod vehicles;
 
+pub use alarms::{Alarm, AlarmStatus};
 pub use counters::{Counters, Dropped};
 pub use evidence::{Census, Check, HeardFrom, ProbeRefusal, Scrub, ShardEvidence, Spread};
 pub use feed::{

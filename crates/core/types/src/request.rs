@@ -5,7 +5,7 @@ use std::{collections::BTreeSet, time::Duration};
 use bytes::Bytes;
 use directory::{
     CredentialList, Layout, LayoutError, LogId, Member, PrefixClaim, Recovery, ServerId, Signed,
-    Site, SiteId, Statements, UnsafeRecoveries,
+    Site, SiteId, Statements, UnsafeRecoveries, since_v2,
 };
 use keys::SeriesSecret;
 use keys::{GroupTime, WallTime};
@@ -13,8 +13,8 @@ use serde::{Deserialize, Serialize};
 use wire::{Fingerprint, SessionId, ShardId};
 
 use crate::{
-    Cursor, Dropped, FeedPage, Gap, GroupStatus, Incarnation, InitialVoters, Name, Namesake, Query,
-    VehiclePage,
+    Alarm, Cursor, Dropped, FeedPage, Gap, GroupStatus, Incarnation, InitialVoters, Name, Namesake,
+    Query, VehiclePage,
 };
 
 /// Chosen by the caller, to match an answer to its request.
@@ -208,6 +208,8 @@ pub enum Request {
     Finalise(Signed<directory::Finalisation>),
     /// Takes a place off the directory's leftovers, if it is among them.
     DeclareWiped(directory::Leftover),
+    /// Forgets one session's [alarm](Alarm), or with `None` every session's.
+    ClearAlarms(Option<SessionId>),
 }
 
 /// Who may write to a session, as a backup has it.
@@ -278,6 +280,13 @@ pub struct Page {
     pub kept_from: Option<u64>,
     /// Some of the reports asked for have been erased.
     pub erased: bool,
+    /// See [`Summary::perhaps_incomplete`].
+    #[serde(
+        default,
+        with = "since_v2",
+        skip_serializing_if = "since_v2::is_left_out"
+    )]
+    pub perhaps_incomplete: bool,
 }
 
 /// One saved report of a session.
@@ -315,6 +324,20 @@ pub struct Summary {
     /// How many times it has been given a new key, or its own again after a revocation.
     #[serde(default)]
     pub key_replacements: u8,
+    /// It has an `alarm`, or its shard has had more alarms than it can list.
+    #[serde(
+        default,
+        with = "since_v2",
+        skip_serializing_if = "since_v2::is_left_out"
+    )]
+    pub perhaps_incomplete: bool,
+    /// Set from when the vehicle says that acknowledged reports are lost, until an operator clears it.
+    #[serde(
+        default,
+        with = "since_v2",
+        skip_serializing_if = "since_v2::is_left_out"
+    )]
+    pub alarm: Option<Alarm>,
 }
 
 impl Summary {

@@ -70,6 +70,9 @@ pub struct Page {
     /// Some of the reports asked for have been erased.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub erased: bool,
+    /// The session may lack reports that were acknowledged. Its [`Summary`](types::Summary) says why.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub perhaps_incomplete: bool,
 }
 
 /// One saved report of a session.
@@ -102,6 +105,7 @@ impl From<types::Page> for Page {
             end: page.end,
             kept_from: page.kept_from,
             erased: page.erased,
+            perhaps_incomplete: page.perhaps_incomplete,
         }
     }
 }

@@ -493,6 +493,12 @@ impl Client {
         self.call(self.request(Method::POST, &format!("sessions/{session}/purge")))
     }
 
+    /// Forgets a session's [alarm](crate::Alarm), or with `None` every session's.
+    pub fn clear_alarms(&self, session: Option<SessionId>) -> Result<Progress, Error> {
+        let path = session.map_or("alarms".into(), |it| format!("sessions/{it}/alarm"));
+        self.call(self.request(Method::DELETE, &path))
+    }
+
     /// Moves all reports saved so far from the log into segments.
     pub fn flush(&self) -> Result<Progress, Error> {
         self.call(self.request(Method::POST, "flush"))
@@ -796,6 +802,7 @@ mod tests {
             end,
             kept_from: None,
             erased: false,
+            perhaps_incomplete: false,
         };
         let mut paging = Paging::from(Start::Last(6));
 

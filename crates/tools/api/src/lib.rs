@@ -32,10 +32,10 @@ pub use directory::Identity;
 pub use keys::{GroupTime, WallTime};
 pub use trust::{Ended, Holder, Revoked, group_name, serial_number};
 pub use types::{
-    ArchiveProbe, BadName, BatchedReport, Check, Cursor, Dropped, ErasureStatus, FeedPage, Gap,
-    GroupStatus, Health, HistoryStatus, InitialVoters, KeyRecord, LogStatus, Missing, Name, Names,
-    ProbeStep, Probed, Refusal, Rollback, Scrub, ServerStatus, ShardStage, Slowness, Start,
-    Summary, TurnedAway,
+    Alarm, AlarmStatus, ArchiveProbe, BadName, BatchedReport, Check, Cursor, Dropped,
+    ErasureStatus, FeedPage, Gap, GroupStatus, Health, HistoryStatus, InitialVoters, KeyRecord,
+    LogStatus, Missing, Name, Names, ProbeStep, Probed, Refusal, Rollback, Scrub, ServerStatus,
+    ShardStage, Slowness, Start, Summary, TurnedAway,
 };
 
 /// The API's description, which every server gives at `/v1/openapi.yaml`.

@@ -50,6 +50,12 @@ pub struct ListedVehicle {
     /// As [`Summary`](types::Summary) has it, if there have been any.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub key_replacements: Option<u8>,
+    /// The session may lack reports that were acknowledged.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub perhaps_incomplete: bool,
+    /// What its vehicle has said of those.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub alarm: Option<types::Alarm>,
     /// The last of its `reports`, if that was asked for.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub latest: Option<Report>,
@@ -83,6 +89,8 @@ impl From<types::ListedVehicle> for ListedVehicle {
             connected: summary.connected,
             revoked: summary.revoked,
             key_replacements: Some(summary.key_replacements).filter(|it| *it > 0),
+            perhaps_incomplete: summary.perhaps_incomplete,
+            alarm: summary.alarm,
             missing: latest.as_ref().and_then(|it| it.as_ref().err().copied()),
             latest: latest.and_then(Result::ok).map(|it| Report {
                 seq: summary.reports.saturating_sub(1),

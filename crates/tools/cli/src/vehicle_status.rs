@@ -91,6 +91,9 @@ impl VehicleStatus {
                 text::count(summary.reports, "report")
             ),
         ));
+        if summary.perhaps_incomplete {
+            lines.push(("alarm", self.about_alarm(summary.alarm)));
+        }
         if summary.erased > 0 {
             let reports = text::count(summary.erased, "report");
             lines.push(("erased", format!("its first {reports}")));
@@ -124,12 +127,34 @@ impl VehicleStatus {
         lines
     }
 
+    fn about_alarm(&self, alarm: Option<api::Alarm>) -> String {
+        let Some(alarm) = alarm else {
+            return "its reports are perhaps incomplete, as its shard has had more alarms than it can list. See \
+                    `wrenfield status`"
+                .into();
+        };
+        let others = if alarm.found == alarm.acknowledged {
+            ", but not the same ones"
+        } else {
+            ""
+        };
+        format!(
+            "its reports are perhaps incomplete. {} ago it said that the group had acknowledged {}, and the group had \
+             {}{others}. See `wrenfield status`, and then run `wrenfield clear-alarm {}`",
+            self.since(alarm.raised),
+            text::count(alarm.acknowledged, "report"),
+            text::number(alarm.found),
+            self.name
+        )
+    }
+
+    fn since(&self, at: WallTime) -> String {
+        (self.status.date).map_or("some time".into(), |now| text::span(now.since(at)))
+    }
+
     fn when_and_where(&self, at: WallTime, via: ServerId) -> String {
         let layout = &self.status.layout;
-        let ago = self
-            .status
-            .date
-            .map_or("some time".into(), |now| text::span(now.since(at)));
+        let ago = self.since(at);
         let site = layout
             .members
             .get(&via)

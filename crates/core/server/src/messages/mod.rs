@@ -15,7 +15,7 @@ use std::{collections::BTreeSet, sync::Arc, time::Duration};
 use bytes::Bytes;
 use directory::{
     CredentialList, Directory, DiskLevel, Layout, LogId, LogPosition, Member, Placement,
-    PrefixClaim, ServerId, Signed, Site, SiteId,
+    PrefixClaim, ServerId, Signed, Site, SiteId, since_v2,
 };
 use keys::SeriesSecret;
 use replication::Committed;
@@ -296,6 +296,8 @@ pub(crate) enum Call {
 
     /// To a shard that has closed, on the word of its child.
     Onward(Onward),
+    /// `None` stands for every session.
+    ClearAlarms(#[serde(serialize_with = "since_v2::variant")] Option<SessionId>),
 }
 
 /// Reports that a session had before it came to some shard. The answer is a page whose `end` means nothing, and which
@@ -368,6 +370,9 @@ pub(crate) enum Reply {
         end: u64,
         /// Set if `wanted` begins here because the reports first asked for are erased.
         erased: Option<u64>,
+        /// Only the open shard knows.
+        #[serde(with = "since_v2")]
+        perhaps_incomplete: bool,
     },
     Nonces {
         grant: u32,

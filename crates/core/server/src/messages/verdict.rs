@@ -26,6 +26,13 @@ pub(crate) enum Forwarded<'a> {
         /// Its certificate is from a root that is still in service, and not from an enroller.
         by_root: bool,
     },
+    /// A packet in which the vehicle says how far acks have taken it. It is sent only from group version 2 on.
+    Opening {
+        id: u64,
+        #[serde(borrow)]
+        packet: Packet<'a>,
+        acknowledged: Position,
+    },
 }
 
 /// A packet whose tag has verified.
@@ -52,21 +59,26 @@ impl<'a> Forwarded<'a> {
             (forwarded, bytes) = postcard::take_from_bytes(bytes).ok()?;
             Some(forwarded)
         })
-        .filter(|it| !matches!(it, Self::Packet { packet, .. } if packet.reports.0.len() > MAX_RUN_BYTES))
+        .filter(|it| !matches!(it, Self::Packet { packet, .. } | Self::Opening { packet, .. } if packet.reports.0.len() > MAX_RUN_BYTES))
     }
 
     pub fn id(&self) -> u64 {
-        let (Self::Packet { id, .. } | Self::Hello { id, .. }) = self;
+        let (Self::Packet { id, .. } | Self::Opening { id, .. } | Self::Hello { id, .. }) = self;
         *id
     }
 
     pub fn session(&self) -> SessionId {
-        let (Self::Packet {
-            packet: Packet { session, .. },
-            ..
+        match self {
+            Self::Packet { packet, .. } | Self::Opening { packet, .. } => packet.session,
+            Self::Hello { session, .. } => *session,
         }
-        | Self::Hello { session, .. }) = self;
-        *session
+    }
+
+    pub fn acknowledged(&self) -> Option<&Position> {
+        match self {
+            Self::Opening { acknowledged, .. } => Some(acknowledged),
+            _ => None,
+        }
     }
 }
 

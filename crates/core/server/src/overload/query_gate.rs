@@ -122,6 +122,7 @@ mod tests {
                 end: 1,
                 kept_from: None,
                 erased: false,
+                perhaps_incomplete: false,
             }));
             for _ in 0..100 {
                 let pass = gate.open(log, kind, Duration::ZERO).unwrap();

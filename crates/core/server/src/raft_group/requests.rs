@@ -83,6 +83,7 @@ impl RaftGroup {
         let (seen_by, replica) = (cx.me, self.replica.status(cx.now));
         let mut log = LogStatus {
             turned_away: Vec::new(),
+            alarms: Default::default(),
             seen_by,
             replica,
             stage: None,

@@ -6,7 +6,9 @@
 use std::{ops::Range, sync::Arc, time::Duration};
 
 use keys::{GroupTime, Keyring, Opened, Unopened};
-use wire::{Buffer, Datagram, Generation, Hello, KeyId, Malformed, SealedPacket, ShortSeq, Tag};
+use wire::{
+    Buffer, Datagram, Generation, Hello, KeyId, Malformed, Position, SealedPacket, ShortSeq, Tag,
+};
 
 use super::{Now, pending::ToAnswer};
 use crate::{Dropped, ReturnPath, shard::state::Run};
@@ -44,6 +46,8 @@ pub(super) struct OpenedPacket {
     pub first: ShortSeq,
     pub supports: u16,
     pub is_falling_behind: bool,
+    /// Boxed, since few packets have it.
+    pub acknowledged: Option<Box<Position>>,
     /// Where its reports are in the batch's `runs`.
     pub run: Range<usize>,
 }
@@ -122,6 +126,7 @@ fn open_packet(
     };
     let (first, supports) = (body.first, body.extras.supports());
     let is_falling_behind = body.extras.is_falling_behind();
+    let acknowledged = body.extras.acknowledged().map(Box::new);
     let start = batch.runs.len();
     Run::append(body.reports, &mut batch.runs);
     Arrival::Packet(OpenedPacket {
@@ -130,6 +135,7 @@ fn open_packet(
         first,
         supports,
         is_falling_behind,
+        acknowledged,
         run: start..batch.runs.len(),
     })
 }

@@ -271,11 +271,14 @@ impl Requests {
                 wanted,
                 end,
                 erased,
+                perhaps_incomplete,
             } if let LogId::Shard(child) = log => {
                 let begin = || Trail::begin(&open.call, child, end).map(Box::new);
                 open.trail = open.trail.take().or_else(begin);
                 let step = match &mut open.trail {
-                    Some(trail) => trail.on_sent_to_parent(child, parent, wanted, erased),
+                    Some(trail) => {
+                        trail.on_sent_to_parent(child, parent, wanted, erased, perhaps_incomplete)
+                    }
                     None => Step::Finish(Err(Refusal::Unavailable(log))),
                 };
                 return self.take_step(id, step, cx, rpc, out);
@@ -456,6 +459,7 @@ impl Call {
                 | Self::Erase { .. }
                 | Self::Change(_)
                 | Self::Reinstate(_)
+                | Self::ClearAlarms(_)
                 | Self::MarkHistoryLost
         )
     }
@@ -466,6 +470,7 @@ impl Call {
             Self::Rekey { .. }
                 | Self::ReachSeries(_)
                 | Self::Flush
+                | Self::ClearAlarms(None)
                 | Self::Compact { .. }
                 | Self::MarkHistoryLost
                 | Self::Register(RegistrationStep::Check { .. })

@@ -186,6 +186,14 @@ fn plan_as_listed(
             },
         ),
         Request::Revoke { session } => to_shard(session, Call::Revoke { session }),
+        // No shard has an alarm yet, and not every server could read the call.
+        Request::ClearAlarms(_)
+            if gossip.directory().group_version() < directory::GroupVersion::V2 =>
+        {
+            to_open_shards(Call::Ping)
+        }
+        Request::ClearAlarms(Some(session)) => to_shard(session, Call::ClearAlarms(Some(session))),
+        Request::ClearAlarms(None) => to_open_shards(Call::ClearAlarms(None)),
         Request::Erase {
             session,
             below,
@@ -358,6 +366,7 @@ pub(super) fn heirs(
     let session = match call {
         Call::Query(query) => query.session(parent.prefix()),
         Call::Revoke { session }
+        | Call::ClearAlarms(Some(session))
         | Call::ReplaceKey { session, .. }
         | Call::Erase { session, .. }
         | Call::Purge { session } => Some(*session),

@@ -57,6 +57,7 @@ impl Trail {
                 end,
                 kept_from: None,
                 erased: false,
+                perhaps_incomplete: false,
             },
         })
     }
@@ -67,7 +68,9 @@ impl Trail {
         parent: ShardId,
         wanted: Inherited,
         erased: Option<u64>,
+        perhaps_incomplete: bool,
     ) -> Step {
+        self.page.perhaps_incomplete |= perhaps_incomplete;
         if erased.is_some() && !self.page.reports.is_empty() {
             return self.finish();
         } else if erased.is_some() {
@@ -90,6 +93,7 @@ impl Trail {
         };
         self.page.kept_from = page.kept_from.or(self.page.kept_from);
         self.page.erased |= page.erased;
+        self.page.perhaps_incomplete |= page.perhaps_incomplete;
         let before_end = page.reports.into_iter().filter(|it| it.seq < self.end);
         self.page.reports.extend(before_end);
         let Some(asked) = asked else {
@@ -139,6 +143,7 @@ impl Trail {
             end: self.end.max(self.page.kept_from.unwrap_or(0)),
             kept_from: self.page.kept_from,
             erased: self.page.erased,
+            perhaps_incomplete: self.page.perhaps_incomplete,
         })
     }
 }

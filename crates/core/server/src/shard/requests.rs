@@ -257,6 +257,7 @@ fn id_to_redirect(body: &RequestBody) -> Option<u64> {
                 | Call::Reinstate(_)
                 | Call::ReplaceKey { .. }
                 | Call::Revoke { .. }
+                | Call::ClearAlarms(_)
         )
         .then_some(*id),
     }

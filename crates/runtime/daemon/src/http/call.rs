@@ -240,6 +240,7 @@ mod tests {
                 end: 1,
                 kept_from: None,
                 erased: false,
+                perhaps_incomplete: false,
             };
             responder.answer_with_data(Answer::Reports(page), &access);
             answered.try_recv().unwrap()

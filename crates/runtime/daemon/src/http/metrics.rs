@@ -478,6 +478,16 @@ impl Page {
                     .map(|_| oldest.map_or(0, |it| it.age_s))
             },
         );
+        of_each(
+            "shard_alarms",
+            "Vehicles that say that acknowledged reports are lost, until an operator clears that.",
+            |it| it.epoch.map(|_| it.alarms.vehicles),
+        );
+        of_each(
+            "shard_alarms_unexplained",
+            "Those of them that no restore or unsafe recovery accounts for.",
+            |it| it.epoch.map(|_| it.alarms.unexplained),
+        );
         of_each("shard_sessions", "Vehicles that have connected.", |it| {
             it.epoch.map(|_| it.sessions)
         });

@@ -79,6 +79,8 @@ pub async fn of_session(
     if !is_stream {
         return Ok(Json(first).into_response());
     }
+    // A line of a new kind would break readers that take every line they do not know for a report.
+    let flag = (first.perhaps_incomplete).then_some([("wrenfield-perhaps-incomplete", "true")]);
     let lines = stream::try_unfold((Some(first), pages), async |(first, mut pages)| {
         let page = if first.is_some() {
             first
@@ -87,7 +89,7 @@ pub async fn of_session(
         };
         Ok::<_, Failure>(page.map(|page| (as_lines(&page), (None, pages))))
     });
-    Ok(([(CONTENT_TYPE, STREAM)], Body::from_stream(lines)).into_response())
+    Ok((flag, [(CONTENT_TYPE, STREAM)], Body::from_stream(lines)).into_response())
 }
 
 /// Dates that have stepped back come more than once. The run goes from the first time that has a report to the last.

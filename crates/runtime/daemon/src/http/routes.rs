@@ -15,7 +15,7 @@ use axum::{
     },
     middleware,
     response::{IntoResponse, Response},
-    routing::{MethodRouter, get, post, put},
+    routing::{MethodRouter, delete, get, post, put},
 };
 use directory::{CredentialList, ServerId};
 use server::{Answer, Namesake, Query, Refusal, Request};
@@ -219,6 +219,14 @@ pub fn routes() -> Vec<(&'static str, MethodRouter)> {
         (
             "/v1/wiped",
             post(async |api, Json(leftover)| ask(api, Request::DeclareWiped(leftover)).await),
+        ),
+        (
+            "/v1/sessions/{session}/alarm",
+            delete(async |api, Session(it)| ask(api, Request::ClearAlarms(Some(it))).await),
+        ),
+        (
+            "/v1/alarms",
+            delete(async |api| ask(api, Request::ClearAlarms(None)).await),
         ),
         (
             "/v1/flush",

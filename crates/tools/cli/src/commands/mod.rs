@@ -3,6 +3,7 @@
 mod archive;
 mod autosplit;
 mod bootstrap;
+mod clear_alarm;
 mod compact;
 mod completions;
 mod credential;
@@ -58,6 +59,7 @@ pub enum Command {
     SafeTo(safe_to::SafeTo),
     Vehicle(vehicle::Vehicle),
     Vehicles(vehicles::Vehicles),
+    ClearAlarm(clear_alarm::ClearAlarm),
     Page(page::Page),
     Rekey(keys::Rekey),
     Revoke(keys::Revoke),
@@ -120,6 +122,7 @@ impl Command {
             Self::Vehicles(command) => command.run(paths),
             Self::Health(command) => command.run(),
             Self::Completions(command) => command.run(),
+            Self::ClearAlarm(command) => command.run(paths),
             Self::Page(command) => command.run(paths),
             Self::Rekey(command) => command.run(paths),
             Self::Revoke(command) => command.run(paths),

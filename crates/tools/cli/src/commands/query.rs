@@ -65,7 +65,7 @@ impl Query {
         };
 
         // If a server fails half way, the next one carries on from the last report given, and up to the same end.
-        let mut first_end = None;
+        let (mut first_end, mut has_warned) = (None, false);
         let mut start = self.last.map_or(Start::From(self.from), Start::Last);
         let mut print = |server: &api::Client, start: &mut Start, skipper: &Skipper| {
             for page in skipper.pages(server, *start) {
@@ -78,6 +78,13 @@ impl Query {
                     };
                     eprintln!(
                         "the history of {} now starts at report {seq}; earlier ones have {fate}",
+                        self.name
+                    );
+                }
+                if page.perhaps_incomplete && !std::mem::replace(&mut has_warned, true) {
+                    eprintln!(
+                        "warning: the reports of {0} are perhaps incomplete, as the group may have lost some that it \
+                         had acknowledged; see `wrenfield vehicle {0}`",
                         self.name
                     );
                 }

@@ -38,8 +38,14 @@ pub struct Vehicles {
     // journal/latest-reports.md.
     #[arg(long)]
     latest: bool,
+    /// List only those whose reports are perhaps incomplete, because of an alarm
+    // It saves filtering the whole fleet's list, which is still read. Off by default, since it leaves vehicles out. Turn
+    // it on when `status` tells of alarms. See journal/vehicles-raise-alarms.md.
+    #[arg(long)]
+    flagged: bool,
     /// Print lines of {name, session, reports, last_heard_ms, connected, revoked}. --latest adds `latest`:
-    /// {seq, received_ms, payload (base64)}, or `missing`: expired, erased, lost or unavailable
+    /// {seq, received_ms, payload (base64)}, or `missing`: expired, erased, lost or unavailable. A flagged vehicle
+    /// has `perhaps_incomplete`, and `alarm`: {found, acknowledged, raised_ms}
     // It gives output that a program can parse. The gain was not measured. Off by default, since people read the plain
     // form more easily. Turn it on in scripts. See journal/latest-reports.md.
     #[arg(long)]
@@ -118,8 +124,10 @@ impl Vehicles {
             let fetch = |server: &api::Client| server.patient().vehicles(query);
             // Asking the group costs a second call, to check on the server first.
             let page = fetch(&group.last_to_answer()).or_else(|_| group.ask(fetch));
-            let lines = page.and_then(|page| {
+            let lines = page.and_then(|mut page| {
                 cursors.extend(page.next);
+                page.vehicles
+                    .retain(|it| it.perhaps_incomplete || !self.flagged);
                 self.lines(&page.vehicles)
             });
             out.send(lines).ok()?;
@@ -157,6 +165,10 @@ fn for_people(vehicle: &ListedVehicle) -> String {
         (Some(report), _) => excerpt(report),
         (None, Some(why)) => format!("({why:?})").to_lowercase(),
         (None, None) => String::new(),
+    };
+    let latest = match vehicle.perhaps_incomplete {
+        true => format!("(perhaps incomplete) {latest}"),
+        false => latest,
     };
     let name = vehicle.name.as_ref().map_or("-", |it| it.as_str());
     row([

@@ -18,6 +18,7 @@ impl Overview {
         let reasons = BTreeSet::from_iter(self.doubts.iter().map(|doubt| doubt.reason));
         let mut advice =
             Vec::from_iter(reasons.into_iter().flat_map(|reason| self.explain(reason)));
+        advice.extend(self.about_alarms());
         advice.extend(self.about_forecasts());
         let unopened = self
             .shards

@@ -4,6 +4,7 @@
 
 mod absence;
 mod advice;
+mod alarms;
 mod archive;
 mod claims;
 mod clocks;
@@ -136,6 +137,7 @@ struct Log {
     reports: u64,
     history: HistoryStatus,
     turned_away: Vec<api::TurnedAway>,
+    alarms: api::AlarmStatus,
 }
 
 #[derive(Clone, Copy, PartialEq, Serialize)]
@@ -481,6 +483,7 @@ impl Log {
             turned_away: seen
                 .map(|seen| seen.turned_away.clone())
                 .unwrap_or_default(),
+            alarms: seen.map(|seen| seen.alarms.clone()).unwrap_or_default(),
             history: seen.map(|seen| seen.history.clone()).unwrap_or_default(),
         };
         let Some(seen) = seen else { return log };

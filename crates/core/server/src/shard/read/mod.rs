@@ -588,6 +588,7 @@ impl Reads {
                     wanted,
                     end: self.end_after(end, cx),
                     erased: erased.then_some(seqs.start),
+                    perhaps_incomplete: state.is_perhaps_incomplete(id),
                 },
                 rpc,
             );
@@ -604,6 +605,7 @@ impl Reads {
                 end: self.end_after(end, cx),
                 kept_from: read.kept_from,
                 erased: read.erased,
+                perhaps_incomplete: state.is_perhaps_incomplete(id),
             },
             first_in_memory.unwrap_or(end),
         );

@@ -177,6 +177,7 @@ impl Shard {
                 ledger: state.ledger.clone(),
                 calendar: state.calendar.clone(),
                 unknown: state.unknown.clone(),
+                alarms: state.alarms_for(halves[half]),
                 time: state.time,
                 reports_until: state.reports_end(),
                 erasures: Vec::from_iter(

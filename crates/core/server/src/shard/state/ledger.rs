@@ -170,6 +170,13 @@ pub(crate) enum Command {
     BackedUpSince(SeriesRank),
     /// Raises [`Ledger::version`].
     Upgrade(#[serde(serialize_with = "since_v2::variant")] GroupVersion),
+    /// The session's vehicle says that acknowledged reports are lost.
+    RaiseAlarm(
+        #[serde(serialize_with = "since_v2::variant")] SessionId,
+        super::alarms::Raised,
+    ),
+    /// `None` stands for every session.
+    ClearAlarms(#[serde(serialize_with = "since_v2::variant")] Option<SessionId>),
 }
 
 impl Ledger {
@@ -322,6 +329,8 @@ impl Ledger {
             | Command::NoOp
             | Command::Erase { .. }
             | Command::Purge
+            | Command::RaiseAlarm(..)
+            | Command::ClearAlarms(_)
             | Command::Checkpoint
             | Command::Close { .. } => {}
             Command::ResizeFlushes { extra_eighths } => {

@@ -4,6 +4,7 @@
 //! segment and the next `session_snapshot`. Only a leader keeps the sessions up to date meanwhile, in its `index`.
 //! [`State`] is all the rest, which every replica keeps up to date.
 
+pub mod alarms;
 pub mod calendar;
 mod checkpoint;
 pub mod compression;
@@ -83,6 +84,8 @@ pub(crate) struct State {
     pub calendar: Calendar,
     /// One for each backup that it was restored from.
     pub unknown: Vec<Unknown>,
+    #[serde(with = "directory::since_v2")]
+    pub alarms: Arc<alarms::Alarms>,
 }
 
 #[derive(Default)]
@@ -111,6 +114,7 @@ impl State {
             manifest: Arc::default(),
             calendar: Calendar::default(),
             unknown: Vec::new(),
+            alarms: Arc::default(),
         }
     }
 
@@ -139,6 +143,7 @@ impl State {
                     (previous_time, previous_era) = (handover.time, handover.ledger.era);
                     self.calendar = handover.calendar.clone();
                     self.unknown.clone_from(&handover.unknown);
+                    self.alarms = handover.alarms.clone().into();
                     let erasures = &mut Arc::make_mut(&mut self.manifest).erasures;
                     erasures.inherit(&handover.erasures);
                     effects.checkpoint = true;
@@ -166,6 +171,10 @@ impl State {
                 }
                 Command::UnsafeRecovery { count, history } => self.cut(history, count),
                 Command::Rekey { .. } => self.ledger.keys_since = Some(self.time),
+                Command::RaiseAlarm(session, raised) => {
+                    Arc::make_mut(&mut self.alarms).raise(session, raised)
+                }
+                Command::ClearAlarms(session) => Arc::make_mut(&mut self.alarms).clear(session),
                 Command::Probe => effects.probe = true,
                 Command::BackUp => effects.back_up = true,
                 Command::Manifest(change) => {
@@ -236,6 +245,8 @@ impl State {
         Summary {
             name: name.and_then(|name| name.parse().ok()),
             erased: self.manifest.erasures.below(id),
+            perhaps_incomplete: self.is_perhaps_incomplete(id),
+            alarm: self.alarms.of(id),
             ..session.summary(&self.calendar)
         }
     }

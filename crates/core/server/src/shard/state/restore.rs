@@ -68,6 +68,7 @@ impl Restored {
                 inherited_until: self.state.reports_end(),
                 calendar: self.state.calendar.clone(),
                 unknown: self.state.unknown.clone(),
+                alarms: self.state.alarms_for(bucket).into(),
                 ..State::new(child)
             },
             checkpoint: Checkpoint {

@@ -163,6 +163,8 @@ impl Session {
             supports: self.supports,
             last_refusal: None,
             name: None,
+            perhaps_incomplete: false,
+            alarm: None,
             key_replacements: self.generation.key_replacements(),
         }
     }

@@ -47,6 +47,8 @@ pub(crate) struct Handover {
     pub erasures: Vec<Erasure>,
     /// See [`State::unknown`](super::State::unknown).
     pub unknown: Vec<super::Unknown>,
+    #[serde(with = "directory::since_v2")]
+    pub alarms: super::alarms::Alarms,
 }
 
 impl Stage {

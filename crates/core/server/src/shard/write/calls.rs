@@ -41,6 +41,7 @@ impl Leader {
                     return Some(Reply::Answer(Err(refusal)));
                 }
             }
+            Call::ClearAlarms(session) => return self.clear_alarms(session, view),
             Call::Reinstate(ref records) => records.iter().for_each(|it| self.reinstate(it, view)),
             Call::Erase {
                 session,

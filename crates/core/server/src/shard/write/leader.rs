@@ -229,8 +229,8 @@ impl Leader {
                     by_root,
                     ..
                 } => Ok(self.judge_hello(session, public_key, by_root, view)),
-                Forwarded::Packet { id, packet } => {
-                    match self.judge_packet(requester, packet, view) {
+                Forwarded::Packet { id, packet } | Forwarded::Opening { id, packet, .. } => {
+                    match self.judge_packet(requester, packet, forwarded.acknowledged(), view) {
                         Verdict::Gap { next }
                             if self.reorder.hold(requester, id, packet, next, cx.now) =>
                         {
@@ -281,7 +281,7 @@ impl Leader {
         let (class, reports, fits) = match forwarded {
             // It writes nothing, and a refusal would throw away its curve work, at both ends.
             Forwarded::Hello { .. } => (Class::Fresh, 0, true),
-            Forwarded::Packet { packet, .. } => {
+            Forwarded::Packet { packet, .. } | Forwarded::Opening { packet, .. } => {
                 let reports = packet.reports.count();
                 let class = headroom.rank(packet.class);
                 (
@@ -336,6 +336,7 @@ impl Leader {
         &mut self,
         requester: Requester,
         packet: Packet<'_>,
+        acknowledged: Option<&wire::Position>,
         view: &LeaderView<'_>,
     ) -> Verdict<Uncommitted> {
         let Packet {
@@ -381,6 +382,9 @@ impl Leader {
         }
 
         if is_opening {
+            if let Some(&acknowledged) = acknowledged {
+                self.raise_alarm_if_behind(id, &session, acknowledged, view);
+            }
             if !was_due_a_ticket {
                 self.meter.charge_ticket(id, view.now);
             }
@@ -459,7 +463,7 @@ impl Leader {
     }
 
     fn judge_held(&mut self, held: &Held, view: &LeaderView<'_>) -> Verdict<Uncommitted> {
-        let verdict = self.judge_packet(held.requester, held.packet(), view);
+        let verdict = self.judge_packet(held.requester, held.packet(), None, view);
         self.refusals.note(
             held.packet().session,
             verdict.refusal(),

@@ -4,6 +4,7 @@
 //! place in its session (`reorder`), and answers with a verdict once the entry has committed (`commit`).
 
 pub mod admission;
+mod alarms;
 mod calls;
 mod changes;
 mod commit;

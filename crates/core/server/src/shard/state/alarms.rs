@@ -1,0 +1,158 @@
+//! The sessions whose vehicles say that the shard has lost reports which it had acknowledged.
+//!
+//! Servers that have all gone back to snapshots may have no way to know it, but a vehicle does. It may also lie, so an
+//! alarm only flags that session's answers.
+
+use std::collections::BTreeMap;
+
+use directory::Bucket;
+use keys::GroupTime;
+use serde::{Deserialize, Serialize};
+use types::{Alarm, AlarmStatus, Name};
+use wire::SessionId;
+
+use super::State;
+
+/// Twice the sessions of a shard of the full fleet, in about 250 KB of each checkpoint. One more flags every session.
+const MAX_LISTED: usize = 8192;
+const MAX_EXAMPLES: usize = 3;
+
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Alarms {
+    listed: BTreeMap<SessionId, Raised>,
+    /// The latest `heard_by` among those that there was no room for.
+    overflow: Option<GroupTime>,
+    /// The parent's [`State::last_declared_loss`], and the history that its log was in.
+    inherited_loss: (GroupTime, u64),
+}
+
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Raised {
+    pub alarm: Alarm,
+    /// The reports that the shard still had of the session end here, so only a later loss can have taken the others.
+    pub heard_by: GroupTime,
+}
+
+impl Alarms {
+    /// A second alarm widens the first.
+    pub fn raise(&mut self, session: SessionId, mut raised: Raised) {
+        if let Some(Raised { alarm, .. }) = self.listed.remove(&session) {
+            raised.alarm.found = raised.alarm.found.min(alarm.found);
+            raised.alarm.acknowledged = raised.alarm.acknowledged.max(alarm.acknowledged);
+        }
+        if self.listed.len() < MAX_LISTED {
+            self.listed.insert(session, raised);
+        } else {
+            self.overflow = self.overflow.max(Some(raised.heard_by));
+        }
+    }
+
+    /// `None` stands for every session.
+    pub fn clear(&mut self, session: Option<SessionId>) {
+        match session {
+            Some(session) => _ = self.listed.remove(&session),
+            None => (self.listed, self.overflow) = Default::default(),
+        }
+    }
+
+    pub fn of(&self, session: SessionId) -> Option<Alarm> {
+        self.listed.get(&session).map(|it| it.alarm)
+    }
+}
+
+impl State {
+    /// A closed shard keeps its alarms only to hand them over, so it flags nothing.
+    pub fn is_perhaps_incomplete(&self, session: SessionId) -> bool {
+        (self.alarms.overflow.is_some() || self.alarms.listed.contains_key(&session))
+            && self.stage.accepts(session)
+    }
+
+    /// Those of the child that takes `bucket`.
+    pub fn alarms_for(&self, bucket: Bucket) -> Alarms {
+        let mut alarms = Alarms::clone(&self.alarms);
+        alarms.listed.retain(|id, _| bucket.contains(*id));
+        if self.ledger.version >= directory::GroupVersion::V2 {
+            alarms.inherited_loss = (self.last_declared_loss(), self.ledger.history);
+        }
+        alarms
+    }
+
+    /// Where the log, or an ancestor's, last went on from a restore or an unsafe recovery.
+    fn last_declared_loss(&self) -> GroupTime {
+        let (inherited, history) = self.alarms.inherited_loss;
+        // A child's log is cut for its parent's restore too, and loses nothing by that.
+        let cut = (self.manifest.cuts.last()).filter(|it| it.recovery > 0 || it.history != history);
+        let ends = self.unknown.iter().map(|it| it.positions.end);
+        ends.chain(cut.map(|it| it.at)).fold(inherited, Ord::max)
+    }
+
+    pub fn alarm_status(&self, name_of: impl Fn(SessionId) -> Option<Name>) -> AlarmStatus {
+        let Alarms {
+            listed, overflow, ..
+        } = &*self.alarms;
+        let declared = self.last_declared_loss();
+        let whose_is = |explained: bool| {
+            let matching = listed
+                .iter()
+                .filter(move |it| (it.1.heard_by < declared) == explained);
+            matching.map(|(id, _)| *id)
+        };
+        let examples = whose_is(false).chain(whose_is(true)).take(MAX_EXAMPLES);
+        AlarmStatus {
+            vehicles: listed.len() as u64 + u64::from(overflow.is_some()),
+            unexplained: whose_is(false).count() as u64 + u64::from(*overflow >= Some(declared)),
+            overflowed: overflow.is_some(),
+            examples: examples.map(|id| (id, name_of(id))).collect(),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use keys::WallTime;
+    use wire::{Prefix, ShardId};
+
+    use super::*;
+
+    fn raise(state: &mut State, session: u64, found: u64, acknowledged: u64) {
+        let (raised, heard_by) = (WallTime(0), GroupTime(999));
+        let alarm = Alarm {
+            found,
+            acknowledged,
+            raised,
+        };
+        Arc::make_mut(&mut state.alarms).raise(SessionId(session), Raised { alarm, heard_by });
+    }
+
+    #[test]
+    fn one_vehicle_takes_one_place_however_many_alarms_it_raises() {
+        let mut state = State::new(ShardId(0));
+        (5..2 * MAX_LISTED as u64).for_each(|it| raise(&mut state, 1, it, it + 1));
+
+        let alarm = state.alarms.of(SessionId(1)).unwrap();
+        assert_eq!(
+            (alarm.found, alarm.acknowledged),
+            (5, 2 * MAX_LISTED as u64)
+        );
+        assert_eq!(state.alarm_status(|_| None).vehicles, 1);
+        assert!(!state.is_perhaps_incomplete(SessionId(2)));
+    }
+
+    #[test]
+    fn an_alarm_that_finds_no_room_flags_every_session_until_all_are_cleared() {
+        let (mut state, last) = (State::new(ShardId(0)), SessionId(MAX_LISTED as u64));
+        (0..=last.0).for_each(|session| raise(&mut state, session, 1, 3));
+        assert_eq!(state.alarms.listed.len(), MAX_LISTED);
+
+        state.alarms = state
+            .alarms_for(Bucket::whole(Prefix(0)).halves().unwrap()[0])
+            .into();
+        Arc::make_mut(&mut state.alarms).clear(Some(SessionId(0)));
+        assert!(state.is_perhaps_incomplete(last) && state.alarm_status(|_| None).overflowed);
+
+        Arc::make_mut(&mut state.alarms).clear(None);
+        assert!(!state.is_perhaps_incomplete(last));
+    }
+}

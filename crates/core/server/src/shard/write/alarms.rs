@@ -1,0 +1,47 @@
+//! How a leader raises and clears [alarms](crate::shard::state::alarms).
+
+use directory::GroupVersion;
+use types::Alarm;
+use wire::{Position, SessionId};
+
+use super::leader::{Leader, LeaderView};
+use crate::{
+    messages::Reply,
+    shard::state::{Command, alarms::Raised, session::Session},
+};
+
+impl Leader {
+    /// Call it only for the packet that commits a ticket. No replay does that, and tickets are metered. The vehicle
+    /// forgets `acknowledged` at that packet's ack, which waits for the same commit as the alarm.
+    #[cold]
+    pub(super) fn raise_alarm_if_behind(
+        &mut self,
+        id: SessionId,
+        session: &Session,
+        acknowledged: Position,
+        view: &LeaderView<'_>,
+    ) {
+        let (position, heard_by) = (session.position, session.heard_by());
+        if position.lacks_some_of(acknowledged) && self.ledger.version >= GroupVersion::V2 {
+            let alarm = Alarm {
+                found: position.next,
+                acknowledged: acknowledged.next,
+                raised: view.date,
+            };
+            self.command(Command::RaiseAlarm(id, Raised { alarm, heard_by }), view);
+        }
+    }
+
+    /// The caller's directory is on version 2, so a log that is not yet soon will be, and the call is repeated.
+    pub(super) fn clear_alarms(
+        &mut self,
+        session: Option<SessionId>,
+        view: &LeaderView<'_>,
+    ) -> Option<Reply> {
+        let is_ours = session.is_none_or(|it| self.stage.accepts(it));
+        (is_ours && self.ledger.version >= GroupVersion::V2).then(|| {
+            self.command(Command::ClearAlarms(session), view);
+            Reply::Done
+        })
+    }
+}

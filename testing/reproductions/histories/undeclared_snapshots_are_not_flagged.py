@@ -1,0 +1,74 @@
+"""Every disk goes back to a snapshot, in a group with no archive, and nobody runs `restore`. Vehicles find that
+acknowledged reports are gone. `send` blames the vehicle, and no query, list or status says that anything is missing."""
+
+import json
+import os
+import re
+
+import https
+from group import verdict
+from restore_rig import Fleet
+
+
+def expect(is_so, what):
+    if not is_so:
+        verdict(True, what)
+
+
+def advice():
+    group.await_health()
+    return " ".join(it for it in group.status()["advice"] if "ALARM" in it)
+
+
+def get(path, **headers):
+    link = https.connect(group, 2, "reader", timeout=30)
+    while True:
+        link.request("GET", path, headers=headers)
+        answer = link.getresponse()
+        body = answer.read().decode()
+        if answer.status != 503:
+            return answer, body
+
+
+def flagged():
+    """The vehicles that are flagged. Every way of reading must agree."""
+    listed = {json.loads(it)["name"] for it in group.must("vehicles", "--flagged", "--json").splitlines()}
+    rows = {it.split()[0]: it for it in group.must("vehicles").splitlines()}
+    for name, session in sessions.items():
+        path, query = f"/v1/sessions/{session}/reports", group.run("query", name)
+        signs = [
+            "perhaps incomplete" in query.stderr,
+            "perhaps incomplete" in group.must("vehicle", name),
+            "perhaps incomplete" in rows[name],
+            json.loads(get(path)[1]).get("perhaps_incomplete", False),
+            "Wrenfield-Perhaps-Incomplete" in get(path, Accept="application/x-ndjson")[0].headers,
+        ]
+        expect(set(signs) == {name in listed}, f"the list has {listed}, and reads of {name} say {signs}")
+        expect((query.returncode, query.stdout.split()) == (0, ["a1", "a4"]), f"{name} reads as {query}")
+    return sorted(listed)
+
+
+group = Fleet([1] * 5).found()
+sessions = {name: group.enroll(name, home) for name, home in (("van", "s1"), ("cab", "s2"), ("idle", "s1"))}
+assert all(group.report(name, ["a1"], patience=90) for name in sessions)
+group.take_cold_copy(snapshot=True)
+assert all(group.report(name, ["a2", "a3"], patience=90) for name in ("van", "cab"))
+group.return_to_cold_copy()
+group.await_health()
+
+said = group.run("send", "van", "--to", group.addresses(1)[0], "--patience", 90, input="a4\n")
+expect("The group has lost" in said.stderr and "revoke" not in said.stderr, f"`send` says: {said.stderr}")
+expect("one vehicle may be faulty" in advice(), f"after one alarm, `status` says: {advice()}")
+assert all(group.report(name, ["a4"], patience=90) for name in ("cab", "idle"))
+expect(flagged() == ["cab", "van"], "the sessions that lost reports are not the ones that are flagged")
+print(advice(), group.must("vehicle", "van"), sep="\n")
+expect(re.search("2 vehicles.*restore --in-place --revoked FILE", advice()), "`status` advises no restore")
+counts = re.findall(r"^wrenfield_shard_alarms_unexplained\{.* (\d+)$", get("/metrics")[1], re.M)
+expect(sum(map(int, counts)) == 2, f"the metrics count {counts}")
+
+group.must("restore", "--in-place", "--revoked", os.devnull, "--yes", timeout=300)
+expect("accounts for that" in advice(), f"after the restore, `status` says: {advice()}")
+group.must("clear-alarm", "cab")
+expect(flagged() == ["van"], "clearing one alarm did not leave just the other")
+group.must("clear-alarm", "--all")
+verdict(flagged() or advice(), "two sessions were flagged, until the advice had been followed")
