@@ -13,6 +13,10 @@ info:
     server, after the time in `Retry-After`. Reads that exceed the group's capacity get it too. A caller may say in a
     `Wrenfield-Timeout-Ms` header how long it will wait, and a read is then dropped after that.
     Every command is safe to repeat with the same body, and is done when its `waiting_for` is empty.
+
+    `revoke`, `erase` and `replaceKey` act at once. But if the shard has a store, they are done only when that has the change,
+    so that it would survive a return to snapshots. They wait up to 3 s for that, or not at all with `Prefer: wait=0`.
+    After that they give 503 with the refusal `NotBackedUp`, which means that the change is in force but not yet safe.
   license: { name: Apache 2.0, identifier: Apache-2.0 }
 security: [{ certificate: [] }]
 
@@ -558,6 +562,14 @@ paths:
       parameters:
         - $ref: "#/components/parameters/session"
         - { name: unregistered, in: query, description: Revoke it even so., schema: { type: boolean } }
+      responses: *command
+
+  /v1/sessions/{session}/confirm:
+    post:
+      operationId: confirm
+      summary: Wait until the store has each revocation, erasure and new key of a session that is in force
+      description: It changes nothing. It waits, and gives 503 with `NotBackedUp`, just as those commands do.
+      parameters: [{ $ref: "#/components/parameters/session" }]
       responses: *command
 
   /v1/sessions/{session}/alarm:

@@ -6,6 +6,7 @@ mod backups;
 mod blackouts;
 mod clocks;
 mod cold_starts;
+mod confirmations;
 mod congestion;
 mod damage;
 mod erasure;

@@ -30,7 +30,8 @@ pub use name::{BadName, Name, Names, Namesake};
 pub use query::{Query, QueryKind, Start};
 pub use raft::{FollowerStatus, Incarnation, InitialVoters, RaftStatus};
 pub use request::{
-    Answer, KeyRecord, Page, Refusal, Refused, Report, Request, RequestId, Span, Summary,
+    Answer, BackupDelay, KeyRecord, Page, Refusal, Refused, Report, Request, RequestId, Span,
+    Summary,
 };
 pub use retry_budget::RetryBudget;
 pub use status::{

@@ -210,6 +210,9 @@ pub enum Request {
     DeclareWiped(directory::Leftover),
     /// Forgets one session's [alarm](Alarm), or with `None` every session's.
     ClearAlarms(Option<SessionId>),
+    /// Done if the store has each revocation, erasure and new key of a session that was done before, or if there is no
+    /// store. Otherwise it is refused at once, with [`Refusal::NotBackedUp`]. It changes nothing.
+    ConfirmBackup(SessionId),
 }
 
 /// Who may write to a session, as a backup has it.
@@ -513,6 +516,26 @@ pub enum Refusal {
         "this needs the group's upgrade to be finalised; `wrenfield upgrade` says what is left to do"
     )]
     NotFinalised,
+    /// A revocation, an erasure or a new key has taken effect, but the store is not known to have it.
+    #[error("the change is in force, but not yet safe from a return to snapshots: {0}")]
+    NotBackedUp(#[serde(serialize_with = "since_v2::variant")] BackupDelay),
+}
+
+/// Why the store is not known to have a change.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum BackupDelay {
+    /// Nothing is known to be wrong.
+    #[error("the store has yet to take the backup of shard {0}")]
+    UnderWay(ShardId),
+    /// No backup will be made until an operator acts.
+    #[error("the archive is paused, so it takes no backups; `wrenfield archive set` resumes it")]
+    Paused,
+    /// With what went wrong at the last attempt.
+    #[error("shard {0} is held up, as {1}")]
+    Failed(ShardId, String),
+    /// The session's shard, or one that this has split from.
+    #[error("a shard did not say whether it has been backed up")]
+    Unanswered,
 }
 
 impl Refusal {
@@ -536,6 +559,7 @@ impl Refusal {
             Self::Unavailable(_)
                 | Self::NotCurrent
                 | Self::ArchiveUnavailable
+                | Self::NotBackedUp(_)
                 | Self::Overloaded { .. }
         )
     }

@@ -32,6 +32,9 @@ const IDLE_TIMEOUT: Duration = Duration::from_secs(30);
 /// How many milliseconds the caller will wait. The group drops a read that it cannot answer by then.
 pub const TIMEOUT_HEADER: &str = "wrenfield-timeout-ms";
 
+/// The name and value of a header. See [`Client::without_awaiting_backups`].
+pub const NO_WAIT_HEADER: (&str, &str) = ("prefer", "wait=0");
+
 /// Calls one server. Clones share their open connections, and may be used from many threads at once.
 ///
 /// A read that is refused for overload is made again after the time that the refusal gives, while its timeout
@@ -47,6 +50,7 @@ pub struct Client {
     limiter: Arc<Limiter>,
     names: Arc<Names>,
     is_patient: bool,
+    awaits_backups: bool,
 }
 
 /// Why a call failed.
@@ -147,6 +151,7 @@ impl Client {
             limiter,
             names: Arc::default(),
             is_patient: false,
+            awaits_backups: true,
         }
     }
 
@@ -174,6 +179,16 @@ impl Client {
     pub fn patient(&self) -> Self {
         Self {
             is_patient: true,
+            ..self.clone()
+        }
+    }
+
+    /// Has a revocation, an erasure or a new key answered as soon as it is in force, with [`Refusal::NotBackedUp`] if
+    /// need be. So a caller can put many in force first, and then [`confirm`](Self::confirm) each.
+    #[must_use]
+    pub fn without_awaiting_backups(&self) -> Self {
+        Self {
+            awaits_backups: false,
             ..self.clone()
         }
     }
@@ -488,6 +503,11 @@ impl Client {
         self.call(request.json(erase))
     }
 
+    /// Done once the session's revocations, erasures and new keys would survive a return to snapshots.
+    pub fn confirm(&self, session: SessionId) -> Result<Progress, Error> {
+        self.call(self.request(Method::POST, &format!("sessions/{session}/confirm")))
+    }
+
     /// Destroys the bytes of a session's erased reports now. Repeat it until it is done.
     pub fn purge(&self, session: SessionId) -> Result<Progress, Error> {
         self.call(self.request(Method::POST, &format!("sessions/{session}/purge")))
@@ -633,8 +653,12 @@ impl Client {
     }
 
     fn request(&self, method: Method, path: &str) -> RequestBuilder {
-        self.http
-            .request(method, format!("https://{}/v1/{path}", self.address))
+        let url = format!("https://{}/v1/{path}", self.address);
+        let (request, (name, value)) = (self.http.request(method, url), NO_WAIT_HEADER);
+        match self.awaits_backups {
+            true => request,
+            false => request.header(name, value),
+        }
     }
 
     fn call<T: DeserializeOwned>(&self, request: RequestBuilder) -> Result<T, Error> {

@@ -25,14 +25,14 @@ pub use bodies::{
     PublicDirectory, Recover, RegisterQuery, Registration, Rekey, ReplaceKeyQuery, Replicas,
     Report, ReportsQuery, Retain, RevokeQuery, UnsafeRecovery, Vehicle, WipedLog,
 };
-pub use client::{Client, Error, TIMEOUT_HEADER};
 pub use counters::{Counters, HostCounters, PeerCounters, ProcessCounters, SocketCounters};
+pub use client::{Client, Error, NO_WAIT_HEADER, TIMEOUT_HEADER};
 pub use credentials::{Credentials, CredentialsError};
 pub use directory::Identity;
 pub use keys::{GroupTime, WallTime};
 pub use trust::{Ended, Holder, Revoked, group_name, serial_number};
 pub use types::{
-    Alarm, AlarmStatus, ArchiveProbe, BadName, BatchedReport, Check, Cursor, Dropped,
+    Alarm, AlarmStatus, ArchiveProbe, BackupDelay, BadName, BatchedReport, Check, Cursor, Dropped,
     ErasureStatus, FeedPage, Gap, GroupStatus, Health, HistoryStatus, InitialVoters, KeyRecord,
     LogStatus, Missing, Name, Names, ProbeStep, Probed, Refusal, Rollback, Scrub, ServerStatus,
     ShardStage, Slowness, Start, Summary, TurnedAway,

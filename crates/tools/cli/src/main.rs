@@ -28,6 +28,7 @@ mod spreadsheet;
 mod survey;
 mod text;
 mod times;
+mod unconfirmed;
 mod vehicle_status;
 mod waiting;
 

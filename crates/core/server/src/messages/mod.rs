@@ -298,6 +298,13 @@ pub(crate) enum Call {
     Onward(Onward),
     /// `None` stands for every session.
     ClearAlarms(#[serde(serialize_with = "since_v2::variant")] Option<SessionId>),
+    /// To a session's shard and each ancestor, since snapshots may be from before any split.
+    ConfirmBackup {
+        #[serde(serialize_with = "since_v2::variant")]
+        session: SessionId,
+        /// Its name is blocked in the caller's directory, which may be later than the leader's.
+        is_blocked: bool,
+    },
 }
 
 /// Reports that a session had before it came to some shard. The answer is a page whose `end` means nothing, and which

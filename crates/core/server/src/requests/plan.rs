@@ -31,6 +31,7 @@ pub(super) fn plan(
             // A shard that has been given up lets no vehicle in, so these need not wait for it.
             Call::Query(Query::Find { .. } | Query::Roots)
             | Call::Revoke { .. }
+            | Call::ConfirmBackup { .. }
             | Call::Reinstate(_) => {
                 logs.retain(|log| !layout.is_yet_to_begin_again(*log));
                 None
@@ -91,6 +92,17 @@ fn plan_as_listed(
     let to_all_history = |call| {
         let with_ancestors = layout.open_shards().flat_map(|it| layout.ancestry(it));
         Ok((call, serving(layout, with_ancestors)))
+    };
+    let with_history_of = |session: SessionId| {
+        let shards = match gossip.directory().keepers_of(session.prefix()) {
+            keepers if !keepers.is_empty() => keepers,
+            _ => {
+                log_of(session)?;
+                let latest = layout.shard_of(session).unwrap_or(session.prefix().root());
+                layout.ancestry(latest).collect()
+            }
+        };
+        Ok::<_, Refusal>(shards.into_iter().map(LogId::Shard).collect())
     };
     let to_control = |change| Ok((Call::Change(Box::new(change)), [LogId::Control].into()));
     match request {
@@ -210,17 +222,25 @@ fn plan_as_listed(
             };
             Ok((call, roots.into_iter().map(LogId::Shard).collect()))
         }
-        Request::Purge { session } => {
-            let shards = match gossip.directory().keepers_of(session.prefix()) {
-                keepers if !keepers.is_empty() => keepers,
-                _ => {
-                    log_of(session)?;
-                    let latest = layout.shard_of(session).unwrap_or(session.prefix().root());
-                    layout.ancestry(latest).collect()
-                }
+        Request::Purge { session } => Ok((Call::Purge { session }, with_history_of(session)?)),
+        Request::ConfirmBackup(session) => {
+            let directory = gossip.directory();
+            let is_blocked = directory
+                .blocked_names
+                .contains(SessionId::new(Prefix(0), session.0).0);
+            let call = Call::ConfirmBackup {
+                session,
+                is_blocked,
             };
-            let logs = shards.into_iter().map(LogId::Shard);
-            Ok((Call::Purge { session }, logs.collect()))
+            match directory.archive {
+                // Not every server could read the call, so the group promises only what the previous release did.
+                _ if directory.group_version() < directory::GroupVersion::V2 => {
+                    Ok((call, [].into()))
+                }
+                Some(_) => Ok((call, with_history_of(session)?)),
+                // Its leader may know of one.
+                None => to_shard(session, call),
+            }
         }
         Request::InitialVoters | Request::Bootstrap { .. } => {
             unreachable!("a server answers these by itself")
@@ -369,6 +389,7 @@ pub(super) fn heirs(
         | Call::ClearAlarms(Some(session))
         | Call::ReplaceKey { session, .. }
         | Call::Erase { session, .. }
+        | Call::ConfirmBackup { session, .. }
         | Call::Purge { session } => Some(*session),
         _ => None,
     };

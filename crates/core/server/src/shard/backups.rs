@@ -80,6 +80,13 @@ impl Backups {
         self.last.as_ref().map(|it| it.cure)
     }
 
+    /// How many requests the present store's backup covers, if it shows the shard at this stage, and the directory in it.
+    pub fn requests_stored(&self, stage: Stage, cx: &Context) -> Option<(u64, &Directory)> {
+        let last = self.last.as_ref()?;
+        (last.stage == stage && last.directory.store_of(cx.me) == cx.directory().store_of(cx.me))
+            .then_some((last.requests, &last.directory))
+    }
+
     /// Whether the store has all that has been applied, apart from reports.
     pub fn is_current(&mut self, state: &State, directory: &Arc<Directory>) -> bool {
         let Some(last) = &mut self.last else {

@@ -165,6 +165,19 @@ impl Shard {
                 }
                 return Ok(());
             }
+            Call::ConfirmBackup {
+                session,
+                is_blocked,
+            } => {
+                self.confirm_backup(
+                    (session, is_blocked),
+                    (requester, id, done),
+                    replica,
+                    cx,
+                    rpc,
+                );
+                return Ok(());
+            }
             Call::Ping => {
                 rpc.reply(log, requester, id, Reply::Done);
                 return Ok(());

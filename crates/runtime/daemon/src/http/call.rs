@@ -166,6 +166,8 @@ pub struct Caller {
     pub share: Share,
     /// How long it will wait for each call.
     pub timeout: Duration,
+    /// Unless it has sent [`api::NO_WAIT_HEADER`].
+    pub awaits_backups: bool,
 }
 
 impl Caller {
@@ -176,6 +178,7 @@ impl Caller {
             holder: Arc::new(holder),
             share,
             timeout: TIMEOUT,
+            awaits_backups: true,
         }
     }
 

@@ -4,6 +4,7 @@
 mod access;
 mod bodies;
 mod call;
+mod confirmation;
 mod connections;
 mod metrics;
 mod reports;

@@ -25,7 +25,7 @@ use wire::{Fingerprint, SessionId};
 use super::{
     bodies,
     call::{Call, Caller, Snapshot, Unavailable},
-    metrics, reports, roles, vehicles,
+    confirmation, metrics, reports, roles, vehicles,
 };
 
 /// The longest usual body describes one server.
@@ -60,8 +60,11 @@ async fn note_timeout(mut request: axum::extract::Request) -> axum::extract::Req
         .headers()
         .get(api::TIMEOUT_HEADER)
         .and_then(|ms| ms.to_str().ok()?.parse().ok());
-    if let (Some(ms), Some(caller)) = (timeout_ms, request.extensions_mut().get_mut::<Caller>()) {
-        caller.timeout = std::time::Duration::from_millis(ms);
+    let (name, value) = api::NO_WAIT_HEADER;
+    let awaits_backups = request.headers().get(name).is_none_or(|it| it != value);
+    if let Some(caller) = request.extensions_mut().get_mut::<Caller>() {
+        caller.timeout = timeout_ms.map_or(caller.timeout, std::time::Duration::from_millis);
+        caller.awaits_backups = awaits_backups;
     }
     request
 }
@@ -206,6 +209,10 @@ pub fn routes() -> Vec<(&'static str, MethodRouter)> {
         ("/v1/sessions/{session}/key", put(replace_key)),
         ("/v1/sessions/{session}/revoke", post(revoke)),
         ("/v1/sessions/{session}/erase", post(erase)),
+        (
+            "/v1/sessions/{session}/confirm",
+            post(async |api, Session(session)| confirmation::confirm(api, session).await),
+        ),
         (
             "/v1/sessions/{session}/purge",
             post(async |api, Session(session)| ask(api, Request::Purge { session }).await),
@@ -468,7 +475,7 @@ async fn replace_key(
             public_key,
         },
     };
-    ask(api, request).await
+    confirmation::carry_out(api, session, request).await
 }
 
 async fn revoke(
@@ -480,7 +487,7 @@ async fn revoke(
     if !query.unregistered {
         ensure_known(&api, session).await?;
     }
-    ask(api, Request::Revoke { session }).await
+    confirmation::carry_out(api, session, Request::Revoke { session }).await
 }
 
 async fn ensure_known(caller: &Caller, session: SessionId) -> Result<(), Failure> {
@@ -521,8 +528,9 @@ async fn erase(api: Api, Session(session): Session, Json(erase): Json<Erase>) ->
         None if erase.all || below == saved => directory::ErasureScope::All,
         None => directory::ErasureScope::Numbered,
     };
-    ask(
+    confirmation::carry_out(
         api,
+        session,
         Request::Erase {
             session,
             below,

@@ -299,6 +299,7 @@ fn a_client_follows_pages_but_does_not_chase_a_growing_session() {
             end,
             kept_from: None,
             erased: false,
+            perhaps_incomplete: false,
         })));
     };
     let reports = served
@@ -340,6 +341,7 @@ fn a_query_that_has_had_its_first_page_outlasts_refusals_of_the_next() {
             end: 2,
             kept_from: None,
             erased: false,
+            perhaps_incomplete: false,
         })));
     };
 
@@ -487,6 +489,7 @@ fn a_stream_spans_pages_and_keeps_to_the_range_that_was_asked_for() {
             .collect();
         responder.answer(Ok(Answer::Reports(Page {
             erased: false,
+            perhaps_incomplete: false,
             reports,
             end: 10,
             kept_from,
@@ -777,6 +780,7 @@ fn a_reader_that_stops_reading_is_refused_more_pages_until_it_lets_go() {
             end: 1,
             kept_from: None,
             erased: false,
+            perhaps_incomplete: false,
         })));
     };
     let ask = |credentials: &Credentials| {

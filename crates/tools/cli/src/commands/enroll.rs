@@ -183,12 +183,15 @@ impl Enroll {
         let name = &name.with_context(|| {
             format!("no name is on record for session {session}; give its name instead")
         })?;
+        let mut changes = crate::unconfirmed::Unconfirmed::default();
         authority.begin_batch()?.replace_key(
             paths,
             (name, session),
             self.public_key,
             |public| {
-                let progress = group.ask(|server| server.replace_key(session, public))?;
+                let progress = group.ask(|server| {
+                    changes.call(server, session, |it| it.replace_key(session, public))
+                })?;
                 let silent = text::logs(&progress.waiting_for);
                 ensure!(
                     progress.is_done(),
@@ -201,6 +204,14 @@ impl Enroll {
                 Ok(summary.map_or(0, |it| it.key_replacements))
             },
         )?;
+        // Other commands need its lock, and the store may be slow.
+        drop(authority);
+        let next_step = format!(
+            "Once that is mended, run `wrenfield confirm {name}`. To repeat this command is harmless too, but replaces \
+             these credentials"
+        );
+        (changes.confirm(&mut group, &format!("the new key of {name}"), &next_step))
+            .inspect_err(|_| self.say_where_credentials_are(paths, name))?;
         // A key that was given may be the one that it had.
         let stopped = self.public_key.map_or("the old", |_| "every other");
         println!(

@@ -11,7 +11,10 @@ use crate::{
     group::{Group, Target, is_given_up, unknown_vehicle},
     purging::{destroy, purge},
     text,
+    unconfirmed::{REPEAT, Unconfirmed},
 };
+
+const CHANGE: &str = "the erasure";
 
 /// Erase all of one vehicle's reports, for good. It says how many, and asks first
 ///
@@ -111,7 +114,7 @@ impl Erase {
             repeats: None,
         };
         // Even if all are erased already, since the first attempt may have ended before that was safe to say.
-        group.finish(|server| server.erase_as(session, &erase))?;
+        let changes = self.hide(&mut group, session, &erase)?;
         match count {
             0 if may_have_uncounted => {
                 println!("erased whatever was left of the reports of {name}")
@@ -121,6 +124,7 @@ impl Erase {
         }
         if self.now {
             destroy(&mut group, session)?;
+            changes.confirm(&mut group, CHANGE, REPEAT)?;
             // The store may have folders that no note leads to, such as an operator's own copy.
             println!(
                 "their bytes are gone from the group's servers, and from its folder in the archive"
@@ -136,6 +140,22 @@ impl Erase {
             );
         }
         Ok(())
+    }
+
+    /// A purge must not wait for the store. So with --now, the caller confirms the erasure after that.
+    fn hide(
+        &self,
+        group: &mut Group,
+        session: SessionId,
+        erase: &api::Erase,
+    ) -> anyhow::Result<Unconfirmed> {
+        let mut changes = Unconfirmed::default();
+        group.finish(|server| changes.call(server, session, |it| it.erase_as(session, erase)))?;
+        match self.now {
+            true => changes.warn_if_slow(group, CHANGE, "Its purge goes on meanwhile"),
+            false => changes.confirm(group, CHANGE, REPEAT)?,
+        }
+        Ok(changes)
     }
 
     /// A shard whose log was lost or taken back may have forgotten a vehicle whose reports are in its parent, or in the store.
@@ -155,10 +175,11 @@ impl Erase {
             all: true,
             repeats: None,
         };
-        group.finish(|server| server.erase_as(session, &erase))?;
+        let changes = self.hide(group, session, &erase)?;
         println!("erased whatever was left of the reports of {name}");
         if self.now {
             destroy(group, session)?;
+            changes.confirm(group, CHANGE, REPEAT)?;
         }
         Ok(())
     }

@@ -15,6 +15,7 @@ use crate::{
     consent::Consent,
     group::{Group, Target, unknown_vehicle},
     survey::{self, Survey},
+    unconfirmed::{REPEAT, Unconfirmed},
 };
 
 /// Move every session to a new key now, ahead of the schedule
@@ -163,14 +164,16 @@ pub fn revoke(
         Err(error) if is_homeless(&error) && unregistered => None,
         found => found.map_err(advise_a_block)?,
     };
+    let (mut changes, change) = (Unconfirmed::default(), format!("the revocation of {name}"));
     if let Some(session) = found {
-        (group.finish(|server| server.revoke_unregistered(session))).map_err(advise_a_block)?;
+        changes.revoke(group, session).map_err(advise_a_block)?;
         // An earlier try may have stopped before it blocked the word as a name.
         let may_be_a_name = unregistered
             && found == name.as_session()
             && paths.name_of(session)?.is_none()
             && (group.summary_if_known(session)?).is_some_and(|it| it.is_only_blocked());
         if !may_be_a_name {
+            changes.confirm(group, &change, REPEAT)?;
             println!("revoked {name} (session {session}): no more of its reports will be saved");
             return Ok(());
         }
@@ -183,7 +186,7 @@ pub fn revoke(
     ensure_no_other_has_the_hash(group, paths, name)?;
     // Sixteen hexadecimal digits may be a name too, so it is taken both ways.
     if let Some(session) = name.as_session() {
-        match group.finish(|server| server.revoke_unregistered(session)) {
+        match changes.revoke(group, session) {
             Ok(()) => println!("revoked session {session}: none of its reports will be saved"),
             Err(error) if is_homeless(&error) => println!(
                 "no shard has session {session}, so {name} is taken for a name alone. If it is the session id of a \
@@ -193,11 +196,12 @@ pub fn revoke(
         }
     }
     // The first needs no control group. The second is for a root that opened just before the name was listed.
-    revoke_under_every_prefix(group, name)?;
+    revoke_under_every_prefix(group, name, &mut changes)?;
     group
             .finish(|server| server.block_name(name.as_str()))
             .context("it is blocked in every present shard, but not yet in those of sites that are added later")?;
-    revoke_under_every_prefix(group, name)?;
+    revoke_under_every_prefix(group, name, &mut changes)?;
+    changes.confirm(group, &change, REPEAT)?;
     println!(
         "blocked the name {name}: the group knows no such vehicle, and will save no report of one"
     );
@@ -255,10 +259,14 @@ fn ensure_no_other_has_the_hash(
 }
 
 /// A name gives all of a session's id but its prefix.
-fn revoke_under_every_prefix(group: &mut Group, name: &Name) -> anyhow::Result<()> {
+fn revoke_under_every_prefix(
+    group: &mut Group,
+    name: &Name,
+    changes: &mut Unconfirmed,
+) -> anyhow::Result<()> {
     for root in group.latest_directory()?.layout.roots() {
         let session = SessionId::of_name(root.prefix(), name.as_str());
-        group.finish(|server| server.revoke_unregistered(session))?;
+        changes.revoke(group, session)?;
     }
     Ok(())
 }

@@ -6,6 +6,7 @@ mod bootstrap;
 mod clear_alarm;
 mod compact;
 mod completions;
+mod confirm;
 mod credential;
 mod declare_wiped;
 mod enroll;
@@ -65,6 +66,7 @@ pub enum Command {
     Revoke(keys::Revoke),
     Erase(erase::Erase),
     DeclareWiped(declare_wiped::DeclareWiped),
+    Confirm(confirm::Confirm),
     Credential(credential::Credential),
     Retain(retain::Retain),
     Redundancy(redundancy::Redundancy),
@@ -128,6 +130,7 @@ impl Command {
             Self::Revoke(command) => command.run(paths),
             Self::Erase(command) => command.run(paths),
             Self::DeclareWiped(command) => command.run(paths),
+            Self::Confirm(command) => command.run(paths),
             Self::Credential(command) => command.run(paths),
             Self::Recover(command) => command.run(paths),
             Self::Restore(command) => command.run(paths),

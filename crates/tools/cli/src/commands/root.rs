@@ -450,8 +450,16 @@ impl Retire {
         self.consent.ask(&format!(
             "That would revoke {those}, named above. If an enroller enrolled any of them, give its vehicles.csv as --vehicles."
         ))?;
+        let mut changes = crate::unconfirmed::Unconfirmed::default();
         for &session in strangers.keys() {
-            group.finish(|server| server.revoke_unregistered(session))?;
+            changes.revoke(group, session)?;
+        }
+        let next_step =
+            "Once that is mended, run `wrenfield confirm` with each of their session ids";
+        if let Err(warning) =
+            changes.confirm(group, &format!("the revocation of {those}"), next_step)
+        {
+            eprintln!("warning: {warning}");
         }
         println!(
             "revoked {those}; `wrenfield enroll NAME --replace` brings back any that is yours"

@@ -95,7 +95,8 @@ pub(crate) struct Effects {
     pub checkpoint: bool,
     pub compact: bool,
     pub probe: bool,
-    pub back_up: bool,
+    /// How many times a backup is asked for. The leader numbers them as it drafts them.
+    pub backups: u64,
     /// It begins an era after a span that nobody measured, and not on the word of a restoration.
     pub ends_a_blackout: bool,
     pub manifest_changes: Vec<ManifestChange>,
@@ -176,7 +177,7 @@ impl State {
                 }
                 Command::ClearAlarms(session) => Arc::make_mut(&mut self.alarms).clear(session),
                 Command::Probe => effects.probe = true,
-                Command::BackUp => effects.back_up = true,
+                Command::BackUp => effects.backups += 1,
                 Command::Manifest(change) => {
                     Arc::make_mut(&mut self.manifest).apply(change);
                     effects.manifest_changes.push(change);

@@ -130,7 +130,7 @@ impl Leader {
         session.apply(&record, view.time);
         self.draft.push(&record);
         self.change(id, session);
-        self.back_up_soon();
+        self.back_up_for(id);
     }
 
     /// Comes before any packet is judged. A vehicle that has since been given a new key is left alone.
@@ -210,6 +210,7 @@ impl Leader {
                 },
                 view,
             );
+            self.back_up_for(session);
             // It is repeated from a lost history, which may have said that the bytes were gone.
             if cx.directory().is_shut() {
                 self.command(Command::Purge, view);
@@ -241,7 +242,7 @@ impl Leader {
         if !mem::replace(&mut session.revoked, true) {
             self.draft.push(&Record::Revoke { session: id });
             self.change(id, session);
-            self.back_up_soon();
+            self.back_up_for(id);
         }
     }
 }

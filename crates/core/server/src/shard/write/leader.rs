@@ -20,6 +20,7 @@ use wire::{Fingerprint, MAX_REPORTS_PER_TICKET, SessionId};
 
 use super::{
     admission::{AdmissionControl, Headroom},
+    backup_requests::BackupRequests,
     changes::Changes,
     commit::Withheld,
     epochs::{Epochs, Grace},
@@ -62,6 +63,7 @@ pub(crate) struct Leader {
     reorder: Reorder,
     pub(super) reservations: Reservations,
     pub refusals: Refusals,
+    pub backup_requests: BackupRequests,
     pub meter: Meter,
     pub traffic: Traffic,
     pub probes: Probes,
@@ -108,6 +110,7 @@ impl Leader {
             reorder: Reorder::default(),
             reservations: Reservations::default(),
             refusals: Refusals::default(),
+            backup_requests: BackupRequests::default(),
             traffic: Traffic::new(cx.now),
             meter: Meter::new(cx.directory().quota),
             draft: Draft::after(state.time, state.calendar.offset()),
@@ -129,7 +132,14 @@ impl Leader {
 
     /// Has the shard backed up once the draft has committed.
     pub fn back_up_soon(&mut self) {
+        self.backup_requests.on_drafted();
         self.draft_command(Command::BackUp);
+    }
+
+    /// Likewise, for a change that an operator will want [confirmed](crate::Request::ConfirmBackup).
+    pub(super) fn back_up_for(&mut self, session: SessionId) {
+        self.back_up_soon();
+        self.backup_requests.assign_last_to(session);
     }
 
     pub(super) fn draft_command(&mut self, command: Command) {

@@ -5,6 +5,7 @@
 
 pub mod admission;
 mod alarms;
+mod backup_requests;
 mod calls;
 mod changes;
 mod commit;

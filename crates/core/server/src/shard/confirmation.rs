@@ -1,0 +1,65 @@
+//! Whether a session's revocations, erasures and new keys would survive a return to snapshots of every disk.
+//!
+//! They would once the store has a backup with them. The returned shard then serves nobody, and `restore` repeats them.
+
+use replication::Replica;
+use types::BackupDelay;
+use wire::{Prefix, SessionId};
+
+use super::{Shard, state::Command};
+use crate::{
+    Refusal,
+    context::Context,
+    messages::{Reply, Requester, ResponseBody},
+    rpc::Rpc,
+};
+
+impl Shard {
+    /// Answers call `id` with `done`, or with what it must wait for.
+    pub(super) fn confirm_backup(
+        &mut self,
+        (session, is_blocked): (SessionId, bool),
+        (requester, id, done): (Requester, u64, Reply),
+        replica: &Replica,
+        cx: &Context,
+        rpc: &mut Rpc,
+    ) {
+        if let Some(delay) = self.backup_delay(session, is_blocked, cx) {
+            let refusal = Reply::Answer(Err(Refusal::NotBackedUp(delay)));
+            rpc.reply(self.log(), requester, id, refusal);
+        } else if let Some((leader, view)) = self.as_leader(replica, cx) {
+            // A leader that has been deposed may never have seen the change.
+            leader.command(Command::NoOp, &view);
+            leader.withhold(requester, ResponseBody::Reply { id, reply: done });
+        }
+    }
+
+    fn backup_delay(
+        &self,
+        session: SessionId,
+        is_blocked: bool,
+        cx: &Context,
+    ) -> Option<BackupDelay> {
+        let directory = cx.directory();
+        // A rehearsal never writes to its store. A restore writes only once it opens, and until then can be run again.
+        if directory.store_of(cx.me).is_none()
+            || directory.signed.is_a_rehearsal()
+            || directory.is_shut()
+            || self.is_stored(session, is_blocked, cx) == Some(true)
+        {
+            return None;
+        }
+        Some(match self.backups.obstacle.clone() {
+            _ if !directory.may_write_to_store(cx.me) => BackupDelay::Paused,
+            Some(why) => BackupDelay::Failed(self.id, why),
+            None => BackupDelay::UnderWay(self.id),
+        })
+    }
+
+    fn is_stored(&self, session: SessionId, is_blocked: bool, cx: &Context) -> Option<bool> {
+        let awaited = self.leader.as_ref()?.backup_requests.awaited_by(session);
+        let (backed_up, directory) = self.backups.requests_stored(self.state.stage, cx)?;
+        let name = SessionId::new(Prefix(0), session.0).0;
+        Some(backed_up >= awaited && (!is_blocked || directory.blocked_names.contains(name)))
+    }
+}

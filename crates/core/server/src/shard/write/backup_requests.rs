@@ -1,0 +1,35 @@
+//! Which of a leader's requests for a backup each session's last revocation, erasure or new key waits for.
+//!
+//! To wait for the latest request instead would never end while other sessions go on being changed.
+
+use wire::SessionId;
+
+/// 32 KiB, taken only at the first change. A session that shares its slot may wait for one backup more.
+const SLOTS: usize = 4096;
+
+/// Of one leader's term. Requests are numbered from 1.
+#[derive(Default)]
+pub(crate) struct BackupRequests {
+    drafted: u64,
+    awaited: Vec<u64>,
+}
+
+impl BackupRequests {
+    pub fn on_drafted(&mut self) {
+        self.drafted += 1;
+    }
+
+    /// Notes that the last one was for `session`.
+    pub fn assign_last_to(&mut self, session: SessionId) {
+        self.awaited.resize(SLOTS, 0);
+        self.awaited[super::slot_of(session) % SLOTS] = self.drafted;
+    }
+
+    /// 0 if any backup of this term will do, since each has all that earlier terms committed.
+    pub fn awaited_by(&self, session: SessionId) -> u64 {
+        self.awaited
+            .get(super::slot_of(session) % SLOTS)
+            .copied()
+            .unwrap_or(0)
+    }
+}

@@ -1,0 +1,109 @@
+//! Revocations, erasures and new keys that are in force, and that the store is not yet known to have.
+
+use std::{
+    collections::BTreeSet,
+    thread,
+    time::{Duration, Instant},
+};
+
+use anyhow::bail;
+use api::{BackupDelay, Client, Progress, Refusal};
+use wire::SessionId;
+
+use crate::group::Group;
+
+/// Three times the longest rest between a shard's backups.
+const TIMEOUT: Duration = Duration::from_secs(30);
+/// A shorter wait than this is not mentioned.
+const QUIET_FOR: Duration = Duration::from_secs(3);
+const ASK_EVERY: Duration = Duration::from_millis(100);
+
+/// A command puts all of its changes in force before it waits for any, so a store that hangs holds none up.
+#[derive(Default)]
+pub struct Unconfirmed(pub BTreeSet<SessionId>);
+
+impl Unconfirmed {
+    /// Makes a `call` that changes `session`, and takes it for done once it is in force.
+    pub fn call(
+        &mut self,
+        server: &Client,
+        session: SessionId,
+        call: impl FnOnce(&Client) -> Result<Progress, api::Error>,
+    ) -> Result<Progress, api::Error> {
+        match call(&server.without_awaiting_backups()) {
+            Err(api::Error::Refused(Refusal::NotBackedUp(_))) => {
+                self.0.insert(session);
+                Ok(Progress {
+                    waiting_for: Vec::new(),
+                })
+            }
+            answer => answer,
+        }
+    }
+
+    pub fn revoke(&mut self, group: &mut Group, session: SessionId) -> anyhow::Result<()> {
+        group.finish(|server| self.call(server, session, |it| it.revoke_unregistered(session)))
+    }
+
+    /// Waits for the store. `change` says what is in force, and `next_step` what to do if that is all.
+    pub fn confirm(&self, group: &mut Group, change: &str, next_step: &str) -> anyhow::Result<()> {
+        self.confirm_within(TIMEOUT, group, change, next_step)
+    }
+
+    /// For a command that has more to do whatever the store says.
+    pub fn warn_if_slow(&self, group: &mut Group, change: &str, next_step: &str) {
+        if let Err(warning) = self.confirm_within(QUIET_FOR, group, change, next_step) {
+            eprintln!("{warning}");
+        }
+    }
+
+    fn confirm_within(
+        &self,
+        timeout: Duration,
+        group: &mut Group,
+        change: &str,
+        next_step: &str,
+    ) -> anyhow::Result<()> {
+        let (mut began, mut has_said) = (Instant::now(), false);
+        for &session in &self.0 {
+            loop {
+                let answer =
+                    group.ask(
+                        |server| match server.without_awaiting_backups().confirm(session) {
+                            Err(api::Error::Refused(Refusal::NotBackedUp(delay))) => {
+                                Ok(Some(delay))
+                            }
+                            answer => {
+                                answer.map(|it| (!it.is_done()).then_some(BackupDelay::Unanswered))
+                            }
+                        },
+                    );
+                let why = match answer {
+                    Ok(None) => break,
+                    Ok(Some(delay))
+                        if delay == BackupDelay::Paused || began.elapsed() > timeout =>
+                    {
+                        delay.to_string()
+                    }
+                    Err(error) => error.to_string(),
+                    Ok(Some(delay)) => {
+                        if began.elapsed() > QUIET_FOR && !std::mem::replace(&mut has_said, true) {
+                            eprintln!(
+                                "{change} is in force; waiting until it is safe, since {delay}"
+                            );
+                        }
+                        thread::sleep(ASK_EVERY);
+                        continue;
+                    }
+                };
+                bail!(
+                    "{change} is in force, but not yet safe from a return to snapshots: {why}. {next_step}"
+                );
+            }
+            began = Instant::now();
+        }
+        Ok(())
+    }
+}
+
+pub const REPEAT: &str = "Once that is mended, repeat this command, which is harmless";

@@ -1,0 +1,79 @@
+"""`revoke`, `erase` and `enroll --replace` report success while the store refuses every write, or with `paused` while
+the archive is paused. A return to snapshots would then undo all three."""
+
+import shutil
+import sys
+from concurrent.futures import ThreadPoolExecutor
+
+import https
+import s3
+from group import verdict
+from restore_rig import Fleet, wait_for
+
+COMMANDS = [
+    ("revoke", "stolen"),
+    ("revoke", "unborn", "--unregistered"),
+    ("erase", "erased", "--yes"),
+    ("enroll", "replaced", "--replace"),
+]
+
+
+def expect(is_so, what):
+    if not is_so:
+        verdict(True, what)
+
+
+def expect_all_in_force(when):
+    for who in (["stolen"], ["by-api"], ["--credentials", old_key]):
+        said = group.run("send", *who, "--to", group.addresses(1)[0], "--patience", 90, input="x\n")
+        expect("has been revoked" in said.stderr, f"{when}, `send {who}` says: {said.stderr}")
+    expect(group.query("erased") == ([], 0), f"{when}, the erased report is not hidden")
+    expect(group.report("replaced", ["new"], patience=90), f"{when}, the new key does not work")
+
+
+def revoke_by_api():
+    return https.call(group, 2, "admin", "POST", f"/v1/sessions/{sessions['by-api']}/revoke", timeout=30)
+
+
+group = Fleet([1] * 5).found()
+group.must("archive", "set", s3.URL)
+sessions = {name: group.enroll(name) for name in ("stolen", "by-api", "erased", "replaced")}
+assert all(group.report(name, ["a1"], patience=90) for name in sessions)
+old_key = shutil.copy(f"{group.dir}/vehicles/replaced/credentials.json", f"{group.root}/old.json")
+group.take_cold_copy(snapshot=True)
+if "paused" in sys.argv:
+    group.must("archive", "pause")
+else:
+    s3.denies[0] = lambda method, key: method == "PUT"
+
+with ThreadPoolExecutor(len(COMMANDS)) as pool:
+    for command, said in zip(COMMANDS, pool.map(lambda it: group.run(*it, timeout=300), COMMANDS)):
+        print(*command, "->", said.returncode, said.stdout, said.stderr)
+        is_right = said.returncode == 1 and "in force, but not yet safe" in said.stderr
+        expect(is_right, f"`{' '.join(command)}` exits {said.returncode}, though the store lacks its change")
+
+
+def is_refused_as_unsafe():
+    status, answer = revoke_by_api()
+    expect(answer != {"waiting_for": []}, "the API reports success")
+    return status == 503 and "NotBackedUp" in answer.get("refusal", "")
+
+
+wait_for("the API's refusal", is_refused_as_unsafe)
+expect_all_in_force("while the store takes no backup")
+
+s3.denies[0] = lambda method, key: False
+if "paused" in sys.argv:
+    group.must("archive", "set", s3.URL)
+for command in [*COMMANDS[:3], ("confirm", "replaced")]:
+    group.must(*command)
+wait_for("the API's success", lambda: revoke_by_api() == (200, {"waiting_for": []}))
+
+group.return_to_cold_copy()
+wait_for("the advice to restore", lambda: "restore --in-place" in str(group.status().get("advice")))
+expect(not group.report("stolen", ["x"], patience=3), "the snapshots serve the revoked van")
+group.must("restore", "--in-place", "--yes", timeout=300)
+group.await_health()
+expect_all_in_force("after the restore")
+said = group.run("enroll", "unborn")
+verdict("has blocked" not in said.stderr, "each was in force at once, and succeeded only when it was safe")

@@ -1,0 +1,184 @@
+//! A revocation, an erasure or a new key is confirmed only once it would survive a return to snapshots.
+
+use std::time::Duration;
+
+use directory::{Archive, ErasureScope, LogId};
+use server::{Answer, BackupDelay, Query, Refusal, Request, Summary};
+use wire::{Fingerprint, PublicKey, SessionId};
+use wrenfield_simulation::{Fault, Shape, SplitStep, StoreFault, World};
+
+const VAN: usize = 2;
+const TIMEOUT: Duration = Duration::from_secs(60);
+
+fn lake() -> Archive {
+    Archive::new("lake".into(), 86_400)
+}
+
+fn archiving(seed: u64) -> World {
+    let mut world = World::new(seed, Shape::calm(3, 2, 6));
+    world.run_until_whole(TIMEOUT);
+    world.set_archive(lake());
+    (0..6).for_each(|it| world.push_reports(it, 3));
+    world.run_for(Duration::from_secs(15));
+    world
+}
+
+fn carry_out(world: &mut World, request: Request) {
+    world.command(request);
+    world.run_until(TIMEOUT, |world| {
+        (!world.has_done_all_commands()).then(|| "a command is unfinished".into())
+    });
+}
+
+fn revoke(world: &mut World) {
+    let session = world.session_of(VAN);
+    carry_out(world, Request::Revoke { session });
+}
+
+/// `None` if the van's changes are confirmed.
+fn delay(world: &mut World) -> Option<BackupDelay> {
+    match world.answer_to(Request::ConfirmBackup(world.session_of(VAN))) {
+        Ok(Answer::WaitingFor(logs)) => (!logs.is_empty()).then_some(BackupDelay::Unanswered),
+        Err(Refusal::NotBackedUp(delay)) => Some(delay),
+        other => panic!("{other:?}"),
+    }
+}
+
+fn confirm(world: &mut World) {
+    world.run_until(3 * TIMEOUT, |world| delay(world).map(|it| it.to_string()));
+}
+
+fn summary(world: &mut World) -> Summary {
+    let (session, by_admin) = (world.session_of(VAN), true);
+    match world.read(Query::Summary { session, by_admin }) {
+        Ok(Answer::Summary(Some(summary))) => summary,
+        other => panic!("{other:?}"),
+    }
+}
+
+fn is_revoked_in_the_store(world: &World) -> bool {
+    let backup = world.backups().remove(&world.shard_of(VAN)).unwrap();
+    let mut records = server::key_records_at(&backup.checkpoint);
+    records.any(|it| it.session == world.session_of(VAN) && it.revoked)
+}
+
+/// Makes a change while the store is down, and goes back to snapshots the moment that it is confirmed.
+fn after_going_back(seed: u64, change: impl FnOnce(&mut World)) -> Summary {
+    let mut world = archiving(seed);
+    let (snapshots, root) = (world.take_cold_copy(), LogId::Shard(world.shard_of(VAN)));
+    world.run_until_whole(TIMEOUT);
+    world.inflict(Fault::Store(StoreFault::Down, Duration::from_secs(30)));
+    change(&mut world);
+    confirm(&mut world);
+
+    world.return_to(&snapshots, false);
+    world.run_for(Duration::from_secs(20));
+    let status = world.status().logs.into_iter().find(|it| it.0 == root);
+    assert!(status.unwrap().1.unwrap().rolled_back.is_some());
+    world.restore_in_place(77);
+    summary(&mut world)
+}
+
+#[test]
+fn a_confirmed_revocation_survives_a_return_to_snapshots() {
+    assert!(after_going_back(1, revoke).revoked);
+}
+
+#[test]
+fn a_confirmed_erasure_survives_a_return_to_snapshots() {
+    let erase = |world: &mut World| {
+        let (session, below, scope) = (world.session_of(VAN), 3, ErasureScope::All);
+        carry_out(
+            world,
+            Request::Erase {
+                session,
+                below,
+                scope,
+            },
+        );
+    };
+    assert_eq!(after_going_back(2, erase).erased, 3);
+}
+
+#[test]
+fn a_confirmed_new_key_survives_a_return_to_snapshots() {
+    let replace = |world: &mut World| {
+        let session = world.session_of(VAN);
+        let public_key = Fingerprint::of(session, PublicKey([9; 32]));
+        carry_out(
+            world,
+            Request::ReplaceKey {
+                session,
+                public_key,
+            },
+        );
+    };
+    assert_eq!(after_going_back(3, replace).key_replacements, 1);
+}
+
+#[test]
+fn a_revocation_in_a_child_waits_until_the_store_shows_that_its_parent_has_closed() {
+    let mut world = archiving(4);
+    let parent = world.shard_of(VAN);
+    world.inflict(Fault::Store(StoreFault::Down, TIMEOUT));
+    world.split(parent);
+    assert!(world.run_until_step(parent, SplitStep::Done, TIMEOUT / 2));
+    let leader = world.leader_of(LogId::Shard(parent)).unwrap();
+    world.inflict(Fault::Store(StoreFault::Denies(leader), 3 * TIMEOUT));
+    revoke(&mut world);
+    world.run_for(2 * TIMEOUT);
+
+    assert!(is_revoked_in_the_store(&world));
+    assert!(matches!(delay(&mut world), Some(BackupDelay::Failed(it, _)) if it == parent));
+    confirm(&mut world);
+}
+
+#[test]
+fn a_new_leader_confirms_nothing_that_its_predecessor_failed_to_back_up() {
+    let mut world = archiving(5);
+    world.inflict(Fault::Store(StoreFault::Hangs, TIMEOUT));
+    revoke(&mut world);
+    let leader = world.leader_of(LogId::Shard(world.shard_of(VAN)));
+    world.inflict(Fault::CutPower(leader.unwrap()));
+    revoke(&mut world);
+
+    assert!(summary(&mut world).revoked && delay(&mut world).is_some());
+    confirm(&mut world);
+    assert!(is_revoked_in_the_store(&world));
+}
+
+#[test]
+fn in_a_pause_a_revocation_is_in_force_and_is_confirmed_once_the_archive_resumes() {
+    let mut world = archiving(6);
+    world.set_archive(Archive {
+        paused: true,
+        ..lake()
+    });
+    world.run_for(Duration::from_secs(5));
+    revoke(&mut world);
+    world.run_for(TIMEOUT);
+    assert!(summary(&mut world).revoked);
+    assert_eq!(delay(&mut world), Some(BackupDelay::Paused));
+
+    world.set_archive(lake());
+    confirm(&mut world);
+    assert!(is_revoked_in_the_store(&world));
+}
+
+#[test]
+fn a_revocation_is_confirmed_while_others_in_its_shard_never_cease() {
+    let mut world = archiving(7);
+    let (prefix, mut others) = (world.session_of(VAN).prefix(), 1000..2000);
+    let mut revoke_another = |world: &mut World| {
+        let session = SessionId::new(prefix, others.next().expect("it is confirmed by now"));
+        world.command(Request::Revoke { session });
+        world.run_for(Duration::from_millis(10));
+    };
+    (0..50).for_each(|_| revoke_another(&mut world));
+    revoke(&mut world);
+
+    while delay(&mut world).is_some() {
+        (0..10).for_each(|_| revoke_another(&mut world));
+    }
+    assert!(is_revoked_in_the_store(&world));
+}
