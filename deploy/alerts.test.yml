@@ -485,6 +485,28 @@ tests:
           - { labels: '{alertname="WrenfieldArchiveBehind"}', value: 1 }
           - { labels: '{alertname="WrenfieldArchiveDamaged", log="1"}', value: 1 }
 
+  - name: an alarm from one vehicle is a ticket, and from two a page
+    interval: 1m
+    input_series:
+      - *shards
+      - *acknowledging
+      - *control
+      - { series: 'wrenfield_shard_alarms{instance="a", log="0"}', values: 0x20 1x20 }
+      - { series: 'wrenfield_shard_alarms_unexplained{instance="a", log="0"}', values: 0x20 1x20 }
+      - { series: 'wrenfield_shard_alarms_unexplained{instance="b", log="0"}', values: 0x20 1x20 }
+      - { series: 'wrenfield_shard_alarms_unexplained{instance="a", log="1"}', values: 0x27 1x13 }
+    promql_expr_test:
+      - *quiet
+      - expr: *firing
+        eval_time: 25m
+        exp_samples:
+          - { labels: '{alertname="WrenfieldSessionsFlagged"}', value: 1 }
+      - expr: *firing
+        eval_time: 30m
+        exp_samples:
+          - { labels: '{alertname="WrenfieldSessionsFlagged"}', value: 1 }
+          - { labels: '{alertname="WrenfieldVehiclesMissReports"}', value: 1 }
+
   - name: an erasure that is late, but not one that is waiting for its purge
     interval: 1m
     input_series:

@@ -260,6 +260,19 @@ groups:
         annotations:
           summary: "Shard {{ $labels.log }} has objects missing from the archive or damaged. `wrenfield status` names them."
 
+      # One vehicle may lie, so it cannot page anyone.
+      - alert: WrenfieldVehiclesMissReports
+        expr: sum(max by (log) (wrenfield_shard_alarms_unexplained)) > 1
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $value }} vehicles say that acknowledged reports are gone. Have the disks gone back to snapshots? See `wrenfield status`."
+
+      - alert: WrenfieldSessionsFlagged
+        expr: sum(max by (log) (wrenfield_shard_alarms)) > 0
+        labels: { severity: ticket }
+        annotations:
+          summary: "The reports of {{ $value }} vehicles are flagged as perhaps incomplete. `wrenfield status` says what to do."
+
       - alert: WrenfieldErasureLate
         expr: max by (log) (wrenfield_shard_erasure_age_seconds) > 23 * 86400
         labels: { severity: ticket }

@@ -17,6 +17,7 @@ info:
     `revoke`, `erase` and `replaceKey` act at once. But if the shard has a store, they are done only when that has the change,
     so that it would survive a return to snapshots. They wait up to 3 s for that, or not at all with `Prefer: wait=0`.
     After that they give 503 with the refusal `NotBackedUp`, which means that the change is in force but not yet safe.
+    Until an upgrade from release 0.1.0 is finalised, they do not wait for the store, and `confirm` is refused.
   license: { name: Apache 2.0, identifier: Apache-2.0 }
 security: [{ certificate: [] }]
 

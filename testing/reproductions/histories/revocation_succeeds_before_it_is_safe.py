@@ -1,5 +1,7 @@
-"""`revoke`, `erase` and `enroll --replace` report success while the store refuses every write, or with `paused` while
-the archive is paused. A return to snapshots would then undo all three."""
+"""`revoke`, `erase` and `enroll --replace` report success while the store refuses every write. A return to snapshots
+would then undo all three.
+
+paused: the archive is paused throughout."""
 
 import shutil
 import sys
@@ -43,8 +45,7 @@ old_key = shutil.copy(f"{group.dir}/vehicles/replaced/credentials.json", f"{grou
 group.take_cold_copy(snapshot=True)
 if "paused" in sys.argv:
     group.must("archive", "pause")
-else:
-    s3.denies[0] = lambda method, key: method == "PUT"
+s3.denies[0] = lambda method, key: method == "PUT"
 
 with ThreadPoolExecutor(len(COMMANDS)) as pool:
     for command, said in zip(COMMANDS, pool.map(lambda it: group.run(*it, timeout=300), COMMANDS)):
@@ -63,8 +64,6 @@ wait_for("the API's refusal", is_refused_as_unsafe)
 expect_all_in_force("while the store takes no backup")
 
 s3.denies[0] = lambda method, key: False
-if "paused" in sys.argv:
-    group.must("archive", "set", s3.URL)
 for command in [*COMMANDS[:3], ("confirm", "replaced")]:
     group.must(*command)
 wait_for("the API's success", lambda: revoke_by_api() == (200, {"waiting_for": []}))

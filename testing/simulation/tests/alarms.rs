@@ -26,7 +26,7 @@ fn lose_reports_of(world: &mut World, vehicles: &[usize]) {
     let snapshots = world.take_cold_copy();
     world.run_until_whole(TIMEOUT);
     report(world, vehicles.iter().copied(), 2);
-    world.return_to(&snapshots, false);
+    world.return_unnoticed_to(&snapshots);
     world.run_until_whole(TIMEOUT);
 }
 

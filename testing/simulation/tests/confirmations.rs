@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use directory::{Archive, ErasureScope, LogId};
+use directory::{Archive, LogId};
 use server::{Answer, BackupDelay, Query, Refusal, Request, Summary};
 use wire::{Fingerprint, PublicKey, SessionId};
 use wrenfield_simulation::{Fault, Shape, SplitStep, StoreFault, World};
@@ -25,6 +25,10 @@ fn archiving(seed: u64) -> World {
 
 fn carry_out(world: &mut World, request: Request) {
     world.command(request);
+    finish_commands(world);
+}
+
+fn finish_commands(world: &mut World) {
     world.run_until(TIMEOUT, |world| {
         (!world.has_done_all_commands()).then(|| "a command is unfinished".into())
     });
@@ -87,15 +91,8 @@ fn a_confirmed_revocation_survives_a_return_to_snapshots() {
 #[test]
 fn a_confirmed_erasure_survives_a_return_to_snapshots() {
     let erase = |world: &mut World| {
-        let (session, below, scope) = (world.session_of(VAN), 3, ErasureScope::All);
-        carry_out(
-            world,
-            Request::Erase {
-                session,
-                below,
-                scope,
-            },
-        );
+        world.erase(VAN);
+        finish_commands(world);
     };
     assert_eq!(after_going_back(2, erase).erased, 3);
 }
@@ -148,21 +145,20 @@ fn a_new_leader_confirms_nothing_that_its_predecessor_failed_to_back_up() {
 }
 
 #[test]
-fn in_a_pause_a_revocation_is_in_force_and_is_confirmed_once_the_archive_resumes() {
-    let mut world = archiving(6);
-    world.set_archive(Archive {
-        paused: true,
-        ..lake()
-    });
-    world.run_for(Duration::from_secs(5));
-    revoke(&mut world);
-    world.run_for(TIMEOUT);
-    assert!(summary(&mut world).revoked);
-    assert_eq!(delay(&mut world), Some(BackupDelay::Paused));
-
-    world.set_archive(lake());
-    confirm(&mut world);
-    assert!(is_revoked_in_the_store(&world));
+fn a_revocation_that_is_confirmed_in_a_pause_survives_a_return_to_snapshots() {
+    let revoke_in_a_pause = |world: &mut World| {
+        world.run_for(TIMEOUT);
+        world.set_archive(Archive {
+            paused: true,
+            ..lake()
+        });
+        world.run_for(Duration::from_secs(5));
+        let parent = world.shard_of(VAN);
+        world.split(parent);
+        assert!(world.run_until_step(parent, SplitStep::Done, TIMEOUT));
+        revoke(world);
+    };
+    assert!(after_going_back(6, revoke_in_a_pause).revoked);
 }
 
 #[test]

@@ -528,7 +528,9 @@ pub enum BackupDelay {
     #[error("the store has yet to take the backup of shard {0}")]
     UnderWay(ShardId),
     /// No backup will be made until an operator acts.
-    #[error("the archive is paused, so it takes no backups; `wrenfield archive set` resumes it")]
+    #[error(
+        "a recovery has paused the archive, so it takes no backups; `wrenfield archive set` resumes it"
+    )]
     Paused,
     /// With what went wrong at the last attempt.
     #[error("shard {0} is held up, as {1}")]

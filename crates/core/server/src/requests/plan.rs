@@ -233,9 +233,9 @@ fn plan_as_listed(
                 is_blocked,
             };
             match directory.archive {
-                // Not every server could read the call, so the group promises only what the previous release did.
+                // Not every server could read the call.
                 _ if directory.group_version() < directory::GroupVersion::V2 => {
-                    Ok((call, [].into()))
+                    Err(Refusal::NotFinalised)
                 }
                 Some(_) => Ok((call, with_history_of(session)?)),
                 // Its leader may know of one.

@@ -1,6 +1,7 @@
 //! When a leader puts a new [backup](crate::Backup) of its shard in the archive.
 //!
-//! Nothing waits for one but the deletion of archived objects. While the store fails, the last backup grows older.
+//! Only deletions from the store and [confirmations](super::confirmation) wait for one. While the store fails, the
+//! last backup grows older.
 //!
 //! While the archive is paused, somebody may be copying the store. So a leader makes only its first backup, and one
 //! after each change that a restore must not lose, such as a revocation.
@@ -141,6 +142,8 @@ impl Backups {
             true => self.last.as_ref().is_some_and(|it| {
                 (it.requests, it.manifest.erasures.count())
                     == (self.requests, state.manifest.erasures.count())
+                    && it.directory.blocked_names == directory.blocked_names
+                    && self.requests_stored(state.stage, cx).is_some()
             }),
             false => self.last.as_ref().is_some_and(is_recent) && self.is_current(state, directory),
         };
@@ -205,7 +208,7 @@ impl Backups {
 
 /// The settings under which this server may write to its store, if only a backup. While a restoration has the group
 /// shut, the backups there are the only record of what it has lost.
-fn archive_for(cx: &Context) -> Option<&Archive> {
+pub(super) fn archive_for(cx: &Context) -> Option<&Archive> {
     let directory = cx.directory();
     let (archive, region) = (
         directory.archive.as_ref()?,

@@ -1,12 +1,13 @@
 //! Whether a session's revocations, erasures and new keys would survive a return to snapshots of every disk.
 //!
-//! They would once the store has a backup with them. The returned shard then serves nobody, and `restore` repeats them.
+//! They would once the store has a later footprint, so that the returned shard serves nobody, and a backup with them,
+//! from which `restore` repeats them.
 
 use replication::Replica;
 use types::BackupDelay;
 use wire::{Prefix, SessionId};
 
-use super::{Shard, state::Command};
+use super::{Shard, backups, state::Command};
 use crate::{
     Refusal,
     context::Context,
@@ -49,8 +50,9 @@ impl Shard {
         {
             return None;
         }
-        Some(match self.backups.obstacle.clone() {
-            _ if !directory.may_write_to_store(cx.me) => BackupDelay::Paused,
+        let obstacle = (self.backups.obstacle.as_ref()).or(self.footprints.obstacle.as_ref());
+        Some(match obstacle.cloned() {
+            _ if backups::archive_for(cx).is_none() => BackupDelay::Paused,
             Some(why) => BackupDelay::Failed(self.id, why),
             None => BackupDelay::UnderWay(self.id),
         })
@@ -60,6 +62,7 @@ impl Shard {
         let awaited = self.leader.as_ref()?.backup_requests.awaited_by(session);
         let (backed_up, directory) = self.backups.requests_stored(self.state.stage, cx)?;
         let name = SessionId::new(Prefix(0), session.0).0;
-        Some(backed_up >= awaited && (!is_blocked || directory.blocked_names.contains(name)))
+        let stored = backed_up.min(self.footprints.requests_stored(cx)?);
+        Some(stored >= awaited && (!is_blocked || directory.blocked_names.contains(name)))
     }
 }

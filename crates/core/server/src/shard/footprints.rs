@@ -87,6 +87,13 @@ impl Footprints {
         self.is_behind_the_backup = true;
     }
 
+    /// How many requests the last footprint in the present store covers.
+    pub fn requests_stored(&self, cx: &Context) -> Option<u64> {
+        let (last, outcome) = self.last.as_ref()?;
+        (*outcome != Footprinted::NotOurStore && Some(&last.url) == cx.directory().store_of(cx.me))
+            .then_some(last.requests)
+    }
+
     /// `None` until the store has answered about the footprint of that entry.
     pub fn outcome_at(&self, index: u64) -> Option<Footprinted> {
         let (attempt, outcome) = self.last.as_ref()?;

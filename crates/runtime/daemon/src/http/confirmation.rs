@@ -23,23 +23,36 @@ pub async fn carry_out(api: Api, session: SessionId, command: Request) -> Reply 
         .call(|responder| Call::Ask(command, responder))
         .await??
     {
-        Answer::WaitingFor(logs) if logs.is_empty() => confirm(api, session).await,
-        Answer::WaitingFor(waiting_for) => Ok(Json(Progress { waiting_for }).into_response()),
+        Answer::WaitingFor(logs) if logs.is_empty() => match await_store(api, session).await {
+            // Until then the group promises only what the previous release did.
+            Ok(()) | Err(Refusal::NotFinalised) => progress(logs),
+            Err(refusal) => Err(refusal.into()),
+        },
+        Answer::WaitingFor(logs) => progress(logs),
         _ => unreachable!("it was a command"),
     }
 }
 
+pub async fn confirm(api: Api, session: SessionId) -> Reply {
+    await_store(api, session).await?;
+    progress(Vec::new())
+}
+
+fn progress(waiting_for: Vec<directory::LogId>) -> Reply {
+    Ok(Json(Progress { waiting_for }).into_response())
+}
+
 /// Whatever goes wrong here, the caller must learn that the change is in force.
-pub async fn confirm(Extension(caller): Api, session: SessionId) -> Reply {
+async fn await_store(Extension(caller): Api, session: SessionId) -> Result<(), Refusal> {
     let (deadline, mut delay) = (Instant::now() + MAX_WAIT, BackupDelay::Unanswered);
     let ask = || caller.call(|responder| Call::Ask(Request::ConfirmBackup(session), responder));
     while let Ok(answer) = time::timeout_at(deadline, ask()).await {
         delay = match answer {
-            Ok(Ok(Answer::WaitingFor(waiting_for))) if waiting_for.is_empty() => {
-                return Ok(Json(Progress { waiting_for }).into_response());
-            }
+            Ok(Ok(Answer::WaitingFor(logs))) if logs.is_empty() => return Ok(()),
             Ok(Err(Refusal::NotBackedUp(delay))) => delay,
-            Ok(Err(refusal @ Refusal::NoSuchShard(_))) => return Err(refusal.into()),
+            Ok(Err(refusal @ (Refusal::NoSuchShard(_) | Refusal::NotFinalised))) => {
+                return Err(refusal);
+            }
             _ => BackupDelay::Unanswered,
         };
         if !caller.awaits_backups || delay == BackupDelay::Paused || Instant::now() >= deadline {
@@ -47,5 +60,5 @@ pub async fn confirm(Extension(caller): Api, session: SessionId) -> Reply {
         }
         time::sleep(ASK_EVERY).await;
     }
-    Err(Refusal::NotBackedUp(delay).into())
+    Err(Refusal::NotBackedUp(delay))
 }

@@ -41,6 +41,10 @@ impl Confirm {
                 && !seen.signed.is_a_rehearsal(),
             "this group is a rehearsal, or half restored, so it writes nothing to its store"
         );
+        ensure!(
+            seen.group_version >= directory::GroupVersion::V2,
+            api::Refusal::NotFinalised
+        );
         let change = format!("any change to {name}");
         Unconfirmed([session].into()).confirm(&mut group, &change, REPEAT)?;
         println!("the archive has every revocation, erasure and new key of {name}");

@@ -33,3 +33,23 @@ impl BackupRequests {
             .unwrap_or(0)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use wire::ShardId;
+
+    use super::{super::leader::Leader, *};
+    use crate::{
+        shard::state::{Command, State},
+        test_group::context,
+    };
+
+    /// The archiver drafts its own. Were those left out, a backup from before a change would pass for one after it.
+    #[test]
+    fn every_request_that_replicas_will_count_is_numbered() {
+        let mut leader = Leader::new(1, &State::new(ShardId(0)), &context());
+        leader.draft_command(Command::BackUp);
+        leader.back_up_for(SessionId(7));
+        assert_eq!(leader.backup_requests.awaited_by(SessionId(7)), 2);
+    }
+}

@@ -132,7 +132,6 @@ impl Leader {
 
     /// Has the shard backed up once the draft has committed.
     pub fn back_up_soon(&mut self) {
-        self.backup_requests.on_drafted();
         self.draft_command(Command::BackUp);
     }
 
@@ -143,6 +142,9 @@ impl Leader {
     }
 
     pub(super) fn draft_command(&mut self, command: Command) {
+        if matches!(command, Command::BackUp) {
+            self.backup_requests.on_drafted();
+        }
         self.ledger.apply(&command);
         self.stage.apply(&command);
         self.draft.push(&Record::Command(command));

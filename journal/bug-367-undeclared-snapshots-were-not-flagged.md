@@ -1,0 +1,7 @@
+# Bug 367: undeclared snapshots were not flagged
+
+Status: fixed, once a vehicle has spoken. Found by a review, on real processes.
+
+Every disk went back to a snapshot that no store could tell from a blackout. A vehicle found that its acknowledged reports were gone, but queries and `status` said nothing.
+
+The vehicle now [raises an alarm](vehicles-raise-alarms.md), which flags its session until an operator clears it. `undeclared_snapshots_are_not_flagged.py` shows it.
