@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 
-use directory::{GroupVersion, ServerId};
+use directory::{Archive, GroupVersion, ServerId};
+use server::{Answer, Refusal, Request};
 use wrenfield_simulation::{Fault, OnDisk, Shape, World};
 
 const MINUTE: Duration = Duration::from_secs(60);
@@ -82,4 +83,22 @@ fn a_value_that_is_encoded_too_early_is_noticed() {
 
     let _world = on_the_previous_release();
     GroupVersion::encode(&Added(1));
+}
+
+#[test]
+fn a_revocation_is_confirmed_only_once_the_upgrade_is_finalised() {
+    let mut world = rolled_forward();
+    world.set_archive(Archive::new("lake".into(), 86_400));
+    world.inflict(Fault::Revoke(0));
+    world.command(Request::ClearAlarms(None));
+    world.run_for(Duration::from_secs(10));
+    assert!(world.has_done_all_commands());
+    let confirm = |world: &mut World| world.answer_to(Request::ConfirmBackup(world.session_of(0)));
+    assert!(matches!(confirm(&mut world), Err(Refusal::NotFinalised)));
+
+    assert!(world.finalise());
+    world.run_until(MINUTE, |world| match confirm(world) {
+        Ok(Answer::WaitingFor(logs)) if logs.is_empty() => None,
+        answer => Some(format!("{answer:?}")),
+    });
 }

@@ -25,8 +25,8 @@ pub use bodies::{
     PublicDirectory, Recover, RegisterQuery, Registration, Rekey, ReplaceKeyQuery, Replicas,
     Report, ReportsQuery, Retain, RevokeQuery, UnsafeRecovery, Vehicle, WipedLog,
 };
-pub use counters::{Counters, HostCounters, PeerCounters, ProcessCounters, SocketCounters};
 pub use client::{Client, Error, NO_WAIT_HEADER, TIMEOUT_HEADER};
+pub use counters::{Counters, HostCounters, PeerCounters, ProcessCounters, SocketCounters};
 pub use credentials::{Credentials, CredentialsError};
 pub use directory::Identity;
 pub use keys::{GroupTime, WallTime};
