@@ -1,5 +1,5 @@
-# Run `wrenfield credential issue scraper prometheus --out scraper`, put that folder beside this file,
-# and list every server's API address.
+# Run `wrenfield credential issue scraper prometheus --out scraper`, and put that folder beside this file.
+# Put the group's targets.json here too. `wrenfield init` writes it, and `add` and `remove` write it again.
 global:
   scrape_interval: 15s
   evaluation_interval: 15s
@@ -14,5 +14,5 @@ scrape_configs:
       cert_file: scraper/cert.pem
       key_file: scraper/key.pem
       server_name: server.wrenfield
-    static_configs:
-      - targets: ["192.0.2.11:7102", "192.0.2.12:7102"]
+    file_sd_configs:
+      - files: [targets.json]

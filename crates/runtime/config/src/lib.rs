@@ -3,6 +3,7 @@
 //! The offline authority writes them, and the daemon and the router read them. They are defined here so that
 //! the authority needs neither.
 
+pub mod anycast;
 mod founding;
 pub mod router;
 pub mod server;

@@ -2,12 +2,14 @@
 
 use std::{
     fs, io,
-    net::{IpAddr, SocketAddr},
+    net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr},
     path::{Path, PathBuf},
 };
 
 use directory::ServerId;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+
+use crate::anycast::{ANYCAST_FILE, Anycast, Family};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -23,10 +25,10 @@ pub struct Config {
     pub credentials_dir: PathBuf,
     /// The directory to start from until a newer one is learnt.
     pub founding_file: PathBuf,
-    /// The source address of connections to peers. Left out, the kernel picks one.
+    /// The source address of connections to peers. Left out, it is `listen.peers` on anycast, and else the kernel's choice.
     // It gives peers and firewalls a known source address. The gain was not measured. Off by default, since the
-    // kernel's choice is right for a machine with one address. Turn it on where a machine has several, such as the
-    // anycast one. No journal entry covers it.
+    // kernel's choice is right for a machine with one address. Turn it on where a machine has several. No
+    // journal entry covers it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub dial_from: Option<IpAddr>,
     pub listen: Listen,
@@ -38,13 +40,16 @@ pub struct Config {
     pub behind_router: Option<Routers>,
     #[serde(default)]
     pub tuning: Tuning,
+    /// From the [`ANYCAST_FILE`] beside this one, if there is one.
+    #[serde(skip)]
+    pub anycast: Anycast,
 }
 
 /// Where to bind. Others reach this server at the addresses in the directory, which may differ.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Listen {
-    /// UDP.
+    /// UDP. On anycast only its port counts: see [`Config::vehicles_socket`].
     pub vehicles: SocketAddr,
     /// TCP, mutual TLS.
     pub peers: SocketAddr,
@@ -114,14 +119,11 @@ pub enum ConfigError {
 
 impl Config {
     pub fn load(file: &Path) -> Result<Self, ConfigError> {
-        let text = fs::read_to_string(file).map_err(|cause| ConfigError::Unreadable {
-            file: file.into(),
-            cause,
-        })?;
-        let mut config: Self = toml::from_str(&text).map_err(|cause| ConfigError::Malformed {
-            file: file.into(),
-            cause: Box::new(cause),
-        })?;
+        let mut config: Self = read_toml(file)?;
+        let anycast_file = file.with_file_name(ANYCAST_FILE);
+        if anycast_file.exists() {
+            config.anycast = read_toml(&anycast_file)?;
+        }
         config.check().map_err(|problem| ConfigError::OutOfRange {
             file: file.into(),
             problem,
@@ -137,6 +139,26 @@ impl Config {
             *path = folder.join(&path);
         }
         Ok(config)
+    }
+
+    /// Where the vehicles' socket is bound. On anycast that is every address, so it does not matter how the machine
+    /// holds the anycast ones, or whether it has them yet.
+    pub fn vehicles_socket(&self) -> SocketAddr {
+        let listed = self.listen.vehicles;
+        if self.anycast.is_empty() {
+            listed
+        } else if listed.is_ipv6() || self.anycast.has(Family::V6) {
+            (Ipv6Addr::UNSPECIFIED, listed.port()).into()
+        } else {
+            (Ipv4Addr::UNSPECIFIED, listed.port()).into()
+        }
+    }
+
+    /// The source of connections to peers. The kernel might choose an anycast address, whose replies go elsewhere.
+    pub fn source_address(&self) -> Option<IpAddr> {
+        let own = self.listen.peers.ip();
+        self.dial_from
+            .or((!self.anycast.is_empty() && !own.is_unspecified()).then_some(own))
     }
 
     /// Fails only if a path is not UTF-8.
@@ -179,11 +201,26 @@ impl Config {
                     .is_none_or(|routers| !routers.addresses.is_empty()),
                 "list the routers in behind_router.addresses, or delete that table to answer vehicles directly",
             ),
+            (
+                self.behind_router.is_none() || self.anycast.is_empty(),
+                "a server behind a router hears nobody else; delete the table behind_router, or the anycast.toml beside this file",
+            ),
         ];
         rules
             .into_iter()
             .try_for_each(|(holds, problem)| if holds { Ok(()) } else { Err(problem) })
     }
+}
+
+fn read_toml<T: DeserializeOwned>(file: &Path) -> Result<T, ConfigError> {
+    let text = fs::read_to_string(file).map_err(|cause| ConfigError::Unreadable {
+        file: file.into(),
+        cause,
+    })?;
+    toml::from_str(&text).map_err(|cause| ConfigError::Malformed {
+        file: file.into(),
+        cause: Box::new(cause),
+    })
 }
 
 #[cfg(test)]

@@ -27,7 +27,7 @@ use crate::{
     pacer::{NextTurn, Pacer},
     proof_keeper::ProofKeeper,
     service::{Ended, Service},
-    vehicles::VehicleSocket,
+    vehicles::{SelfProbe, VehicleSocket},
 };
 
 pub const INBOX: Token = Token(0);
@@ -99,15 +99,16 @@ impl Process {
         let pacer = Pacer::new(Duration::from_millis(config.tuning.turn_ms))?;
         let inbox = Inbox::new(Waker::new(pacer.registry(), INBOX)?);
         let routers = config.behind_router.as_ref();
-        let vehicles = VehicleSocket::bind(listen.vehicles, routers, &inbox.sender())
-            .map_err(failed("vehicles", listen.vehicles))?;
+        let (bound, probe) = (config.vehicles_socket(), SelfProbe::new(&founding, id));
+        let vehicles = VehicleSocket::bind(bound, routers, probe, &inbox.sender())
+            .map_err(failed("vehicles", bound))?;
         let peer_listener = bind(listen.peers).map_err(failed("peers", listen.peers))?;
         let api_listener = bind(listen.api).map_err(failed("api", listen.api))?;
 
         vehicles.register(pacer.registry(), VEHICLES)?;
         let api = http::Api::start(api_listener, &credentials, inbox.sender())?;
-        let endpoint = Arc::new(Endpoint::new(id, &credentials, config.dial_from));
-        info!(server = %id, vehicles = %listen.vehicles, peers = %listen.peers, api = %listen.api, "listening");
+        let endpoint = Arc::new(Endpoint::new(id, &credentials, config.source_address()));
+        info!(server = %id, vehicles = %bound, peers = %listen.peers, api = %listen.api, "listening");
         Ok(Self {
             proofs,
             config,

@@ -97,6 +97,10 @@ impl Socket {
             None,
         )?;
         inner.set_reuse_port(shared)?;
+        if address.is_ipv6() {
+            // `[::]` hears IPv4 too, whatever `net.ipv6.bindv6only` says.
+            inner.set_only_v6(false)?;
+        }
         if sys::force_buffers(inner.as_fd(), options.buffer_bytes).is_err() {
             inner.set_recv_buffer_size(options.buffer_bytes)?;
             inner.set_send_buffer_size(options.buffer_bytes)?;

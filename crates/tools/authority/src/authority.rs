@@ -115,6 +115,7 @@ impl Authority {
             files::write_secret(&paths.server_folder(id).join(GROUP_SECRET_FILE), &secret)?;
         }
         self.servers.save_plan(plan.clone())?;
+        paths.write_prometheus_targets(plan.members_in_service()?.values())?;
         self.adopt_handshake_key(handshake_key)?;
         self.record_bootstrap(&Bootstrap::NotBegun)?;
         files::write_secret_json(&self.paths().last_series(), &handshake_key.id())?;

@@ -49,6 +49,27 @@ pub(crate) fn read(path: &Path) -> Result<Zeroizing<String>, Error> {
         .map_err(Error::io("read", path))
 }
 
+/// A file that a person has saved: UTF-8, or UTF-16 with a byte order mark.
+pub(crate) fn read_edited(path: &Path) -> Result<String, Error> {
+    let bytes = fs::read(path).map_err(Error::io("read", path))?;
+    match encoding_rs::UTF_8.decode(&bytes) {
+        (text, _, false) if !text.contains('\0') => Ok(text.into()),
+        _ => Err(Error::invalid(
+            path,
+            "it is not UTF-8 text; save it as that",
+        )),
+    }
+}
+
+pub(crate) fn delete_if_present(path: &Path) -> Result<(), Error> {
+    match fs::remove_file(path) {
+        Err(cause) if cause.kind() != io::ErrorKind::NotFound => {
+            Err(Error::io("delete", path)(cause))
+        }
+        _ => Ok(()),
+    }
+}
+
 pub(crate) fn read_json<T: DeserializeOwned>(path: &Path) -> Result<T, Error> {
     serde_json::from_str(&read(path)?).map_err(|problem| Error::invalid(path, problem))
 }

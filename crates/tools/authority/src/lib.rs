@@ -23,6 +23,8 @@ mod provisioner;
 mod restore;
 mod rollover;
 mod root;
+mod routing;
+mod server_list;
 mod upgrade;
 
 pub use api::{BadName, Name};
@@ -40,3 +42,4 @@ pub use plan::{Plan, PlanError, RouterPlan, ServerPlan, routed};
 pub use prefixes::LostPrefix;
 pub use provisioner::Provisioner;
 pub use restore::{Draft, OldAuthority, OldGroup};
+pub use routing::{BIRD_FILE, Bgp};

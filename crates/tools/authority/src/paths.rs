@@ -6,6 +6,8 @@
 //! founding.json   version 0 of the directory
 //! servers/<id>/   all that one server needs: copy it to that machine
 //!   data/         made when it first runs, unless the plan puts it elsewhere
+//! routing/<id>/   new anycast files for a server whose folder has been moved to its machine
+//! targets.json    every server's API address, for Prometheus
 //! router.toml
 //! admin/ reader/  credentials for the API
 //! credentials/    those issued later
@@ -16,7 +18,7 @@
 use std::path::{Path, PathBuf};
 
 use api::credentials::ROOT_FILE;
-use directory::{Directory, Identity, Region, ServerId};
+use directory::{Directory, Identity, Member, Region, ServerId};
 use wire::SessionId;
 
 use crate::{
@@ -61,6 +63,27 @@ impl Paths {
 
     pub fn router_config(&self) -> PathBuf {
         self.dir.join("router.toml")
+    }
+
+    /// Where a server's anycast files are written again. A folder that has been moved to its machine is not made anew.
+    pub fn routing_folder(&self, id: ServerId) -> PathBuf {
+        Some(self.server_folder(id))
+            .filter(|it| it.exists())
+            .unwrap_or_else(|| self.dir.join("routing").join(id.to_string()))
+    }
+
+    pub fn prometheus_targets(&self) -> PathBuf {
+        self.dir.join("targets.json")
+    }
+
+    /// In the form that Prometheus's `file_sd_configs` reads.
+    pub fn write_prometheus_targets<'a>(
+        &self,
+        servers: impl IntoIterator<Item = &'a Member>,
+    ) -> Result<(), Error> {
+        let targets = Vec::from_iter(servers.into_iter().map(|it| &it.addresses.api));
+        let groups = serde_json::json!([{ "targets": targets }]);
+        files::write_public(&self.prometheus_targets(), &format!("{groups:#}\n"))
     }
 
     pub fn admin(&self) -> PathBuf {
@@ -203,10 +226,7 @@ impl Paths {
             .into_iter()
             .try_for_each(|file| match contents {
                 Some(contents) => files::write_secret(&file, contents),
-                None if file.exists() => {
-                    std::fs::remove_file(&file).map_err(Error::io("delete", &file))
-                }
-                None => Ok(()),
+                None => files::delete_if_present(&file),
             })
     }
 

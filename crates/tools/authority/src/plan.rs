@@ -7,11 +7,11 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use config::server::Listen;
+use config::{anycast::Anycast, server::Listen};
 use directory::{Addresses, Member, Region, ServerId, Site, SiteId};
 use serde::{Deserialize, Serialize};
 
-use crate::{Error, files};
+use crate::{Bgp, Error, files, server_list};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -23,6 +23,8 @@ pub struct Plan {
     // router is one more hop. Turn it on for a trial or a drill. See journal/router.md.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub router: Option<RouterPlan>,
+    #[serde(default, skip_serializing_if = "Anycast::is_empty")]
+    pub anycast: Anycast,
     #[serde(rename = "site")]
     pub sites: Vec<Site>,
     #[serde(rename = "server")]
@@ -52,10 +54,13 @@ pub struct ServerPlan {
     pub advertise: Option<Addresses>,
     /// The source address of its connections to peers.
     // It gives peers and firewalls a known source address. The gain was not measured. Off by default, since the
-    // kernel's choice is right for a machine with one address. Turn it on where a machine has several, such as the
-    // anycast one. No journal entry covers it.
+    // kernel's choice is right for a machine with one address. Turn it on where a machine has several. No
+    // journal entry covers it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub dial_from: Option<IpAddr>,
+    /// Left out, it gets no BIRD configuration, and its routes are the operator's to announce.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub bgp: Option<Bgp>,
     /// A relative path starts from the server's folder.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub data_dir: Option<PathBuf>,
@@ -94,10 +99,34 @@ pub enum PlanError {
         "servers would not know the router by {0}; list its real addresses in `router.also_from`"
     )]
     AnonymousRouter(IpAddr),
+    #[error(
+        "a group has a `router` or `anycast` addresses, and not both; `router` means `wrenfield router`, and a BGP router is a `neighbor`"
+    )]
+    RouterAndAnycast,
+    #[error("server {0}, in site {1}, {2}")]
+    Routing(ServerId, String, String),
+    #[error("the group has a server whose API is at {0}, and the file does not; list it too")]
+    LeftOut(String),
+    #[error(
+        "the group has no server whose API is at {0}; leave it out of the file, or `wrenfield add` it first"
+    )]
+    NotInGroup(String),
     #[error("the rekey period is out of range; make it a second or more")]
     BadRekeyPeriod,
     #[error("a group has at most {} servers and as many sites", u16::MAX)]
     TooLarge,
+}
+
+impl Default for Plan {
+    fn default() -> Self {
+        Self {
+            rekey_period_s: Self::hourly(),
+            router: None,
+            anycast: Anycast::default(),
+            sites: Vec::new(),
+            servers: Vec::new(),
+        }
+    }
 }
 
 impl Plan {
@@ -105,8 +134,13 @@ impl Plan {
         3600.0
     }
 
+    /// The file is TOML, or a list of servers.
     pub fn load(file: &Path) -> Result<Self, Error> {
-        toml::from_str(&files::read(file)?).map_err(|problem| Error::invalid(file, problem))
+        let text = files::read_edited(file)?;
+        match server_list::is_toml(&text) {
+            true => toml::from_str(&text).map_err(|problem| Error::invalid(file, problem)),
+            false => server_list::parse(&text).map_err(|problem| Error::invalid(file, problem)),
+        }
     }
 
     pub fn site_id(&self, name: &str) -> Result<SiteId, PlanError> {
@@ -196,7 +230,8 @@ impl Plan {
                 .ok_or(PlanError::AnonymousRouter(router.listen.ip()))?;
             self.routed_servers()?;
         }
-        self.check_addresses()
+        self.check_addresses()?;
+        self.check_routing()
     }
 
     /// Vehicle addresses are left alone: on real anycast every server has the same one.
@@ -263,6 +298,7 @@ impl ServerPlan {
             listen,
             advertise: None,
             dial_from: None,
+            bgp: None,
             data_dir: None,
             retired: false,
             unknown: false,

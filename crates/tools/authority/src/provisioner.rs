@@ -14,6 +14,7 @@ use crate::{
     certifier::Certifier,
     files,
     paths::{DATA_DIR, FOUNDING_FILE, PLAN_FILE},
+    routing,
 };
 
 pub struct Provisioner {
@@ -177,6 +178,17 @@ impl Provisioner {
         self.save_plan(plan)
     }
 
+    /// Takes the anycast addresses and BGP sessions of `described`, and writes each server's files for them into
+    /// its [`Paths::routing_folder`].
+    pub fn update_routing(&mut self, described: &Plan) -> Result<(), Error> {
+        let (_lock, mut plan) = self.lock_plan()?;
+        plan.take_routing_from(described)?;
+        for (id, server) in plan.in_service() {
+            routing::write_files(&self.paths.routing_folder(id), &plan.anycast, id, server)?;
+        }
+        self.save_plan(plan)
+    }
+
     /// Reads the plan anew under a lock, so that two commands at once cannot give out one id.
     fn lock_plan(&self) -> Result<(File, Plan), Error> {
         Ok((
@@ -225,7 +237,9 @@ impl Provisioner {
                 reply_singly: false,
             }),
             tuning: config::server::Tuning::default(),
+            anycast: self.plan.anycast.clone(),
         };
+        routing::write_files(&folder, &config.anycast, id, server)?;
         files::write_toml(&self.paths.server_config(id), config.to_toml())
     }
 }

@@ -114,7 +114,7 @@ impl Endpoint {
         let socket = Socket::new(Domain::for_address(to), Type::STREAM, None)?;
         // Or the port that we happen to get could stop a server on this machine from listening on it.
         socket.set_reuse_address(true)?;
-        if let Some(source) = self.dial_from {
+        if let Some(source) = self.dial_from.filter(|it| it.is_ipv4() == to.is_ipv4()) {
             socket.bind(&SocketAddr::new(source, 0).into())?;
         }
         Ok(socket)

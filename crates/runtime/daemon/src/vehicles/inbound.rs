@@ -16,7 +16,7 @@ use udp::{
     proxy::{self, Message},
 };
 
-use super::{WORTH_A_THREAD, helper::Helper};
+use super::{SelfProbe, WORTH_A_THREAD, helper::Helper};
 use crate::{clock, inbox};
 
 /// Opening a packet costs about twice what the loop then spends on it, so more readers would only wait.
@@ -33,6 +33,8 @@ pub struct Batch {
     pub opened: OpenedBatch,
     /// The routers that asked whether this server is healthy.
     pub probes: Vec<SocketAddr>,
+    /// The same question from this machine, at an anycast address.
+    pub self_probes: Vec<ReturnPath>,
     pub datagrams: usize,
     pub not_from_router: u64,
     pub bad_proxy_header: u64,
@@ -60,6 +62,7 @@ struct Reader {
 struct Source {
     socket: Arc<udp::Socket>,
     routers: Option<Vec<IpAddr>>,
+    probe: SelfProbe,
     incoming: Incoming,
 }
 
@@ -67,11 +70,13 @@ impl Inbound {
     pub fn start(
         socket: &Arc<udp::Socket>,
         routers: Option<Vec<IpAddr>>,
+        probe: SelfProbe,
         inbox: &inbox::Sender,
     ) -> io::Result<Self> {
         let source = || Source {
             socket: socket.clone(),
             routers: routers.clone(),
+            probe,
             incoming: Incoming::new(SLOT_BYTES),
         };
         let readers = (0..READERS).map(|_| {
@@ -194,6 +199,7 @@ impl Source {
             batch.bad_proxy_header,
         ) = (0, 0, 0);
         batch.probes.clear();
+        batch.self_probes.clear();
         let mut count = udp::BATCH;
         while count == udp::BATCH && batch.datagrams < MAX_DATAGRAMS {
             count = self
@@ -229,6 +235,10 @@ impl Source {
         let Some(routers) = &self.routers else {
             let local = self.socket.local_addr();
             let to = to.map_or(local, |ip| SocketAddr::new(ip, local.port()));
+            if self.probe.is_asked_by(bytes) {
+                batch.self_probes.push(path(from, to, None));
+                return None;
+            }
             return Some((path(from, to, None), bytes));
         };
         if !routers.contains(&from.ip().to_canonical()) {

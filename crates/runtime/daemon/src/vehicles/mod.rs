@@ -10,6 +10,7 @@
 mod helper;
 mod inbound;
 mod outbound;
+mod self_probe;
 
 use std::{
     io, mem,
@@ -23,7 +24,9 @@ use api::SocketCounters;
 use inbound::Inbound;
 use mio::{Interest, Registry, Token, unix::SourceFd};
 use outbound::Outbound;
+pub use self_probe::SelfProbe;
 use server::{OpenedBatch, Opener, Replies};
+use socket2::SockRef;
 use udp::proxy;
 
 use crate::{Routers, clock, inbox};
@@ -53,6 +56,7 @@ impl VehicleSocket {
     pub fn bind(
         address: SocketAddr,
         routers: Option<&Routers>,
+        probe: SelfProbe,
         inbox: &inbox::Sender,
     ) -> io::Result<Self> {
         // Bound to one address, we can reply from no other.
@@ -64,9 +68,13 @@ impl VehicleSocket {
             ..udp::Options::default()
         };
         let socket = Arc::new(udp::Socket::bind(address, options)?);
+        if packet_info && address.is_ipv6() {
+            // A machine may hold an address by a local route alone, and IPv6 would then refuse it as a source.
+            SockRef::from(&*socket).set_freebind_v6(true)?;
+        }
         let routers = routers.map(|it| it.addresses.iter().map(IpAddr::to_canonical).collect());
         Ok(Self {
-            inbound: Inbound::start(&socket, routers, inbox)?,
+            inbound: Inbound::start(&socket, routers, probe, inbox)?,
             outbound: Outbound::start(&socket)?,
             dozes_until: None,
             doze_limit: socket.receive_buffer_bytes()? / BUFFER_BYTES_A_DATAGRAM,
@@ -146,7 +154,12 @@ impl VehicleSocket {
             self.counters.not_from_router += batch.not_from_router;
             self.counters.bad_proxy_header += batch.bad_proxy_header;
             for &router in &batch.probes {
-                self.outbound.push(router, &proxy::probe_answer(healthy));
+                self.outbound
+                    .push(router, None, &proxy::probe_answer(healthy));
+            }
+            for path in &batch.self_probes {
+                self.outbound
+                    .push(path.vehicle, Some(path.to.ip()), SelfProbe::answer(healthy));
             }
             deliver(&mut batch.opened);
         })
@@ -170,6 +183,7 @@ mod tests {
     use crate::inbox::Inbox;
 
     const TIMEOUT: Duration = Duration::from_secs(10);
+    const QUESTION: [u8; 32] = [7; 32];
 
     fn sender(ip: &str) -> UdpSocket {
         let socket = UdpSocket::bind((ip, 0)).unwrap();
@@ -181,7 +195,8 @@ mod tests {
     fn bind(address: &str, routers: Option<&Routers>) -> (VehicleSocket, Poll) {
         let poll = Poll::new().unwrap();
         let inbox = Inbox::new(Waker::new(poll.registry(), Token(0)).unwrap());
-        let socket = VehicleSocket::bind(address.parse().unwrap(), routers, &inbox.sender());
+        let probe = SelfProbe(QUESTION.into());
+        let socket = VehicleSocket::bind(address.parse().unwrap(), routers, probe, &inbox.sender());
         (socket.unwrap(), poll)
     }
 
@@ -223,6 +238,22 @@ mod tests {
         wait_and_turn(&mut vehicles, true);
 
         assert_eq!(answer(&vehicle), (b"ack".to_vec(), anycast));
+    }
+
+    #[test]
+    fn only_its_own_machines_question_is_answered_with_its_health() {
+        let (mut vehicles, _poll) = bind("0.0.0.0:0", None);
+        let anycast = SocketAddr::from(([127, 0, 0, 9], vehicles.socket.local_addr().port()));
+        let asker = sender("127.0.0.1");
+        for (question, healthy, expected) in [
+            (QUESTION, true, "healthy"),
+            (QUESTION, false, "unhealthy"),
+            ([8; 32], true, "ack"),
+        ] {
+            asker.send_to(&question, anycast).unwrap();
+            wait_and_turn(&mut vehicles, healthy);
+            assert_eq!(answer(&asker), (expected.into(), anycast));
+        }
     }
 
     #[test]

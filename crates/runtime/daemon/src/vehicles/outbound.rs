@@ -1,6 +1,10 @@
 //! The stage after the loop: sealing acks and sending them.
 
-use std::{io, mem, net::SocketAddr, sync::Arc};
+use std::{
+    io, mem,
+    net::{IpAddr, SocketAddr},
+    sync::Arc,
+};
 
 use server::{Replies, ReturnPath};
 use udp::{Outgoing, Sent, proxy::Header};
@@ -42,8 +46,8 @@ impl Outbound {
     }
 
     /// Queues a datagram for the next [`Self::send`].
-    pub fn push(&mut self, to: SocketAddr, datagram: &[u8]) {
-        self.own.outgoing.push(to, None, &[datagram]);
+    pub fn push(&mut self, to: SocketAddr, from: Option<IpAddr>, datagram: &[u8]) {
+        self.own.outgoing.push(to, from, &[datagram]);
     }
 
     /// Empties `replies`.

@@ -1,26 +1,47 @@
 //! `init`: writes the files of a group that will run on separate machines.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
-use authority::{Authority, Paths, Plan};
+use authority::{Authority, BIRD_FILE, Paths, Plan};
+use config::anycast::ANYCAST_FILE;
+
+use crate::group::Target;
 
 const EXAMPLE: &str = include_str!("init.example.toml");
+const LIST_HELP: &str = "\
+A list of servers has lines like these, for at least 5 servers in 3 sites:
+
+  anycast 192.0.2.1/24                        # where vehicles send, and the prefix to announce
+  site lisbon 38.7 -9.1                       # a site and its location, and perhaps `region eu`
+  bgp as 65101 neighbor 10.0.1.1 as 65001     # the BGP sessions of the servers below
+  server 10.0.1.11
+  server 10.0.1.12";
 
 /// Create a group from a plan: a root key, and one folder to copy to each server's machine
 #[derive(clap::Args)]
+#[command(after_help = LIST_HELP)]
 pub struct Init {
-    /// The sites, the servers and their addresses, as TOML
-    #[arg(required_unless_present = "example")]
+    /// The sites, the servers and their addresses: a list as below, or TOML
+    #[arg(required_unless_present_any = ["example", "update"])]
     plan: Option<PathBuf>,
     /// Print a plan to start from, and do nothing else
     // It saves writing a plan from nothing. The gain was not measured. Off by default, since it founds no group. Turn
     // it on before your first `init`. No journal entry covers it.
     #[arg(long, conflicts_with = "plan")]
     example: bool,
+    /// Create nothing, but write an existing group's Prometheus targets again. Given a plan, also take its anycast
+    /// addresses and BGP sessions, and write each server's files for them
+    // It changes the routing of a group that exists. The gain was not measured. Off by default, since it overwrites
+    // those files. Turn it on when an address or a router changes. See journal/real-anycast.md.
+    #[arg(long, conflicts_with = "example")]
+    update: bool,
 }
 
 impl Init {
     pub fn run(self, paths: &Paths) -> anyhow::Result<()> {
+        if self.update {
+            return update(paths, self.plan.as_deref());
+        }
         let Some(plan) = self.plan else {
             print!("{EXAMPLE}");
             return Ok(());
@@ -36,6 +57,14 @@ impl Init {
         );
         println!("On each server's machine, given a copy of {dir}/servers/ID:");
         println!("  wrenfield server --config ID/server.toml --data-dir /var/lib/wrenfield");
+        if plan.servers.iter().any(|it| it.bgp.is_some()) {
+            println!(
+                "  wrenfield announce --config ID/server.toml    # beside BIRD, which runs ID/{BIRD_FILE}"
+            );
+        }
+        for ip in plan.anycast.ips() {
+            println!("  ip address add {ip} dev lo");
+        }
         if plan.router.is_some() {
             println!(
                 "On the router's, given a copy of {}:",
@@ -45,6 +74,12 @@ impl Init {
         }
         println!("Here, once every server is running:");
         println!("  wrenfield --dir {dir} bootstrap");
+        if plan.router.is_none() && plan.anycast.is_empty() {
+            println!(
+                "The plan names no anycast address. If vehicles will send to one, add it, and run `wrenfield init --update`."
+            );
+        }
+        println!("Give Prometheus {}.", paths.prometheus_targets().display());
         println!(
             "Keep {dir}/authority offline: it can certify anyone. `wrenfield credential issue` makes delegates."
         );
@@ -54,4 +89,48 @@ impl Init {
         );
         Ok(())
     }
+}
+
+fn update(paths: &Paths, file: Option<&Path>) -> anyhow::Result<()> {
+    let described = file.map(Plan::load).transpose()?;
+    anyhow::ensure!(
+        described.as_ref().is_none_or(|it| !it.anycast.is_empty()),
+        "the file names no anycast address, and --update takes only those and their BGP sessions; add an `anycast` line"
+    );
+    let mut servers = Authority::open(paths.dir())?.into_provisioner();
+    // Others may have added or removed servers. A group that has yet to start can still have its files corrected.
+    match Target::default()
+        .connect(paths)
+        .and_then(|mut it| it.ask(api::Client::directory))
+    {
+        Ok(directory) => {
+            servers.check_group(directory.group)?;
+            servers.catch_up(&directory.layout)?;
+            paths.write_prometheus_targets(directory.layout.servers().map(|(_, it)| it))?;
+        }
+        Err(error) => {
+            eprintln!(
+                "warning: going by the records here, since the group could not be asked: {error:#}"
+            );
+            paths.write_prometheus_targets(servers.plan().members_in_service()?.values())?;
+        }
+    }
+    println!("wrote {}", paths.prometheus_targets().display());
+    let Some(described) = described else {
+        return Ok(());
+    };
+    servers.update_routing(&described)?;
+    for (id, server) in servers.plan().in_service() {
+        let folder = paths.routing_folder(id);
+        println!(
+            "wrote {}, for the server at {}",
+            folder.display(),
+            server.addresses().api
+        );
+    }
+    println!(
+        "Copy {ANYCAST_FILE} and {BIRD_FILE} from each folder to its machine. Then restart the server there, and run \
+         `birdc configure`. A provisioner keeps the plan that it was issued with, so issue new ones."
+    );
+    Ok(())
 }

@@ -9,7 +9,7 @@ use std::{
 use anyhow::{Context, anyhow, bail, ensure};
 use api::credentials::REVOKED_FILE;
 use api::{Health, Progress, PublicDirectory};
-use authority::{Authority, Paths, Plan, Provisioner, ServerPlan};
+use authority::{Authority, Bgp, Paths, Plan, Provisioner, ServerPlan};
 use daemon::Listen;
 use directory::{Addresses, Layout, LayoutError, LogId, Member, REPLICAS, Region, ServerId, Site};
 
@@ -46,8 +46,11 @@ pub struct Add {
     /// Where others reach it, if not where it listens
     #[arg(long, value_name = "VEHICLES,PEERS,API", value_parser = several::<String, 3>)]
     advertise: Option<[String; 3]>,
+    /// Its BGP sessions, as "as 65101 neighbor 10.0.1.1 as 65001" [default: those that its site's servers share]
+    #[arg(long, value_name = "SESSIONS")]
+    bgp: Option<Bgp>,
     /// Finish adding this server, whose folder an earlier `add` has written, and give its site a shard
-    #[arg(long, value_name = "SERVER", conflicts_with_all = ["site", "location", "region", "listen", "advertise"])]
+    #[arg(long, value_name = "SERVER", conflicts_with_all = ["site", "location", "region", "listen", "advertise", "bgp"])]
     resume: Option<String>,
     /// Add nothing, but take the group's word for each server or site whose number means another in the records here
     // It mends a folder that disagrees with the group. The gain was not measured. Off by default, since it overwrites
@@ -148,6 +151,8 @@ impl Add {
         tell_router(paths, |router| {
             Ok(router.add_server(authority::routed(member)?)?)
         });
+        let others = directory.layout.servers().filter(|(other, _)| *other != id);
+        list_targets(paths, others.map(|(_, it)| it).chain([member]));
         println!("added server {id} ({})", member.name);
         self.add_shards(paths, &mut group, id, authority.founding_layout())
     }
@@ -262,6 +267,7 @@ impl Add {
         Ok((
             ServerPlan {
                 advertise,
+                bgp: self.bgp.clone().or_else(|| plan.bgp_shared_in(&site)),
                 ..ServerPlan::new(site, listen)
             },
             new_site,
@@ -635,6 +641,14 @@ pub fn note_removal(paths: &Paths, id: ServerId, layout: &Layout) -> anyhow::Res
         Err(authority::Error::NoGroup(_) | authority::Error::Offline(_)) => {}
         Err(error) => return Err(error.into()),
     }
+    let retired = paths
+        .read_plan()
+        .map(|it| Vec::from_iter(it.retired()))
+        .unwrap_or_default();
+    let left = layout
+        .servers()
+        .filter(|(other, _)| *other != id && !retired.contains(other));
+    list_targets(paths, left.map(|(_, it)| it));
     println!("removed server {id} ({}); it can never rejoin", member.name);
     Ok(())
 }
@@ -644,6 +658,15 @@ fn own_record_of_members(paths: &Paths) -> BTreeMap<ServerId, Member> {
     let planned = paths.read_plan().ok().and_then(|it| it.members().ok());
     let founded = || Some(paths.read_founding_file().ok()?.layout.members);
     planned.or_else(founded).unwrap_or_default()
+}
+
+/// Writes Prometheus's targets, if the group has a folder on this machine. As with the router, failing is only a warning.
+fn list_targets<'a>(paths: &Paths, servers: impl Iterator<Item = &'a Member>) {
+    if paths.dir().is_dir()
+        && let Err(error) = paths.write_prometheus_targets(servers)
+    {
+        eprintln!("warning: {error}");
+    }
 }
 
 /// The group has changed whether or not its router can be told, so failing here is only a warning.

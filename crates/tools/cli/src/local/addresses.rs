@@ -40,6 +40,7 @@ pub fn plan(sites: u16, servers_per_site: u16, rekey_period_s: f64) -> anyhow::R
         .map(|site| Ok(ServerPlan::new(&site.name, ports.take_for_server()?)))
         .collect::<anyhow::Result<_>>()?;
     Ok(Plan {
+        anycast: Default::default(),
         rekey_period_s,
         router: Some(router),
         sites,

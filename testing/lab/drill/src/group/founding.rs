@@ -61,6 +61,7 @@ impl Founding<'_> {
             region: Default::default(),
         };
         let plan = Plan {
+            anycast: Default::default(),
             rekey_period_s: cluster.rekey_period.as_secs_f64(),
             router: Some(addresses.router()),
             sites: (1..=cluster.sites).map(in_a_row).collect(),
