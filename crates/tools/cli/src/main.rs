@@ -1,5 +1,6 @@
 //! The command line: the server, and all that an operator needs, in one binary.
 
+mod anycast;
 mod archiving;
 mod atomic_file;
 mod commands;

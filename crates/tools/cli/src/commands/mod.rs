@@ -1,5 +1,6 @@
 //! One file for each command, or small family of them. `--help` lists them in this order.
 
+mod announce;
 mod archive;
 mod autosplit;
 mod bootstrap;
@@ -79,6 +80,7 @@ pub enum Command {
     Server(serve::Server),
     Bootstrap(bootstrap::Bootstrap),
     Health(health::Health),
+    Announce(announce::Announce),
     Router(serve::Router),
     Add(membership::Add),
     Split(split::Split),
@@ -123,6 +125,7 @@ impl Command {
             Self::Vehicle(command) => command.run(paths),
             Self::Vehicles(command) => command.run(paths),
             Self::Health(command) => command.run(),
+            Self::Announce(command) => command.run(),
             Self::Completions(command) => command.run(),
             Self::ClearAlarm(command) => command.run(paths),
             Self::Page(command) => command.run(paths),

@@ -3,6 +3,7 @@
 //! Nothing here asserts how fast anything is. Tests poll, and give up only after [`rig::DEADLINE`].
 
 mod anycast;
+mod anycast_files;
 mod archive;
 mod asking;
 mod attacks;
