@@ -72,6 +72,8 @@ class Fleet(threading.Thread):
         link.send(datagram, self._hosts(), through=link.attackers_socket)
 
     def _hosts(self):
+        if self._group.anycast:
+            return self._group.anycast
         if self._group.router:
             return [self._group.router] * ROUTED_COPIES
         return [server.host for server in self._group.servers + self._group.former]

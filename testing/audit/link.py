@@ -20,9 +20,11 @@ class Sealed(NamedTuple):
 
 
 class Link:
+    family = socket.AF_INET
+
     def __init__(self, session, record):
         self.session, self._record = session, record
-        self.socket, self.attackers_socket = open_socket(), open_socket()
+        self.socket, self.attackers_socket = open_socket(self.family), open_socket(self.family)
         self.grants, self.clocks = {}, {}  # by ticket
         self._sealed = {}  # by datagram
         self._by_low_bits = defaultdict(list)  # of the packet number, as a short ack gives them
@@ -57,7 +59,7 @@ class Link:
         """Every datagram that is waiting, with its sender and its meaning if it is an ack."""
         while True:
             try:
-                datagram, (host, _) = (through or self.socket).recvfrom(2048)
+                datagram, (host, *_) = (through or self.socket).recvfrom(2048)
             except BlockingIOError:
                 return
             arrival, ack = (time.monotonic(), datagram, host), None
@@ -109,8 +111,8 @@ class Link:
         return None
 
 
-def open_socket():
-    opened = socket.socket(socket.AF_INET, socket.SOCK_DGRAM)
+def open_socket(family=socket.AF_INET):
+    opened = socket.socket(family, socket.SOCK_DGRAM)
     opened.bind(("", 0))
     opened.setblocking(False)
     return opened
