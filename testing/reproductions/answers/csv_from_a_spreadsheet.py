@@ -26,7 +26,7 @@ def enrolled(text, encoding="utf-8"):
 clean, _ = enrolled(f"name,home,public_key\nvan,s2,{KEY}\nbus,s3,\n")
 for text, encoding in [
     (f"name;home;public_key\r\nvan;s2;{KEY}\r\nbus;s3;\r\n;;\r\n", "utf-8-sig"),
-    (f"Name\tHome\tPublic Key\r\nvan\ts2\t{KEY}\r\nbus\ts3\t\r\n", "utf-16"),
+    (f"Name\tHome\tPublic Key\r\nvan\tS2\t{KEY}\r\nbus\ts3\t\r\n", "utf-16"),
     (f"Our fleet,,,\ndepot,home,name,public_key\nKöln,s2,van,{KEY}\nD4,s3,bus,\n", "cp1252"),
 ]:
     vehicles, notes = enrolled(text, encoding)

@@ -332,10 +332,7 @@ struct Homes<'a> {
 impl Homes<'_> {
     fn find(&mut self, name: Option<&str>) -> anyhow::Result<SiteId> {
         let site = match name.or(self.usual) {
-            Some(name) => {
-                let site = self.layout.sites.iter().find(|(_, it)| it.name == name);
-                *site.ok_or_else(|| PlanError::UnknownSite(name.into()))?.0
-            }
+            Some(name) => self.site_named(name)?,
             None if self.layout.has_regions() => {
                 bail!(
                     "this group has regions, and a vehicle's reports stay in its home's for life; name that site with --home"
@@ -347,6 +344,21 @@ impl Homes<'_> {
             self.check(site)?;
         }
         Ok(site)
+    }
+
+    /// Capitals matter only between sites whose names differ in nothing else.
+    fn site_named(&self, name: &str) -> Result<SiteId, PlanError> {
+        let mut alike = Vec::new();
+        for (&id, site) in &self.layout.sites {
+            if site.name == name {
+                return Ok(id);
+            }
+            alike.extend(site.name.eq_ignore_ascii_case(name).then_some(id));
+        }
+        match alike[..] {
+            [only] => Ok(only),
+            _ => Err(PlanError::UnknownSite(name.into())),
+        }
     }
 
     fn check(&self, site: SiteId) -> anyhow::Result<()> {

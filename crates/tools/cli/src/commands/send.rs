@@ -123,7 +123,7 @@ impl Send {
             None if paths.router_config().exists() => {
                 return Ok(vec![router::Config::load(&paths.router_config())?.listen]);
             }
-            // On real anycast, every server's address for vehicles is the group's.
+            // Any server takes any vehicle's reports.
             None => {
                 local_members(paths)?
                     .pop_first()
