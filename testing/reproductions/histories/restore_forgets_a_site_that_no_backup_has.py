@@ -1,4 +1,4 @@
-"""A site is added while the archive is paused, so no backup knows of it, though the authority's folder does. A van is
+"""A site is added after the last backups that survive, so none knows of it, though the authority's folder does. A van is
 enrolled there. Every disk is lost, and the group is restored from the archive, with that folder. The site's shard must
 begin empty, `restore` must say so, and its prefix must go to no other site."""
 
@@ -17,11 +17,13 @@ def add_site(group, name):
 old = Fleet([1] * 5).found().with_archive()
 old.await_backups()
 old.must("archive", "pause")
+at_the_pause = old.backups()
 add_site(old, "s6")
 session = old.enroll("van", "s6")
 assert old.report("van", ["a"], patience=60)
-assert 5 not in old.backups()
 old.lose_every_disk()
+old.remove_traces(old.lake, at_the_pause)
+assert 5 not in old.backups()
 
 new = Restored(old, sites=(1,) * 6)
 print(new.said.stderr)

@@ -60,10 +60,12 @@ class Fleet(Rig):
         """Takes from `lake` whatever shows that the group has run since it had those `backups`."""
         for folder in ("footprints", "ranks"):
             shutil.rmtree(f"{lake}/group-{self.id}/{folder}", ignore_errors=True)
-        for shard, names in backups.items():
-            for path in glob.glob(f"{lake}/group-{self.id}/backups/{shard}/*"):
-                if os.path.basename(path) not in names:
-                    os.remove(path)
+        for folder in glob.glob(f"{lake}/group-{self.id}/backups/*"):
+            kept = backups.get(int(os.path.basename(folder)), set())
+            for name in set(os.listdir(folder)) - kept:
+                os.remove(f"{folder}/{name}")
+            if not kept:
+                os.rmdir(folder)
 
     def await_backups(self):
         """Until each shard has been backed up twice more, so that the backups have all that has happened
