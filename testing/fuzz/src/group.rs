@@ -91,7 +91,7 @@ pub static FOUNDING: LazyLock<Founding> = LazyLock::new(|| {
         blocked_names: Default::default(),
         pass_key: keys::PassKey(Secret::new([5; 32])),
         finalisation: None,
-leftover_record: Default::default(),
+        leftover_record: Default::default(),
         archive: None,
         redundancy: Default::default(),
     };
