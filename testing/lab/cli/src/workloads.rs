@@ -28,7 +28,7 @@ pub struct Drill {
     // the record. Turn it on when only the figures are wanted. See journal/the-first-version-measured.md.
     #[arg(long)]
     drop_record: bool,
-    /// The previous release's `wrenfield`, on which a workload with an `upgrade` begins
+    /// The previous release's `wrenfield`, which each server runs until an `upgrade` names it
     #[arg(long, value_name = "FILE")]
     previous: Option<PathBuf>,
     #[command(flatten)]
@@ -72,10 +72,15 @@ impl Drill {
             product,
         } = self;
         let (program, workload) = (product.find()?, Workload::read(&file)?);
-        let previous = (workload.events.iter().any(|it| it.action == Action::Upgrade)).then(|| {
-            let file = previous.context(
-                "this workload has an `upgrade`, so give --previous; `scripts/previous-release` builds that binary",
-            )?;
+        anyhow::ensure!(
+            previous.is_some()
+                || workload
+                    .events
+                    .iter()
+                    .all(|it| it.action != Action::Upgrade),
+            "this workload has an `upgrade`, so give --previous; `scripts/previous-release` builds that binary",
+        );
+        let previous = previous.map(|file| {
             (file.canonicalize()).with_context(|| format!("cannot find {}", file.display()))
         });
         let drill = drill::Drill {
