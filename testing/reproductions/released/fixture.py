@@ -76,7 +76,11 @@ def reports_of(group, name, *options):
 
 
 def feed(group, cursors):
-    return sorted(rows(group.must("feed", "--cursors", cursors, "--skip-lost"), "session", "seq", "payload"))
+    """To a file, since a pipe confirms nothing, and so would leave the cursors where they were."""
+    with tempfile.TemporaryFile("a+") as output:
+        sp.run(group.command("feed", "--cursors", cursors, "--skip-lost"), stdout=output, check=True)
+        output.seek(0)
+        return sorted(rows(output.read(), "session", "seq", "payload"))
 
 
 class Kafka:

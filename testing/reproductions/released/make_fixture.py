@@ -80,6 +80,7 @@ expected = {
     "after_cursors": feed(group, shutil.copy("cursors", "spare-cursors")),
     "kafka": kafka.read("reports-cursors"),
 }
+assert len(expected["after_cursors"]) == 3 * (len(VANS) - 1)
 group.power_off(*group.servers)
 assert not group.send("sleeper", ["sleeper-held"], expected["servers"][0], patience=1)
 
