@@ -397,6 +397,25 @@ paths:
                 window_s: { type: integer, minimum: 1, description: Nothing splits or moves for a load that has not lasted this long. Under 12 counts as 12. }
       responses: *command
 
+  /v1/placement:
+    put:
+      operationId: setPlacement
+      summary: Name the zones that sites fail with, or choose how far apart voters are kept
+      description: What is left out stays as it is. It is done once that is recorded, and replicas move afterwards.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              properties:
+                spread: { enum: [wide, quick, paired, nearest, null] }
+                zones:
+                  description: By the site's number. Null takes a site out of its zone.
+                  type: object
+                  additionalProperties: { type: [string, "null"], pattern: "^[A-Za-z0-9._-]{1,64}$" }
+      responses: *command
+
   /v1/archive:
     put:
       operationId: setArchive
@@ -723,7 +742,7 @@ paths:
                   description: The member's site, if it is a new one.
                   type: [object, "null"]
                   required: [name, location]
-                  properties: { name: { type: string }, region: { type: [string, "null"] }, location: { type: array, items: { type: number }, minItems: 2, maxItems: 2 } }
+                  properties: { name: { type: string }, region: { type: [string, "null"] }, zone: { type: [string, "null"] }, location: { type: array, items: { type: number }, minItems: 2, maxItems: 2 } }
       responses: *command
     delete:
       operationId: removeServer

@@ -41,7 +41,7 @@ pub static FOUNDING: LazyLock<Founding> = LazyLock::new(|| {
             Site {
                 name: n.to_string(),
                 location: [n.into(), 0.0],
-                region: Default::default(),
+                region: Default::default(), zone: None,
             },
         )
     };

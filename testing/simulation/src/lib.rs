@@ -38,6 +38,7 @@ mod uplink;
 mod verdicts;
 mod world;
 mod written;
+mod zones;
 
 pub use capacity::Capacity;
 pub use disk::{Calls, Damage, DiskFault, Effect};
@@ -51,3 +52,4 @@ pub use stores::StoreFault;
 pub use storm::{Tally, storm, storm_of_restores, storms};
 pub use uplink::SlowNet;
 pub use world::{Shape, Trace, World};
+pub use zones::Outage;

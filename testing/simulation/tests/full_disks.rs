@@ -298,8 +298,9 @@ fn a_repair_waits_for_a_server_with_room_instead_of_filling_one() {
     }
     run_for(&mut world, seconds(5));
 
-    world.inflict(Fault::Kill(ServerId(3)));
-    world.inflict(Fault::Remove(ServerId(3)));
+    // Of six in a row, the second holds every shard, and so the largest.
+    world.inflict(Fault::Kill(ServerId(2)));
+    world.inflict(Fault::Remove(ServerId(2)));
     run_for(&mut world, seconds(30));
     assert!(
         !world.has_done_all_commands(),
@@ -312,7 +313,7 @@ fn a_repair_waits_for_a_server_with_room_instead_of_filling_one() {
             .all(|id| world.disk_usage(id).space.can_spare(0))
     );
 
-    world.inflict(Fault::Add(SiteId(3)));
+    world.inflict(Fault::Add(SiteId(2)));
     finish(world);
 }
 

@@ -41,6 +41,7 @@ mod unsafe_recovery;
 mod upgrades;
 mod vehicles;
 mod verdicts;
+mod zones;
 
 /// A file that is not a module is never compiled, and nothing else would say so.
 #[test]

@@ -34,6 +34,11 @@ impl Autosplit {
         Duration::from_secs(self.window_s.get().max(Self::SAMPLES_IN_A_WINDOW).into())
     }
 
+    /// Routes can stay wrong for minutes, and a new home means copying up to five replicas.
+    pub(crate) fn time_to_change_home(self) -> Duration {
+        10 * self.window()
+    }
+
     /// These settings, but no more eager than the usual ones. A split cannot be undone, and a thief may have chosen them.
     #[must_use]
     pub fn at_most_usual(self) -> Self {

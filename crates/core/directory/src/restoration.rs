@@ -6,8 +6,8 @@ use serde::{Deserialize, Serialize};
 use wire::{KeyId, Prefix, ShardId};
 
 use crate::{
-    CopiedEras, Directory, Layout, LayoutError, Placement, Retention, Site, SiteId, Statement,
-    Statements, split::SERIALS_A_SERIES,
+    CopiedEras, Directory, Layout, LayoutError, Placement, Retention, Site, Statement, Statements,
+    split::SERIALS_A_SERIES,
 };
 
 /// The root's word that the group goes on from copies of its disks. What it did after they were taken is lost.
@@ -144,8 +144,7 @@ impl Layout {
         &self,
         homes: impl IntoIterator<Item = (ShardId, &'a Site)>,
     ) -> Result<BTreeMap<ShardId, Placement>, LayoutError> {
-        let mut columns = BTreeMap::<SiteId, usize>::new();
-        let place = |(shard, old): (ShardId, &Site)| {
+        let home_of = |(shard, old): (ShardId, &Site)| {
             let sites = self
                 .servers()
                 .map(|(_, it)| (it.site, &self.sites[&it.site]));
@@ -156,10 +155,10 @@ impl Layout {
                     region: old.region.clone(),
                     usable: 0,
                 })?;
-            let column = columns.entry(home).or_default();
-            *column += 1;
-            Ok((shard, self.place_in_column(home, *column - 1)))
+            Ok((shard, home))
         };
-        homes.into_iter().map(place).collect()
+        let (shards, homes): (Vec<_>, Vec<_>) =
+            homes.into_iter().map(home_of).collect::<Result<_, _>>()?;
+        Ok(shards.into_iter().zip(self.place_shards(&homes)).collect())
     }
 }

@@ -37,6 +37,7 @@ pub fn founding() -> Directory {
         name: n.to_string(),
         location: [n.into(), 0.0],
         region: Default::default(),
+        zone: None,
     };
     let member = |n: u16| Member {
         name: n.to_string(),

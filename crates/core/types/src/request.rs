@@ -213,6 +213,8 @@ pub enum Request {
     /// Done if the store has each revocation, erasure and new key of a session that was done before, or if there is no
     /// store. Otherwise it is refused at once, with [`Refusal::NotBackedUp`]. It changes nothing.
     ConfirmBackup(SessionId),
+    /// Names zones, or chooses a spread. The wait is for the control group, and not for the moves that follow.
+    SetPlacement(directory::PlacementChange),
 }
 
 /// Who may write to a session, as a backup has it.

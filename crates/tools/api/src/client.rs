@@ -552,6 +552,11 @@ impl Client {
         self.call(self.request(Method::PUT, "autosplit").json(&settings))
     }
 
+    /// Names zones, or chooses a spread. Replicas move afterwards.
+    pub fn set_placement(&self, change: &directory::PlacementChange) -> Result<Progress, Error> {
+        self.call(self.request(Method::PUT, "placement").json(change))
+    }
+
     /// Has everyone else count some servers as gone, or stop doing so.
     pub fn reserve(&self, request: &directory::Reserve) -> Result<Progress, Error> {
         self.call(self.request(Method::PUT, "reservations").json(request))

@@ -41,7 +41,7 @@ impl Authority {
             .numbered_sites()
             .map(|(id, site)| (id, site.clone()))
             .collect();
-        let layout = Layout::found(sites, plan.members()?)?;
+        let layout = Layout::found_with(sites, plan.members()?, plan.spread)?;
 
         Self::create_folder(&paths)?;
         let first_series = Self::create_roots(&paths)?;

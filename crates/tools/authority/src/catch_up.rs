@@ -22,11 +22,12 @@ impl Plan {
                  name,
                  location: [x, y],
                  region,
+                 ..
              }: &Site| { format!("{} (at {x},{y} in {region})", name.escape_debug()) };
         let mut conflicts = Vec::new();
         for (id, ours) in self.known_sites() {
             let clashes = |(its, site): &(&SiteId, &Site)| match **its == id {
-                true => *site != ours,
+                true => !site.is_same_place(ours),
                 false => site.name == ours.name,
             };
             if let Some((its, theirs)) = layout.sites.iter().find(clashes) {
@@ -63,6 +64,12 @@ impl Plan {
     pub fn is_first_hand(&self, id: ServerId) -> bool {
         self.numbered_servers()
             .any(|(its, server)| its == id && server.listen.api != NOWHERE)
+    }
+
+    /// Takes the spread of `layout`, and the zones of the sites that both have. `wrenfield placement` changes no folder.
+    pub fn place_like(&mut self, layout: &Layout) {
+        self.spread = layout.spread;
+        layout.give_zones_to(&mut self.sites);
     }
 
     /// Takes every site and server of `layout`, in the place of any that has its id here.

@@ -25,6 +25,8 @@ pub struct Plan {
     pub router: Option<RouterPlan>,
     #[serde(default, skip_serializing_if = "Anycast::is_empty")]
     pub anycast: Anycast,
+    #[serde(default, skip_serializing_if = "directory::since_v2::is_left_out")]
+    pub spread: directory::Spread,
     #[serde(rename = "site")]
     pub sites: Vec<Site>,
     #[serde(rename = "server")]
@@ -123,6 +125,7 @@ impl Default for Plan {
             rekey_period_s: Self::hourly(),
             router: None,
             anycast: Anycast::default(),
+            spread: directory::Spread::default(),
             sites: Vec::new(),
             servers: Vec::new(),
         }

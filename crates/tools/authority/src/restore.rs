@@ -117,7 +117,8 @@ impl OldAuthority {
             return Err(Error::RootWasReplaced(self.paths.root_key()));
         }
         let sites = plan.numbered_sites().map(|(id, site)| (id, site.clone()));
-        let mut layout = Layout::found(sites.collect(), plan.members_in_service()?)?;
+        let mut layout =
+            Layout::found_with(sites.collect(), plan.members_in_service()?, plan.spread)?;
         layout.removed.extend(plan.retired());
         let series = self.root.series_after(
             [

@@ -9,6 +9,8 @@ use crate::{Bgp, Plan, RouterPlan, ServerPlan};
 
 const VEHICLES_PORT: u16 = 7100;
 const ROUTER_CONTROL: SocketAddr = SocketAddr::new(IpAddr::V4(Ipv4Addr::LOCALHOST), 7103);
+const SITE_USAGE: &str =
+    "write `site NAME X Y`, and perhaps `region REGION` and `zone ZONE`, with no space in a name";
 
 /// TOML begins with a table or an assignment, and a list can do neither.
 pub(crate) fn is_toml(text: &str) -> bool {
@@ -55,13 +57,9 @@ impl Reader {
                     self.plan.anycast.addresses.push(word.parse()?);
                 }
             }
-            ("site", [name, x, y]) => self.site(name, [x, y], None)?,
-            ("site", [name, x, y, word, region]) if word.eq_ignore_ascii_case("region") => {
-                self.site(name, [x, y], Some(region))?;
-            }
-            ("site", _) => {
-                return Err("write `site NAME X Y` or `site NAME X Y region REGION`, with no space in a name".into());
-            }
+            ("site", [name, x, y, more @ ..]) => self.site(name, [x, y], more)?,
+            ("site", _) => return Err(SITE_USAGE.into()),
+            ("spread", _) => self.plan.spread = rest.trim().to_lowercase().parse()?,
             ("bgp", _) => {
                 self.end_bgp()?;
                 (self.bgp, self.is_bgp_unused) = (Some(rest.parse()?), true);
@@ -75,19 +73,14 @@ impl Reader {
             ("router", [ip]) => self.router(ip_address(ip)?),
             ("anycast" | "router", _) => return Err(format!("write `{keyword} ADDRESS`")),
             _ => {
-                return Err("begin each line with anycast, site, bgp, server or router, or with # for a comment, \
+                return Err("begin each line with anycast, spread, site, bgp, server or router, or with # for a comment, \
                             and put only spaces between its words".into());
             }
         }
         Ok(())
     }
 
-    fn site(
-        &mut self,
-        name: &str,
-        location: [&str; 2],
-        region: Option<&str>,
-    ) -> Result<(), String> {
+    fn site(&mut self, name: &str, location: [&str; 2], more: &[&str]) -> Result<(), String> {
         self.end_bgp()?;
         if name.contains(['"', '\'', ',', ';']) {
             return Err("write the site's name without quotes, commas or semicolons".into());
@@ -99,11 +92,17 @@ impl Reader {
                 format!("{word:?} is not a number; write one like -9.1, with no comma or unit")
             })
         });
-        self.plan.sites.push(Site {
-            name: name.into(),
-            location: [x?, y?],
-            region: Region(region.map(Into::into)),
-        });
+        let mut site = Site::new(name, [x?, y?]);
+        for pair in more.chunks(2) {
+            match (pair[0].to_lowercase().as_str(), pair.get(1)) {
+                ("region", Some(&name)) if site.region.0.is_none() => {
+                    site.region = Region(Some(name.into()))
+                }
+                ("zone", Some(name)) if site.zone.is_none() => site.zone = Some(name.parse()?),
+                _ => return Err(SITE_USAGE.into()),
+            }
+        }
+        self.plan.sites.push(site);
         Ok(())
     }
 

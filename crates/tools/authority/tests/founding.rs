@@ -18,6 +18,7 @@ fn site(number: u8) -> Site {
         name: format!("s{number}"),
         location: [number.into(), 0.0],
         region: Default::default(),
+        zone: None,
     }
 }
 
@@ -42,6 +43,7 @@ fn plan(sites: u8) -> Plan {
     Plan {
         rekey_period_s: 3600.0,
         anycast: Default::default(),
+        spread: Default::default(),
         router: Some(RouterPlan {
             listen,
             control,

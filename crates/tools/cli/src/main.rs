@@ -27,6 +27,7 @@ mod signals;
 mod sink;
 mod spreadsheet;
 mod survey;
+mod survival;
 mod text;
 mod times;
 mod unconfirmed;

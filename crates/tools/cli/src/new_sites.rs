@@ -43,9 +43,13 @@ pub fn prefix_kept_for(
     site: Option<&Site>,
     claims: &PrefixClaims,
 ) -> anyhow::Result<Option<Prefix>> {
+    let is_the_site = |lost: Option<&Site>| match lost.zip(site) {
+        Some((lost, site)) => lost.is_same_place(site),
+        None => lost == site,
+    };
     let mut lost = authority.lost_prefixes()?.into_iter();
     let kept =
-        lost.find(|(prefix, it)| it.site.as_ref() == site && claims.awaits_its_site(*prefix));
+        lost.find(|(prefix, it)| is_the_site(it.site.as_ref()) && claims.awaits_its_site(*prefix));
     Ok(kept.map(|(prefix, _)| prefix))
 }
 

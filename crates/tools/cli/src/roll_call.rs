@@ -186,7 +186,11 @@ impl RollCall {
     fn lists_as(&self, id: ServerId, (member, site): &Description) -> bool {
         self.layout.members.get(&id).is_some_and(|it| {
             (&it.name, it.site, &it.addresses) == (&member.name, member.site, &member.addresses)
-                && self.layout.sites.get(&it.site) == Some(site)
+                && self
+                    .layout
+                    .sites
+                    .get(&it.site)
+                    .is_some_and(|it| it.is_same_place(site))
         })
     }
 
@@ -208,6 +212,7 @@ impl RollCall {
                 name,
                 location: [x, y],
                 region,
+                ..
             } = &self.layout.sites[&member.site];
             let Addresses {
                 vehicles,
@@ -281,7 +286,7 @@ impl RollCall {
                 .layout
                 .sites
                 .get(&member.site)
-                .filter(|it| **it != site)
+                .filter(|it| !it.is_same_place(&site))
                 && ours().any(|(id, _)| !self.is_removed(*id))
             {
                 bail!(

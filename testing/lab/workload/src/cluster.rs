@@ -21,6 +21,10 @@ pub struct Cluster {
     pub site_rtt: [Duration; 2],
     /// One for each site.
     pub site_weights: Vec<f64>,
+    /// Those of the first sites. The rest name none.
+    pub site_zones: Vec<String>,
+    /// `None` leaves it to the product.
+    pub spread: Option<String>,
     /// How late the router learns that a server came or went.
     pub converge: Duration,
     pub rekey_period: Duration,
@@ -64,6 +68,12 @@ impl Cluster {
             "`site_weights` leaves the vehicles no home",
         )?;
 
+        let site_zones: Vec<String> = keys.optional("site_zones")?.unwrap_or_default();
+        keys.ensure(
+            site_zones.len() <= sites.into(),
+            "`site_zones` has more names than there are sites",
+        )?;
+
         let archive = keys.optional("archive")?.unwrap_or(false);
         let archive_after = keys.seconds("archive_after_s")?;
 
@@ -75,6 +85,8 @@ impl Cluster {
             servers_per_site,
             site_rtt,
             site_weights,
+            site_zones,
+            spread: keys.optional("spread")?,
             converge: keys
                 .seconds("converge_s")?
                 .unwrap_or(Duration::from_secs(1)),

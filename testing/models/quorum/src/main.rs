@@ -180,6 +180,15 @@ fn scenarios() -> Vec<(Scenario, Vec<Flaw>)> {
         ),
         (
             scenario(
+                "every voter moves",
+                Running,
+                &[first, [5, 6, 7, 8, 9]],
+                bounds(3, 0, 0, Some(2)),
+            ),
+            vec![],
+        ),
+        (
+            scenario(
                 "damage and a move",
                 RunningOnBadDisks,
                 &[first, second],
@@ -305,7 +314,7 @@ impl Model for Scenario {
             return vec![named];
         }
         let running = |leader| {
-            let (mut state, followers) = (named.clone(), u8::MAX >> (8 - named.servers.len()));
+            let (mut state, followers) = (named.clone(), u16::MAX >> (16 - named.servers.len()));
             let lead = [
                 Step::Elect {
                     candidate: leader,

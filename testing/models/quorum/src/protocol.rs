@@ -13,7 +13,7 @@ use crate::{
 };
 
 /// A bit for each place in [`State::servers`].
-type Set = u8;
+type Set = u16;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Step {

@@ -56,7 +56,7 @@ pub struct Server {
     /// The incarnation that each entry marks.
     pub marks: [Option<u8>; MAX_ENTRIES],
     /// A bit for each of those marks that is for a new disk.
-    pub joins: u8,
+    pub joins: u16,
     /// What the proof in its machine's memory says.
     pub lineage: Option<Lineage>,
     /// The machine that it ran on before, which still has its disk and its proof.

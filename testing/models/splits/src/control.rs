@@ -53,6 +53,7 @@ impl Directory {
     pub fn founding() -> Self {
         let site = Site {
             region: Default::default(),
+            zone: None,
             name: String::new(),
             location: [0.0; 2],
         };

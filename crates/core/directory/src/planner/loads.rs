@@ -5,7 +5,7 @@
 //! least is clearly above the other at its most. That also makes it harmless that leaders measure at different times.
 //!
 //! All of this is in the control leader's memory. An overload brings elections, which must not put off the split that
-//! would cure it, so the other voters are sent its [`RecentRates`]. The next leader learns the rest for itself.
+//! would cure it, nor a change of home. So the other voters are sent its [`RecentRates`], and pass them to the next leader.
 
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -17,10 +17,9 @@ use std::{
 use serde::{Deserialize, Serialize};
 use wire::ShardId;
 
-use crate::{Autosplit, Layout, Phase, SiteId};
+use super::whereabouts::Whereabouts;
+use crate::{Autosplit, Layout, Phase, SiteId, since_v2};
 
-/// Routes can stay wrong for minutes, and a new home means copying up to five replicas.
-const WINDOWS_TO_CHANGE_HOME: u32 = 10;
 /// A leader checks in each second, if it and a majority of its shard are working.
 const CURRENT_WITHIN: Duration = Duration::from_secs(4);
 /// A child inherits its parent's rates, but must see for itself whether its own halves share them.
@@ -39,6 +38,9 @@ pub struct LoadSample {
     pub sites: Vec<SiteId>,
     /// Its home received under a quarter as many as some other site.
     pub has_left_home: bool,
+    /// All that the shard has, whether or not they report.
+    #[serde(default, with = "since_v2::hint")]
+    pub sessions: u32,
 }
 
 /// The least and the most that something has been in the last window, in reports a minute.
@@ -58,6 +60,7 @@ pub struct ShardLoad {
     pub is_at_rest: bool,
     /// What the quieter of its children would take, of the least of its rate.
     pub lesser_half: u64,
+    pub sessions: u32,
     /// Like a [`LoadSample`]'s, but only what has held for a long time.
     pub sites: Vec<SiteId>,
     pub has_left_home: bool,
@@ -66,12 +69,31 @@ pub struct ShardLoad {
 #[derive(Default)]
 pub struct LoadHistory {
     shards: BTreeMap<ShardId, Watched>,
-    next_sample: Duration,
+    sampled_at: Option<Duration>,
 }
 
-/// Each shard's samples in the last window, and how many it has had of its own.
+/// What one leader of the control group leaves to the next.
 #[derive(Clone, Default, Serialize, Deserialize)]
-pub struct RecentRates(Vec<(ShardId, VecDeque<Sampled>, u32)>);
+pub struct RecentRates {
+    /// Each shard's in the last window, and how many it has had of its own.
+    samples: Vec<(ShardId, VecDeque<Sampled>, u32)>,
+    #[serde(default, with = "since_v2::hint")]
+    whereabouts: Vec<(ShardId, Whereabouts)>,
+}
+
+impl RecentRates {
+    /// What is still of use once they are this old.
+    #[must_use]
+    pub fn aged(mut self, age: Duration, settings: Autosplit) -> Self {
+        if age >= settings.window() {
+            self.samples.clear();
+        }
+        if age >= settings.time_to_change_home() {
+            self.whereabouts.clear();
+        }
+        self
+    }
+}
 
 /// In reports a minute.
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -95,35 +117,41 @@ struct Watched {
     own_samples: u32,
     revision: u32,
     rests_from: Duration,
-    sites_since: BTreeMap<SiteId, Duration>,
-    left_home_since: Option<Duration>,
+    whereabouts: Whereabouts,
     is_splitting: bool,
     splits_dropped: u32,
     split_again_at: Duration,
 }
 
 impl LoadHistory {
-    /// Goes on from another leader's samples. Nothing is at rest until this one has watched it too.
-    pub fn from_rates(rates: RecentRates, settings: Autosplit, now: Duration) -> Self {
-        let watched = |(id, mut rates, own_samples): (_, VecDeque<_>, _)| {
+    /// Goes on from what another leader has watched for longer. Nothing is at rest until this one has watched it too.
+    pub fn inherit(&mut self, rates: RecentRates, settings: Autosplit, now: Duration) {
+        for (id, mut rates, own_samples) in rates.samples {
+            let watched = self.shards.entry(id).or_default();
             rates.truncate(Autosplit::SAMPLES_IN_A_WINDOW as usize + 1);
-            let watched = Watched {
-                rates,
-                own_samples,
-                rests_from: now + settings.window(),
-                ..Watched::default()
-            };
-            (id, watched)
-        };
-        Self {
-            shards: rates.0.into_iter().map(watched).collect(),
-            next_sample: now,
+            if rates.len() > watched.rates.len() {
+                (watched.rates, watched.own_samples) = (rates, own_samples);
+                watched.rests_from = now + settings.window();
+            }
+        }
+        for (id, whereabouts) in rates.whereabouts {
+            let watched = self.shards.entry(id).or_default();
+            watched.whereabouts.merge(whereabouts);
         }
     }
 
     pub fn recent_rates(&self) -> RecentRates {
-        let of = |(&id, it): (_, &Watched)| (id, it.rates.clone(), it.own_samples);
-        RecentRates(self.shards.iter().map(of).collect())
+        let of = |(&id, it): (_, &Watched)| {
+            (
+                (id, it.rates.clone(), it.own_samples),
+                (id, it.whereabouts.clone()),
+            )
+        };
+        let (samples, whereabouts) = self.shards.iter().map(of).unzip();
+        RecentRates {
+            samples,
+            whereabouts,
+        }
     }
 
     pub fn hear(&mut self, shard: ShardId, sample: &LoadSample, now: Duration) {
@@ -134,11 +162,13 @@ impl LoadHistory {
     /// Call it about once a second, and before planning. Returns whether it took new samples.
     pub fn tick(&mut self, layout: &Layout, settings: Autosplit, now: Duration) -> bool {
         self.follow_layout(layout, settings, now);
-        let is_due = now >= self.next_sample;
+        let interval = settings.sample_interval();
+        let span = self.sampled_at.map_or(interval, |at| now - at);
+        let is_due = span >= interval;
         if is_due {
-            self.next_sample = now + settings.sample_interval();
+            self.sampled_at = Some(now);
             let current = self.shards.values_mut().filter(|it| it.is_current(now));
-            current.for_each(|it| it.take_sample(now));
+            current.for_each(|it| it.take_sample(span.min(settings.window()), settings));
         }
         is_due
     }
@@ -202,16 +232,13 @@ impl Watched {
         }
     }
 
-    fn take_sample(&mut self, now: Duration) {
+    fn take_sample(&mut self, span: Duration, settings: Autosplit) {
         if self.has_a_whole_window() {
             self.rates.pop_front();
         }
         self.rates.push_back(self.latest());
         self.own_samples = self.own_samples.saturating_add(1);
-        let since = |&site| (site, self.sites_since.get(&site).copied().unwrap_or(now));
-        self.sites_since = self.latest.sites.iter().map(since).collect();
-        self.left_home_since =
-            Some(self.left_home_since.unwrap_or(now)).filter(|_| self.latest.has_left_home);
+        (self.whereabouts).note(&self.latest, span, settings.time_to_change_home());
     }
 
     /// What its children would have shown, had they been there.
@@ -235,7 +262,7 @@ impl Watched {
                     ..LoadSample::default()
                 },
                 rates: rates.collect(),
-                sites_since: self.sites_since.clone(),
+                whereabouts: self.whereabouts.clone(),
                 ..Self::default()
             }
         })
@@ -250,8 +277,7 @@ impl Watched {
             _ => it.whole.into(),
         });
         let least = offered.min().filter(|_| self.has_a_whole_window());
-        let has_lasted = |since| now >= since + settings.window() * WINDOWS_TO_CHANGE_HOME;
-        let sites = self.sites_since.iter().filter(|(_, it)| has_lasted(**it));
+        let long = settings.time_to_change_home();
         let halves = self.latest.reports_per_min.map(u64::from);
         let lesser_half = match self.latest().is_any_behind() {
             true => least.unwrap_or(0) / 2,
@@ -277,8 +303,9 @@ impl Watched {
                 && now >= self.split_again_at,
             is_at_rest: self.has_a_whole_window() && now >= self.rests_from,
             lesser_half: usual_lesser_half.map_or(lesser_half, |it| it.min(lesser_half)),
-            sites: sites.map(|(&site, _)| site).collect(),
-            has_left_home: self.left_home_since.is_some_and(has_lasted),
+            sessions: self.latest.sessions,
+            sites: self.whereabouts.reached_for(long).collect(),
+            has_left_home: self.whereabouts.has_left_home_for(long),
         }
     }
 }

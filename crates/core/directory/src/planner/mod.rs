@@ -1,14 +1,17 @@
 //! Decides which replicas move and which shards split. It is a function of the layout and of what has been observed.
 //!
 //! Where a shard lives is settled in two steps. Its home is a site that its vehicles reach, and its replicas are in
-//! the sites nearest to that. Load chooses only among homes that are equally near, and among the servers of one site.
+//! the nearest sites that are unlikely to fail together. Load chooses only among homes that are equally near, and among the servers of one site.
 //!
 //! The planner only names targets. A log reaches its target in one joint change, so each membership
 //! that it ever has is some target, and no target has more than two servers in a site.
 
+mod founding;
 mod loads;
 mod moves;
+mod sites;
 mod splits;
+mod whereabouts;
 
 use std::{
     cmp::Reverse,
@@ -18,13 +21,17 @@ use std::{
 use wire::ShardId;
 
 pub use self::loads::{LoadHistory, LoadSample, Rate, RecentRates, ShardLoad};
+use self::sites::{A_SERVERS_SHARE, Seeker, SiteChooser, Sites};
 use crate::{
-    Autosplit, DiskSpace, DiskUsage, Layout, LogId, MAX_PER_SITE, Phase, Placement, REPLICAS,
-    ServerId, SiteId,
+    Autosplit, DiskSpace, DiskUsage, Layout, LogId, Phase, Placement, REPLICAS, ServerId, SiteId,
+    Spread,
 };
 
 /// A leader judges each report, sends it four times and answers for it. A follower only writes it.
 pub const LEADER_WEIGHT: u64 = 3;
+
+/// A plan holds up its server's reports, so it seeks better places for only this many logs. It repairs them all.
+const IMPROVED_A_PLAN: usize = 128;
 
 type Target = [ServerId; REPLICAS];
 
@@ -44,9 +51,18 @@ pub struct Observed {
     pub autosplit: Autosplit,
     /// The directory's latest, from which children take their ids.
     pub series: u16,
+    /// The next plan may be made by release 0.1.0, which would undo any spread but [`Spread::Nearest`].
+    pub may_be_mixed: bool,
+    /// Counts plans. In a large group it says which logs are looked at for mere improvements.
+    pub turn: usize,
 }
 
 impl Layout {
+    /// How many plans it takes to look at every log.
+    pub fn turns_to_plan(&self) -> usize {
+        (self.shards.len() + 1).div_ceil(IMPROVED_A_PLAN)
+    }
+
     /// Begins splits, and gives logs better targets. Splits come first, since they copy nothing.
     pub fn plan(&mut self, observed: &Observed) {
         self.rehome();
@@ -95,13 +111,16 @@ struct Planner<'a> {
     observed: &'a Observed,
     /// The servers that may take replicas, by site.
     takers: BTreeMap<SiteId, Vec<ServerId>>,
-    /// Those in each site's region, nearest to it first. Sorting them for each slot would stall a large group's loop.
-    nearest: BTreeMap<SiteId, Vec<SiteId>>,
+    chooser: SiteChooser<'a>,
+    /// See [`A_SERVERS_SHARE`].
+    shares: BTreeMap<LogId, i64>,
     /// The reports of each shard that takes any, or soon will. A parent's go to its children as soon as they
     /// are listed. It then weighs only what its history does, like the control group.
     rates: BTreeMap<LogId, Rate>,
     /// All of them at their most, divided among the takers.
     fair_share: u64,
+    /// Likewise, what all their replicas weigh.
+    mean_load: u64,
     servers: BTreeMap<ServerId, Tally>,
     sites: BTreeMap<SiteId, Tally>,
     /// Servers involved in a move. Repair is urgent, but a mere improvement waits for them.
@@ -123,13 +142,10 @@ impl<'a> Planner<'a> {
         {
             takers.entry(member.site).or_default().push(id);
         }
-        let nearest_to = |&home: &SiteId| {
-            let mut sites = Vec::from_iter(takers.keys().copied());
-            sites.retain(|&site| layout.may_hold(home, site));
-            sites.sort_by_cached_key(|&site| layout.remoteness(home, site));
-            (home, sites)
+        let spread = match observed.may_be_mixed {
+            true => Spread::Nearest,
+            false => layout.spread,
         };
-        let nearest = layout.sites.keys().map(nearest_to).collect();
         let mut log_bytes = BTreeMap::<_, u64>::new();
         for (&log, &bytes) in observed.disks.values().flat_map(|it| &it.replica_bytes) {
             log_bytes
@@ -141,9 +157,11 @@ impl<'a> Planner<'a> {
             layout,
             observed,
             takers,
-            nearest,
+            chooser: SiteChooser::new(layout, spread),
+            shares: shares(layout),
             rates: BTreeMap::new(),
             fair_share: 0,
+            mean_load: 0,
             servers: BTreeMap::from_iter(layout.members.keys().map(|&id| (id, Tally::default()))),
             sites: BTreeMap::from_iter(layout.sites.keys().map(|&id| (id, Tally::default()))),
             busy: BTreeSet::new(),
@@ -159,9 +177,12 @@ impl<'a> Planner<'a> {
             let rate = load.map(|it| it.rate).unwrap_or_default();
             planner.rates.insert(LogId::Shard(id), rate);
             planner.add((&shard.placement).into(), rate);
+            planner.count(shard.placement.target, planner.shares[&LogId::Shard(id)]);
         }
         let total: u64 = planner.rates.values().map(|it| it.most).sum();
-        planner.fair_share = total / planner.takers.values().flatten().count().max(1) as u64;
+        let load: u64 = planner.sites.values().map(|it| it.load.most).sum();
+        let takers = planner.takers.values().flatten().count().max(1) as u64;
+        (planner.fair_share, planner.mean_load) = (total / takers, load / takers);
         for (log, placement) in layout.placements().filter(|(_, it)| it.is_moving()) {
             planner.busy.extend(&placement.holders);
             for id in placement.target {
@@ -175,6 +196,10 @@ impl<'a> Planner<'a> {
     fn weight(&self, rate: Rate, slot: usize) -> Rate {
         let times = if slot == 0 { LEADER_WEIGHT } else { 1 };
         rate.map(|it| times * it + self.observed.autosplit.min_reports_per_min())
+    }
+
+    fn count(&mut self, target: Target, share: i64) {
+        self.chooser.count(&self.sites_of(target), share);
     }
 
     fn add(&mut self, place: Place, rate: Rate) {
@@ -212,32 +237,23 @@ impl<'a> Planner<'a> {
         }
     }
 
-    /// The best server to join `others`, among those that the replica `fits` on: in a site of its own if it can be,
-    /// then in the nearest, and then the one with the least `cost`. A reserved server may go at any moment, so it joins nothing.
-    fn best_beside<Cost: Ord>(
-        &self,
-        home: SiteId,
-        others: &[ServerId],
-        fits: impl Fn(ServerId) -> bool,
-        cost: impl Fn(ServerId) -> Cost,
-    ) -> Option<ServerId> {
-        (0..MAX_PER_SITE).find_map(|sharing| {
-            let sites = self.nearest[&home].iter();
-            let mut sites = sites.filter(|&&site| self.sharing(others, site) == sharing);
-            sites.find_map(|site| {
-                let takers = self.takers[site].iter().copied();
-                let free = takers.filter(|id| {
-                    !others.contains(id) && !self.layout.reservations.holds(*id) && fits(*id)
-                });
-                free.min_by_key(|id| cost(*id))
-            })
-        })
+    /// The servers of `site` that could join `others`. A reserved server may go at any moment, so it joins nothing.
+    fn free_in(&self, site: SiteId, others: &[ServerId]) -> impl Iterator<Item = ServerId> {
+        let takers = self.takers.get(&site).into_iter().flatten().copied();
+        takers.filter(|id| !others.contains(id) && !self.layout.reservations.holds(*id))
+    }
+
+    /// Whether a shard whose home is `home` could have `site` instead.
+    fn is_another_home(&self, home: SiteId, site: SiteId) -> bool {
+        site != home && self.takers_in(site) > 0 && self.layout.may_hold(home, site)
     }
 
     /// A replica that takes reports goes where there is least work, and any other where there is most room.
     fn cost(&self, log: LogId, id: ServerId) -> (Reverse<Option<u64>>, u64) {
-        let is_closed = log != LogId::Control && !self.rates.contains_key(&log);
-        let space = is_closed.then(|| self.space_with(log, id)).flatten();
+        let space = self
+            .is_closed(log)
+            .then(|| self.space_with(log, id))
+            .flatten();
         (
             Reverse(space.map(|it| it.free_bytes)),
             self.servers[&id].load.most,
@@ -252,7 +268,7 @@ impl<'a> Planner<'a> {
         }
         let sites = load.sites.iter().copied();
         let (would_lead, site) = sites
-            .filter(|site| *site != home && self.nearest[&home].contains(site))
+            .filter(|site| self.is_another_home(home, *site))
             .map(|site| {
                 let led = self.sites[&site].led.most + rate.most;
                 (led / self.takers_in(site), site)
@@ -261,6 +277,10 @@ impl<'a> Planner<'a> {
         let leads = self.sites[&home].led.least / self.takers_in(home).max(1);
         let is_crowded = leads > self.fair_share && 4 * leads > 5 * would_lead;
         (load.has_left_home || is_crowded).then_some(site)
+    }
+
+    fn is_closed(&self, log: LogId) -> bool {
+        log != LogId::Control && !self.rates.contains_key(&log)
     }
 
     fn takers_in(&self, site: SiteId) -> u64 {
@@ -305,18 +325,39 @@ impl<'a> Planner<'a> {
         )
     }
 
-    /// How many of `servers` are in `site`.
-    fn sharing(&self, servers: &[ServerId], site: SiteId) -> usize {
-        servers.iter().filter(|&&id| self.site(id) == site).count()
+    fn sites_of(&self, target: Target) -> Sites {
+        target.map(|id| self.site(id))
     }
 
     /// The first of a target leads, and should be where the vehicles are.
     fn nearest_first(&self, home: SiteId, mut target: Target) -> Place {
-        target.sort_by_key(|&id| self.layout.remoteness(home, self.site(id)));
+        target.sort_by_key(|&id| self.chooser.map.remoteness(home, self.site(id)));
         Place { home, target }
     }
 
     fn site(&self, id: ServerId) -> SiteId {
         self.layout.members[&id].site
     }
+}
+
+/// Divides the share of each site's servers among the open shards whose home it is, by the sizes of their buckets.
+fn shares(layout: &Layout) -> BTreeMap<LogId, i64> {
+    let open = layout.shards.iter().filter(|(_, it)| it.children.is_none());
+    let open = open.map(|(&id, it)| {
+        (
+            id,
+            it.placement.home,
+            1_i128 << 64 >> it.bucket.depth.min(64),
+        )
+    });
+    let mut sizes = BTreeMap::<_, i128>::new();
+    for (_, home, size) in open.clone() {
+        *sizes.entry(home).or_default() += size;
+    }
+    let servers = layout.servers_by_site();
+    let share = |(id, home, size): (_, _, i128)| {
+        let whole = i128::from(A_SERVERS_SHARE) * servers.get(&home).map_or(0, Vec::len) as i128;
+        (LogId::Shard(id), (whole * size / sizes[&home]) as i64)
+    };
+    open.map(share).collect()
 }

@@ -1,23 +1,28 @@
-//! Which replicas move: off servers that are gone, leaving or low, then off crowded disks, then towards their
-//! vehicles and an even spread. A replica moves only to a disk that can spare the room for it.
+//! Which replicas move: off servers that are gone, leaving or low, then off crowded disks, then to better
+//! sites, and then to quieter servers. A replica moves only to a disk that can spare the room for it.
 
 use std::cmp::Reverse;
 
-use super::{Place, Planner, Target};
-use crate::{DiskLevel, DiskSpace, LogId, Placement, REPLICAS, ServerId, SiteId};
+use super::{
+    Place, Planner, Seeker, Sites,
+    sites::{Cost, times},
+};
+use crate::{DiskLevel, DiskSpace, LogId, MAX_PER_SITE, Placement, REPLICAS, ServerId, SiteId};
 
 impl Planner<'_> {
     pub(super) fn plan_moves(&mut self) -> Vec<(LogId, Place)> {
         let mut moves = Vec::new();
         // The largest go first, while there is most room for them, and relieve a crowded disk soonest.
-        let mut placements = Vec::from_iter(self.layout.lasting_placements());
-        placements.sort_by_key(|(log, _)| Reverse(self.bytes_of(*log)));
-        for (log, placement) in placements {
+        let mut placements = Vec::from_iter(self.layout.lasting_placements().enumerate());
+        placements.sort_by_cached_key(|(_, (log, _))| Reverse(self.bytes_of(*log)));
+        let turns = self.layout.turns_to_plan();
+        for (nth, (log, placement)) in placements {
+            let is_its_turn = nth % turns == self.observed.turn % turns;
             let from = Place::from(placement);
             if let Some(to) = self
                 .repair(log, placement)
                 .or_else(|| self.take_back(log, placement))
-                .or_else(|| self.improve(log, from))
+                .or_else(|| is_its_turn.then(|| self.improve(log, from))?)
             {
                 self.note_move(log, from, to);
                 moves.push((log, to));
@@ -80,13 +85,16 @@ impl Planner<'_> {
             let slots = (0..REPLICAS).filter(|&slot| self.is_better(log, place, slot, back));
             let slot = slots.max_by_key(|&slot| {
                 let id = place.target[slot];
-                (self.site_cost(place, slot, id), self.bytes_to_copy(log, id))
+                (
+                    self.site_cost(log, place, slot, id),
+                    self.bytes_to_copy(log, id),
+                )
             })?;
             Some(self.replacing(place, slot, back))
         })
     }
 
-    /// Follows the shard's vehicles, or moves one replica off a crowded disk or to a better server.
+    /// Follows the shard's vehicles, or moves replicas off a crowded disk, to better sites or to a quieter server.
     fn improve(&self, log: LogId, place: Place) -> Option<Place> {
         let is_free = |id: &ServerId| !self.busy.contains(id) && self.is_taker(*id);
         if !place.target.iter().all(is_free)
@@ -94,28 +102,78 @@ impl Planner<'_> {
         {
             return None;
         } else if let Some(home) = self.new_home(log, place.home) {
-            // The replicas follow one at a time, as they do to any nearer site.
+            // The replicas follow a few at a time, as they do to any better sites.
             return Some(self.nearest_first(home, place.target));
         }
-        (0..REPLICAS).rev().find_map(|slot| {
-            let is_crowded = self
-                .space(place.target[slot])
-                .is_some_and(DiskSpace::is_crowded);
-            let stays_roomy = |to| self.space_with(log, to).is_none_or(DiskSpace::is_roomy);
-            let relief = (is_crowded && self.bytes_of(log) > 0)
-                .then(|| self.best_for(log, place, slot, stays_roomy))
-                .flatten();
-            // Nothing may move to a disk from which it would only be moved off again.
-            let fits = |to| {
-                self.space_with(log, to)
-                    .is_none_or(|space| !space.is_crowded() || is_crowded && space.has_headroom())
-            };
-            let to = relief.or_else(|| {
-                self.best_for(log, place, slot, fits)
-                    .filter(|&to| self.is_better(log, place, slot, to))
-            })?;
-            (!self.busy.contains(&to)).then(|| self.replacing(place, slot, to))
+        let slots = || (0..REPLICAS).rev();
+        let is_ready = |to: &Place| to.target.iter().all(is_free);
+        slots()
+            .find_map(|slot| self.relieve_disk(log, place, slot).filter(is_ready))
+            .or_else(|| self.step_to_better_sites(log, place).filter(is_ready))
+            .or_else(|| slots().find_map(|slot| self.even_out(log, place, slot).filter(is_ready)))
+    }
+
+    /// A disk that is merely crowded is not worth a zone's majority.
+    fn relieve_disk(&self, log: LogId, place: Place, slot: usize) -> Option<Place> {
+        let from = place.target[slot];
+        (self.is_crowded(from) && self.bytes_of(log) > 0).then_some(())?;
+        let stays_roomy = |to| self.space_with(log, to).is_none_or(DiskSpace::is_roomy);
+        let to = self.best_for(log, place, slot, stays_roomy)?;
+        let [before, after] = [from, to].map(|id| self.site_cost(log, place, slot, id));
+        (after.one_zone_has_a_majority <= before.one_zone_has_a_majority)
+            .then(|| self.replacing(place, slot, to))
+    }
+
+    /// Moves as few replicas towards the best five sites as will make the log better placed.
+    fn step_to_better_sites(&self, log: LogId, mut place: Place) -> Option<Place> {
+        let (target, held) = (place.target, self.sites_of(place.target));
+        let seeker = self.seeker(log, place.home, &held);
+        let takes_any = |to: &ServerId| target.iter().all(|&from| self.may_move(log, from, *to));
+        let servers = |site| {
+            times(site, &held)
+                + self
+                    .free_in(site, &target)
+                    .filter(takes_any)
+                    .take(MAX_PER_SITE)
+                    .count()
+        };
+        // No ack waits for a closed shard, so nearness is not worth a copy of its history.
+        let cost = |sites: &Sites| match self.chooser.cost(seeker, sites) {
+            cost if self.is_closed(log) => cost.risk(),
+            cost => cost,
+        };
+        let present = Some(cost(&held)).filter(|it| *it > Cost::default())?;
+        let best = self
+            .chooser
+            .best(seeker, servers)
+            .filter(|it| cost(it) < present)?;
+        let step = steps(held, best).find(|it| cost(it) < present)?;
+        for slot in (0..REPLICAS).filter(|&slot| step[slot] != held[slot]) {
+            let so_far = place.target;
+            let free = self.free_in(step[slot], &so_far).filter(takes_any);
+            place.target[slot] = free.min_by_key(|&id| self.cost(log, id))?;
+        }
+        Some(self.nearest_first(place.home, place.target))
+    }
+
+    fn even_out(&self, log: LogId, place: Place, slot: usize) -> Option<Place> {
+        let from = place.target[slot];
+        let free = self.free_in(self.site(from), &place.target);
+        let fitting = free.filter(|&to| self.may_move(log, from, to));
+        let to = fitting.min_by_key(|&id| self.cost(log, id))?;
+        self.is_better(log, place, slot, to)
+            .then(|| self.replacing(place, slot, to))
+    }
+
+    /// Nothing may move to a disk from which it would only be moved off again.
+    fn may_move(&self, log: LogId, from: ServerId, to: ServerId) -> bool {
+        self.space_with(log, to).is_none_or(|space| {
+            !space.is_crowded() || self.is_crowded(from) && space.has_headroom()
         })
+    }
+
+    fn is_crowded(&self, id: ServerId) -> bool {
+        self.space(id).is_some_and(DiskSpace::is_crowded)
     }
 
     /// A root's home is where its vehicles enrol, so it stays. It follows them by splitting.
@@ -138,7 +196,7 @@ impl Planner<'_> {
     fn is_better(&self, log: LogId, place: Place, slot: usize, to: ServerId) -> bool {
         let from = place.target[slot];
         if self.site(from) != self.site(to) {
-            return self.site_cost(place, slot, to) < self.site_cost(place, slot, from);
+            return self.site_cost(log, place, slot, to) < self.site_cost(log, place, slot, from);
         }
         self.rates.get(&log).is_some_and(|&rate| {
             let busier = self.servers[&from].load.least;
@@ -151,8 +209,8 @@ impl Planner<'_> {
         })
     }
 
-    /// Whether `busy` has over 5/4 of its site's mean load, or `quiet` under 3/5. A move between two ordinary servers
-    /// relieves nobody who needs it, and unsettles ten, so one late split could set off a chain of them.
+    /// Whether `busy` has over 5/4 of its site's mean load or 3/2 of the group's, or `quiet` under 3/5 of its site's.
+    /// A move between two ordinary servers relieves nobody who needs it, and unsettles ten, so one late split could set off a chain of them.
     ///
     /// Balancing stops just short of these bars too, so at rest each is an eighth further off.
     fn is_either_an_outlier(&self, busy: ServerId, quiet: ServerId, is_unsettled: bool) -> bool {
@@ -162,6 +220,7 @@ impl Planner<'_> {
             .map(|it| it / self.takers_in(site).max(1));
         let with_margin = |load: u64| if is_unsettled { load } else { load + load / 8 };
         4 * self.servers[&busy].load.least > 5 * with_margin(mean.most)
+            || 2 * self.servers[&busy].load.least > 3 * with_margin(self.mean_load)
             || 5 * with_margin(self.servers[&quiet].load.most) < 3 * mean.least
     }
 
@@ -173,20 +232,26 @@ impl Planner<'_> {
         slot: usize,
         fits: impl Fn(ServerId) -> bool,
     ) -> Option<ServerId> {
-        self.best_beside(
-            place.home,
-            &others(place.target, slot),
-            |id| id != place.target[slot] && fits(id),
-            |id| self.cost(log, id),
-        )
+        let held = self.sites_of(place.target);
+        let others = [&held[..slot], &held[slot + 1..]].concat();
+        let free = |site| self.free_in(site, &place.target).filter(|id| fits(*id));
+        let seeker = self.seeker(log, place.home, &held);
+        let site =
+            (self.chooser).best_beside(seeker, &others, |site| free(site).next().is_some())?;
+        free(site).min_by_key(|&id| self.cost(log, id))
     }
 
-    /// Of having `id` in `slot`. A site of its own matters more to a replica than a near one.
-    fn site_cost(&self, place: Place, slot: usize, id: ServerId) -> (usize, u64) {
-        (
-            self.sharing(&others(place.target, slot), self.site(id)),
-            self.layout.remoteness(place.home, self.site(id)),
-        )
+    fn seeker<'a>(&self, log: LogId, home: SiteId, held: &'a Sites) -> Seeker<'a> {
+        let share = self.shares.get(&log).copied().unwrap_or(0);
+        Seeker { home, held, share }
+    }
+
+    /// Of having `id` in `slot`.
+    fn site_cost(&self, log: LogId, place: Place, slot: usize, id: ServerId) -> Cost {
+        let [held, mut with] = [self.sites_of(place.target); 2];
+        with[slot] = self.site(id);
+        self.chooser
+            .cost(self.seeker(log, place.home, &held), &with)
     }
 
     /// A shard may have grown since its target was chosen, and the move would then never end.
@@ -209,10 +274,29 @@ impl Planner<'_> {
         if let Some(&rate) = self.rates.get(&log) {
             self.subtract(from, rate);
             self.add(to, rate);
+            self.count(from.target, -self.shares[&log]);
+            self.count(to.target, self.shares[&log]);
         }
     }
 }
 
-fn others(target: Target, slot: usize) -> [ServerId; REPLICAS - 1] {
-    std::array::from_fn(|nth| target[nth + usize::from(nth >= slot)])
+/// Each way to go part of the way `to` other sites, those that change least first. The last goes all the way.
+fn steps(from: Sites, to: Sites) -> impl Iterator<Item = Sites> {
+    let only_in = |a: Sites, b: Sites| {
+        (0..REPLICAS).filter(move |&slot| times(a[slot], &a[..=slot]) > times(a[slot], &b))
+    };
+    let swaps = Vec::from_iter(only_in(from, to).zip(only_in(to, from)));
+    let mut subsets = Vec::from_iter(1_u32..1 << swaps.len());
+    subsets.sort_by_key(|it| it.count_ones());
+    let step = move |subset: u32| {
+        let mut sites = from;
+        for (nth, &(leaving, joining)) in swaps.iter().enumerate() {
+            if subset >> nth & 1 == 1 {
+                sites[leaving] = to[joining];
+            }
+        }
+        sites
+    };
+    let is_spread = |sites: &Sites| sites.iter().all(|it| times(*it, sites) <= MAX_PER_SITE);
+    subsets.into_iter().map(step).filter(is_spread)
 }

@@ -2,12 +2,13 @@
 //!
 //! Shards never merge, and each split is a pause. So a shard splits only if that lets another server share its work:
 //! when it takes far more than a server near its vehicles would, or when a site has more servers than replicas.
+//! It also splits before it has too many sessions, however quiet they are.
 
 use std::cmp::Reverse;
 
 use wire::{Prefix, ShardId};
 
-use super::{LEADER_WEIGHT, Observed, Place, Planner, ShardLoad};
+use super::{A_SERVERS_SHARE, LEADER_WEIGHT, Observed, Place, Planner, Seeker, ShardLoad};
 use crate::{
     DiskSpace, Layout, LayoutError, LogId, Phase, PrefixClaims, REPLICAS, ServerId, SiteId,
 };
@@ -17,6 +18,8 @@ use crate::{
 const HOT_QUARTERS: u64 = 7;
 /// Hot spots that come and go could otherwise split every shard in turn, for ever.
 const MAX_OPEN_SHARDS_A_SERVER: usize = 4;
+/// Three quarters of the most whose checkpoint a peer will take, if they have the longest names.
+const MAX_SESSIONS: u32 = 1_500_000;
 /// One split at a time, and one more for each this many servers.
 const SERVERS_A_SPLIT: usize = 8;
 
@@ -66,9 +69,14 @@ impl Layout {
         }
         // A split can wait for roomier disks. Without a root, the site's vehicles would fill these same ones for life.
         let planner = Planner::new(self, observed);
+        let seeker = Seeker {
+            home: site,
+            held: &[],
+            share: A_SERVERS_SHARE,
+        };
         let place = planner
-            .place_new(site)
-            .or_else(|| planner.place_on(site, DiskSpace::has_headroom));
+            .place_new(seeker)
+            .or_else(|| planner.place_on(seeker, DiskSpace::has_headroom));
         let place =
             place.ok_or_else(|| LayoutError::NoPlaceForShard(self.region_of(site).clone()))?;
         self.list_root(site, place.target, reserved, claims)
@@ -131,6 +139,7 @@ impl Planner<'_> {
             (self.sites[&site].open_replicas as u64) < self.takers_in(site)
         };
         self.is_hot(home, load)
+            || load.sessions > MAX_SESSIONS
             || target.into_iter().any(has_too_few_replicas)
             || id.is_root() && self.better_home(home, load.rate, load).is_some()
     }
@@ -139,7 +148,7 @@ impl Planner<'_> {
     /// raises both shares, and so can only put a split off.
     fn is_hot(&self, home: SiteId, load: &ShardLoad) -> bool {
         let others = load.sites.iter().copied();
-        let others = others.filter(|site| *site != home && self.nearest[&home].contains(site));
+        let others = others.filter(|site| self.is_another_home(home, *site));
         let (led, servers) = others.chain([home]).fold((0, 0), |(led, servers), site| {
             (
                 led + self.sites[&site].led.most,
@@ -178,15 +187,21 @@ impl Planner<'_> {
         // Each child is counted where its parent was, until it has a place of its own.
         self.subtract(place, rate);
         (0..2).for_each(|_| self.add(place, half));
+        let (held, share) = (&self.sites_of(place.target), self.shares[&log] / 2);
         let children = [(); 2].map(|()| {
             let home = load.and_then(|load| self.better_home(place.home, half, load));
             self.subtract(place, half);
-            let child = self.place_new(home.unwrap_or(place.home));
+            let home = home.unwrap_or(place.home);
+            let child = self.place_new(Seeker { home, held, share });
             self.add(child.unwrap_or(place), half);
             child
         });
         if let [Some(first), Some(second)] = children {
             self.rates.remove(&log);
+            self.shares.remove(&log);
+            self.count(place.target, -2 * share);
+            self.count(first.target, share);
+            self.count(second.target, share);
             return Some([first, second]);
         }
         for child in children {
@@ -196,19 +211,24 @@ impl Planner<'_> {
         None
     }
 
-    fn place_new(&self, home: SiteId) -> Option<Place> {
-        self.place_on(home, |space| !space.is_crowded())
+    fn place_new(&self, seeker: Seeker<'_>) -> Option<Place> {
+        self.place_on(seeker, |space| !space.is_crowded())
     }
 
-    fn place_on(&self, home: SiteId, fits: fn(DiskSpace) -> bool) -> Option<Place> {
+    fn place_on(&self, seeker: Seeker<'_>, fits: fn(DiskSpace) -> bool) -> Option<Place> {
         let has_room = |id| self.space(id).is_none_or(fits);
         let mut chosen = Vec::with_capacity(REPLICAS);
-        for slot in 0..REPLICAS {
+        let servers = |site| self.free_in(site, &[]).filter(|id| has_room(*id)).count();
+        let sites = self.chooser.best(seeker, servers)?;
+        for (slot, site) in sites.into_iter().enumerate() {
             // Leaders are too heavy to even out once they have piled up, so a new one counts the others twice.
             let rivals = if slot == 0 { LEADER_WEIGHT } else { 0 };
-            let cost = |id| self.servers[&id].load.most + rivals * self.servers[&id].led.most;
-            chosen.push(self.best_beside(home, &chosen, has_room, cost)?);
+            let cost =
+                |id: &ServerId| self.servers[id].load.most + rivals * self.servers[id].led.most;
+            let free = self.free_in(site, &chosen).filter(|id| has_room(*id));
+            let best = free.min_by_key(cost)?;
+            chosen.push(best);
         }
-        Some(self.nearest_first(home, chosen.try_into().ok()?))
+        Some(self.nearest_first(seeker.home, chosen.try_into().ok()?))
     }
 }

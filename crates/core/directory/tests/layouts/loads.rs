@@ -31,6 +31,7 @@ struct Group {
     hot_spot: Option<ShardId>,
     /// Where a prefix's vehicles are, if not at its root's home.
     sites: BTreeMap<Prefix, Vec<SiteId>>,
+    sessions_a_prefix: u32,
     down: BTreeSet<ServerId>,
     disks: BTreeMap<ServerId, DiskUsage>,
     drops_splits: bool,
@@ -58,6 +59,7 @@ impl Group {
             hot_vehicle: 0.0,
             hot_spot: None,
             sites: BTreeMap::new(),
+            sessions_a_prefix: 0,
             down: BTreeSet::new(),
             disks: BTreeMap::new(),
             drops_splits: false,
@@ -97,6 +99,7 @@ impl Group {
             is_behind: [false; 2],
             has_left_home: !sites.contains(&home_of(id)),
             sites,
+            sessions: self.sessions_a_prefix >> self.layout.shards[&id].bucket.depth,
         }
     }
 
@@ -120,6 +123,7 @@ impl Group {
                 loads: self.history.loads(self.autosplit, self.now),
                 autosplit: self.autosplit,
                 disks: self.disks.clone(),
+                turn: self.now.div_duration_f64(self.autosplit.sample_interval()) as usize,
                 ..Observed::default()
             });
             self.history.tick(&self.layout, self.autosplit, self.now);
@@ -487,7 +491,7 @@ fn shards_follow_vehicles_that_have_gone_for_good_and_their_root_stays() {
     for id in group.layout.open_shards().filter(|id| !id.is_root()) {
         let mut target = group.layout.shards[&id].placement.target.map(|id| id.0);
         target[1..].sort_unstable();
-        assert_eq!(target, [6, 4, 5, 7, 8]);
+        assert_eq!(target, [6, 3, 5, 8, 9]);
     }
 }
 
@@ -551,4 +555,33 @@ fn a_server_that_returns_while_it_is_being_replaced_is_never_deleted_and_copied_
             assert_eq!(copied_back, [].into(), "server {back} of {shape:?}");
         }
     }
+}
+
+#[test]
+fn a_shard_splits_until_each_part_has_few_enough_sessions_however_quiet_they_are() {
+    let mut group = Group::new(&[1; 5], &[0.0; 5]);
+    group.sessions_a_prefix = 1_400_000;
+    assert_eq!(group.run(10 * MINUTE).0, 0);
+    group.sessions_a_prefix = 4_000_000;
+    assert_eq!(group.run(20 * MINUTE).0, 5 * 3);
+}
+
+#[test]
+fn a_short_outage_hardly_puts_off_a_new_home_and_vehicles_that_come_and_go_get_none() {
+    let home_after = |visits: &[(u16, u32)]| {
+        let mut group = Group::new(&[1; 12], &[9e3; 12]);
+        for &(site, seconds) in visits {
+            group.sites.insert(Prefix(0), vec![SiteId(site)]);
+            group.run(seconds);
+        }
+        group.homes_under(Prefix(0))
+    };
+    assert_eq!(
+        home_after(&[(12, 5 * MINUTE), (11, 15), (12, 6 * MINUTE)]),
+        [12].into()
+    );
+    assert_eq!(
+        home_after(&[(12, 5 * MINUTE), (1, 3 * MINUTE)].repeat(20)),
+        [1].into()
+    );
 }

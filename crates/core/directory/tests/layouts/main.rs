@@ -3,6 +3,7 @@
 mod loads;
 mod recoveries;
 mod reservations;
+mod spreads;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -17,6 +18,7 @@ fn site(id: u16) -> Site {
         name: id.to_string(),
         location: [id.into(), 0.0],
         region: Default::default(),
+        zone: None,
     }
 }
 
@@ -150,12 +152,13 @@ fn a_group_of_any_shape_is_founded_by_the_site_rule_or_refused() {
 }
 
 #[test]
-fn the_full_group_is_founded_at_rest_with_each_shard_in_the_five_nearest_sites() {
+fn the_full_group_is_founded_at_rest_with_each_shard_in_the_nearest_sites_of_which_no_three_are_neighbours()
+ {
     let mut layout = found(&[8; 60]).unwrap();
 
     assert_eq!(
         sites_of(&layout, &layout.shards[&wire::ShardId(29 * 8)].placement),
-        [30, 29, 31, 28, 32]
+        [30, 29, 32, 27, 33]
     );
     assert_eq!(settle(&mut layout, &BTreeSet::new()), 0);
 }

@@ -11,6 +11,12 @@ use crate::{Refusal, context::Context, messages::Change};
 /// Every change can be made twice.
 pub(super) fn apply(change: &Change, leader: &mut Leader, cx: &Context) -> Result<(), Refusal> {
     let draft = &mut leader.draft;
+    // The caller may have heard of a finalisation first. A draft that ran ahead of its version could never be proposed.
+    if matches!(change, Change::Placement(_) | Change::Add { .. })
+        && directory::GroupVersion::needed_by(change) > draft.group_version()
+    {
+        return Err(Refusal::Unavailable(LogId::Control));
+    }
     match change {
         Change::Add { id, member, site } => draft.layout.add(*id, member.clone(), site.clone())?,
         Change::Drain(id) => draft.layout.drain(*id)?,
@@ -32,6 +38,7 @@ pub(super) fn apply(change: &Change, leader: &mut Leader, cx: &Context) -> Resul
             }
         }
         Change::Autosplit(settings) => draft.autosplit = *settings,
+        Change::Placement(change) => draft.layout.change_placement(change)?,
         // Gossip brings these.
         Change::UnsafeRecovery(_)
         | Change::FreshRekey
@@ -147,6 +154,7 @@ pub(crate) fn outstanding(change: &Change, committed: &Directory) -> Vec<LogId> 
         Change::Redundancy(scheme) if committed.redundancy.scheme == *scheme => Vec::new(),
         Change::BlockName(name) if committed.blocked_names.contains(*name) => Vec::new(),
         Change::Autosplit(settings) if committed.autosplit == *settings => Vec::new(),
+        Change::Placement(change) if layout.shows(change) => Vec::new(),
         Change::Reserve(request) if layout.reservations.have_granted(request) => Vec::new(),
         Change::DeclareWiped(it) if !committed.leftovers().contains(it) => Vec::new(),
         Change::Quota(quota) if committed.quota == *quota => Vec::new(),

@@ -8,7 +8,7 @@ mod leader;
 mod slow_cap;
 mod splits;
 
-use std::time::Duration;
+use std::{mem, time::Duration};
 
 use bytes::Bytes;
 use directory::{Directory, GroupVersion, LoadHistory, LogId, RecentRates, ServerId};
@@ -23,7 +23,7 @@ use crate::{
     Answer, Checkpoint, Counters, Dropped, Job, Outbox, ServerStatus,
     context::{Context, Gossip},
     encoding,
-    messages::{Call, Reply, RequestBody, Requester},
+    messages::{Call, Message, Reply, RequestBody, Requester},
     rpc::Rpc,
 };
 
@@ -60,7 +60,9 @@ pub(crate) struct Control {
     committed: Option<Directory>,
     leader: Option<Leader>,
     /// The last that a leader sent, and when they came.
-    pub rates: Option<(RecentRates, Duration)>,
+    rates: Option<(RecentRates, Duration)>,
+    /// That of the last leader that has been offered them.
+    rates_offered_in_term: u64,
     rng: ChaCha12Rng,
 }
 
@@ -75,6 +77,7 @@ impl Control {
             committed: None,
             leader: None,
             rates: None,
+            rates_offered_in_term: 0,
             rng: ChaCha12Rng::from_rng(rng),
         };
         if let Some(checkpoint) = checkpoint {
@@ -121,7 +124,35 @@ impl Control {
         checkpoint_of(encode(directory), at)
     }
 
-    pub fn follow_role(&mut self, replica: &Replica, cx: &Context) {
+    pub fn on_rates(
+        &mut self,
+        from: ServerId,
+        rates: RecentRates,
+        replica: &Replica,
+        cx: &Context,
+    ) {
+        if replica.leader() == Some(from) {
+            self.rates = Some((rates, cx.now));
+        } else if let Some(leader) = &mut self.leader
+            && cx.layout().control.holders.contains(&from)
+        {
+            leader.loads.inherit(rates, leader.draft.autosplit, cx.now);
+        }
+    }
+
+    fn rates(&self, cx: &Context) -> Option<RecentRates> {
+        let (rates, at) = self.rates.clone()?;
+        Some(rates.aged(cx.now - at, cx.directory().autosplit))
+    }
+
+    pub fn follow_role(&mut self, replica: &Replica, cx: &Context, rpc: &mut Rpc) {
+        // The usual leader is handed the lead as soon as it has restarted, before it has been sent any.
+        if let Some(leader) = replica.leader().filter(|it| *it != cx.me)
+            && mem::replace(&mut self.rates_offered_in_term, replica.term()) != replica.term()
+            && let Some(rates) = self.rates(cx)
+        {
+            rpc.send(leader, Message::Rates(rates));
+        }
         let term = replica.leading();
         if self.leader.as_ref().map(|leader| leader.term) != term {
             self.leader = term.map(|term| {
@@ -129,12 +160,8 @@ impl Control {
                     Some(committed) => committed.merged(cx.directory()),
                     None => Directory::clone(cx.directory()),
                 };
-                let rates = self
-                    .rates
-                    .clone()
-                    .filter(|(_, at)| cx.now < *at + draft.autosplit.window());
-                let rates = rates.map(|(rates, _)| rates).unwrap_or_default();
-                let loads = LoadHistory::from_rates(rates, draft.autosplit, cx.now);
+                let mut loads = LoadHistory::default();
+                loads.inherit(self.rates(cx).unwrap_or_default(), draft.autosplit, cx.now);
                 Leader::new(term, draft, loads, cx.now)
             });
         }

@@ -1,6 +1,7 @@
 //! A server's periodic questions to the group, and what it concludes about itself from the answers.
 
 mod isolation;
+mod minority;
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -8,7 +9,7 @@ use directory::{Layout, LogId, ServerId};
 use rand_chacha::ChaCha12Rng;
 use wire::ShardId;
 
-use self::isolation::Isolation;
+use self::{isolation::Isolation, minority::Minority};
 use crate::{
     Health,
     context::Context,
@@ -41,6 +42,7 @@ pub(crate) struct HealthMonitor {
     /// Since when each of those, or any shard that owes us a verdict, has been asked in vain.
     awaited: BTreeMap<ShardId, Duration>,
     pub isolation: Isolation,
+    pub minority: Minority,
     /// For how much longer it may stay out of the routes in order to catch up.
     catch_up_ticks: u32,
     next_ping: Duration,
@@ -62,6 +64,7 @@ impl HealthMonitor {
             newcomers: BTreeMap::new(),
             awaited: BTreeMap::new(),
             isolation: Isolation::new(rng),
+            minority: Minority::default(),
             catch_up_ticks: 0,
             next_ping: now,
             next_check_in: now,
@@ -115,6 +118,8 @@ impl HealthMonitor {
             self.ask_time(peers, cx, rpc);
         }
         self.isolation.tick(&self.nearby, cx, rpc, shedder);
+        let counts = !shedder.is_behind(now) && !cx.congestion.is_severe();
+        self.minority.tick(counts, &self.nearby, cx, rpc);
         self.awaited.retain(|&shard, since| {
             let log = LogId::Shard(shard);
             cx.layout().placement(log).is_some() && !rpc.answered_within(log, now - *since, now)
@@ -148,8 +153,22 @@ impl HealthMonitor {
         is_due(&mut self.next_check_in, every, now) || is_news
     }
 
+    pub fn on_overdue_verdicts(&mut self, shards: impl Iterator<Item = ShardId>, cx: &Context) {
+        for shard in shards {
+            self.await_answers([shard], cx.now);
+            if self.nearby.contains(&shard) {
+                self.minority.call_the_roll(cx);
+            }
+        }
+    }
+
+    /// Whether too few other sites can be heard for its site's vehicles to be served from here.
+    pub fn is_isolated(&self) -> bool {
+        self.isolation.is_isolated() || self.minority.is_cut_off()
+    }
+
     /// They are pinged until they answer.
-    pub fn await_answers(&mut self, shards: impl IntoIterator<Item = ShardId>, now: Duration) {
+    fn await_answers(&mut self, shards: impl IntoIterator<Item = ShardId>, now: Duration) {
         shards
             .into_iter()
             .for_each(|shard| _ = self.awaited.entry(shard).or_insert(now));
@@ -198,7 +217,7 @@ impl HealthMonitor {
                 Health::NoKeys
             }
             _ if !has_nonces => Health::NoNonces,
-            _ if self.isolation.is_isolated() => Health::CutOff,
+            _ if self.is_isolated() => Health::CutOff,
             _ if !self.reaches_its_shards(cx, rpc) => Health::CutOff,
             _ if self.catch_up_ticks > 0 => Health::CatchingUp,
             _ if directory

@@ -364,6 +364,7 @@ pub(crate) enum Change {
     Autosplit(directory::Autosplit),
     Finalise(#[serde(serialize_with = "directory::since_v2::variant")] directory::GroupVersion),
     DeclareWiped(#[serde(serialize_with = "directory::since_v2::variant")] directory::Leftover),
+    Placement(#[serde(serialize_with = "directory::since_v2::variant")] directory::PlacementChange),
 }
 
 #[derive(Clone, Serialize, Deserialize)]

@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeSet, mem, time::Duration};
 
-use directory::ServerId;
+use directory::{LogId, Phase, ServerId};
 
 use super::RaftGroup;
 use crate::{
@@ -23,6 +23,8 @@ pub(super) struct Leadership {
     working_leader: Option<(ServerId, u64)>,
     /// Those who have asked us anything since we last told of a new one.
     pub requesters: BTreeSet<ServerId>,
+    /// The last term in which we told every server that we lead.
+    told_everyone_in: u64,
     pub takeover: Takeover,
     transfer_back_after: Duration,
     /// When the leader last changed, or we last tried to change it.
@@ -35,6 +37,7 @@ impl Leadership {
             leader: None,
             working_leader: None,
             requesters: BTreeSet::new(),
+            told_everyone_in: 0,
             takeover: Takeover::default(),
             transfer_back_after: TRANSFER_BACK_AFTER,
             steady_since: now,
@@ -90,6 +93,31 @@ impl RaftGroup {
                 },
             )
         });
+    }
+
+    /// If the home is dark, its vehicles are about to reach servers that have never asked this shard anything. Each of those
+    /// would try the dark voters in turn, and cost its vehicles a retry for every one.
+    pub(super) fn announce_if_home_is_silent(&mut self, cx: &Context, rpc: &mut Rpc) {
+        let (layout, term) = (cx.layout(), self.replica.term());
+        if self.leadership.working_leader != Some((cx.me, term))
+            || self.leadership.told_everyone_in == term
+            || !matches!(self.log, LogId::Shard(id) if layout.phase(id) == Some(Phase::Open))
+        {
+            return;
+        }
+        let home = layout.placement(self.log).map(|it| it.home);
+        let is_at_home = |id| layout.members.get(&id).map(|it| it.site) == home;
+        if is_at_home(cx.me) || cx.congestion.is_severe() {
+            return;
+        }
+        let followers = self.replica.status(cx.now).followers;
+        if !followers.iter().any(|it| it.live && is_at_home(it.server)) {
+            self.leadership.told_everyone_in = term;
+            self.leadership
+                .requesters
+                .extend(layout.servers().map(|it| it.0));
+            self.announce(cx.me, term, cx, rpc);
+        }
     }
 
     pub(super) fn other_leader(&self, cx: &Context) -> Option<ServerId> {

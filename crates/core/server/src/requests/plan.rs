@@ -275,12 +275,13 @@ fn plan_as_listed(
         Request::Recover {
             secret,
             recovery,
-            layout,
+            mut layout,
             blocked_names,
             archive,
         } => {
             let version = Directory::first_version_of(secret.series());
             begin_series(gossip, *secret, |directory| {
+                layout.place_like(&directory.layout);
                 (directory.layout, directory.signed.recovery) = (*layout, Some(recovery));
                 directory.layout.unsafe_recoveries = directory.signed.unsafe_recoveries();
                 (directory.version, directory.retention, directory.quota) =
@@ -313,6 +314,12 @@ fn plan_as_listed(
             })?;
             to_control(Change::Finalise(finalisation.value.version))
         }
+        Request::SetPlacement(_)
+        | Request::Add {
+            site: Some(directory::Site { zone: Some(_), .. }),
+            ..
+        } if gossip.directory().group_version() < GroupVersion::V2 => Err(Refusal::NotFinalised),
+        Request::SetPlacement(change) => to_control(Change::Placement(change)),
         Request::Add { id, member, site } => to_control(Change::Add { id, member, site }),
         Request::BlockName { within_prefix } => to_control(Change::BlockName(within_prefix)),
         Request::AddRoot { site } => to_control(Change::AddRoot(site, None)),

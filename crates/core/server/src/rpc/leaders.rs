@@ -72,7 +72,13 @@ impl Route {
             .holders
             .iter()
             .filter(|id| !placement.target.contains(id));
-        let in_turn = placement.target.iter().chain(leaving).cycle();
+        let mut in_turn = Vec::from_iter(placement.target.iter().chain(leaving));
+        // If the usual leader is away, those near it may have gone dark with it.
+        if let Some(stand_in) = self.leader.filter(|it| *it != placement.target[0]) {
+            in_turn[..placement.target.len()].reverse();
+            in_turn.sort_by_key(|id| **id != stand_in);
+        }
+        let in_turn = in_turn.into_iter().cycle();
         *in_turn
             .skip_while(|id| **id != from)
             .nth(1)

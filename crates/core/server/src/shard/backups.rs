@@ -225,5 +225,6 @@ fn is_restored_alike(a: &Directory, b: &Directory) -> bool {
         && (a.autosplit, a.redundancy.scheme) == (b.autosplit, b.redundancy.scheme)
         && a.blocked_names == b.blocked_names
         && a.layout.members.keys().eq(b.layout.members.keys())
+        && (&a.layout.sites, a.layout.spread) == (&b.layout.sites, b.layout.spread)
         && a.layout.removed == b.layout.removed
 }

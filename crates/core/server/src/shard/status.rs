@@ -125,7 +125,11 @@ impl Shard {
         let is_open = matches!(self.state.stage, Stage::Open { .. });
         let traffic = &self.leader.as_ref().filter(|_| is_open)?.traffic;
         let home = cx.layout().placement(self.log())?.home;
-        Some((self.id, traffic.sample(home, cx.layout(), cx.now)?))
+        let sample = LoadSample {
+            sessions: self.index.as_ref().map_or(0, Index::sessions) as u32,
+            ..traffic.sample(home, cx.layout(), cx.now)?
+        };
+        Some((self.id, sample))
     }
 
     fn evidence(&self, view: &history::View<'_>) -> Option<ShardEvidence> {

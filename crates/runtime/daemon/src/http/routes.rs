@@ -137,6 +137,10 @@ pub fn routes() -> Vec<(&'static str, MethodRouter)> {
             "/v1/autosplit",
             put(async |api, Json(settings)| ask(api, Request::SetAutosplit(settings)).await),
         ),
+        (
+            "/v1/placement",
+            put(async |api, Json(change)| ask(api, Request::SetPlacement(change)).await),
+        ),
         ("/v1/archive", put(set_archive)),
         ("/v1/archive/probe", post(probe_archive)),
         ("/v1/vehicles/{name}", get(find)),

@@ -672,6 +672,7 @@ pub fn directory(version: u64) -> Directory {
             .into(),
             last_serials: Default::default(),
             reservations: Default::default(),
+            spread: Default::default(),
         },
         schedule,
         seeds: Seeds::new(handshake, &schedule, GroupTime(0), &mut rng),

@@ -5,14 +5,14 @@ use std::path::{Path, PathBuf};
 use authority::{Authority, BIRD_FILE, Paths, Plan};
 use config::anycast::ANYCAST_FILE;
 
-use crate::group::Target;
+use crate::{group::Target, survival::Losses};
 
 const EXAMPLE: &str = include_str!("init.example.toml");
 const LIST_HELP: &str = "\
 A list of servers has lines like these, for at least 5 servers in 3 sites:
 
   anycast 192.0.2.1/24                        # where vehicles send, and the prefix to announce
-  site lisbon 38.7 -9.1                       # a site and its location, and perhaps `region eu`
+  site lisbon 38.7 -9.1                       # a site and its location, and perhaps `region eu` and `zone iberia`
   bgp as 65101 neighbor 10.0.1.1 as 65001     # the BGP sessions of the servers below
   server 10.0.1.11
   server 10.0.1.12";
@@ -47,13 +47,14 @@ impl Init {
             return Ok(());
         };
         let plan = Plan::load(&plan)?;
-        Authority::found(paths.dir(), &plan)?;
+        let authority = Authority::found(paths.dir(), &plan)?;
 
         let dir = paths.dir().display();
         println!(
-            "created a group of {} servers in {} sites in {dir}\n",
+            "created a group of {} servers in {} sites in {dir}\nit survives {}\n",
             plan.servers.len(),
-            plan.sites.len()
+            plan.sites.len(),
+            Losses::of(&authority.directory().layout).summary()
         );
         println!("On each server's machine, given a copy of {dir}/servers/ID:");
         println!("  wrenfield server --config ID/server.toml --data-dir /var/lib/wrenfield");

@@ -40,6 +40,9 @@ pub struct Add {
     /// The region of that new site. Its shards' copies and archive stay inside it
     #[arg(long, value_name = "NAME")]
     region: Option<String>,
+    /// The zone that that new site may fail with, such as its power grid. No zone gets a majority of any log's voters
+    #[arg(long, value_name = "NAME", conflicts_with_all = ["resume", "reconcile"])]
+    zone: Option<directory::Zone>,
     /// The three IP:PORT addresses that it binds [default, on one machine: the next free ones]
     #[arg(long, value_name = "VEHICLES,PEERS,API", value_parser = several::<std::net::SocketAddr, 3>)]
     listen: Option<[std::net::SocketAddr; 3]>,
@@ -109,6 +112,8 @@ impl Add {
             Some(server) => find_server(&authority.plan().members_in_service()?, server)?,
             None => {
                 let (server, new_site) = self.describe(authority.plan())?;
+                let has_zones = directory.group_version >= directory::GroupVersion::V2;
+                ensure!(self.zone.is_none() || has_zones, api::Refusal::NotFinalised);
                 authority.provision(server, new_site)?.0
             }
         };
@@ -286,6 +291,11 @@ impl Add {
                  another site",
                 known.region
             );
+            if let Some(zone) = self.zone.as_ref().filter(|_| self.zone != known.zone) {
+                bail!(
+                    "site {name} is not in zone {zone}; leave out --zone, or run `wrenfield placement --zone {zone}={name}` first"
+                );
+            }
             return Ok(None);
         }
         let location = self.location.with_context(|| {
@@ -312,6 +322,7 @@ impl Add {
             name,
             location,
             region,
+            zone: self.zone.clone(),
         }))
     }
 }

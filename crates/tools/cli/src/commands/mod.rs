@@ -21,6 +21,7 @@ mod inspect;
 mod keys;
 mod membership;
 mod page;
+mod placement;
 mod query;
 mod quota;
 mod recover;
@@ -76,6 +77,7 @@ pub enum Command {
     Table(table::Table),
     Quota(quota::Quota),
     Autosplit(autosplit::Autosplit),
+    Placement(placement::Placement),
     Init(init::Init),
     Server(serve::Server),
     Bootstrap(bootstrap::Bootstrap),
@@ -119,6 +121,7 @@ impl Command {
             Self::Table(command) => command.run(),
             Self::Quota(command) => command.run(paths),
             Self::Autosplit(command) => command.run(paths),
+            Self::Placement(command) => command.run(paths),
             Self::Flap(command) => command.run(paths),
             Self::Status(command) => return command.run(paths),
             Self::SafeTo(command) => return command.run(paths),

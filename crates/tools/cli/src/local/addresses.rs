@@ -32,6 +32,7 @@ pub fn plan(sites: u16, servers_per_site: u16, rekey_period_s: f64) -> anyhow::R
             name: number.to_string(),
             location: [number.into(), 0.0],
             region: Default::default(),
+            zone: None,
         })
         .collect();
     let servers = sites
@@ -42,6 +43,7 @@ pub fn plan(sites: u16, servers_per_site: u16, rekey_period_s: f64) -> anyhow::R
     Ok(Plan {
         anycast: Default::default(),
         rekey_period_s,
+        spread: Default::default(),
         router: Some(router),
         sites,
         servers,

@@ -67,6 +67,7 @@ pub struct Overview {
     signs_of_life: absence::SignsOfLife,
     router: Option<Router>,
     pub upgrade: health::Upgrade,
+    survival: crate::survival::Losses,
 }
 
 #[derive(Serialize)]
@@ -265,6 +266,7 @@ impl Overview {
             router,
             doubts: verdict.doubts,
             upgrade: health::Upgrade::of(&status),
+            survival: crate::survival::Losses::of(&status.layout),
         };
         overview.advice = overview.advise();
         overview.host_notes = overview.about_hosts();

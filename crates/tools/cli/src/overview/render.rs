@@ -123,6 +123,7 @@ impl Overview {
         );
         lines.push(("keys".into(), format!("epoch {epochs}{keys_last}")));
         lines.extend(self.regions_line().map(|line| ("regions".into(), line)));
+        lines.push(("survives".into(), self.survival.summary()));
         lines.extend(self.versions_line().map(|line| ("versions".into(), line)));
         lines.extend(self.disks_line().map(|line| ("disks".into(), line)));
         lines.extend(self.archive_line().map(|line| ("archive".into(), line)));

@@ -46,3 +46,4 @@ mod stale_folders;
 mod theft;
 mod unsafe_recovery;
 mod vehicles;
+mod zones;

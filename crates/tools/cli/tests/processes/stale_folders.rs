@@ -433,6 +433,7 @@ fn a_number_that_two_folders_have_given_out_stops_add_until_it_is_reconciled() {
         name: "nyc".into(),
         location: [70.0, 0.0],
         region: Region(Some("us".into())),
+        zone: None,
     };
     let mut authority = Authority::open(group.paths.dir()).unwrap();
     let (_, member) = authority

@@ -55,17 +55,26 @@ impl Founding<'_> {
         );
         let added = plans.split_off(self.needs.initial_voters);
 
-        let in_a_row = |site: u16| Site {
-            name: site.to_string(),
-            location: [site.into(), 0.0],
-            region: Default::default(),
+        let in_a_row = |site: u16| {
+            let zone = cluster.site_zones.get(usize::from(site) - 1);
+            Ok(Site {
+                zone: zone
+                    .map(|it| it.parse())
+                    .transpose()
+                    .map_err(anyhow::Error::msg)?,
+                ..Site::new(site.to_string(), [site.into(), 0.0])
+            })
         };
+        let spread = cluster.spread.as_deref().map(str::parse).transpose();
         let plan = Plan {
             anycast: Default::default(),
             rekey_period_s: cluster.rekey_period.as_secs_f64(),
             router: Some(addresses.router()),
-            sites: (1..=cluster.sites).map(in_a_row).collect(),
+            sites: (1..=cluster.sites)
+                .map(in_a_row)
+                .collect::<anyhow::Result<_>>()?,
             servers: plans,
+            spread: spread.map_err(anyhow::Error::msg)?.unwrap_or_default(),
         };
         let dir = self.scratch.dir().join("group");
         let mut authority = match self.previous {

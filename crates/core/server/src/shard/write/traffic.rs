@@ -110,6 +110,7 @@ impl Traffic {
             is_behind: [0, 1].map(|half| spans.iter().any(|it| it.is_behind[half])),
             sites: sites.into_iter().map(|(site, _)| site).collect(),
             has_left_home: 4 * at_home < most,
+            ..LoadSample::default()
         })
     }
 }

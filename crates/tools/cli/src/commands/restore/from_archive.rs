@@ -72,7 +72,10 @@ pub(super) fn run(args: &Restore, old_dir: &Path, paths: &Paths) -> anyhow::Resu
     if plan.is_none() {
         check_plan_is_current(&Paths::new(old_dir), &record.layout)?;
     }
-    let plan = old.plan_after(last_server.max().copied().unwrap_or(ServerId(0)), plan)?;
+    let mut plan = old.plan_after(last_server.max().copied().unwrap_or(ServerId(0)), plan)?;
+    if args.plan.is_none() {
+        plan.place_like(&record.layout);
+    }
     let mut draft = old.draft(&old_group(&record), plan, args.stolen)?;
     args.settle(&draft.foreign)?;
     let stores = stores_by_region(&found)?;
