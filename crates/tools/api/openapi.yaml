@@ -410,6 +410,7 @@ paths:
               type: object
               properties:
                 spread: { enum: [wide, quick, paired, nearest, null] }
+                gather: { type: [boolean, "null"], description: Whether a large site's quiet shards are kept on the same few servers. }
                 zones:
                   description: By the site's number. Null takes a site out of its zone.
                   type: object

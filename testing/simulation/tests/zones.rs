@@ -83,6 +83,7 @@ fn a_running_group_that_names_its_zones_moves_with_no_stop_and_then_survives_one
         .zip(ZONES.iter().map(|it| it.parse().ok()));
     let change = PlacementChange {
         spread: Some(Spread::Wide),
+        gather: None,
         zones: named.collect(),
     };
     let wait = longest_wait(&mut world, |world| {

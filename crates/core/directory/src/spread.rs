@@ -94,6 +94,8 @@ impl fmt::Display for Zone {
 #[serde(default, deny_unknown_fields)]
 pub struct PlacementChange {
     pub spread: Option<Spread>,
+    /// See [`Layout::gathers`].
+    pub gather: Option<bool>,
     /// `None` takes a site out of its zone.
     pub zones: BTreeMap<SiteId, Option<Zone>>,
 }
@@ -105,6 +107,7 @@ impl Layout {
             return Err(LayoutError::UnknownSite(unknown));
         }
         self.spread = change.spread.unwrap_or(self.spread);
+        self.gathers = change.gather.unwrap_or(self.gathers);
         for (id, zone) in &change.zones {
             let site = self.sites.get_mut(id).expect("it was checked");
             site.zone.clone_from(zone);
@@ -114,12 +117,14 @@ impl Layout {
 
     pub fn shows(&self, change: &PlacementChange) -> bool {
         let has_zone = |(id, zone)| self.sites.get(id).map(|it| &it.zone) == Some(zone);
-        change.spread.is_none_or(|it| it == self.spread) && change.zones.iter().all(has_zone)
+        change.spread.is_none_or(|it| it == self.spread)
+            && change.gather.is_none_or(|it| it == self.gathers)
+            && change.zones.iter().all(has_zone)
     }
 
-    /// Takes `other`'s spread, and the zones of the sites that both have.
+    /// Takes `other`'s settings, and the zones of the sites that both have.
     pub fn place_like(&mut self, other: &Layout) {
-        self.spread = other.spread;
+        (self.spread, self.gathers) = (other.spread, other.gathers);
         other.give_zones_to(self.sites.values_mut());
     }
 

@@ -41,7 +41,8 @@ impl Authority {
             .numbered_sites()
             .map(|(id, site)| (id, site.clone()))
             .collect();
-        let layout = Layout::found_with(sites, plan.members()?, plan.spread)?;
+        let mut layout = Layout::found_with(sites, plan.members()?, plan.spread)?;
+        layout.begin_gathered();
 
         Self::create_folder(&paths)?;
         let first_series = Self::create_roots(&paths)?;

@@ -2,7 +2,10 @@
 
 use std::collections::BTreeMap;
 
-use super::sites::{A_SERVERS_SHARE, Seeker, SiteChooser, Sites, times};
+use super::{
+    gathering::{MOST_GATHERED, SERVERS_OF_A_LARGE_SITE},
+    sites::{A_SERVERS_SHARE, Seeker, SiteChooser, Sites, times},
+};
 use crate::{Layout, Placement, ServerId, SiteId};
 
 impl Layout {
@@ -18,6 +21,54 @@ impl Layout {
             in_column(home, sites, *column - 1, &servers)
         };
         homes.iter().zip(self.sites_for(homes)).map(place).collect()
+    }
+
+    /// Puts a new group's shards on fewer servers of each large site, and has the planner keep them so while they are quiet.
+    /// It does nothing to a group that has no large site.
+    pub fn begin_gathered(&mut self) {
+        let mut large = self.servers_by_site();
+        large.retain(|_, servers| servers.len() >= SERVERS_OF_A_LARGE_SITE);
+        self.gathers = !large.is_empty();
+        let mut targets = Vec::from_iter(self.shards.values().map(|it| it.placement.target));
+        let site_of = |id: &ServerId| self.members[id].site;
+        let leaders_among = |servers: &[ServerId]| servers.len().div_ceil(MOST_GATHERED);
+        for [leader, ..] in &mut targets {
+            if let Some(servers) = large.get(&site_of(leader)) {
+                *leader =
+                    servers[servers.partition_point(|id| id < leader) % leaders_among(servers)];
+            }
+        }
+        // A site's followers, by their leader. One that has two there has two sets.
+        let mut sets = BTreeMap::<SiteId, BTreeMap<_, Vec<_>>>::new();
+        for (shard, target) in targets.iter().enumerate() {
+            let sites = target.each_ref().map(site_of);
+            for (slot, &site) in sites.iter().enumerate().skip(1) {
+                let set = (target[0], times(site, &sites[..slot]));
+                sets.entry(site)
+                    .or_default()
+                    .entry(set)
+                    .or_default()
+                    .push((shard, slot));
+            }
+        }
+        for (site, servers) in &large {
+            let (followers, sets) = (
+                &servers[leaders_among(servers)..],
+                sets.remove(site).unwrap_or_default(),
+            );
+            for (nth, ((_, earlier_here), set)) in sets.iter().enumerate() {
+                for (member, &(shard, slot)) in set.iter().enumerate() {
+                    let mut at = deal((nth, sets.len()), (member, set.len()), followers.len());
+                    at += usize::from(
+                        *earlier_here > 0 && targets[shard][..slot].contains(&followers[at]),
+                    );
+                    targets[shard][slot] = followers[at % followers.len()];
+                }
+            }
+        }
+        for (shard, target) in self.shards.values_mut().zip(targets) {
+            shard.placement = Placement::found(shard.placement.home, target);
+        }
     }
 
     pub(crate) fn place_control_group(&self) -> Placement {
@@ -60,6 +111,15 @@ impl Layout {
             by_site.entry(member.site).or_default().push(id);
         }
         by_site
+    }
+}
+
+/// Which of so many `servers` gets this member of this set. Each set has servers of its own, if there are enough.
+fn deal((set, sets): (usize, usize), (member, members): (usize, usize), servers: usize) -> usize {
+    let [first, end] = [set, set + 1].map(|it| it * servers / sets);
+    match sets <= servers {
+        true => first + member * (end - first) / members,
+        false => (set * members + member) * servers / (sets * members),
     }
 }
 

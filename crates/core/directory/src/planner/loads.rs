@@ -24,6 +24,8 @@ use crate::{Autosplit, Layout, Phase, SiteId, since_v2};
 const CURRENT_WITHIN: Duration = Duration::from_secs(4);
 /// A child inherits its parent's rates, but must see for itself whether its own halves share them.
 const OWN_SAMPLES_TO_SPLIT: u32 = 2;
+/// A shard's peak fades by about two thirds in this many windows, which is usually a week. So no night looks quiet.
+const PEAK_LASTS_WINDOWS: f32 = 10_000.0;
 /// After each split that is dropped the wait doubles, from one window to 64.
 const MAX_DOUBLINGS: u32 = 6;
 
@@ -54,6 +56,8 @@ pub struct Rate {
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct ShardLoad {
     pub rate: Rate,
+    /// The most that has lasted for a window, in the last days.
+    pub peak: u64,
     /// It has been watched for a whole window, its leader is working, and no split of it has just failed.
     pub may_split: bool,
     /// The planner has known its rate for a window, and has left it where it is.
@@ -74,22 +78,23 @@ pub struct LoadHistory {
 
 /// What one leader of the control group leaves to the next.
 #[derive(Clone, Default, Serialize, Deserialize)]
-pub struct RecentRates {
-    /// Each shard's in the last window, and how many it has had of its own.
-    samples: Vec<(ShardId, VecDeque<Sampled>, u32)>,
-    #[serde(default, with = "since_v2::hint")]
-    whereabouts: Vec<(ShardId, Whereabouts)>,
-}
+pub struct RecentRates(
+    /// Each shard's samples in the last window, and how many it has had of its own.
+    Vec<(ShardId, VecDeque<Sampled>, u32)>,
+    /// Where its vehicles have been, and its peak.
+    #[serde(with = "since_v2::hint")]
+    Vec<(ShardId, Whereabouts, f32)>,
+);
 
 impl RecentRates {
     /// What is still of use once they are this old.
     #[must_use]
     pub fn aged(mut self, age: Duration, settings: Autosplit) -> Self {
         if age >= settings.window() {
-            self.samples.clear();
+            self.0.clear();
         }
         if age >= settings.time_to_change_home() {
-            self.whereabouts.clear();
+            self.1.clear();
         }
         self
     }
@@ -118,6 +123,7 @@ struct Watched {
     revision: u32,
     rests_from: Duration,
     whereabouts: Whereabouts,
+    peak: f32,
     is_splitting: bool,
     splits_dropped: u32,
     split_again_at: Duration,
@@ -126,7 +132,7 @@ struct Watched {
 impl LoadHistory {
     /// Goes on from what another leader has watched for longer. Nothing is at rest until this one has watched it too.
     pub fn inherit(&mut self, rates: RecentRates, settings: Autosplit, now: Duration) {
-        for (id, mut rates, own_samples) in rates.samples {
+        for (id, mut rates, own_samples) in rates.0 {
             let watched = self.shards.entry(id).or_default();
             rates.truncate(Autosplit::SAMPLES_IN_A_WINDOW as usize + 1);
             if rates.len() > watched.rates.len() {
@@ -134,9 +140,10 @@ impl LoadHistory {
                 watched.rests_from = now + settings.window();
             }
         }
-        for (id, whereabouts) in rates.whereabouts {
+        for (id, whereabouts, peak) in rates.1 {
             let watched = self.shards.entry(id).or_default();
             watched.whereabouts.merge(whereabouts);
+            watched.peak = watched.peak.max(peak).min(u32::MAX as f32);
         }
     }
 
@@ -144,14 +151,11 @@ impl LoadHistory {
         let of = |(&id, it): (_, &Watched)| {
             (
                 (id, it.rates.clone(), it.own_samples),
-                (id, it.whereabouts.clone()),
+                (id, it.whereabouts.clone(), it.peak),
             )
         };
-        let (samples, whereabouts) = self.shards.iter().map(of).unzip();
-        RecentRates {
-            samples,
-            whereabouts,
-        }
+        let (samples, whereabouts_and_peaks) = self.shards.iter().map(of).unzip();
+        RecentRates(samples, whereabouts_and_peaks)
     }
 
     pub fn hear(&mut self, shard: ShardId, sample: &LoadSample, now: Duration) {
@@ -238,6 +242,10 @@ impl Watched {
         }
         self.rates.push_back(self.latest());
         self.own_samples = self.own_samples.saturating_add(1);
+        let faded =
+            self.peak * (1.0 - span.div_duration_f32(settings.window()) / PEAK_LASTS_WINDOWS);
+        let lasting = self.rates.iter().map(|it| it.whole).min().unwrap_or(0);
+        self.peak = faded.max(lasting as f32);
         (self.whereabouts).note(&self.latest, span, settings.time_to_change_home());
     }
 
@@ -263,6 +271,7 @@ impl Watched {
                 },
                 rates: rates.collect(),
                 whereabouts: self.whereabouts.clone(),
+                peak: self.peak * share as f32,
                 ..Self::default()
             }
         })
@@ -297,6 +306,7 @@ impl Watched {
                 least: least.unwrap_or(0),
                 most: samples().map(|it| it.whole.into()).max().unwrap_or(0),
             },
+            peak: self.peak as u64,
             may_split: self.has_a_whole_window()
                 && self.own_samples >= OWN_SAMPLES_TO_SPLIT
                 && self.is_current(now)

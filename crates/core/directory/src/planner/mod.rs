@@ -7,6 +7,7 @@
 //! that it ever has is some target, and no target has more than two servers in a site.
 
 mod founding;
+mod gathering;
 mod loads;
 mod moves;
 mod sites;
@@ -104,6 +105,8 @@ struct Tally {
     open_replicas: usize,
     /// The reports of the shards that a server leads, or whose home a site is.
     led: Rate,
+    /// A server's work, were each of its shards at its peak. It is kept only in a group that gathers.
+    peak: u64,
 }
 
 struct Planner<'a> {
@@ -123,6 +126,8 @@ struct Planner<'a> {
     mean_load: u64,
     servers: BTreeMap<ServerId, Tally>,
     sites: BTreeMap<SiteId, Tally>,
+    /// How many of a leader's open shards a server has. Likewise only in a group that gathers.
+    companions: BTreeMap<(ServerId, ServerId), usize>,
     /// Servers involved in a move. Repair is urgent, but a mere improvement waits for them.
     busy: BTreeSet<ServerId>,
     /// Servers with an open replica that is not [at rest](ShardLoad::is_at_rest).
@@ -164,6 +169,7 @@ impl<'a> Planner<'a> {
             mean_load: 0,
             servers: BTreeMap::from_iter(layout.members.keys().map(|&id| (id, Tally::default()))),
             sites: BTreeMap::from_iter(layout.sites.keys().map(|&id| (id, Tally::default()))),
+            companions: BTreeMap::new(),
             busy: BTreeSet::new(),
             unsettled: BTreeSet::new(),
             log_bytes,
@@ -177,6 +183,7 @@ impl<'a> Planner<'a> {
             let rate = load.map(|it| it.rate).unwrap_or_default();
             planner.rates.insert(LogId::Shard(id), rate);
             planner.add((&shard.placement).into(), rate);
+            planner.count_gathered(LogId::Shard(id), (&shard.placement).into(), true);
             planner.count(shard.placement.target, planner.shares[&LogId::Shard(id)]);
         }
         let total: u64 = planner.rates.values().map(|it| it.most).sum();
@@ -194,8 +201,7 @@ impl<'a> Planner<'a> {
 
     /// Of the replica in `slot`, for a shard with this rate.
     fn weight(&self, rate: Rate, slot: usize) -> Rate {
-        let times = if slot == 0 { LEADER_WEIGHT } else { 1 };
-        rate.map(|it| times * it + self.observed.autosplit.min_reports_per_min())
+        rate.map(|it| gathering::work(it, slot) + self.observed.autosplit.min_reports_per_min())
     }
 
     fn count(&mut self, target: Target, share: i64) {
@@ -248,14 +254,15 @@ impl<'a> Planner<'a> {
         site != home && self.takers_in(site) > 0 && self.layout.may_hold(home, site)
     }
 
-    /// A replica that takes reports goes where there is least work, and any other where there is most room.
-    fn cost(&self, log: LogId, id: ServerId) -> (Reverse<Option<u64>>, u64) {
+    /// A replica that takes reports joins its companions, or goes where there is least work, and any other where there is most room.
+    fn cost(&self, log: LogId, id: ServerId) -> (Reverse<Option<u64>>, bool, u64) {
         let space = self
             .is_closed(log)
             .then(|| self.space_with(log, id))
             .flatten();
         (
             Reverse(space.map(|it| it.free_bytes)),
+            !self.has_companions_on(log, id),
             self.servers[&id].load.most,
         )
     }

@@ -111,6 +111,11 @@ impl Planner<'_> {
             .find_map(|slot| self.relieve_disk(log, place, slot).filter(is_ready))
             .or_else(|| self.step_to_better_sites(log, place).filter(is_ready))
             .or_else(|| slots().find_map(|slot| self.even_out(log, place, slot).filter(is_ready)))
+            .or_else(|| {
+                (0..REPLICAS)
+                    .find_map(|slot| self.gather(log, place, slot))
+                    .filter(is_ready)
+            })
     }
 
     /// A disk that is merely crowded is not worth a zone's majority.
@@ -161,7 +166,7 @@ impl Planner<'_> {
         let free = self.free_in(self.site(from), &place.target);
         let fitting = free.filter(|&to| self.may_move(log, from, to));
         let to = fitting.min_by_key(|&id| self.cost(log, id))?;
-        self.is_better(log, place, slot, to)
+        (self.is_better(log, place, slot, to) && !self.stays_gathered(place, slot, to))
             .then(|| self.replacing(place, slot, to))
     }
 
@@ -261,7 +266,7 @@ impl Planner<'_> {
             .is_some_and(|space| !space.after(bytes).has_headroom())
     }
 
-    fn replacing(&self, mut place: Place, slot: usize, with: ServerId) -> Place {
+    pub(super) fn replacing(&self, mut place: Place, slot: usize, with: ServerId) -> Place {
         place.target[slot] = with;
         self.nearest_first(place.home, place.target)
     }
@@ -274,6 +279,8 @@ impl Planner<'_> {
         if let Some(&rate) = self.rates.get(&log) {
             self.subtract(from, rate);
             self.add(to, rate);
+            self.count_gathered(log, from, false);
+            self.count_gathered(log, to, true);
             self.count(from.target, -self.shares[&log]);
             self.count(to.target, self.shares[&log]);
         }

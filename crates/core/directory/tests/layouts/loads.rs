@@ -1,5 +1,7 @@
 //! Splits and moves under load. A [`Group`] plays the shards: it gives the planner samples, and does what it is told.
 
+mod gathering;
+
 use std::{
     collections::{BTreeMap, BTreeSet},
     time::Duration,

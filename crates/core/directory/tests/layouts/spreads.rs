@@ -8,7 +8,11 @@ use wrenfield_directory::{
 
 use crate::{all_present, everyone, found, member, settle, shards_aimed_at, site, sites_of};
 
-fn found_on(sites: impl IntoIterator<Item = Site>, servers_a_site: u16, spread: Spread) -> Layout {
+pub fn found_on(
+    sites: impl IntoIterator<Item = Site>,
+    servers_a_site: u16,
+    spread: Spread,
+) -> Layout {
     let sites = BTreeMap::from_iter((1..).map(SiteId).zip(sites));
     let members = sites
         .keys()
@@ -85,6 +89,7 @@ fn of_three_zones_or_more_none_has_a_majority_whether_they_are_named_at_first_or
         let mut later = found_on((1..=letters.len() as u16).map(site), 2, Spread::Nearest);
         let change = PlacementChange {
             spread: Some(spread),
+            gather: None,
             zones: zones(letters),
         };
         later.change_placement(&change).unwrap();
@@ -247,6 +252,7 @@ fn a_bad_name_or_an_unknown_site_changes_nothing() {
     let mut layout = found(&[1; 5]).unwrap();
     let change = PlacementChange {
         spread: Some(Spread::Quick),
+        gather: None,
         zones: zones("aabbcc"),
     };
     assert_eq!(

@@ -673,6 +673,7 @@ pub fn directory(version: u64) -> Directory {
             last_serials: Default::default(),
             reservations: Default::default(),
             spread: Default::default(),
+            gathers: false,
         },
         schedule,
         seeds: Seeds::new(handshake, &schedule, GroupTime(0), &mut rng),

@@ -23,6 +23,9 @@ pub struct Placement {
     /// bytes between sites. nearest: the five nearest sites
     #[arg(long)]
     spread: Option<Spread>,
+    /// Keep the quiet shards of each site that has five servers or more on the same few servers, which saves CPU
+    #[arg(long, value_name = "on|off", value_parser = clap::builder::BoolishValueParser::new(), hide_possible_values = true)]
+    gather: Option<bool>,
     #[command(flatten)]
     target: Target,
 }
@@ -50,6 +53,7 @@ impl Placement {
             true => println!("spread   nearest, until `wrenfield upgrade --finalise`"),
             false => println!("spread   {}", layout.spread),
         }
+        println!("gather   {}", if layout.gathers { "on" } else { "off" });
         println!("zones    {}", zones_line(&layout));
         if change != PlacementChange::default() {
             println!(
@@ -81,8 +85,12 @@ impl Placement {
                 "site {name} can be in only one zone, so name it once"
             );
         }
-        let spread = self.spread;
-        Ok(PlacementChange { spread, zones })
+        let (spread, gather) = (self.spread, self.gather);
+        Ok(PlacementChange {
+            spread,
+            gather,
+            zones,
+        })
     }
 }
 
