@@ -37,7 +37,12 @@ So `upgrade --finalise` succeeds only when every disk is marked, and otherwise s
 The simulation does not link the old server, since it could then be built only with git's history. Nor does it search disks and stores for new formats.
 Every container enters a version's scope, so one assertion there covers those that are yet to be written, and its backtrace names the culprit.
 
-The first 66 such storms passed, with 174 rollbacks, and 52 finalisations amid faults.
+The first 66 such storms passed, with 174 rollbacks, and 52 finalisations amid faults. Two mistakes were then made on purpose.
+
+| Mistake | Storm 6 | The recorder |
+|---|---|---|
+| Shards switch without waiting for the gate | Failed | Not run |
+| One message in 1,000 is in a new kind of section | Failed | Failed, but only on the old servers' `bad_frame` counters. Retries hid it from every client |
 
 ## Under load
 
