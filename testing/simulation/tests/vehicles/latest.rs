@@ -172,6 +172,8 @@ fn an_archive_that_is_down_costs_only_the_parked_vehicles_reports() {
     // With no cache of the archive left, and before any more can be archived.
     world.is_reading = false;
     black_out(&mut world);
+    // After a blackout, a shard needs the store once before it serves.
+    drive(&mut world, 8, 1);
     world.inflict(Fault::Store(StoreFault::Down, seconds(100)));
     drive(&mut world, 8, 1);
     let expected = (0..VEHICLES).map(|nth| (nth < 8).then_some(Missing::Unavailable));
