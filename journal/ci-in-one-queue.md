@@ -25,6 +25,9 @@ The storms were stopped after 4,320 s of CPU. Their figure is from 8 seeds, at 1
 That gives two floors on 32 cores. All the CPU is 24,000 s, or 12.4 minutes. The jobs with servers, at one a core, take 12.2 minutes once the program is
 built. The two overlap, so we expect about 15 minutes. That is arithmetic: no run on a quiet machine has been timed.
 
+A second run, of f2c9bf23 with its dependencies already built, had 712 jobs and took 25 minutes at a load of 100 to 340. Its jobs with servers ran
+up to 32 at once, and had ended after 18 minutes. None of them failed for its timing. Its 400 storms took 5,240 s of CPU.
+
 On 2 cores the CPU alone is 3.3 hours, whatever the schedule.
 
 ## What each change gains
