@@ -41,7 +41,8 @@ pub static FOUNDING: LazyLock<Founding> = LazyLock::new(|| {
             Site {
                 name: n.to_string(),
                 location: [n.into(), 0.0],
-                region: Default::default(), zone: None,
+                region: Default::default(),
+                zone: None,
             },
         )
     };
