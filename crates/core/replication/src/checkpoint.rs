@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use directory::{Milestone, ServerId};
 use serde::{Deserialize, Serialize};
 
+use crate::absence::AWAY;
 use crate::lineage::RecoveryMark;
 use crate::membership::Membership;
 use crate::{COUNT_LIMIT, Index};
@@ -23,7 +24,7 @@ pub struct Checkpointed {
     pub(crate) membership: Membership,
     /// How many times that has changed.
     pub(crate) generation: u32,
-    /// The log's last few marks for each member, newest first.
+    /// The log's last few marks for each member, newest first. Only the first may say that it is away.
     pub(crate) marks: BTreeMap<ServerId, Vec<RecoveryMark>>,
     /// The last mark for each member that was for a new disk.
     pub(crate) joins: BTreeMap<ServerId, RecoveryMark>,
@@ -36,6 +37,14 @@ impl Checkpointed {
             term: self.entry_term,
             index: self.index,
         }
+    }
+
+    /// The member that is marked away, and the index of that mark.
+    pub(crate) fn away(&self) -> Option<(ServerId, Index)> {
+        self.marks.iter().find_map(|(&server, marks)| {
+            let mark = marks.first().filter(|it| it.incarnation == AWAY)?;
+            Some((server, mark.index))
+        })
     }
 
     /// Whether a replica can start from it. A peer's may still be false.

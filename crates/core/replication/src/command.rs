@@ -9,10 +9,11 @@ use crate::membership::Membership;
 use crate::{Entry, Incarnation};
 
 pub(crate) enum Command {
-    /// What `raft` appends when it becomes leader.
+    /// What `raft` appends when it becomes leader, and we do to have the commit index saved.
     Nothing,
     Application(Bytes),
     /// Whoever applies this has everything that was committed before that incarnation began.
+    /// One that names [`AWAY`](crate::absence::AWAY) marks its server away instead.
     MarkRecovered(ServerId, Incarnation, OnDisk),
     Reconfigure(Membership),
 }

@@ -57,15 +57,20 @@ impl Roster {
 }
 
 /// The furthest point that a quorum has reached in each of `halves`. There are two while voters change.
+///
+/// `excused` is the voter, if any, of which [`is_excused`](crate::absence::is_excused) holds.
 pub fn reached<'a>(
     halves: impl IntoIterator<Item = &'a BTreeSet<ServerId>>,
     roster: &Roster,
+    excused: Option<ServerId>,
     claim_of: impl Fn(ServerId) -> Claim,
 ) -> u64 {
     let in_half = |half: &BTreeSet<ServerId>| {
-        let claims = half.difference(&roster.removed).map(|&id| claim_of(id));
+        let left = || half.difference(&roster.removed).copied();
+        let claims = left().map(&claim_of);
         if !roster.leaves_short(half) {
-            reached_among(claims)
+            let without = |away| reached_among(left().filter(|&id| id != away).map(&claim_of));
+            reached_among(claims).max(excused.map_or(0, without))
         } else if half
             .intersection(&roster.removed)
             .all(|id| roster.abandoned.contains(id))
@@ -119,7 +124,7 @@ mod tests {
     }
 
     fn reached_despite(membership: &Membership, roster: &Roster, claims: &[i64]) -> u64 {
-        reached(membership.halves(), roster, |id| {
+        reached(membership.halves(), roster, None, |id| {
             let claim = claims[usize::from(id.0) - 1];
             let recovery = if claim > 0 {
                 RecoveryState::Recovered
@@ -170,7 +175,7 @@ mod tests {
                     RecoveryState::Recovered
                 }
             };
-            reached(five().halves(), &roster, |id| Claim {
+            reached(five().halves(), &roster, None, |id| Claim {
                 reached: 1,
                 recovery: recovery(id),
             }) > 0

@@ -90,7 +90,7 @@ impl Scenario {
                     });
                 }
             }
-            if server.lineage.is_some() {
+            if server.lineage.is_some() && self.has_proofs() {
                 [Fault::Crash(id), Fault::Migrate(id)]
                     .into_iter()
                     .for_each(&mut offer);

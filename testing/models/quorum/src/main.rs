@@ -1,6 +1,6 @@
 //! Checks the quorum rule in every order of events, at small sizes: founding, elections, moves, removals,
-//! empty, old and damaged disks, restarts with and without a proof, and replaced machines that wake or reboot.
-//! No committed entry may be lost.
+//! empty, old and damaged disks, restarts with and without a proof, replaced machines that wake or reboot, and voters
+//! that are marked away. No committed entry may be lost.
 //!
 //! ```text
 //! cargo run --release -p wrenfield-model
@@ -12,6 +12,7 @@
 //! unsynced writes are left to the simulations. Nobody ever hears where a log has moved (`settled_at`), so
 //! the rule is shown to hold without that.
 
+mod absences;
 mod faults;
 mod protocol;
 mod state;
@@ -31,6 +32,7 @@ use crate::{
 const NOTHING_IS_LOST: &str = "no committed entry is lost";
 const SOUND_DISKS_COUNT: &str = "no sound disk is taken for a former one";
 const EVERY_MOVE_IS_MADE: &str = "the log commits on its last five voters, and a disk is lost";
+const VOTES_MOVE: &str = "an absence, in which votes move";
 
 #[derive(Parser)]
 struct Options {
@@ -56,6 +58,8 @@ struct Scenario {
     /// The voters that the log has in turn.
     fives: Vec<BTreeSet<ServerId>>,
     bounds: Bounds,
+    /// Whether leaders may mark voters away.
+    marks_away: bool,
     flaw: Option<Flaw>,
 }
 
@@ -112,6 +116,16 @@ enum Flaw {
     OnlyCommittedJoinsCount,
     /// A disk is taken for a former one if it lacks any mark.
     EveryMarkIsForANewDisk,
+    /// A voter that is away is not waited for, and still counts if it turns up.
+    AwayIsNotFenced,
+    /// It counts until the mark that it is away is known to be committed.
+    OnlyACommittedMarkFences,
+    /// It counts once the log has its return, even if that is not committed.
+    AnyReturnLiftsTheFence,
+    /// It is not waited for once the log marks it away, even if that is not committed. One timeout then decides.
+    AnyMarkExcuses,
+    /// It is not waited for until its return is known to be committed.
+    OnlyACommittedReturnIsAwaited,
     AnyCopyMayBeRestored,
     ThreeMayBeLost,
 }
@@ -132,8 +146,13 @@ fn scenarios() -> Vec<(Scenario, Vec<Flaw>)> {
             start,
             fives,
             bounds,
+            marks_away: false,
             flaw: None,
         }
+    };
+    let with_absences = |name, start, fives: &[[u16; 5]], bounds| Scenario {
+        marks_away: true,
+        ..scenario(name, start, fives, bounds)
     };
     let bounds = |entries, failed_rounds, elections, faults| Bounds {
         entries,
@@ -262,6 +281,59 @@ fn scenarios() -> Vec<(Scenario, Vec<Flaw>)> {
                 bounds(3, 1, 1, Some(4)),
             ),
             vec![KnownCopiesCount],
+        ),
+        (
+            scenario(
+                VOTES_MOVE,
+                RunningWithProofs,
+                &[first, second],
+                bounds(3, 0, 0, Some(2)),
+            ),
+            vec![],
+        ),
+        (
+            with_absences("an absence", Running, &[first], bounds(4, 0, 0, None)),
+            vec![
+                AwayIsNotFenced,
+                AnyReturnLiftsTheFence,
+                OnlyACommittedReturnIsAwaited,
+            ],
+        ),
+        (
+            with_absences(
+                "an absence and a new leader",
+                Running,
+                &[first],
+                bounds(3, 1, 1, Some(2)),
+            ),
+            vec![AnyMarkExcuses, OnlyACommittedMarkFences],
+        ),
+        (
+            with_absences(
+                "an absence and a move",
+                Running,
+                &[first, second],
+                bounds(4, 0, 0, Some(3)),
+            ),
+            vec![AwayIsNotFenced],
+        ),
+        (
+            with_absences(
+                "an absence and proofs",
+                RunningWithProofs,
+                &[first],
+                bounds(3, 0, 0, Some(3)),
+            ),
+            vec![AwayIsNotFenced],
+        ),
+        (
+            with_absences(
+                "an absence and a replaced machine",
+                RunningOnMachinesThatReturn,
+                &[first],
+                bounds(3, 0, 0, Some(3)),
+            ),
+            vec![],
         ),
     ]
 }
@@ -421,12 +493,32 @@ fn check(scenario: Scenario, options: &Options) -> bool {
     is_as_expected
 }
 
+/// Whether each way of doing without an absent voter lives through just what it is said to.
+fn compare_ways(mut scenario: Scenario) -> bool {
+    scenario.marks_away = true;
+    let outcomes = absences::WAYS.map(|(name, way, expected)| {
+        let outcome = scenario.lives_through(scenario.init_states().remove(0), way);
+        let verb = |goes_on| if goes_on { "goes on" } else { "waits" };
+        println!(
+            "{} a voter is absent and {name}: the log {} if two reboot, and {} if it returns after they die",
+            if outcome == expected { "ok    " } else { "FAILED" },
+            verb(outcome.0),
+            verb(outcome.1),
+        );
+        outcome == expected
+    });
+    !outcomes.contains(&false)
+}
+
 fn main() -> ExitCode {
     let (options, mut all_pass) = (Options::parse(), true);
     for (scenario, flaws) in scenarios()
         .into_iter()
         .filter(|(it, _)| it.name.contains(&options.only))
     {
+        if scenario.name == VOTES_MOVE {
+            all_pass &= compare_ways(scenario.clone());
+        }
         for flaw in [None].into_iter().chain(flaws.into_iter().map(Some)) {
             let bounds = Bounds {
                 entries: scenario.bounds.entries + options.more_entries,

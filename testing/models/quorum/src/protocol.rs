@@ -3,17 +3,18 @@
 use directory::ServerId;
 use replication::{
     Incarnation, Roster,
+    absence::AWAY,
     lineage::{Lineage, RecoveryMark},
     quorum::{self, Claim, RecoveryState},
 };
 
 use crate::{
     Flaw, Scenario, Start,
-    state::{Entry, EntryId, Server, State, fives_at},
+    state::{Entry, EntryId, MARKED_AWAY, Server, State, fives_at},
 };
 
 /// A bit for each place in [`State::servers`].
-type Set = u16;
+pub type Set = u16;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Step {
@@ -36,8 +37,10 @@ pub enum Step {
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Proposal {
     Report,
-    /// For every replica that is not recovered.
+    /// For every replica that is not recovered, unless it is away.
     MarkRecovered,
+    MarkAway(usize),
+    MarkReturned(usize),
     /// A message from this server's former machine has arrived very late.
     LateMark(usize),
     /// Enters or leaves a joint membership.
@@ -70,7 +73,7 @@ impl Scenario {
                     }
                 }
             }
-            for what in self.proposals(state, server) {
+            for what in self.proposals(state, me) {
                 let reachable = set_of(state, |it| it.disk.term <= server.disk.term);
                 subsets(reachable, me).for_each(|followers| {
                     offer(Step::Replicate {
@@ -166,11 +169,14 @@ impl Scenario {
     fn campaigns(&self, state: &State, candidate: usize) -> impl Iterator<Item = (EntryId, Set)> {
         let server = &state.servers[candidate];
         let least = state.entry(server.disk.last).commit;
-        let most = state
+        let more = state
             .log(server.disk.last)
-            .find(|&id| state.holds(state.committed, id));
-        let most = most.filter(|&most| state.entry(most).stage != state.entry(least).stage);
-        [least].into_iter().chain(most).filter_map(move |applied| {
+            .filter(move |&id| id > least && state.holds(state.committed, id))
+            .take(if self.marks_away { usize::MAX } else { 1 })
+            .filter(move |&id| {
+                self.marks_away || state.entry(id).stage != state.entry(least).stage
+            });
+        [least].into_iter().chain(more).filter_map(move |applied| {
             let stage = state.entry(applied).stage;
             let willing = set_of(state, |it| {
                 it.votes_at(stage) && state.recency(it) <= state.recency(server)
@@ -180,14 +186,17 @@ impl Scenario {
         })
     }
 
-    fn proposals(&self, state: &State, leader: &Server) -> Vec<Proposal> {
-        let Some(applied) = leader.leads.map(|applied| state.entry(applied)) else {
+    fn proposals(&self, state: &State, me: usize) -> Vec<Proposal> {
+        let leader = &state.servers[me];
+        let Some(applied) = leader.leads else {
             return Vec::new();
         };
         let (stage, mut proposals) = (
             state.entry(leader.disk.last).stage,
             vec![Proposal::MarkRecovered],
         );
+        proposals.extend(self.marks_of_absence(state, me, applied));
+        let applied = state.entry(applied);
         let is_ready =
             |it: &Server| it.votes_at(stage) || !it.votes_at(stage + 1) || it.is_recovered;
         if usize::from(stage) < 2 * (self.fives.len() - 1)
@@ -216,19 +225,22 @@ impl Scenario {
                     || is_on_a_former_disk(state, it, disk.last)
                     || self.flaw == Some(Flaw::EveryMarkIsForANewDisk))
         });
+        let away = set_of(state, |it| {
+            let last = state.all_marks(it, disk.last).next();
+            last.is_some_and(|mark| mark.incarnation == AWAY)
+        });
         state.entries.push(Entry {
             parent: disk.last,
             term: disk.term,
             stage,
             commit,
         });
-        for (other, server) in state
-            .servers
-            .iter_mut()
-            .enumerate()
-            .filter(|_| self.has_proofs())
-        {
+        for (other, server) in state.servers.iter_mut().enumerate() {
             server.marks[id] = match what {
+                Proposal::MarkAway(it) if it == other => Some(MARKED_AWAY),
+                Proposal::MarkReturned(it) if it == other => Some(server.incarnation),
+                _ if !self.has_proofs() => None,
+                Proposal::MarkRecovered if away >> other & 1 == 1 => None,
                 Proposal::MarkRecovered
                     if !server.is_recovered
                         || server.lineage.is_none()
@@ -267,18 +279,22 @@ impl Scenario {
     }
 
     /// Word of removals spreads by gossip, so `judge` may count with it or without.
-    fn is_quorum(&self, state: &State, judge: usize, applied: EntryId, servers: Set) -> bool {
+    pub fn is_quorum(&self, state: &State, judge: usize, applied: EntryId, servers: Set) -> bool {
+        let judge = &state.servers[judge];
+        let excused = self.excused(state, judge.disk.last, applied);
+        let weight = |server| match self.weight_in(state, judge, server) {
+            RecoveryState::Recovered if self.is_fenced(state, server, judge.disk.last, applied) => {
+                RecoveryState::Recovering
+            }
+            weight => weight,
+        };
         let counts_without = |removed: Set| {
             let removed = members(removed).map(|id| ServerId(id as u16)).collect();
             let halves =
                 fives_at(state.entry(applied).stage).map(|five| &self.fives[usize::from(five)]);
             let claim = |ServerId(id)| Claim {
                 reached: u64::from(servers >> id & 1),
-                recovery: self.weight_in(
-                    state,
-                    &state.servers[judge],
-                    &state.servers[usize::from(id)],
-                ),
+                recovery: weight(&state.servers[usize::from(id)]),
             };
             quorum::reached(
                 halves,
@@ -286,6 +302,7 @@ impl Scenario {
                     removed,
                     ..Roster::default()
                 },
+                excused,
                 claim,
             ) > 0
         };
@@ -351,7 +368,7 @@ fn set_of(state: &State, is_in: impl Fn(&Server) -> bool) -> Set {
         .fold(0, |set, (id, server)| set | Set::from(is_in(server)) << id)
 }
 
-fn members(set: Set) -> impl Iterator<Item = usize> {
+pub fn members(set: Set) -> impl Iterator<Item = usize> {
     (0..Set::BITS as usize).filter(move |id| set >> id & 1 == 1)
 }
 

@@ -4,11 +4,14 @@ use std::mem::replace;
 
 use replication::{
     Incarnation,
+    absence::AWAY,
     lineage::{Lineage, RecoveryMark},
 };
 use stateright::Representative;
 
 pub const MAX_ENTRIES: usize = 8;
+/// Stands for [`AWAY`] in [`Server::marks`].
+pub const MARKED_AWAY: u8 = u8::MAX;
 
 /// A place in [`State::entries`]. 0 is the empty log, and an entry comes after its ancestors.
 pub type EntryId = u8;
@@ -122,14 +125,23 @@ impl State {
     }
 
     /// The marks for `server` in the log that ends at `last`, newest first.
-    pub fn marks(&self, server: &Server, last: EntryId) -> impl Iterator<Item = RecoveryMark> {
+    pub fn all_marks(&self, server: &Server, last: EntryId) -> impl Iterator<Item = RecoveryMark> {
         self.log(last).filter_map(|id| {
-            let incarnation = Incarnation(server.marks[usize::from(id)]?.into());
+            let incarnation = match server.marks[usize::from(id)]? {
+                MARKED_AWAY => AWAY,
+                incarnation => Incarnation(incarnation.into()),
+            };
             Some(RecoveryMark {
                 index: id.into(),
                 incarnation,
             })
         })
+    }
+
+    /// Those of them that name an incarnation.
+    pub fn marks(&self, server: &Server, last: EntryId) -> impl Iterator<Item = RecoveryMark> {
+        self.all_marks(server, last)
+            .filter(|mark| mark.incarnation != AWAY)
     }
 
     /// Those of them that are for a new disk.

@@ -6,6 +6,7 @@ use bytes::Bytes;
 use directory::{Milestone, ServerId};
 
 use super::Replica;
+use crate::absence::AWAY;
 use crate::command::{Command, OnDisk};
 use crate::lineage::{MARKS_KEPT, RecoveryMark};
 use crate::membership::Membership;
@@ -36,8 +37,15 @@ impl Replica {
                         self.applied.joins.insert(server, mark);
                     }
                     let marks = self.applied.marks.entry(server).or_default();
-                    marks.insert(0, mark);
-                    marks.truncate(MARKS_KEPT);
+                    // However often one run comes and goes, that must not push out the mark of another.
+                    let is_outdated =
+                        |it: &&RecoveryMark| [AWAY, incarnation].contains(&it.incarnation);
+                    let outdated = marks.iter().take_while(is_outdated).count();
+                    marks.splice(..outdated, [mark]);
+                    marks.truncate(MARKS_KEPT + usize::from(incarnation == AWAY));
+                    if incarnation == AWAY {
+                        self.on_marked_away();
+                    }
                     self.notice_mark();
                     self.count_acks();
                 }

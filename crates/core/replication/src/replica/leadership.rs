@@ -14,7 +14,7 @@ use super::stall::CommitProgress;
 use crate::adapter::Resend;
 use crate::command::{Command, OnDisk};
 use crate::message::{Body, Header};
-use crate::quorum::{self, Claim, RecoveryState};
+use crate::quorum::{Claim, RecoveryState};
 use crate::{Incarnation, Index};
 
 /// A follower that answers heartbeats but acks nothing for this long may have lost an append.
@@ -32,6 +32,8 @@ pub(super) struct Leadership {
     /// The commit index at each recent tick, newest first.
     pub past_commits: [Index; CAUGHT_UP_TICKS],
     pub commit_progress: Option<CommitProgress>,
+    /// The one voter that nobody hears, and for how many ticks that has been so.
+    pub absentee: Option<(ServerId, u32)>,
     pub read_index: ReadIndex,
     pub transfer: Transfer,
     /// We have found that we ourselves count as recovered.
@@ -60,6 +62,7 @@ impl Leadership {
             followers: BTreeMap::new(),
             past_commits: [first_index; CAUGHT_UP_TICKS],
             commit_progress: None,
+            absentee: None,
             read_index: ReadIndex::default(),
             transfer: Transfer::default(),
             is_recovered: false,
@@ -179,8 +182,9 @@ impl Replica {
         }
         if !leadership.is_marked {
             let me = self.setup.me;
-            let is_recovered =
-                self.marked_at.is_some() && !self.latest_mark().is_replaced(self.marks_for(me));
+            let is_recovered = self.marked_at.is_some()
+                && !self.latest_mark().is_replaced(self.marks_for(me))
+                && !self.is_fenced(me, 0);
             let disk = self.disk_of(me, self.setup.incarnation, self.recovery(), self.joined_at);
             newcomers.push((me, self.setup.incarnation, is_recovered, disk));
         }
@@ -236,7 +240,7 @@ impl Replica {
                 recovery,
             })
         };
-        quorum::reached(self.applied.membership.halves(), &self.roster, claim_of) > 0
+        self.reached(claim_of) > 0
     }
 
     pub(super) fn on_follower_reply(&mut self, from: ServerId, header: &Header) {
@@ -297,8 +301,7 @@ impl Replica {
             None if server == self.setup.me => own,
             None => Claim::default(),
         };
-        let safe = quorum::reached(self.applied.membership.halves(), &self.roster, claim_of)
-            .max(self.commit());
+        let safe = self.reached(claim_of).max(self.commit());
         let abandoned = self.abandoned_voters();
         let news = self.raft.matched().filter_map(|(server, matched)| {
             let credit = match claim_of(server) {

@@ -7,6 +7,7 @@ use std::time::Duration;
 use directory::ServerId;
 
 use super::Replica;
+use crate::absence::AWAY;
 use crate::message::{Body, Header};
 use crate::quorum::{MAJORITY, RecoveryState};
 use crate::{COUNT_LIMIT, Entry, Incarnation, Index, Message, Roster};
@@ -44,17 +45,23 @@ impl Replica {
 
     /// False if three voters have lately been recovered, so that a quorum can do without the other two.
     pub fn may_need_every_voter(&self, now: Duration) -> bool {
+        let away = self.applied.away();
         let counts = |(server, peer): &(&ServerId, &Peer)| {
             peer.recovery == RecoveryState::Recovered
                 && now < peer.heard_at + LATELY
                 && self.applied.membership.has_voter(**server)
+                && away.is_none_or(|(it, _)| it != **server)
         };
         self.peers.iter().filter(counts).count() + usize::from(self.is_recovered()) < MAJORITY
     }
 
     /// Notes who sent a message, and says whether to act on it.
     pub(super) fn admit(&mut self, from: ServerId, header: &Header, now: Duration) -> bool {
-        if from == self.setup.me || self.roster.removed.contains(&from) || self.has_forked() {
+        if from == self.setup.me
+            || header.from == AWAY
+            || self.roster.removed.contains(&from)
+            || self.has_forked()
+        {
             return false;
         }
         // Incarnations have no order, so a late message can switch us back to a dead one. That

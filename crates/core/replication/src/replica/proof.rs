@@ -113,7 +113,7 @@ impl Replica {
         resumed: Option<Lineage>,
     ) -> RecoveryState {
         let marks = || self.marks_for(server);
-        match recovery {
+        let weight = match recovery {
             _ if !self.roster.accepts_former_disks
                 && self.is_on_a_former_disk(server, mark.incarnation, joined_at) =>
             {
@@ -123,6 +123,12 @@ impl Replica {
             RecoveryState::Recovered if mark.is_replaced(marks()) => RecoveryState::Blank,
             _ if resumed.is_some_and(|it| it.is_unbroken(marks())) => RecoveryState::Recovered,
             _ => recovery,
+        };
+        let marked_at = resumed.map_or(mark.index, |it| it.root().index);
+        if self.is_fenced(server, marked_at) {
+            weight.min(RecoveryState::Recovering)
+        } else {
+            weight
         }
     }
 }

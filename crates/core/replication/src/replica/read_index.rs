@@ -96,12 +96,13 @@ impl Replica {
 
     /// A recovering replica may have forgotten electing our successor, so its answer is not enough.
     pub(super) fn count_rounds(&mut self) {
-        let recovery = self.own_weight();
+        let (recovery, excused) = (self.own_weight(), self.excused());
+        let halves = self.applied.membership.halves();
         let Some(leadership) = &mut self.leadership else {
             return;
         };
         let rounds = &mut leadership.read_index;
-        let answered = quorum::reached(self.applied.membership.halves(), &self.roster, |server| {
+        let answered = quorum::reached(halves, &self.roster, excused, |server| {
             match leadership.followers.get(&server) {
                 Some(follower) => Claim {
                     reached: follower.answered_round,

@@ -3,6 +3,7 @@
 use directory::ServerId;
 
 use super::Replica;
+use crate::absence::AWAY;
 use crate::command::{Command, OnDisk};
 use crate::lineage::{Lineage, RecoveryMark};
 use crate::quorum::RecoveryState;
@@ -104,10 +105,16 @@ impl Replica {
     }
 
     /// Our log's marks for `server`, newest first, committed or not.
-    pub(super) fn marks_for(&self, server: ServerId) -> impl Iterator<Item = RecoveryMark> {
+    pub(super) fn all_marks_for(&self, server: ServerId) -> impl Iterator<Item = RecoveryMark> {
         let applied = self.applied.marks.get(&server).into_iter().flatten();
         let unapplied = self.unapplied_marks(server).map(|(mark, _)| mark);
         unapplied.chain(applied.copied())
+    }
+
+    /// Those of them that name an incarnation.
+    pub(super) fn marks_for(&self, server: ServerId) -> impl Iterator<Item = RecoveryMark> {
+        self.all_marks_for(server)
+            .filter(|mark| mark.incarnation != AWAY)
     }
 
     /// Those of them that are for a new disk.

@@ -9,7 +9,7 @@ use directory::ServerId;
 use super::Replica;
 use super::leadership::Leadership;
 use crate::Index;
-use crate::quorum::{self, Claim};
+use crate::quorum::Claim;
 
 /// Far beyond any commit on working disks, and beyond a vehicle's first retries.
 const STALL_TIMEOUT: Duration = Duration::from_secs(2);
@@ -27,9 +27,7 @@ impl Replica {
         let Some(leadership) = &self.leadership else {
             return;
         };
-        let held = quorum::reached(self.applied.membership.halves(), &self.roster, |it| {
-            self.live_claim(leadership, it)
-        });
+        let held = self.reached(|it| self.live_claim(leadership, it));
         let (commit, is_all_held) = (self.commit(), held >= self.log().last());
         let progress = &mut self
             .leadership

@@ -6,7 +6,7 @@ use directory::ServerId;
 use types::{FollowerStatus, RaftStatus};
 
 use super::Replica;
-use crate::quorum::RecoveryState;
+use crate::quorum::{Claim, RecoveryState};
 
 /// Without a leader every voter campaigns, and so is heard, well within this long.
 const ABSENT_AFTER: Duration = Duration::from_secs(3);
@@ -33,11 +33,6 @@ impl Replica {
                 self.is_short() && self.is_campaigning() && !self.election.has_grant_from(server);
             is_stuck && (is_absent && membership.has_voter(server) || objects)
         };
-        let mut waiting_for: Vec<_> = self.electors().into_iter().filter(is_awaited).collect();
-        if waiting_for.is_empty() && !self.is_short() {
-            let voters = self.electors().into_iter().chain([self.setup.me]);
-            waiting_for.extend(voters.filter(|&server| self.is_stalled_on(server, now)));
-        }
         let is_blank = |server: &ServerId| match self.peers.get(server) {
             Some(peer) => {
                 (peer.recovery == RecoveryState::Blank
@@ -46,6 +41,28 @@ impl Replica {
             }
             None => *server == self.setup.me && self.own_weight() == RecoveryState::Blank,
         };
+        // To start a voter that the others can do without would end no wait.
+        let needless = self.excused().filter(|&away| {
+            let claim_of = |server| Claim {
+                reached: u64::from(server != away),
+                recovery: if is_blank(&server) {
+                    RecoveryState::Blank
+                } else {
+                    RecoveryState::Recovering
+                },
+            };
+            self.reached(claim_of) > 0
+        });
+        let needed = || {
+            self.electors()
+                .into_iter()
+                .filter(|&it| Some(it) != needless)
+        };
+        let mut waiting_for: Vec<_> = needed().filter(is_awaited).collect();
+        if waiting_for.is_empty() && !self.is_short() {
+            let voters = needed().chain([self.setup.me]);
+            waiting_for.extend(voters.filter(|&server| self.is_stalled_on(server, now)));
+        }
         RaftStatus {
             blank: membership
                 .members()

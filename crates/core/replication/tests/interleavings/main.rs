@@ -1,5 +1,6 @@
 //! Orders of events too exact for the random simulation to find, played one message at a time.
 
+mod absences;
 mod bench;
 mod commit_queue;
 mod former_voters;

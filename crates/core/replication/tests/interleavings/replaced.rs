@@ -7,7 +7,7 @@ use wrenfield_replication::{Roster, SavedLog};
 
 use crate::bench::{ALL, Bench, Server};
 
-fn commits(bench: &mut Bench, leader: u16, peers: &[u16], data: &'static str) -> bool {
+pub fn commits(bench: &mut Bench, leader: u16, peers: &[u16], data: &'static str) -> bool {
     bench.lose_mail();
     for _ in 0..2 {
         bench.propose(leader, data);
@@ -108,7 +108,7 @@ fn lose_three(bench: &mut Bench, former: SavedLog) {
     bench.elect(3, &ALL);
 }
 
-fn reboot(bench: &mut Bench, ids: &[u16]) {
+pub fn reboot(bench: &mut Bench, ids: &[u16]) {
     for &id in ids {
         let (log, _) = bench.machine(id);
         bench.start(id, log);

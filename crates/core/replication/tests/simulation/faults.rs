@@ -3,6 +3,7 @@
 
 use std::collections::BTreeSet;
 use std::mem;
+use std::ops::Range;
 use std::time::Duration;
 
 use directory::ServerId;
@@ -135,6 +136,7 @@ impl World {
                     broken >> ((from.0 - 1) * 8 + to.0 - 1) & 1 == 1
                 });
             }
+            Fault::Ambush if self.ambushes_returns => self.ambush_a_return(),
             Fault::Ambush => self.ambush(),
             Fault::Move => self.move_replicas(),
             Fault::Transfer => {
@@ -190,6 +192,36 @@ impl World {
         self.break_links(until, |from, to| {
             remembering.contains(&from) != remembering.contains(&to)
         });
+    }
+
+    /// The case that the fence exists for. A voter that was away returns to just two others, and is cut off again
+    /// as they forget that.
+    fn ambush_a_return(&mut self) {
+        let mut voters = self.target();
+        voters.shuffle(&mut self.rng);
+        self.isolate(&voters[..1], 2500..5000);
+        self.back_up_disks();
+        if self.rng.random() {
+            let while_it_is_marked = ms(self.rng.random_range(0..500));
+            self.run_for(while_it_is_marked);
+        }
+        self.isolate(&voters[..3], 500..3000);
+        voters[1..3].iter().for_each(|&id| self.spoil_disk(id));
+        if self.rng.random() {
+            voters[3..].iter().for_each(|&id| self.restart(id, 100));
+        }
+        let applied = self.checker.applied;
+        self.isolate(&voters[..1], 2000..5000);
+        if self.checker.applied > applied {
+            self.checker.saw("commit after an ambush");
+        }
+    }
+
+    /// Returns as the partition ends.
+    fn isolate(&mut self, side: &[ServerId], milliseconds: Range<u64>) {
+        let until = self.within(milliseconds);
+        self.break_links(until, |from, to| side.contains(&from) != side.contains(&to));
+        self.run_for(until - self.now);
     }
 
     fn break_links(&mut self, until: Duration, is_broken: impl Fn(ServerId, ServerId) -> bool) {

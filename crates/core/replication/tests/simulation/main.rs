@@ -55,6 +55,16 @@ fn nor_do_they_when_replaced_processes_wake() {
 }
 
 #[test]
+fn nor_do_they_when_voters_return_from_being_away() {
+    let seen = run_seeds(|seed, trace| {
+        let mut world = World::new(seed);
+        (world.trace, world.ambushes_returns) = (trace, true);
+        run_in(world)
+    });
+    assert!(seen.contains_key("commit after an ambush") || is_replay());
+}
+
+#[test]
 fn a_seed_replays_its_run() {
     assert_eq!(run(1, false), run(1, false));
 }

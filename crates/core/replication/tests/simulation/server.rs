@@ -219,6 +219,8 @@ impl World {
         // The operator's command is repeated for ever.
         process.replica.bootstrap(&self.bootstrapped);
         process.replica.tick(now);
+        // As if no other voter heard it, so that marks are often mistaken.
+        process.replica.mark_any_absentee(|_, _| false);
         process.replica.reconfigure(target);
         if process.replica.leading().is_some() && self.rng.random_bool(self.workload.chance) {
             process.tokens += 1;

@@ -41,6 +41,8 @@ pub struct World {
     pub trace: bool,
     /// Whether a server that moves leaves its process frozen, and not ended.
     pub machines_freeze: bool,
+    /// Whether an ambush lies in wait for a voter that has been away.
+    pub ambushes_returns: bool,
     pub servers: BTreeMap<ServerId, Server>,
     pub network: Network,
     pub checker: Checker,
@@ -95,6 +97,7 @@ impl World {
             now: Duration::ZERO,
             trace: false,
             machines_freeze: false,
+            ambushes_returns: false,
             servers: SERVERS
                 .map(|id| (id, Server::new(INITIAL_VOTERS.contains(&id))))
                 .into(),
