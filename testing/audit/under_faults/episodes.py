@@ -85,6 +85,41 @@ def wake_a_replaced_server(stage):
     stage.heal()
 
 
+def cut_power_amid_maintenance(stage):
+    """A voter that has been away returns to just two others, and stops again. The rest then black out, and
+    those two come back on snapshots from before its return. Every report must be acknowledged without it."""
+    g = stage.g
+    absent, *pair = stage.dice.sample(stage.dice.choice(g.status()["shards"])["voters"], 3)
+    others, layout = sorted(stage.members - {absent}), stage.layout()
+    stage.record("fault", kind="maintenance", servers=[absent, *others], length=60 * stage.patience)
+    stage.say(f"  server {absent} is away, and will return to {pair}")
+    stage.kill(absent)
+    time.sleep(8 * stage.patience)
+    for server in pair:
+        stage.kill(server)
+        shutil.copytree(g.data(server), f"{stage.root}/away{server}", ignore=shutil.ignore_patterns("origin"))
+        g.start(server)
+    time.sleep(3)
+
+    def return_and_black_out():
+        g.start(absent)
+        time.sleep(6)
+        stage.kill(absent, *others, reboot=True)
+
+    stage.cut([absent, *pair], 0, meanwhile=return_and_black_out)
+    for server in pair if layout else []:
+        shutil.rmtree(g.data(server))
+        os.rename(f"{stage.root}/away{server}", g.data(server))
+        stage.record("fault", kind="back to a snapshot", servers=[server])
+    g.start(*others)
+    if layout:  # Otherwise those two have kept its return, and rightly wait for it.
+        stage.quieten()
+        stage.world.set(loaded=True)
+    g.start(absent)
+    stage.calm_since = now()
+    stage.heal()
+
+
 def lose_three_servers(stage):
     """Once all is quiet and in five copies, so that the unsafe recovery has no excuse for losing anything."""
     g = stage.g

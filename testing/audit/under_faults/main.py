@@ -36,7 +36,7 @@ def main():
     parser.add_argument(
         "--also",
         nargs="+",
-        choices=["move", "stale", "wake", "unsafe", "harry", "region", "local", *KINDS],
+        choices=["move", "stale", "wake", "maintenance", "unsafe", "harry", "region", "local", *KINDS],
         default=[],
     )
     parser.add_argument(
@@ -107,6 +107,7 @@ def main():
         for name, episode in (
             ("stale", episodes.use_a_stale_folder),
             ("wake", episodes.wake_a_replaced_server),
+            ("maintenance", episodes.cut_power_amid_maintenance),
             ("unsafe", episodes.lose_three_servers),
         ):
             if name in options.also:

@@ -23,6 +23,7 @@ mod hung_disks;
 mod late_commands;
 mod lies;
 mod lost_spans;
+mod maintenance;
 mod missing_disks;
 mod overload;
 mod queries;

@@ -9,13 +9,13 @@ const MINUTE: Duration = Duration::from_secs(60);
 const SECOND: Duration = Duration::from_secs(1);
 
 /// Returns once they have started again, with a report due from each vehicle.
-fn restart_two(seed: u64, stop: fn(ServerId) -> Fault) -> (World, ServerId) {
+fn restart_two(seed: u64, away_for: Duration, stop: fn(ServerId) -> Fault) -> (World, ServerId) {
     let mut world = World::new(seed, Shape::calm(5, 1, 8));
     world.is_reporting = true;
     world.run_until_whole(MINUTE);
     let [away, others @ ..] = [0, 1, 2].map(|nth| ServerId(1 + (seed as u16 + nth) % 5));
     world.inflict(Fault::CutPower(away));
-    world.run_for(10 * SECOND);
+    world.run_for(away_for);
     others.into_iter().for_each(|id| world.inflict(stop(id)));
     world.run_for(SECOND);
     others
@@ -28,13 +28,21 @@ fn restart_two(seed: u64, stop: fn(ServerId) -> Fault) -> (World, ServerId) {
 #[test]
 fn after_a_crash_or_a_planned_stop_acks_resume_without_the_one_that_is_away() {
     for (seed, stop) in (0..10).zip([Fault::Kill, Fault::Terminate].into_iter().cycle()) {
-        restart_two(seed, stop).0.run_until_acked(5 * SECOND);
+        restart_two(seed, 10 * SECOND, stop)
+            .0
+            .run_until_acked(5 * SECOND);
     }
 }
 
 #[test]
-fn after_a_power_cut_they_wait_for_it() {
-    let (mut world, away) = restart_two(0, Fault::CutPower);
+fn after_a_power_cut_they_do_so_too_if_it_has_been_marked_away() {
+    let (mut world, _) = restart_two(0, 10 * SECOND, Fault::CutPower);
+    world.run_until_acked(5 * SECOND);
+}
+
+#[test]
+fn after_a_power_cut_that_comes_before_that_mark_they_wait_for_it() {
+    let (mut world, away) = restart_two(0, SECOND, Fault::CutPower);
     let acked = |world: &World| {
         (0..8)
             .map(|vehicle| world.acceptances(vehicle))

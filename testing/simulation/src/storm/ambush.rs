@@ -36,7 +36,7 @@ impl Spell<'_> {
     }
 
     /// Returns as the partition ends. Meanwhile the vehicle has reports to save.
-    fn cut_off(&mut self, from: Vec<ServerId>, vehicle: usize) {
+    pub(super) fn cut_off(&mut self, from: Vec<ServerId>, vehicle: usize) {
         let to = self
             .world
             .machines
