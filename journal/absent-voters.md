@@ -80,14 +80,17 @@ Four details came from reading the design against the code:
 
 Each rule was then taken out of the real replicas:
 
-| Taken out | The usual random faults, of 400 seeds | With an ambush for the return, of 400 | Tests in `interleavings/absences.rs` that fail |
-|---|---|---|---|
-| The fence | 0 | 21 | 2 |
-| That the return must be committed | 0 | 15 | 1 |
-| Waiting for it once a log holds its return | 0 | 3 | 1 |
+| Taken out | The usual random faults, of 400 seeds | With an ambush for the return, of 400 |
+|---|---|---|
+| The fence | 0 | 40 |
+| That the return must be committed | 0 | 15 |
+| Waiting for it once a log holds its return | 0 | 3 |
 
 The faults that we already had found none of them, so the replication simulation, the storms and the recorder each have that ambush now.
 With every rule in place, 6,000 seeds of each of the replication simulation's mixes passed.
+
+Our first patch took the fence out of the very function by which a leader knows that it has made the mark. The leader then made one at every tick, which hid half of the losses,
+and the recorder saw only a stall.
 
 In the drill, on a crowded machine, in one run:
 
