@@ -16,6 +16,9 @@ pub struct Counters {
     pub stray: u64,
     /// It had waited too long, the kernel would not take it, or too many were already on a detour.
     pub congested: u64,
+    /// The same, for datagrams through `bulk_listen`.
+    #[serde(default)]
+    pub bulk_congested: u64,
 }
 
 impl AddAssign for Counters {
@@ -27,6 +30,7 @@ impl AddAssign for Counters {
             oversized,
             stray,
             congested,
+            bulk_congested,
         } = other;
         self.to_servers += to_servers;
         self.to_vehicles += to_vehicles;
@@ -34,5 +38,6 @@ impl AddAssign for Counters {
         self.oversized += oversized;
         self.stray += stray;
         self.congested += congested;
+        self.bulk_congested += bulk_congested;
     }
 }

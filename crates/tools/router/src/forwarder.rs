@@ -154,7 +154,8 @@ impl Forwarder {
     fn drop_requests(&mut self, shared: &Shared) -> io::Result<()> {
         let until = shared.now() + MAX_QUEUE_AGE / 2;
         loop {
-            shared.counters().congested += self.vehicles.receive(&mut self.incoming)? as u64;
+            self.switch.counters.congested += self.vehicles.receive(&mut self.incoming)? as u64;
+            self.count(shared);
             if !self.incoming.is_full() || shared.now() >= until {
                 return Ok(());
             }
@@ -181,7 +182,19 @@ impl Forwarder {
         switch.counters.to_servers += inward.datagrams as u64;
         switch.counters.to_vehicles += outward.datagrams as u64;
         switch.counters.congested += (inward.dropped + outward.dropped) as u64;
-        *shared.counters() += mem::take(&mut switch.counters);
+        self.count(shared);
+    }
+
+    fn count(&mut self, shared: &Shared) {
+        let mut counters = mem::take(&mut self.switch.counters);
+        if self.is_for_bulk(shared) {
+            counters.bulk_congested = mem::take(&mut counters.congested);
+        }
+        *shared.counters() += counters;
+    }
+
+    fn is_for_bulk(&self, shared: &Shared) -> bool {
+        shared.bulk_address == Some(self.switch.listen)
     }
 }
 

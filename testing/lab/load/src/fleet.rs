@@ -138,7 +138,7 @@ impl<'a> Fleet<'a> {
         let (busy, is_over) = (&AtomicUsize::new(workers.len()), &AtomicBool::new(false));
         let readers = &Readers::new(world, record)?;
         lock(record).note(Note::Began { at: zero });
-        let dropped_before = router.status()?.counters.congested;
+        let before = router.status()?.counters;
 
         let mut jobs: Vec<Box<dyn FnOnce() -> Result<(), Error> + Send>> = Vec::new();
         for worker in workers {
@@ -162,9 +162,11 @@ impl<'a> Fleet<'a> {
             steered.and(flaps.send_home(router))
         }));
         in_parallel("worker", remote, jobs, |job| job())?;
+        let after = router.status()?.counters;
         lock(record).note(Note::Strain {
             longest_put_off_us: remote.progress().longest_put_off.as_micros() as u64,
-            router_dropped: router.status()?.counters.congested - dropped_before,
+            router_dropped: after.congested - before.congested,
+            router_dropped_bulk: after.bulk_congested - before.bulk_congested,
         });
         Ok(Drained { fleet: self })
     }

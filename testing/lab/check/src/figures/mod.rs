@@ -51,11 +51,14 @@ pub struct Figures {
     /// Without the reports whose vehicle lost a datagram to the link's `loss` while they waited.
     pub wait_ms_without_loss: ByClass<Summary>,
     pub query_ms: Queries,
+    /// With `#` for each number in the message.
+    pub query_errors_by_reason: BTreeMap<String, u64>,
     pub driver_lag_ms: Summary,
     /// The longest that a driver put off a backlog's packet or a hello, to send fresh reports first.
     pub driver_put_off_ms: Option<f64>,
-    /// Datagrams that the drivers' routers had no time for.
+    /// Datagrams that the drivers' routers had no time for: of vehicles with no backlog, and with one.
     pub router_dropped: Option<u64>,
+    pub router_dropped_bulk: Option<u64>,
     pub per_report: PerReport,
     pub disk: disk::Disk,
     pub wan: Option<site_links::Wan>,
@@ -168,7 +171,8 @@ impl Tally {
                 Note::Strain {
                     longest_put_off_us,
                     router_dropped,
-                } => Some((longest_put_off_us, router_dropped)),
+                    router_dropped_bulk,
+                } => Some([longest_put_off_us, router_dropped, router_dropped_bulk]),
                 _ => None,
             })
         };
@@ -202,18 +206,22 @@ impl Tally {
             wait_ms_without_loss: waits.without_loss.summaries(),
             query_ms: Queries {
                 count: traffic.queries,
-                errors: traffic.query_errors,
+                errors: traffic.query_errors.values().sum(),
                 p50: queries.p50,
                 p99: queries.p99,
                 answers_by_second: traffic.answers,
             },
+            query_errors_by_reason: traffic.query_errors,
             driver_lag_ms: traffic.lag.summary(),
             driver_put_off_ms: strains()
-                .map(|(us, _)| us)
+                .map(|[us, ..]| us)
                 .max()
                 .and_then(|us| ratio(us, 1000)),
             router_dropped: strains()
-                .map(|(_, dropped)| dropped)
+                .map(|[_, dropped, _]| dropped)
+                .reduce(u64::saturating_add),
+            router_dropped_bulk: strains()
+                .map(|[.., dropped]| dropped)
                 .reduce(u64::saturating_add),
             per_report: PerReport {
                 datagrams: ratio(traffic.datagrams, acked),

@@ -22,7 +22,8 @@ pub(super) struct Traffic {
     pub(super) lag: Distribution,
     pub(super) queries: u64,
     pub(super) query_times: Distribution,
-    pub(super) query_errors: u64,
+    /// By reason.
+    pub(super) query_errors: BTreeMap<String, u64>,
     /// By the second in which they were due.
     pub(super) answers: BTreeMap<u64, u64>,
     pub(super) attacks: BTreeMap<AttackKind, u64>,
@@ -72,7 +73,9 @@ impl Traffic {
     fn add_query(&mut self, due: Duration, query: &Query) {
         *self.answers.entry(due.as_secs()).or_default() += u64::from(query.answer.is_ok());
         self.queries += 1;
-        self.query_errors += u64::from(query.answer.is_err());
+        if let Err(error) = &query.answer {
+            *self.query_errors.entry(without_numbers(error)).or_default() += 1;
+        }
         if query.answer.is_ok() || query.took() >= Query::TIMEOUT {
             self.query_times.add_time(query.took());
         }
@@ -107,7 +110,9 @@ impl Traffic {
         self.lag.merge(&other.lag);
         self.queries += other.queries;
         self.query_times.merge(&other.query_times);
-        self.query_errors += other.query_errors;
+        for (reason, errors) in other.query_errors {
+            *self.query_errors.entry(reason).or_default() += errors;
+        }
         for (second, answers) in other.answers {
             *self.answers.entry(second).or_default() += answers;
         }
@@ -118,4 +123,13 @@ impl Traffic {
         self.bytes_from_attackers += other.bytes_from_attackers;
         self.bytes_to_attackers += other.bytes_to_attackers;
     }
+}
+
+/// So that errors which differ only in a server, a session or a time count together.
+fn without_numbers(message: &str) -> String {
+    let has_digit = |word: &str| word.contains(|it: char| it.is_ascii_digit());
+    let words = message
+        .split(' ')
+        .map(|word| if has_digit(word) { "#" } else { word });
+    Vec::from_iter(words).join(" ")
 }

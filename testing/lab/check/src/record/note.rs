@@ -47,6 +47,7 @@ pub enum Note {
     Strain {
         longest_put_off_us: u64,
         router_dropped: u64,
+        router_dropped_bulk: u64,
     },
     /// What a server that was running used in the last 20 s of the workload.
     LateCpu {

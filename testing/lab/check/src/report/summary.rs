@@ -37,13 +37,24 @@ impl Verdict {
                 number(per.wan_bytes),
             ),
             format!(
-                "driver:   lag p99 {} ms, max {}; put off backlogs and hellos by up to {} ms; its router dropped {}",
+                "driver:   lag p99 {} ms, max {}; put off backlogs and hellos by up to {} ms; its router dropped {} fresh, {} bulk",
                 number(it.driver_lag_ms.p99),
                 number(it.driver_lag_ms.max),
                 number(it.driver_put_off_ms),
                 number(it.router_dropped.map(|count| count as f64)),
+                number(it.router_dropped_bulk.map(|count| count as f64)),
             ),
         ];
+        let reasons = it.query_errors_by_reason.iter();
+        if let Some((reason, &count)) = reasons.max_by_key(|(_, count)| **count) {
+            lines.push(format!(
+                "queries:  p99 {} ms; {} of {} failed, {} with {reason:?}",
+                number(it.query_ms.p99),
+                whole(it.query_ms.errors),
+                whole(it.query_ms.count),
+                whole(count),
+            ));
+        }
         if let Some(wan) = &it.wan {
             let queues = || wan.links.iter().flat_map(|link| [&link.up, &link.down]);
             lines.push(format!(

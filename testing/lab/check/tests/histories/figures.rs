@@ -260,3 +260,27 @@ fn radio_bytes_count_ip_and_udp_in_both_directions() {
         56.0
     );
 }
+
+#[test]
+fn errors_of_queries_are_counted_by_reason_whatever_their_numbers() {
+    let mut history = History::empty();
+    for error in ["server 1.2: busy", "server 3.1: busy", "server 1.2: gone"] {
+        let query = Query {
+            audit: false,
+            asked: Asked::From(0),
+            took_us: 10,
+            answer: Err(error.to_owned()),
+        };
+        history
+            .seen
+            .push((1_000, VAN, Seen::Query(Box::new(query))));
+    }
+    let expected = json!({ "query_errors_by_reason": { "server # busy": 2, "server # gone": 1 } });
+    assert_has(&result(&history), expected);
+    assert!(
+        history
+            .judge()
+            .to_string()
+            .contains(r#"3 of 3 failed, 2 with "server # busy""#)
+    );
+}
