@@ -1,5 +1,7 @@
 # Bug 425: the judge could take two welcomes for a range of nonces that was granted twice
 
+Status: fixed.
+
 **Found** by reading the checks for what grows with the fleet. No run had met it.
 
 **Cause.** The start of a welcome's ephemeral key stands for its nonce. The judge also read its first six bytes as a range, whose counts must be one run. Among the

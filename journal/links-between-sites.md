@@ -18,7 +18,7 @@ each core. The five sites sent 413 Mbit/s on average, one of them as much in its
 
 ## What we learned
 
-- **A route's `congctl` replaces whatever a socket chose before it connected.** We know that from the kernel's source, and did not try it. The route is how a run gets
+- **A route's `congctl` replaces whatever a socket chose before it connected.** One that chose Reno had CUBIC once connected, and Reno when it chose again. The route is how a run gets
   CUBIC on a machine whose default is BBR, which would hide most of what loss does.
 - Among `link` events the newest wins whole. Here that would let a burst of loss lift a site's rate, so the newest wins for each setting.
 
