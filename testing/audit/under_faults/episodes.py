@@ -129,6 +129,7 @@ def lose_three_servers(stage):
     stage.heal()
     sites = {server["id"]: server["site"] for server in g.status()["servers"]}
     lost = stage.dice.sample(stage.dice.choice(g.status()["shards"])["voters"], 3)
+    t0 = now()
     stage.record("unsafe_recovery", servers=lost)
     stage.has_recovered_unsafely, stage.calm_since, stage.copies = True, now(), {}
     stage.kill(*lost)
@@ -153,4 +154,5 @@ def lose_three_servers(stage):
     stage.world.set(loaded=True)
     command.join()
     stage.heal()
+    stage.record("unsafe_recovery_ended", t0=t0)
     stage.storm(stage.options.seconds / 3)

@@ -722,11 +722,12 @@ class Judge:
             if "id" in e and any(loss["t1"] < e["t1"] for loss in self.of["unsafe_recovery"]):
                 return  # A cursor may be beyond the cut. The reader is still owed every report.
             since, until = ask.get("since_ms", e.get("since")), ask.get("until_ms")
-            if h == 1 and self.copied < NEVER and (since or until):
-                gap = problem["refusal"]["Lost"]["gap"]
-                ends_in_time = gap["until"] <= 1000 * self.restored or self.dates_step
-                if ends_in_time and (since or 0) < gap["until"] and gap["from"] < (until or NEVER):
-                    return  # It asked for dates that the restore in place has lost.
+            gap = problem["refusal"]["Lost"]["gap"]
+            if (since or until) and (since or 0) < gap["until"] and gap["from"] < (until or NEVER):
+                ends = [it["t1"] for it in self.of["unsafe_recovery_ended"] if it["t0"] < e["t1"]]
+                ends += [self.restored] if h == 1 and self.copied < NEVER else []
+                if any(gap["until"] <= 1000 * it or self.dates_step for it in ends):
+                    return  # It asked for dates that a restore in place or an unsafe recovery may have lost.
             is_sure = v is not None and not {"since_ms", "until_ms", "last"} & set(ask)
             start = self.skip(h, v, ask.get("from", 0), e["t1"], expiry=True) if is_sure else 0
             stop = max(start + 1, min(ask.get("until", NEVER), start + ask.get("limit", NEVER)))

@@ -176,7 +176,7 @@ impl Shard {
                 bucket: halves[half],
                 ledger: state.ledger.clone(),
                 calendar: state.calendar.clone(),
-                unknown: state.unknown.clone(),
+                unknown: state.spans_for_a_child(),
                 alarms: state.alarms_for(halves[half]),
                 time: state.time,
                 reports_until: state.reports_end(),

@@ -67,7 +67,7 @@ impl Restored {
                 time: self.state.time,
                 inherited_until: self.state.reports_end(),
                 calendar: self.state.calendar.clone(),
-                unknown: self.state.unknown.clone(),
+                unknown: self.state.spans_for_a_child(),
                 alarms: self.state.alarms_for(bucket).into(),
                 ..State::new(child)
             },

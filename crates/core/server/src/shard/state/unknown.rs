@@ -1,5 +1,5 @@
-//! Lost spans: where any session may have had reports that its shard never knew of, since that went on from a backup or
-//! from a cold copy. See journal/lost-spans.md.
+//! Lost spans: where any session may have had reports that its shard never knew of, since that went on from a backup, a
+//! cold copy or an unsafe recovery. See journal/lost-spans.md.
 
 use std::ops::Range;
 
@@ -75,7 +75,30 @@ impl State {
             .filter(move |it| it.start > GroupTime(0) && Some(it.start) <= restored_at)
             .map(|it| self.span_of_dates(it.clone()));
         let last = restored_at.and_then(|at| self.span_before_a_restore_at(at));
-        self.unknown.iter().cloned().chain(blackouts).chain(last)
+        let stored = self.unknown.iter().cloned();
+        (stored.chain(blackouts).chain(last)).chain(self.spans_before_recoveries())
+    }
+
+    /// Those that a child cannot tell from the ledger and the calendar, which it inherits.
+    pub fn spans_for_a_child(&self) -> Vec<Unknown> {
+        let mut spans = self.unknown.clone();
+        // The previous release would have readers of the feed skip what is before a span that has only dates.
+        if self.ledger.version >= GroupVersion::V2 {
+            spans.extend(self.spans_before_recoveries());
+        }
+        spans
+    }
+
+    /// From the last report that each unsafe recovery kept, or from the log's first entry if that is later.
+    fn spans_before_recoveries(&self) -> impl Iterator<Item = Unknown> {
+        let before_the_log =
+            (self.calendar.blackouts().first()).filter(|it| it.start == GroupTime(0));
+        let began = before_the_log.map_or(GroupTime(0), |it| it.end);
+        (self.manifest.cuts.iter())
+            .filter(|it| it.recovery > 0)
+            .map(move |it| it.end.max(began)..it.at)
+            .filter(|it| !it.is_empty())
+            .map(|it| self.span_of_dates(it))
     }
 
     /// The history that is lost may have run until the restore, or the clocks have been slow until then. `None` if the
