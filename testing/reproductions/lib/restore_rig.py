@@ -7,6 +7,7 @@ import json
 import os
 import re
 import shutil
+import signal
 import subprocess as sp
 import sys
 import tempfile
@@ -104,14 +105,26 @@ class Fleet(Rig):
         link does that."""
         self.copied = list(self.servers)
         self.stop()
+        self.copy_disks(snapshot)
+        self.start(*self.copied)
+        self.await_health()
+
+    def take_snapshots_while_running(self):
+        self.copied = list(self.servers)
+        for process in self.servers.values():
+            process.send_signal(signal.SIGSTOP)
+            os.waitpid(process.pid, os.WUNTRACED)
+        self.copy_disks(snapshot=True)
+        for process in self.servers.values():
+            process.send_signal(signal.SIGCONT)
+
+    def copy_disks(self, snapshot):
         for server in self.copied:
             copy = f"{self.root}/copy{server}"
             sp.run(["cp", "-a", self.data(server), copy], check=True)
             if snapshot:
                 os.remove(f"{copy}/origin"), os.link(f"{self.data(server)}/origin", f"{copy}/origin")
         self.is_snapshot = snapshot
-        self.start(*self.copied)
-        self.await_health()
 
     def return_to_cold_copy(self):
         self.lose_every_disk()

@@ -1,7 +1,7 @@
 //! Whether a session's revocations, erasures and new keys would survive a return to snapshots of every disk.
 //!
 //! They would once the store has a later footprint, so that the returned shard serves nobody, and a backup with them,
-//! from which `restore` repeats them.
+//! from which `restore` repeats them. Snapshots may be from before a split, so each ancestor needs both from after it closed.
 
 use replication::Replica;
 use types::BackupDelay;
@@ -62,7 +62,7 @@ impl Shard {
         let awaited = self.leader.as_ref()?.backup_requests.awaited_by(session);
         let (backed_up, directory) = self.backups.requests_stored(self.state.stage, cx)?;
         let name = SessionId::new(Prefix(0), session.0).0;
-        let stored = backed_up.min(self.footprints.requests_stored(cx)?);
+        let stored = backed_up.min(self.footprints.requests_stored(self.state.stage, cx)?);
         Some(stored >= awaited && (!is_blocked || directory.blocked_names.contains(name)))
     }
 }

@@ -9,7 +9,10 @@ use directory::GroupVersion;
 use rand::Rng;
 use replication::Replica;
 
-use super::{Shard, state::State};
+use super::{
+    Shard,
+    state::{Stage, State},
+};
 use crate::{Checkpoint, Footprint, Footprinted, Job, LogOutline, context::Context};
 
 /// Snapshots of a running group can lack this much and go unnoticed. Even a shard with no reports must notice, or it
@@ -49,6 +52,7 @@ struct Attempt {
     url: String,
     began: Duration,
     requests: u64,
+    stage: Stage,
 }
 
 /// Until an upgrade from release 0.1.0 is finalised, backups must do instead. A group that is shut serves nobody.
@@ -87,9 +91,9 @@ impl Footprints {
         self.is_behind_the_backup = true;
     }
 
-    /// How many requests the last footprint in the present store covers.
-    pub fn requests_stored(&self, cx: &Context) -> Option<u64> {
-        let (last, outcome) = self.last.as_ref()?;
+    /// How many requests the last footprint in the present store covers, if it was left at this stage.
+    pub fn requests_stored(&self, stage: Stage, cx: &Context) -> Option<u64> {
+        let (last, outcome) = self.last.as_ref().filter(|it| it.0.stage == stage)?;
         (*outcome != Footprinted::NotOurStore && Some(&last.url) == cx.directory().store_of(cx.me))
             .then_some(last.requests)
     }
@@ -150,9 +154,9 @@ impl Shard {
             return cx.now >= ours.first_at || ours.requests > 0;
         };
         ours.obstacle.is_some()
-            || last.requests != ours.requests
+            || (last.requests, last.stage) != (ours.requests, self.state.stage)
             || last.footprint.index != self.last_entry.index && cx.now >= last.began + RENEW_EVERY
-            || ours.is_behind_the_backup && directory.may_write_to_store(cx.me)
+            || ours.is_behind_the_backup
             || last.footprint.history != directory.history()
             || last.footprint.recovery != self.state.ledger.unsafe_recoveries()
             || Some(&last.url) != directory.store_of(cx.me)
@@ -169,6 +173,7 @@ impl Shard {
             url: cx.directory().store_of(cx.me)?.clone(),
             began: cx.now,
             requests: ours.requests,
+            stage: self.state.stage,
         });
         ours.is_behind_the_backup = false;
         Some(Job::LeaveFootprint {
