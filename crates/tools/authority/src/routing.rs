@@ -107,6 +107,14 @@ impl Plan {
                 false => Ok(()),
             };
         };
+        let is_no_router = |ip: &&IpAddr| {
+            ip.is_unspecified() || own.contains(&Some(**ip)) || anycast.ips().any(|it| it == **ip)
+        };
+        if let Some(ip) = bgp.neighbors.iter().find(is_no_router) {
+            return Err(format!(
+                "would be its own BGP neighbor at {ip}; give its router's address"
+            ));
+        }
         if bgp.local_as == 0 || bgp.neighbor_as == 0 {
             return Err("has the AS number 0, which BGP forbids; give the real one".into());
         }

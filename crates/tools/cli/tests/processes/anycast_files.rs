@@ -77,6 +77,9 @@ fn a_list_that_would_strand_vehicles_is_refused_with_its_cause() {
         ("anycast 192.0.2.1/24", "", "no IPv4 anycast address"),
         ("10.0.1.12", "10.0.1.12 7110", "the same port"),
         ("10.0.1.12", "192.0.2.1", "an address of its own"),
+        ("10.0.1.1 ", "10.0.1.11 ", "its own BGP neighbor"),
+        ("10.0.1.1 ", "192.0.2.1 ", "its own BGP neighbor"),
+        ("10.0.1.1 ", "0.0.0.0 ", "its own BGP neighbor"),
         ("65102", "65002", "its router's AS number"),
         ("bgp as 65102", "# ", "server 3, in site madrid, has no BGP"),
         (
