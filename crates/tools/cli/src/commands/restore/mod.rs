@@ -247,7 +247,8 @@ fn check_none_was_left(
         };
         let taken = found.values().filter(|(_, source)| source.url == *url);
         let taken = Vec::from_iter(taken.map(|(backup, _)| backup));
-        let is_followed = sources.iter().any(|it| it.url == note.to);
+        let next = sources.iter().find(|it| it.url == note.to);
+        let is_followed = next.is_some();
         // A store that was left before its first backup must still send the operator to the next.
         let is_beside_the_point =
             taken.is_empty() && (note.to.is_empty() || is_complete || is_followed);
@@ -258,6 +259,13 @@ fn check_none_was_left(
             || taken.iter().any(|it| note.is_before(it))
         {
             continue;
+        }
+        // The next store began as a copy, and lacks whatever was backed up here between that and the move.
+        if let Some(next) = next {
+            let copied = backups::latest(&next.store, group).with_context(|| next.url.clone())?;
+            if (taken.iter()).all(|it| copied.contains_key(&it.shard.prefix().root())) {
+                continue;
+            }
         }
         let out_of_date = |went: &str| {
             format!(
@@ -272,7 +280,7 @@ fn check_none_was_left(
                 "was restored in place and went on with {to}, which you should check and give as --from too"
             )))),
             to => bail!(Moved(out_of_date(&format!(
-                "moved to {to}, which you should check and give as --from"
+                "moved to {to}, which you should check and give as --from, together with --from {url}"
             )))),
         }
     }
