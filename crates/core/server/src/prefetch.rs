@@ -13,6 +13,12 @@ pub fn prefetch<T>(items: &[T]) {
     }
 }
 
+/// Likewise, for only the line in which `item` begins.
+#[inline]
+pub fn prefetch_start<T>(item: &T) {
+    prefetch_line(std::ptr::from_ref(item).cast());
+}
+
 #[cfg(target_arch = "x86_64")]
 #[allow(unsafe_code)]
 fn prefetch_line(address: *const u8) {

@@ -2,33 +2,42 @@
 //!
 //! A replica stops at a committed record that would leave a gap or a repeat, since to pass over it could lose what was
 //! acknowledged. So a follower must keep such a record out of its log, where nobody can yet have been told of it.
+//!
+//! Four followers do this for every report, so each entry is read once, and is checked and counted by one lookup a record.
 
-use std::collections::HashMap;
+use std::num::NonZeroU64;
 
 use bytes::Bytes;
 use directory::Milestone;
-use replication::Replica;
+use replication::{Entry, Replica};
 use wire::SessionId;
 
 use super::{
     Memtable, decompress,
     entry::{Record, Records},
     session_snapshot,
+    table::{QuarterLine, Table},
 };
 use crate::Checkpoint;
 
-type Counts = HashMap<SessionId, Count, foldhash::fast::FixedState>;
+/// This many lookups are begun before the first is needed, so that they wait for memory together.
+const LOOKUPS_AT_ONCE: usize = 64;
 
 pub(crate) struct Numbering {
     through: Milestone,
-    counts: Counts,
+    counts: Table<Count, QuarterLine>,
 }
 
-#[derive(Clone, Copy, Default)]
-struct Count {
-    next: u64,
-    /// It has saved reports in this shard, so it can no longer be imported.
-    has_own: bool,
+/// A session's next number, and in the lowest bit whether it has saved reports in this shard, after which it can no
+/// longer be imported. One is added, so that zero can mark a free slot.
+#[derive(Clone, Copy)]
+struct Count(NonZeroU64);
+
+/// What a record does to its session's count.
+#[derive(Clone, Copy)]
+enum Step {
+    Save { first_seq: u64, reports: u64 },
+    Import { next: u64 },
 }
 
 impl Numbering {
@@ -41,15 +50,14 @@ impl Numbering {
         memtable: &Memtable,
         replica: &Replica,
     ) -> Self {
-        let earlier =
-            earlier.filter(|it| it.through.index <= through.index && replica.has_entry(it.through));
+        let earlier = earlier.filter(|it| it.through.index <= through.index && it.is_of(replica));
         let mut numbering = earlier.unwrap_or_else(|| {
             let mut applied = Self::of(memtable.session_snapshot(), replica.milestone());
-            memtable.entries().for_each(|(_, it)| applied.add(it));
+            memtable.entries().for_each(|(_, it)| _ = applied.add(it));
             applied
         });
         let since = replica.proposals_in(numbering.through.index + 1..=through.index);
-        since.for_each(|it| numbering.add(&decompress(it).unwrap_or_default()));
+        numbering.add_logged(since);
         Self {
             through,
             ..numbering
@@ -60,61 +68,150 @@ impl Numbering {
     pub fn fits_under_log(checkpoint: &Checkpoint, replica: &Replica) -> bool {
         let at = checkpoint.at.milestone();
         let kept = replica.proposals_in(at.index + 1..=u64::MAX);
-        !replica.has_entry(at) || Self::of(&checkpoint.session_snapshot, at).leads_to(kept)
+        !replica.has_entry(at) || Self::of(&checkpoint.session_snapshot, at).add_logged(kept)
     }
 
-    /// Whether these entries, which come straight from a log, can be read and may come next.
-    pub fn leads_to<'a>(&self, mut entries: impl Iterator<Item = &'a Bytes>) -> bool {
-        let mut changed = Counts::default();
-        entries.all(|entry| {
-            let entry = decompress(entry).unwrap_or_default();
-            super::is_readable(&entry)
-                && Records::of(&entry).into_iter().flatten().all(|record| {
-                    record.session().is_none_or(|id| {
-                        let before = || self.counts.get(&id).copied().unwrap_or_default();
-                        changed.entry(id).or_insert_with(before).add(&record)
-                    })
-                })
-        })
+    /// As it will be once the replica has taken `entries`. `None` if they cannot be read, or may not come next.
+    ///
+    /// If it then does not take them, the result is not [of](Self::is_of) its log, and must be dropped at once.
+    pub fn after(mut self, entries: &[Entry]) -> Option<Self> {
+        if let Some(&Entry { term, index, .. }) = entries.last() {
+            self.through = Milestone { term, index };
+        }
+        self.add_logged(entries.iter().filter_map(replication::proposal_in))
+            .then_some(self)
+    }
+
+    /// Whether `replica` holds the last entry that was counted.
+    pub fn is_of(&self, replica: &Replica) -> bool {
+        replica.has_entry(self.through)
     }
 
     fn of(session_snapshot: &[u8], through: Milestone) -> Self {
-        let counts = session_snapshot::rows(session_snapshot).iter().map(|row| {
+        let rows = session_snapshot::rows(session_snapshot);
+        let mut counts = Table::with_room_for(rows.len());
+        for row in rows {
             let next = session_snapshot::decode(row).position.next;
-            let has_own = next != session_snapshot::inherited_in(row);
-            (session_snapshot::id_in(row), Count { next, has_own })
-        });
-        let counts = counts.collect();
+            *counts.get_or_add(session_snapshot::id_in(row)) =
+                Count::new(next, next != session_snapshot::inherited_in(row));
+        }
         Self { through, counts }
     }
 
-    fn add(&mut self, entry: &[u8]) {
-        for record in Records::of(entry).into_iter().flatten() {
-            if let Some(id) = record.session() {
-                self.counts.entry(id).or_default().add(&record);
+    /// Like [`Self::add`], for entries that come straight from a log.
+    fn add_logged<'a>(&mut self, mut entries: impl Iterator<Item = &'a Bytes>) -> bool {
+        entries.all(|it| decompress(it).is_some_and(|it| self.add(&it)))
+    }
+
+    /// Returns whether the entry can be read to its end, has its records in order, and may come next.
+    /// If not, some of it may have been counted.
+    fn add(&mut self, entry: &[u8]) -> bool {
+        let Some(mut records) = Records::of(entry) else {
+            return false;
+        };
+        let mut steps = [(SessionId(0), Step::Import { next: 0 }); LOOKUPS_AT_ONCE];
+        let (mut waiting, mut last) = (0, None);
+        for record in records.by_ref() {
+            // Commands have no session, so they come first.
+            if record.session() < last {
+                return false;
+            }
+            last = record.session();
+            steps[waiting] = match record {
+                Record::Reports {
+                    session,
+                    first_seq,
+                    reports,
+                    ..
+                } => {
+                    let reports = reports.count() as u64;
+                    (session, Step::Save { first_seq, reports })
+                }
+                Record::Import { session, fields } => {
+                    let imported = session_snapshot::decode_fields(fields);
+                    if !imported.has_room_to_count() {
+                        return false;
+                    }
+                    let next = imported.position.next;
+                    (session, Step::Import { next })
+                }
+                _ => continue,
+            };
+            self.counts.prefetch(steps[waiting].0);
+            waiting = (waiting + 1) % LOOKUPS_AT_ONCE;
+            if waiting == 0 && !self.take(&steps) {
+                return false;
             }
         }
+        self.take(&steps[..waiting]) && records.rest.is_empty()
+    }
+
+    fn take(&mut self, steps: &[(SessionId, Step)]) -> bool {
+        (steps.iter()).all(|&(id, step)| self.counts.get_or_add(id).take(step))
+    }
+}
+
+impl Default for Count {
+    fn default() -> Self {
+        Self::new(0, false)
     }
 }
 
 impl Count {
-    /// Returns whether the record may come next.
-    fn add(&mut self, record: &Record<'_>) -> bool {
-        match *record {
-            Record::Reports {
-                first_seq, reports, ..
-            } if first_seq == self.next => {
-                self.next += reports.count() as u64;
-                self.has_own |= self.next > first_seq;
+    /// No count that a peer gives reaches 2^62, which leaves as many again to count on.
+    fn new(next: u64, has_own: bool) -> Self {
+        Self(NonZeroU64::MIN.saturating_add(next << 1 | u64::from(has_own)))
+    }
+
+    /// Returns whether the step may come next.
+    fn take(&mut self, step: Step) -> bool {
+        let packed = self.0.get() - 1;
+        let (next, has_own) = (packed >> 1, packed & 1 == 1);
+        *self = match step {
+            Step::Save { first_seq, reports } if first_seq == next => {
+                Self::new(next + reports, has_own || reports > 0)
             }
-            Record::Import { fields, .. } if !self.has_own => {
-                let session = session_snapshot::decode_fields(fields);
-                self.next = session.position.next;
-                return session.has_room_to_count();
-            }
-            Record::Reports { .. } | Record::Import { .. } => return false,
-            _ => {}
-        }
+            Step::Import { next } if !has_own => Self::new(next, false),
+            _ => return false,
+        };
         true
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use directory::ServerId;
+    use keys::{ClockOffset, GroupTime};
+
+    use super::*;
+    use crate::shard::state::{Run, entry::Draft};
+
+    fn entry(first_seqs: impl Iterator<Item = u64>) -> Bytes {
+        let (mut draft, mut run) = (Draft::after(GroupTime(0), ClockOffset(0)), Vec::new());
+        for (session, first_seq) in (0..).map(SessionId).zip(first_seqs) {
+            draft.push(&Record::Reports {
+                session,
+                first_seq,
+                via: ServerId(1),
+                reports: Run::append([&b"here"[..]; 2].into_iter(), &mut run),
+            });
+        }
+        draft.finish()
+    }
+
+    #[test]
+    fn a_gap_or_a_repeat_is_found_wherever_in_an_entry_it_is() {
+        let sessions = 0..2 * LOOKUPS_AT_ONCE + 3;
+        for odd_one in sessions.clone() {
+            for its_seq in [1, 2, 3] {
+                let mut numbering = Numbering::of(&[], Milestone { term: 0, index: 0 });
+                assert!(numbering.add(&entry(sessions.clone().map(|_| 0))));
+                let seq_of = |session| if session == odd_one { its_seq } else { 2 };
+                assert_eq!(
+                    numbering.add(&entry(sessions.clone().map(seq_of))),
+                    its_seq == 2
+                );
+            }
+        }
     }
 }

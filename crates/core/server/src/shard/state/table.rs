@@ -1,40 +1,47 @@
 //! A map from session ids, laid out so that a batch of lookups waits for memory only once.
 //!
-//! A busy shard's table is far larger than the cache, and its leader looks up every report in it.
+//! A busy shard's table is far larger than the cache, and each replica looks up every report in one.
 //! The standard map finds an entry by two reads, the second of which depends on the first. Here a
-//! session is one cache line whose place follows from its id alone, so a whole batch can be fetched
+//! session is in one cache line whose place follows from its id alone, so a whole batch can be fetched
 //! side by side. Sessions are never removed, which leaves nothing else to build.
 
 use std::mem;
 
 use wire::SessionId;
 
-use crate::prefetch::prefetch;
+use crate::prefetch::prefetch_start;
 
 /// Fuller than this, a search would too often run on into lines that were not fetched.
 const MAX_PERCENT_FULL: usize = 70;
 
 #[derive(Clone, Copy)]
 #[repr(align(64))]
-struct Slot<T>(Option<(SessionId, T)>);
+pub(crate) struct WholeLine;
+
+#[derive(Clone, Copy)]
+#[repr(align(16))]
+pub(crate) struct QuarterLine;
+
+#[derive(Clone, Copy)]
+struct Slot<T, Size>(Option<(SessionId, T)>, [Size; 0]);
 
 /// A session is in its home slot, or in the first that was free after it.
-pub(crate) struct Table<T> {
-    slots: Vec<Slot<T>>,
+pub(crate) struct Table<T, Size = WholeLine> {
+    slots: Vec<Slot<T, Size>>,
     len: usize,
 }
 
-impl<T: Copy + Default> Table<T> {
+impl<T: Copy + Default, Size: Copy> Table<T, Size> {
     pub fn with_room_for(sessions: usize) -> Self {
         const {
             assert!(
-                size_of::<Slot<T>>() == 64,
-                "a session must fit in a cache line"
+                size_of::<Slot<T, Size>>() == align_of::<Size>(),
+                "a session must fit in its share of a cache line"
             )
         };
         let slots = (sessions * 100 / MAX_PERCENT_FULL + 1).next_power_of_two();
         Self {
-            slots: vec![Slot(None); slots],
+            slots: vec![Slot(None, []); slots],
             len: 0,
         }
     }
@@ -78,7 +85,8 @@ impl<T: Copy + Default> Table<T> {
 
     pub fn prefetch(&self, id: SessionId) {
         let home = self.home(id);
-        prefetch(&self.slots[home..self.slots.len().min(home + 2)]);
+        prefetch_start(&self.slots[home]);
+        prefetch_start(&self.slots[self.wrap(home + 1)]);
     }
 
     /// Where the session is, or would go. Some slot is always free.
@@ -101,13 +109,13 @@ impl<T: Copy + Default> Table<T> {
     }
 
     fn grow(&mut self) {
-        let doubled = vec![Slot(None); self.slots.len() * 2];
+        let doubled = vec![Slot(None, []); self.slots.len() * 2];
         for (id, session) in mem::replace(&mut self.slots, doubled)
             .into_iter()
             .filter_map(|slot| slot.0)
         {
             let place = self.place(id);
-            self.slots[place] = Slot(Some((id, session)));
+            self.slots[place] = Slot(Some((id, session)), []);
         }
     }
 }
