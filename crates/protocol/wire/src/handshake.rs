@@ -76,7 +76,7 @@ impl Hello {
     ) -> Result<Greeted, Unwelcome> {
         let mut noise = noise::start(
             self.key,
-            noise::Key::Private(handshake_key.clone()),
+            noise::Key::private(handshake_key.clone()),
             ephemeral,
             None,
         );

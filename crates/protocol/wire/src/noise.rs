@@ -14,7 +14,7 @@ pub(crate) type Transport = CipherState<AesGcmSiv>;
 pub(crate) fn start(key: KeyId, own: Key, ephemeral: Secret, peer: Option<PublicKey>) -> Handshake {
     let mut prologue = *b"wrenfield 3??????";
     prologue[11..].copy_from_slice(&key.to_bytes());
-    let (ephemeral, peer) = (Key::Private(ephemeral), peer.map(|peer| peer.0));
+    let (ephemeral, peer) = (Key::private(ephemeral), peer.map(|peer| peer.0));
     Handshake::new(
         patterns::noise_ik(),
         peer.is_some(),
@@ -57,6 +57,9 @@ impl U8Array for Secret {
 #[derive(Clone)]
 pub(crate) enum Key {
     Private(Secret),
+    /// The same, with the work that each use would repeat already done.
+    #[cfg(feature = "std")]
+    Pair(Secret, crypto::KeyPair),
     /// Stands in, for one message, for a key that we cannot read. In each message of IK the initiator's
     /// static key meets just one other, so what they agree on can be worked out beforehand.
     Agreed {
@@ -66,6 +69,17 @@ pub(crate) enum Key {
 }
 
 impl Key {
+    #[cfg(feature = "std")]
+    pub fn private(secret: Secret) -> Self {
+        let pair = crypto::KeyPair::new(secret.expose());
+        Self::Pair(secret, pair)
+    }
+
+    #[cfg(not(feature = "std"))]
+    pub fn private(secret: Secret) -> Self {
+        Self::Private(secret)
+    }
+
     pub fn agreed(own: &impl PrivateKey, public: PublicKey, peer: &PublicKey) -> Option<Self> {
         // Zeros come from a point of low order, which a secure element may not refuse.
         let shared = own
@@ -93,13 +107,19 @@ impl U8Array for Key {
     }
 
     fn as_slice(&self) -> &[u8] {
-        let (Self::Private(secret) | Self::Agreed { shared: secret, .. }) = self;
-        secret.expose()
+        match self {
+            Self::Private(secret) | Self::Agreed { shared: secret, .. } => secret.expose(),
+            #[cfg(feature = "std")]
+            Self::Pair(secret, _) => secret.expose(),
+        }
     }
 
     fn as_mut(&mut self) -> &mut [u8] {
-        let (Self::Private(secret) | Self::Agreed { shared: secret, .. }) = self;
-        &mut secret.0
+        match self {
+            Self::Private(secret) | Self::Agreed { shared: secret, .. } => &mut secret.0,
+            #[cfg(feature = "std")]
+            Self::Pair(..) => unreachable!("the library changes no key that it is given"),
+        }
     }
 
     fn clone(&self) -> Self {
@@ -125,6 +145,8 @@ impl DH for X25519 {
     fn pubkey(own: &Key) -> [u8; 32] {
         match own {
             Key::Private(private) => private.public_key().0,
+            #[cfg(feature = "std")]
+            Key::Pair(_, pair) => pair.public_key(),
             Key::Agreed { public, .. } => public.0,
         }
     }
@@ -132,6 +154,8 @@ impl DH for X25519 {
     fn dh(own: &Key, peer: &[u8; 32]) -> Result<Secret, ()> {
         match own {
             Key::Private(private) => private.agree(&PublicKey(*peer)).ok_or(()),
+            #[cfg(feature = "std")]
+            Key::Pair(_, pair) => pair.agree(peer).map(Secret::new).ok_or(()),
             Key::Agreed { shared, .. } => Ok(Clone::clone(shared)),
         }
     }
