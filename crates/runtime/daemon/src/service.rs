@@ -168,14 +168,17 @@ impl<'p> Service<'p> {
         self.turns += 1;
         self.drain_inbox();
         self.receive_frames();
-        let healthy = self.health == Some(Health::Healthy);
-        let opener = self.server.opener(clock::now());
-        self.process.vehicles.receive(healthy, opener, |opened| {
-            self.server.on_opened(clock::now(), opened, &mut self.out);
-        })?;
+        if self.process.vehicles.may_have_input(clock::now()) {
+            let healthy = self.note_health() == Health::Healthy;
+            let opener = self.server.opener(clock::now());
+            self.process.vehicles.receive(healthy, opener, |opened| {
+                self.server.on_opened(clock::now(), opened, &mut self.out);
+            })?;
+        }
 
         let now = clock::now();
-        if now >= self.cpu_read_at + READ_CPU_EVERY {
+        let takes_readings = now >= self.cpu_read_at + READ_CPU_EVERY;
+        if takes_readings {
             self.cpu_read_at = now;
             self.server
                 .on_cpu_time(now, clock::thread_cpu(), clock::thread_wait());
@@ -183,12 +186,18 @@ impl<'p> Service<'p> {
         let due = self.server.end_turn(now, clock::wall(), &mut self.out);
         self.process.proofs.keep(self.out.proofs.take(), now)?;
         self.carry_out(now);
+        if takes_readings {
+            self.note_health();
+        }
+        Ok(due)
+    }
 
+    fn note_health(&mut self) -> Health {
         let health = self.server.health();
         if self.health.replace(health) != Some(health) {
             info!(?health, "health changed");
         }
-        Ok(due)
+        health
     }
 
     fn drain_inbox(&mut self) {

@@ -110,6 +110,11 @@ impl Replica {
         self.count_acks();
     }
 
+    /// If not, [`Self::synced`] would do nothing.
+    pub fn awaits_a_sync(&self) -> bool {
+        !self.durability.unsynced.is_empty()
+    }
+
     /// The size of the entries that our disk has yet to sync.
     pub fn unsynced_bytes(&self) -> usize {
         self.log().bytes_after(self.persisted())

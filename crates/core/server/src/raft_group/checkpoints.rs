@@ -58,7 +58,7 @@ impl RaftGroup {
 
     /// Our log may be one of only three copies of a flush that the fetched checkpoint lists, and goes once
     /// that checkpoint is saved. So any such flush is first applied and written here in full.
-    pub(super) fn save_any_fetched(
+    pub fn save_any_fetched(
         &mut self,
         cx: &mut Context,
         rpc: &mut Rpc,

@@ -32,7 +32,7 @@ impl Server {
         }
         let initial_voters = &signed.value.incarnations;
         let (mut unsaved, mut can_take_part) = (Vec::new(), self.raft_groups.is_empty());
-        for (&log, raft_group) in &mut self.raft_groups {
+        for (&log, raft_group) in self.raft_groups.iter_mut() {
             let (is_named, is_blank) = (
                 raft_group.replica.bootstrap(initial_voters),
                 raft_group.replica.recovery() == RecoveryState::Blank,

@@ -21,7 +21,7 @@ impl Server {
                     .synced(batch, now, &mut self.load.counters.latencies.sync);
                 return self
                     .raft_groups
-                    .values_mut()
+                    .replicating(|it| it.replica.awaits_a_sync())
                     .for_each(|raft_group| raft_group.replica.synced(batch));
             }
             // The scrubber reads a replica whether or not it runs. One that starts later must not claim what was damaged.

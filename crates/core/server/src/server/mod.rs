@@ -12,6 +12,7 @@ mod disk;
 mod forgeries;
 mod histories;
 mod messages;
+mod ready_set;
 mod replicas;
 mod status;
 mod turn;
@@ -24,6 +25,7 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha12Rng;
 use wire::Secret;
 
+use self::ready_set::ReadySet;
 use crate::{
     Entropy, Job, LogChange, OpenedBatch, Opener, Outbox, Proofs, Request, RequestId, Saved,
     SavedReplica, WorkedHandshake,
@@ -68,7 +70,7 @@ pub struct Server {
     is_directory_unsaved: bool,
     /// The directory that its replicas last went by.
     followed: Arc<Directory>,
-    raft_groups: BTreeMap<LogId, RaftGroup>,
+    raft_groups: ReadySet,
     /// What the disk had of children that the directory does not list. It may be older than they are, or false.
     unlisted: BTreeMap<LogId, SavedReplica>,
     /// The logs that had a folder at the last listing, or have been discarded since.
@@ -132,7 +134,7 @@ impl Server {
             disk_key,
             saved_series,
             is_directory_unsaved: false,
-            raft_groups: BTreeMap::new(),
+            raft_groups: ReadySet::default(),
             unlisted: saved.replicas,
             folders: Vec::new(),
             discarding: Vec::new(),
@@ -258,12 +260,12 @@ impl Server {
     fn leave_history(&mut self) {
         self.ingress.drop_nonces();
         let (layout, began_empty) = (&self.followed.layout, self.cx.disk.began_empty);
-        self.raft_groups.retain(|log, it| {
-            let is_founding = match *log {
+        self.raft_groups.remove_if(|log, it| {
+            let is_founding = match log {
                 LogId::Control => true,
                 LogId::Shard(shard) => shard.is_root() && !layout.is_added_root(shard),
             };
-            is_founding || !began_empty || it.replica.position().index > 0
+            !is_founding && began_empty && it.replica.position().index == 0
         });
     }
 

@@ -16,7 +16,12 @@ use crate::{
 };
 
 impl Shard {
-    /// Call at the end of every turn.
+    /// Whether replication has brought anything for [`Self::end_history_turn`].
+    pub fn has_news_for_history(&self, replica: &Replica) -> bool {
+        self.history.has_news(&self.state, replica)
+    }
+
+    /// Call at the end of every turn that has had such news, or anything else than replication.
     pub fn end_history_turn(
         &mut self,
         replica: &Replica,
@@ -32,6 +37,10 @@ impl Shard {
         let mut output = Output::default();
         self.history.end_turn(&view, &mut output);
         out.jobs.extend(self.carry_out(output, replica, cx, rpc));
+        if self.leader.is_some() && !replica.is_short() {
+            self.reads.silent = self.history.silent(cx.layout());
+            self.reads.silent.extend(rpc.closed_peers());
+        }
     }
 
     pub(super) fn tick_history(

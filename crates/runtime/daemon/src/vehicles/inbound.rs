@@ -153,7 +153,7 @@ impl Inbound {
         self.behind_since.map_or(1, |_| READERS)
     }
 
-    fn is_idle(&self) -> bool {
+    pub fn is_idle(&self) -> bool {
         self.readers.iter().all(Reader::is_idle)
     }
 

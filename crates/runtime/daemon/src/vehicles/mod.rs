@@ -140,6 +140,13 @@ impl VehicleSocket {
         }
     }
 
+    /// If not, [`Self::receive`] would do nothing.
+    pub fn may_have_input(&self, now: Duration) -> bool {
+        self.inbound.readable
+            || !self.inbound.is_idle()
+            || self.dozes_until.is_some_and(|until| now >= until)
+    }
+
     /// Delivers vehicles' datagrams. Probes are answered at the next send.
     pub fn receive(
         &mut self,

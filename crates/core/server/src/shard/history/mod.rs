@@ -64,6 +64,10 @@ pub(crate) struct History {
     manifest_on_disk: Option<Arc<Manifest>>,
     /// Whether the disk was last given any.
     has_tasks: bool,
+    /// The replica's, at the last turn that this took.
+    last_leader: Option<ServerId>,
+    /// Its role has just changed, or it leads and is waiting for leave to propose.
+    is_unsettled: bool,
     wiped: Wiped,
     leader: Option<HistoryLeader>,
 }
@@ -77,6 +81,8 @@ impl History {
             local_pieces: LocalPieces::default(),
             manifest_on_disk: None,
             has_tasks: false,
+            last_leader: None,
+            is_unsettled: true,
             wiped: Wiped::default(),
             leader: None,
         }
@@ -159,8 +165,21 @@ impl History {
         }
     }
 
+    /// Each flush and each change makes another manifest, since we share the last one.
+    pub fn has_news(&self, state: &State, replica: &Replica) -> bool {
+        self.is_unsettled
+            || self.last_leader != replica.leader()
+            || !self.has_shown(&state.manifest)
+    }
+
+    fn has_shown(&self, manifest: &Arc<Manifest>) -> bool {
+        (self.manifest_on_disk.as_ref()).is_some_and(|shown| Arc::ptr_eq(shown, manifest))
+    }
+
     /// Writes and deletes what is due, and tells the leader what is left.
     pub fn end_turn(&mut self, view: &View<'_>, out: &mut Output) {
+        self.last_leader = view.replica.leader();
+        self.is_unsettled = self.leader.is_some() && !view.may_propose;
         self.show_manifest_to_disk(view, out);
         self.flushes.advance(
             view.manifest(),
@@ -242,11 +261,7 @@ impl History {
 
     fn show_manifest_to_disk(&mut self, view: &View<'_>, out: &mut Output) {
         let manifest = &view.state.manifest;
-        if self
-            .manifest_on_disk
-            .as_ref()
-            .is_some_and(|shown| Arc::ptr_eq(shown, manifest))
-        {
+        if self.has_shown(manifest) {
             return;
         }
         self.manifest_on_disk = Some(manifest.clone());
@@ -296,6 +311,7 @@ impl History {
 impl History {
     /// Call whenever this replica begins or ends a term as leader.
     pub fn follow_role(&mut self, view: &View<'_>) {
+        self.is_unsettled = true;
         self.leader = view
             .replica
             .leading()

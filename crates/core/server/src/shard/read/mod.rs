@@ -261,6 +261,11 @@ impl Reads {
         self.lately_on_disk.clear();
     }
 
+    /// Its caller must be told, and well before the next tick, if the disk turns out to be slow with it.
+    pub fn has_a_read_lately_on_disk(&self) -> bool {
+        !self.lately_on_disk.is_empty()
+    }
+
     pub fn serve(
         &mut self,
         applied: replication::Index,
