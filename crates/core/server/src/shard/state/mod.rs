@@ -6,6 +6,7 @@
 
 pub mod alarms;
 pub mod calendar;
+mod chains;
 mod checkpoint;
 pub mod compression;
 pub mod entry;

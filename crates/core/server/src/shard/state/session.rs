@@ -4,7 +4,7 @@ use directory::ServerId;
 use keys::GroupTime;
 use wire::{Fingerprint, Generation, MAX_REPORTS_PER_TICKET, Position};
 
-use super::{calendar::Calendar, entry::Record, session_snapshot};
+use super::{Run, calendar::Calendar, entry::Record, session_snapshot};
 use crate::Summary;
 
 /// This is the replay state: only the report at `position.next` can be saved.
@@ -65,18 +65,36 @@ impl Session {
         self.position.next < super::MAX_COUNT
     }
 
+    /// Leaves it to the caller to carry the hash on over any reports.
+    #[inline]
+    pub fn apply_but_for_the_hash(&mut self, record: &Record<'_>, time: GroupTime) {
+        self.apply(record, time, |before, reports| Position {
+            next: before.next + reports.count() as u64,
+            ..before
+        });
+    }
+
+    /// `judged` is a position that the leader which accepted the record worked out for this session. If the record's
+    /// reports end there, they are not hashed again.
+    #[inline]
+    pub fn apply_judged(&mut self, record: &Record<'_>, time: GroupTime, judged: Option<Position>) {
+        self.apply(record, time, |before, reports| {
+            judged
+                .filter(|judged| judged.next == before.next + reports.count() as u64)
+                .unwrap_or_else(|| reports.fold(before, Position::after))
+        });
+    }
+
     /// # Panics
     /// If the record cannot follow those before it. Its leader judged it against exactly them, so
     /// this replica's state would be wrong, and to go on would spread that.
     #[inline]
-    pub fn apply(&mut self, record: &Record<'_>, time: GroupTime) {
-        self.apply_judged(record, time, None);
-    }
-
-    /// Like [`Self::apply`], for the leader that accepted the record. `judged` is a position that it worked out for
-    /// this session. If the record's reports end there, they are not hashed again.
-    #[inline]
-    pub fn apply_judged(&mut self, record: &Record<'_>, time: GroupTime, judged: Option<Position>) {
+    fn apply(
+        &mut self,
+        record: &Record<'_>,
+        time: GroupTime,
+        after: impl FnOnce(Position, Run<'_>) -> Position,
+    ) {
         match *record {
             Record::Reports {
                 session,
@@ -89,9 +107,7 @@ impl Session {
                     { self.position.next },
                     "session {session} would have a gap or a repeat"
                 );
-                self.position = judged
-                    .filter(|judged| judged.next == first_seq + reports.count() as u64)
-                    .unwrap_or_else(|| reports.fold(self.position, Position::after));
+                self.position = after(self.position, reports);
                 (self.via, self.heard_s) = (via.0, (time.0 / 1000) as u32);
             }
             Record::Open {

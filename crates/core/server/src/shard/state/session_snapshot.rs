@@ -50,6 +50,11 @@ pub(super) fn encode(id: SessionId, session: &Session, inherited: u64, row: &mut
 }
 
 #[inline]
+pub(super) fn set_hash(row: &mut Row, hash: [u8; 16]) {
+    (&mut row[size_of::<SessionId>() + size_of::<u64>()..]).put_slice(&hash);
+}
+
+#[inline]
 pub fn decode(row: &Row) -> Session {
     decode_fields(fields_in(row))
 }

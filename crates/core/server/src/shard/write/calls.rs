@@ -127,7 +127,7 @@ impl Leader {
             session: id,
             public_key,
         };
-        session.apply(&record, view.time);
+        session.apply_judged(&record, view.time, None);
         self.draft.push(&record);
         self.change(id, session);
         self.back_up_for(id);
