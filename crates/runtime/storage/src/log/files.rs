@@ -12,7 +12,7 @@ use std::{
     path::{Path, PathBuf},
     sync::{
         Arc,
-        atomic::{AtomicBool, Ordering},
+        atomic::{AtomicBool, AtomicUsize, Ordering},
     },
 };
 
@@ -94,6 +94,8 @@ pub struct Files {
     pub unopened: Arc<Mutex<BTreeSet<PathBuf>>>,
     pub give_up: GiveUp,
     pub spares: Arc<Mutex<Spares>>,
+    /// A moving average, over all its files. A busy log has small writes too, such as each file's header.
+    pub usual_write_bytes: Arc<AtomicUsize>,
 }
 
 /// The files that the engine has purged and means to reuse. It offers no way to be rid of them, so a wipe deletes them
@@ -259,7 +261,6 @@ impl FileSystem for Files {
             file,
             direct: None,
             offset: 0,
-            last_write_bytes: 0,
         })
     }
 
@@ -365,7 +366,6 @@ pub struct Cursor {
     file: Arc<LogFile>,
     direct: Option<DirectFile>,
     offset: u64,
-    last_write_bytes: usize,
 }
 
 impl Read for Cursor {
@@ -438,7 +438,8 @@ impl Write for Cursor {
             self.file.sync()?;
         }
         self.offset += bytes.len() as u64;
-        self.last_write_bytes = bytes.len();
+        let usual = files.usual_write_bytes.load(Ordering::Relaxed);
+        (files.usual_write_bytes).store((7 * usual + bytes.len()) / 8, Ordering::Relaxed);
         Ok(bytes.len())
     }
 
@@ -475,12 +476,12 @@ impl WriteExt for Cursor {
         self.direct
             .iter_mut()
             .for_each(|direct| direct.length = (offset + size) as u64);
-        if self.last_write_bytes >= ZEROS.len() {
-            return Ok(());
-        }
         let LogFile {
             file, path, files, ..
         } = &*self.file;
+        if files.usual_write_bytes.load(Ordering::Relaxed) >= ZEROS.len() {
+            return Ok(());
+        }
         let end = offset + size;
         let fill = |at: usize| file.write_all_at(&ZEROS[..ZEROS.len().min(end - at)], at as u64);
         files.fuse.guard(path, || {
