@@ -77,6 +77,13 @@ impl Leadership {
 }
 
 impl Follower {
+    /// Nothing waits for its next reply to a heartbeat: no mark, and no resending.
+    pub fn is_steady(&self, slack_ticks: u32) -> bool {
+        self.recovery == RecoveryState::Recovered
+            && self.silent_ticks <= STALLED_TICKS + slack_ticks
+            && self.stalled_ticks < STALLED_TICKS + slack_ticks
+    }
+
     pub fn is_live(&self) -> bool {
         self.silent_ticks < LIVE_TICKS
     }

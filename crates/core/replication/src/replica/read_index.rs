@@ -5,12 +5,18 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use directory::ServerId;
+
 use super::{Event, Replica};
 use crate::Index;
 use crate::quorum::{self, Claim};
 
 /// A leader that no quorum answers for this long stands down, which frees its loyal followers.
 const UNANSWERED_TICKS: u32 = 10;
+/// Replies that each wait a tick leave this many rounds open, with the one that is being sent.
+const USUAL_OPEN_ROUNDS: usize = 2;
+/// Beyond so many more, replies are wanted at once, well before the leader would stand down.
+const MAX_SLACK_TICKS: u32 = 3;
 
 #[derive(Default)]
 pub(super) struct ReadIndex {
@@ -51,6 +57,21 @@ impl Replica {
     /// heartbeats were sent, so replies that waited out a pause cannot make it look recent.
     pub fn quorum_heard_at(&self) -> Option<Duration> {
         self.leadership.as_ref()?.read_index.quorum_heard_at
+    }
+
+    /// Whether `follower`'s reply to the heartbeat that we are sending may come a tick late. It may not if it would
+    /// confirm a read, or if the lease is any older than such replies make it.
+    ///
+    /// All replies may be late by `allowance`. That is from congestion, which more frames would only feed.
+    pub fn can_wait_for(&self, follower: ServerId, allowance: Duration) -> bool {
+        let slack_ticks = MAX_SLACK_TICKS.min(allowance.div_duration_f32(crate::TICK) as u32);
+        self.leadership.as_ref().is_some_and(|leadership| {
+            let rounds = &leadership.read_index;
+            rounds.quorum_heard_at.is_some()
+                && rounds.unanswered.len() <= USUAL_OPEN_ROUNDS + slack_ticks as usize
+                && rounds.unanswered.iter().all(|it| it.read.is_none())
+                && (leadership.followers.get(&follower)).is_some_and(|it| it.is_steady(slack_ticks))
+        })
     }
 
     pub(super) fn tick_rounds(&mut self, now: Duration) {

@@ -259,6 +259,7 @@ impl Server {
     /// Another history gives the same ranges of nonces to other servers, and the same ids to other shards.
     fn leave_history(&mut self) {
         self.ingress.drop_nonces();
+        self.rpc.drop_heartbeat_replies();
         let (layout, began_empty) = (&self.followed.layout, self.cx.disk.began_empty);
         self.raft_groups.remove_if(|log, it| {
             let is_founding = match log {
