@@ -31,6 +31,10 @@ const WRITES_GATHER_FOR: u32 = 5;
 const FAR_LATELY: Duration = Duration::from_secs(1);
 /// The least time between a resting server's turns, so that replies share a wake-up.
 const SLOW_TURN: Duration = Duration::from_millis(4);
+/// After a tick a quiet server rests for this long, so that its peers' heartbeats share a wake-up.
+const HEARTBEATS_GATHER_FOR: Duration = Duration::from_millis(10);
+/// An idle server is quiet if it has taken no more turns since the last tick than heartbeats account for.
+const QUIET_TURNS: u32 = 6;
 
 /// A vehicle with one packet in flight sends only as fast as it is answered. For this long after
 /// one seems to be doing so, proposals come at least this often.
@@ -90,6 +94,9 @@ pub(crate) struct BatchTimer {
     /// When the proposal that has been begun is to be made.
     propose_at: Option<Duration>,
     next_tick: Duration,
+    turns_since_tick: u32,
+    /// See [`HEARTBEATS_GATHER_FOR`].
+    quiet_until: Duration,
     /// Until when the log write that has been begun may wait for more.
     write_by: Option<Duration>,
     /// When the load was last measured, and the count of reports then.
@@ -107,6 +114,8 @@ impl BatchTimer {
             far_until: now,
             propose_at: None,
             next_tick: now,
+            turns_since_tick: 0,
+            quiet_until: now,
             write_by: None,
             measured: (now, 0),
         }
@@ -177,7 +186,7 @@ impl BatchTimer {
         match self.intervals.rests && now >= self.far_until {
             true if due <= now + PROPOSE_AFTER => due,
             true => now + SLOW_TURN,
-            false => now,
+            false => self.quiet_until.min(due).max(now),
         }
     }
 
@@ -189,8 +198,9 @@ impl BatchTimer {
         }
     }
 
-    /// Whether a tick is due. If so, it is taken to have been made.
+    /// Call once a turn. Returns whether a tick is due. If so, it is taken to have been made.
     pub fn ticks(&mut self, cx: &Context, load: &Load) -> bool {
+        self.turns_since_tick += 1;
         if cx.now < self.next_tick {
             return false;
         }
@@ -202,6 +212,9 @@ impl BatchTimer {
             next
         };
         self.adapt(cx, load);
+        if mem::take(&mut self.turns_since_tick) <= QUIET_TURNS && self.is_idle {
+            self.quiet_until = cx.now + HEARTBEATS_GATHER_FOR;
+        }
         true
     }
 

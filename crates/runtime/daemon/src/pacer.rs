@@ -25,6 +25,8 @@ pub struct Pacer {
     last_start: Duration,
     /// Whether input is likely to come before the next turn may start.
     busy: bool,
+    /// The last wait was to be longer than a turn's length.
+    has_rested: bool,
 }
 
 impl Pacer {
@@ -36,6 +38,7 @@ impl Pacer {
             turn,
             last_start: Duration::ZERO,
             busy: false,
+            has_rested: false,
         })
     }
 
@@ -52,6 +55,10 @@ impl Pacer {
         mut note: impl FnMut(&Event),
     ) -> io::Result<()> {
         let earliest = not_before.max(self.last_start + self.turn);
+        // That input came during a lone long rest says nothing of a short one.
+        let rests = earliest > self.last_start + self.turn && earliest > clock::now();
+        self.busy &= rests || !self.has_rested;
+        self.has_rested = rests;
         match next {
             NextTurn::AtOnce => self.poll(Duration::ZERO, &mut note)?,
             // Either order would be right. Guessing it makes one wake-up a turn instead of two.
