@@ -8,6 +8,7 @@ mod clocks;
 mod cold_starts;
 mod confirmations;
 mod congestion;
+mod cost;
 mod damage;
 mod erasure;
 mod failover;

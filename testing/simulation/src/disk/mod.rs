@@ -126,6 +126,8 @@ pub(crate) struct State {
     /// A sync takes as long as the bytes written since the last one need at this rate.
     pub bytes_per_s: Option<u64>,
     unsynced_bytes: u64,
+    /// Of files that had been written to.
+    pub syncs: u64,
     /// Added to every save of the directory.
     pub directory_delay: Duration,
     /// Of every read of history.
@@ -150,6 +152,7 @@ impl Disk {
             delay,
             bytes_per_s: None,
             unsynced_bytes: 0,
+            syncs: 0,
             directory_delay,
             read_delay,
             rng,

@@ -330,6 +330,7 @@ impl OpenFile for Opened {
             }
             let longest_ms = state.longest_sync_ms + if is_log { 0 } else { LONGEST_FILE_SYNC_MS };
             bytes = std::mem::take(&mut state.unsynced_bytes);
+            state.syncs += 1;
             state.delay
                 + state.write_for_a_second(&mut bytes)
                 + ms(state.rng.random_range(1..=longest_ms))

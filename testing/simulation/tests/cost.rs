@@ -1,0 +1,98 @@
+//! Turns, frames and syncs are most of what a report costs, and unlike time they can be counted exactly.
+//!
+//! Each budget is what was last counted. A change that spends a tenth more fails here, and so does one that saves a
+//! fifth and leaves the budget as it was. The simulation wakes a server for all input, so a real one takes fewer turns.
+
+use std::time::Duration;
+
+use directory::GroupVersion;
+use wrenfield_simulation::{Shape, World};
+
+const SPAN: Duration = Duration::from_secs(6);
+
+/// Turns, frames and syncs in [`SPAN`], on all servers together, and the reports saved meanwhile.
+fn count(shape: Shape, is_reporting: bool) -> ([u64; 3], u64) {
+    let vehicles = shape.vehicles;
+    // Large enough that few syncs are for new files.
+    let log_file_bytes = 1 << 20;
+    let mut world = World::new(
+        1,
+        Shape {
+            log_file_bytes,
+            ..shape
+        },
+    );
+    world.is_reading = false;
+    world.run_until_whole(Duration::from_secs(20));
+    (0..vehicles).for_each(|vehicle| world.push_reports(vehicle, 1));
+    world.run_until_acked(Duration::from_secs(20));
+    world.is_reporting = is_reporting;
+    world.run_for(SPAN);
+
+    let so_far = |world: &World| -> [u64; 4] {
+        let sum =
+            |of: fn(&World, _) -> u64| world.servers().into_iter().map(|id| of(world, id)).sum();
+        let (frames, reports) = (
+            world.count(|it| it.frames_sent),
+            world.count(|it| it.reports_saved),
+        );
+        [sum(World::turns_of), frames, sum(World::syncs_of), reports]
+    };
+    let before = so_far(&world);
+    world.run_for(SPAN);
+    let after = so_far(&world);
+    let [events @ .., reports] = [0, 1, 2, 3].map(|nth| after[nth] - before[nth]);
+    (events, reports)
+}
+
+fn check(events: [u64; 3], shared_by: u64, budgets: [f64; 3]) {
+    let spent = events.map(|it| it as f64 / shared_by as f64);
+    let is_near = |(spent, budget): (&f64, f64)| (0.8..1.1).contains(&(spent / budget));
+    assert!(
+        spent.iter().zip(budgets).all(is_near),
+        "turns, frames and syncs are {spent:.3?}, and the budgets are {budgets:?}"
+    );
+}
+
+fn check_idle_second(founded_on: GroupVersion, budgets: [f64; 3]) {
+    let (events, _) = count(
+        Shape {
+            founded_on,
+            ..Shape::calm(5, 3, 1)
+        },
+        false,
+    );
+    check(events, 5 * 3 * SPAN.as_secs(), budgets);
+}
+
+fn check_report(shape: Shape, budgets: [f64; 3]) {
+    let periods_ms = &[5_000];
+    let (events, reports) = count(
+        Shape {
+            periods_ms,
+            ..shape
+        },
+        true,
+    );
+    check(events, reports, budgets);
+}
+
+#[test]
+fn an_idle_servers_second_keeps_to_its_budgets() {
+    check_idle_second(GroupVersion::CURRENT, [58.7, 55.1, 2.1]);
+}
+
+#[test]
+fn so_does_one_before_an_upgrade_is_finalised() {
+    check_idle_second(GroupVersion::PREVIOUS, [84.9, 89.2, 2.1]);
+}
+
+#[test]
+fn a_report_keeps_to_its_budgets_at_50_a_second_for_each_server() {
+    check_report(Shape::calm(5, 2, 2_500), [4.53, 3.32, 0.40]);
+}
+
+#[test]
+fn a_report_keeps_to_its_budgets_at_200_a_second_for_each_server() {
+    check_report(Shape::calm(3, 2, 6_000), [2.39, 2.53, 0.66]);
+}
