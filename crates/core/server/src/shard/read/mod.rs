@@ -54,6 +54,9 @@ const MAX_DELAY: Duration = Duration::from_millis(500);
 /// The caller of a read that has been at the disk for this long is told so. It is about what a working archive takes,
 /// so one that hangs holds no more of a caller's window than that does.
 const DELAYED_AFTER: Duration = Duration::from_millis(100);
+/// A read of so few reports can crowd no link, yet holds as much of that window as any. So it is let go sooner.
+const FEW_REPORTS: u32 = 16;
+const FEW_DELAYED_AFTER: Duration = Duration::from_millis(20);
 /// A feed's reader that is further behind needs no ReadIndex, and so need not wait for the batch interval.
 /// What has committed is right whoever leads.
 const FAR_BEHIND: Duration = Duration::from_millis(100);
@@ -658,7 +661,18 @@ impl Reads {
             };
             let (id, time_left) = (rand::Rng::random(&mut self.rng), due - cx.now);
             self.on_disk.insert(id, (read, on_disk));
-            self.lately_on_disk.push_back((cx.now + DELAYED_AFTER, id));
+            let delayed_at = cx.now
+                + match read.wanted {
+                    Wanted::Query(Query::Reports {
+                        limit: ..=FEW_REPORTS,
+                        ..
+                    }) => FEW_DELAYED_AFTER,
+                    _ => DELAYED_AFTER,
+                };
+            let place = self
+                .lately_on_disk
+                .partition_point(|(at, _)| *at <= delayed_at);
+            self.lately_on_disk.insert(place, (delayed_at, id));
             let read = HistoryRead {
                 shard: self.shard,
                 lookup,
