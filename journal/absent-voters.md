@@ -86,7 +86,7 @@ Each rule was then taken out of the real replicas:
 | That the return must be committed | 0 | 15 |
 | Waiting for it once a log holds its return | 0 | 3 |
 
-The faults that we already had found none of them, so the replication simulation, the storms and the recorder each have that ambush now.
+The faults that we already had found none of them, so the replication simulation, the storms and the recorder each have that ambush now. Without the fence, 5 of 12 such storms fail.
 With every rule in place, 6,000 seeds of each of the replication simulation's mixes passed.
 
 Our first patch took the fence out of the very function by which a leader knows that it has made the mark. The leader then made one at every tick, which hid half of the losses,
