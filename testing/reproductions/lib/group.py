@@ -62,6 +62,11 @@ def claim_network():
     sys.exit("set-up failed: cannot bind in 127.0.0.0/8")
 
 
+def spread_for(sites):
+    """A plan's first line. Cases choose servers by their numbers, and so count on voters in the five nearest sites."""
+    return 'spread = "nearest"\n' if len(sites) > 5 else ""
+
+
 class Group:
     """`sites` gives the number of servers in each site. Sites are named s1, s2, ... and servers are
     numbered from 1. Commands and servers run `binary`, except for the servers that `installed` lists."""
@@ -73,7 +78,7 @@ class Group:
         self.root, self.tuning, self.servers = tempfile.mkdtemp(), tuning, {}
         self.dir, self.net, self.count = f"{self.root}/group", claim_network(), 0
         atexit.register(self.close)
-        plan = "".join(
+        plan = spread_for(sites) + "".join(
             f'[[site]]\nname = "s{n}"\nlocation = [{n}.0, 0.0]\n' for n in range(1, len(sites) + 1)
         )
         for site, servers in enumerate(sites, 1):

@@ -17,7 +17,7 @@ import time
 import urllib.parse
 from xml.sax.saxutils import escape
 
-from group import claim_network, pieces_in
+from group import claim_network, pieces_in, spread_for
 from rig import Rig
 
 os.environ.update(AWS_ACCESS_KEY_ID="test", AWS_SECRET_ACCESS_KEY="testsecret")
@@ -134,7 +134,7 @@ class Bucket:
 
 
 def plan_of(group, sites, regions):
-    plan = ""
+    plan = spread_for(sites)
     for n in range(1, len(sites) + 1):
         plan += f'[[site]]\nname = "s{n}"\nlocation = [{n}.0, 0.0]\n' + (
             f'region = "{regions[n - 1]}"\n' if regions else ""

@@ -236,7 +236,11 @@ fn a_server_that_only_the_lost_knew_of_cannot_bring_their_directory_back() {
 /// They are away for so long that the planner has named stand-ins, which never get anything.
 #[test]
 fn a_shard_that_has_lost_all_five_holds_up_no_other_and_no_rekey() {
-    let mut world = World::new(1, Shape::calm(10, 1, 4));
+    let shape = Shape {
+        spread: directory::Spread::Nearest,
+        ..Shape::calm(10, 1, 4)
+    };
+    let mut world = World::new(1, shape);
     world.run_until_whole(TIMEOUT);
     let lost = Vec::from_iter((1..=5).map(ServerId));
     lost.iter()
