@@ -37,7 +37,7 @@ The cost is that real copies forget a command if they all restart before the res
 
 A server still takes any such statement that the root has signed. By reading, a spare machine can still come by one in these ways.
 
-- The spare disks are snapshots that nobody has marked as copies. They cannot be told from the real group after a blackout, so this one needs no thief.
+- The spare disks are snapshots that nobody has marked as copies. They cannot be told from the real group after a blackout, so this one needs no thief. That script shows it, with `snapshot`.
 - The command is run before `restore --in-place --rehearse`, which then saves it in the rehearsal's directory. Until then it is in the servers' memory, so they must be kept cut off from the real group.
 - No server gives the command its directory, or it is run from the real group's folder while some spare server has missed the rehearsal.
 - A new name is issued in the rehearsal. Its record may displace one of the same name in the real group.

@@ -2,6 +2,7 @@
 is then started on its spare disk, which nobody has edited. The real group must take nothing from it.
 
 empty: that spare machine had no copy, and started on an empty disk.
+snapshot: the spare disks are snapshots whose `origin` nobody has replaced, so nothing shows that they are copies.
 restored: the copies are the real group after all. A revocation that succeeded must outlast their restart and restore.
 abandoned: likewise, but only two are left, and the operator says so to `unsafe-recover`."""
 
@@ -20,7 +21,8 @@ ALL = [1, 2, 3, 4, 5]
 group = Fleet([1] * 5).found()
 group.enroll("van")
 assert group.report("van", ["copied"], patience=60)
-group.take_cold_copy()
+are_snapshots = "snapshot" in sys.argv
+group.take_cold_copy(are_snapshots)
 spare = group.copy_folder("spare")
 if "empty" in sys.argv:
     shutil.rmtree(f"{group.root}/copy5")
@@ -40,7 +42,10 @@ def readers_status(server):
 
 
 swap_disks(ALL, "real", "copy")
-wait_for("the spare machines", lambda: "restore --in-place" in str(group.status().get("advice")))
+if are_snapshots:
+    group.await_health()
+else:
+    wait_for("the spare machines", lambda: "restore --in-place" in str(group.status().get("advice")))
 assert not group.run_from(spare, "credential", "revoke", "analyst").returncode
 wait_for("spare server 5 to obey", lambda: readers_status(5) == 403)
 if "restored" in sys.argv:
@@ -56,7 +61,9 @@ if "restored" in sys.argv:
     found = {readers_status(it) for it in ALL}, group.query("van")
     verdict(found != ({403}, (["copied"], 0)), f"the revoked reader and an admin's query get {found}")
 group.power_off(1, 2, 3)
-if not is_refused(group.run_from(spare, "unsafe-recover", 1, 2, 3, "--yes", "--server", 4), "copied disks"):
+if not are_snapshots and not is_refused(
+    group.run_from(spare, "unsafe-recover", 1, 2, 3, "--yes", "--server", 4), "copied disks"
+):
     verdict(True, "the spare machines took an unsafe recovery")
 if "abandoned" in sys.argv:
     command = group.command("unsafe-recover", 1, 2, 3, "--yes", "--server", 4, "--on-copies")
