@@ -40,6 +40,8 @@ pub(crate) struct Flight {
     round_trip: RoundTrip,
     silence: Backoff,
     refusals: Backoff,
+    /// Gaps since a report was last saved. If going back has failed once, the same flight might fail for ever.
+    gaps: u8,
     /// While packets are in flight, when to give up on them. Otherwise, the end of a pause of its own choosing.
     timer: Duration,
     /// The end of the pause that a server asked for. Nothing cuts it short.
@@ -80,6 +82,7 @@ impl Flight {
             round_trip: RoundTrip::default(),
             silence: Backoff::NONE,
             refusals: Backoff::NONE,
+            gaps: 0,
             timer: Duration::ZERO,
             retry_at: Duration::ZERO,
         }
@@ -93,6 +96,7 @@ impl Flight {
         // Until a packet gets through, a second would only add to whatever stopped the first.
         let probing = self.silence != Backoff::NONE
             || self.refusals != Backoff::NONE
+            || self.gaps > 1
             || self.path.is_testing();
         let full = self.in_flight().len() >= MAX_IN_FLIGHT || self.bytes() >= self.window_bytes;
         (!probing && !full).then_some(self.retry_at)
@@ -227,6 +231,7 @@ impl Flight {
     pub fn saved(&mut self, next: u64, is_progress: bool, now: Duration, rng: &mut impl Rng) {
         if is_progress {
             self.path.progressed();
+            self.gaps = 0;
         }
         let (count_before, bytes_before) = (self.packets.len(), self.bytes());
         for index in (0..count_before).rev() {
@@ -255,6 +260,7 @@ impl Flight {
     }
 
     pub fn gap(&mut self, now: Duration) {
+        self.gaps = self.gaps.saturating_add(1);
         if self.in_flight().len() >= TWINS_FROM_IN_FLIGHT {
             self.twins_left = TWINS_AFTER_GAP;
         }

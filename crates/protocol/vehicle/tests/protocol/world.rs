@@ -34,6 +34,8 @@ pub struct Link {
     pub loses_all_replies: bool,
     /// Longer datagrams are dropped.
     pub mtu: Option<usize>,
+    /// The first of each so many that the vehicle sends is dropped.
+    pub loses_every: Option<usize>,
 }
 
 impl Link {
@@ -45,6 +47,7 @@ impl Link {
         reorder: 0.1,
         loses_all_replies: false,
         mtu: None,
+        loses_every: None,
     };
     pub const DOWN: Self = Self {
         loss: 1.0,
@@ -236,7 +239,9 @@ impl World {
                 );
             }
             let bytes = buffer[..transmit.len].to_vec();
-            self.carry(Towards::Group, &bytes);
+            if (self.link.loses_every).is_none_or(|it| !self.sent.len().is_multiple_of(it)) {
+                self.carry(Towards::Group, &bytes);
+            }
             self.sent.push(Transmission {
                 at: self.now,
                 what: transmit.sent,
