@@ -13,6 +13,7 @@ use crate::{
     World,
     event_queue::{Event, ms},
     machine::Input,
+    uplink::Uplink,
 };
 
 /// Nothing gets from `from` to `to` for a while.
@@ -36,6 +37,7 @@ pub(crate) struct Network {
     pub cuts: Vec<Cut>,
     /// Added to every frame that enters or leaves the site.
     pub site_delays: BTreeMap<SiteId, Duration>,
+    pub site_uplinks: BTreeMap<SiteId, Uplink>,
     /// Frames to this server are lost if they have any of these secrets, and so the directory that goes with it.
     pub withheld: Option<(ServerId, Vec<[u8; 32]>)>,
     pub forger: Option<Box<Forger>>,
@@ -124,12 +126,28 @@ impl World {
         distance.min(self.shape.delay_a_site.max(ms(35))) + uplinks.sum()
     }
 
-    /// On a connection for copies, which has the links' delays but takes none of their bandwidth.
-    pub(crate) fn arrival_of_packet(&mut self, from: ServerId, to: ServerId) -> Option<Duration> {
+    /// The link that all of `from`'s site shares, if the way to `to` has one.
+    fn site_uplink(&mut self, from: ServerId, to: ServerId) -> Option<&mut Uplink> {
+        let site = self.machines[&from].site;
+        let leaves = self.machines.get(&to)?.site != site;
+        self.network.site_uplinks.get_mut(&site).filter(|_| leaves)
+    }
+
+    /// On a connection for copies.
+    pub(crate) fn arrival_of_packet(
+        &mut self,
+        from: ServerId,
+        to: ServerId,
+        bytes: usize,
+    ) -> Option<Duration> {
+        let now = self.event_queue.now;
+        let mut late = self.machines.get_mut(&from)?.uplink.send_copy(bytes, now);
+        if let Some(uplink) = self.site_uplink(from, to) {
+            late += uplink.send_copy(bytes, now);
+        }
         let (source, destination) = (&self.machines[&from], self.machines.get(&to)?);
-        let delay = self.delay_between(source.site, destination.site)
-            + source.uplink.slow.delay
-            + destination.inbound_delay;
+        let delay =
+            self.delay_between(source.site, destination.site) + late + destination.inbound_delay;
         let leaves = self
             .network
             .cut(from, to)
@@ -183,11 +201,17 @@ impl World {
         let Some(late) = uplink.send_frame(frame.len(), now, &mut self.rng) else {
             return;
         };
-        let Some(destination) = self.machines.get(&to) else {
+        let queued = self
+            .site_uplink(from, to)
+            .map(|it| it.queue_frame(frame.len(), now));
+        let (Some(destination), Some(queued)) = (
+            self.machines.get(&to),
+            queued.unwrap_or(Some(Duration::ZERO)),
+        ) else {
             return;
         };
         let delay = self.delay_between(self.machines[&from].site, destination.site);
-        let late = late + destination.inbound_delay;
+        let late = late + queued + destination.inbound_delay;
         let is_far = (destination.site.0 == 1) != (self.machines[&from].site.0 == 1);
         let delay = delay + self.shape.far_site_delay * u32::from(is_far);
         let arrives = leaves + late + delay + Duration::from_micros(self.rng.random_range(50..500));

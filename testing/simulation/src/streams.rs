@@ -196,7 +196,11 @@ impl World {
         {
             forge(message, pipe.carries_replies);
         }
-        let Some(arrives) = self.arrival_of_packet(pipe.from, pipe.to) else {
+        let bytes = match &packet {
+            Packet::Bytes(bytes) => bytes.len(),
+            Packet::Open(_) | Packet::Close => 0,
+        };
+        let Some(arrives) = self.arrival_of_packet(pipe.from, pipe.to, bytes) else {
             return;
         };
         let mut received = pipe.state.lock();

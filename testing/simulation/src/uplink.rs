@@ -1,4 +1,4 @@
-//! A server's way out to the network, which all its frames and datagrams share.
+//! A server's or a site's way out to the network, which all its frames, copies and datagrams share.
 
 use std::time::Duration;
 
@@ -39,7 +39,18 @@ impl Uplink {
         rng: &mut impl Rng,
     ) -> Option<Duration> {
         let losses = (0..5).take_while(|_| self.loses(rng)).count();
-        Some(self.queue(bytes, MAX_FRAME_BACKLOG, now)? + RETRANSMIT_TIMEOUT * ((1 << losses) - 1))
+        Some(self.queue_frame(bytes, now)? + RETRANSMIT_TIMEOUT * ((1 << losses) - 1))
+    }
+
+    /// The same, on a link that loses nothing.
+    pub fn queue_frame(&mut self, bytes: usize, now: Duration) -> Option<Duration> {
+        self.queue(bytes, MAX_FRAME_BACKLOG, now)
+    }
+
+    /// A connection for copies loses nothing, however long it queues.
+    pub fn send_copy(&mut self, bytes: usize, now: Duration) -> Duration {
+        let queued = self.queue(bytes, Duration::MAX - now, now);
+        queued.expect("it may wait for ever")
     }
 
     pub fn send_datagram(

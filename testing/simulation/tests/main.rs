@@ -12,6 +12,7 @@ mod cost;
 mod damage;
 mod erasure;
 mod failover;
+mod flow;
 mod footprints;
 mod forgeries;
 mod former_voters;

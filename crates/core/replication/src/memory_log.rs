@@ -27,6 +27,8 @@ pub(crate) struct MemoryLog {
     end_bytes: u64,
     /// Read by `raft` once, when it is built.
     initial_state: RaftState,
+    /// While this is set, `raft` is told that the entries for any append will come later.
+    pub withholds_entries: bool,
 }
 
 struct Slot {
@@ -167,10 +169,13 @@ impl Storage for MemoryLog {
         low: Index,
         high: Index,
         max_bytes: impl Into<Option<u64>>,
-        _: GetEntriesContext,
+        context: GetEntriesContext,
     ) -> raft::Result<Vec<Entry>> {
         if low <= self.base() {
             return Err(StorageError::Compacted.into());
+        }
+        if self.withholds_entries && context.can_async() {
+            return Err(StorageError::LogTemporarilyUnavailable.into());
         }
         let max_bytes = max_bytes.into().unwrap_or(u64::MAX);
         let mut bytes = 0;

@@ -12,6 +12,8 @@ pub(crate) struct Load {
     pub reports_applied: u64,
     /// By all its shards' replicas: how far the log that they share has moved on.
     pub bytes_applied: u64,
+    /// About how many of the bytes that it has sent to followers were on credit.
+    pub bulk_bytes: u64,
     /// When a vehicle last seemed to be waiting on one of our shards' acks before it sent more.
     pub saw_stop_and_wait_at: Option<Duration>,
 }

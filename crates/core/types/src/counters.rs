@@ -48,7 +48,7 @@ pub enum Dropped {
     Stale,
     /// Under a key that this server does not have yet.
     UnknownKey,
-    /// A late copy of a packet that this server has already handled, or of a hello that it is working on.
+    /// A late copy of a packet that this server has already handled, or a retry of a packet or a hello that it is working on.
     Replayed,
     /// Under the key of a handshake that another has replaced.
     Superseded,

@@ -6,6 +6,7 @@
 
 mod alarms;
 mod counters;
+mod credit;
 mod evidence;
 mod feed;
 mod latencies;
@@ -21,6 +22,7 @@ mod vehicles;
 
 pub use alarms::{Alarm, AlarmStatus};
 pub use counters::{Counters, Dropped};
+pub use credit::{BULK_LAG, Credit};
 pub use evidence::{Census, Check, HeardFrom, ProbeRefusal, Scrub, ShardEvidence, Spread};
 pub use feed::{
     BadCursor, Batch, BatchedReport, Cursor, FeedPage, LoggedReport, PartlyRead, ReportKey,

@@ -24,7 +24,7 @@ const TWINS_FROM_IN_FLIGHT: usize = 4;
 /// Twins pay only at losses above 1%, so they stop after this many and must be earned again.
 const TWINS_AFTER_GAP: u8 = 200;
 /// A packet's ack key ends this long after it was sent. So one that has leaked is of no use 10 s after a rekey, even
-/// to someone who keeps that rekey from the vehicle. Servers answer within 4 s or not at all.
+/// to someone who keeps that rekey from the vehicle. Servers give up on a packet then too.
 const ACK_KEY_LIFE: Duration = Duration::from_secs(10);
 
 pub(crate) struct Flight {
@@ -104,6 +104,11 @@ impl Flight {
 
     pub fn timeout_at(&self) -> Option<Duration> {
         (!self.is_empty()).then_some(self.timer)
+    }
+
+    /// Whether a packet has timed out since the last answer.
+    pub fn is_unanswered(&self) -> bool {
+        self.silence != Backoff::NONE
     }
 
     pub fn is_empty(&self) -> bool {

@@ -37,6 +37,7 @@
 #![warn(missing_docs)]
 #![cfg_attr(not(feature = "std"), no_std)]
 
+mod age;
 #[cfg(feature = "std")]
 mod client;
 mod collections;

@@ -30,6 +30,7 @@ impl<'a> Extra<'a> {
     const SUPPORTS: u8 = 1;
     const FALLING_BEHIND: u8 = 2;
     const ACKNOWLEDGED: u8 = 3;
+    const AGE: u8 = 4;
 
     /// A vehicle's declaration, as big-endian bits. It goes in the packet that commits a ticket and not in the
     /// hello, since only that packet is known to be fresh, and changes anything in the shard.
@@ -39,6 +40,15 @@ impl<'a> Extra<'a> {
             value: bits,
         }
     }
+}
+
+/// How long ago a packet's first report was made, as its vehicle says. Both numbers stop at 255.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Age {
+    /// Rounded down.
+    pub seconds: u8,
+    /// The longest part of that in which the vehicle had no answer from the group.
+    pub away_seconds: u8,
 }
 
 /// The extras at the start of some bytes, in order.
@@ -75,6 +85,16 @@ impl<'a> Extras<'a> {
     pub fn acknowledged(&self) -> Option<Position> {
         let extra = self.clone().find(|it| it.kind == Extra::ACKNOWLEDGED)?;
         Position::read(&mut Reader(extra.value)).ok()
+    }
+
+    /// What [`ExtrasBuf::age`] says.
+    pub fn age(&self) -> Option<Age> {
+        let value = self.clone().find(|it| it.kind == Extra::AGE)?.value;
+        let [seconds, away_seconds] = [0, 1].map(|at| value.get(at).copied().unwrap_or(0));
+        Some(Age {
+            seconds,
+            away_seconds,
+        })
     }
 
     /// As they are encoded.
@@ -135,6 +155,14 @@ impl ExtrasBuf {
     pub fn acknowledged(position: Position) -> Self {
         let head = [EXTRA + Extra::ACKNOWLEDGED, Position::BYTES as u8];
         Self(head.into_iter().chain(position.to_bytes()).collect())
+    }
+
+    /// Says how old the packet's first report is. Zeros at the end are left out.
+    pub fn age(age: Age) -> Self {
+        let value = [age.seconds, age.away_seconds];
+        let length = value.iter().rposition(|it| *it > 0).map_or(0, |at| at + 1);
+        let head = [EXTRA + Extra::AGE, length as u8];
+        Self(head.iter().chain(&value[..length]).copied().collect())
     }
 
     /// Whether it holds no extra.

@@ -36,7 +36,7 @@ pub use ack::{
 };
 pub use datagram::{Buffer, Cookie, Datagram, Kind, Malformed, Reply, Tag, VERSION};
 pub use epoch::{Clock, Epoch};
-pub use extras::{BadExtras, Extra, Extras, ExtrasBuf, MAX_EXTRAS_BYTES};
+pub use extras::{Age, BadExtras, Extra, Extras, ExtrasBuf, MAX_EXTRAS_BYTES};
 pub use handshake::{Greeted, HELLO_BYTES, Hello, Initiator, SealedWelcome, Unwelcome, Welcome};
 pub use handshake_key::{KeyId, SignedHandshakeKey};
 pub use identity::{
@@ -44,7 +44,8 @@ pub use identity::{
     Untrusted, VehicleCertificate,
 };
 pub use packet::{
-    Body, Header, PACKET_OVERHEAD_BYTES, PacketWriter, Reports, SealedPacket, ShortSeq,
+    Body, Header, PACKET_OVERHEAD_BYTES, PacketWriter, Reports, SHORT_PACKET_BYTES, SealedPacket,
+    ShortSeq,
 };
 pub use pass::Pass;
 pub use private_key::PrivateKey;

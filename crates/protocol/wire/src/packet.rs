@@ -16,6 +16,9 @@ use crate::{
 /// What a packet adds to a lone report.
 pub const PACKET_OVERHEAD_BYTES: usize = REPORTS_AT + Tag::BYTES;
 
+/// A packet that is no longer is taken for fresh, unless it gives an [`Age`](crate::Age) that says otherwise.
+pub const SHORT_PACKET_BYTES: usize = MAX_DATAGRAM_BYTES / 2;
+
 const HEADER_BYTES: usize = 1 + 16 + 1 + 2;
 const REPORTS_AT: usize = HEADER_BYTES + 2;
 const PREFIX_BYTES: usize = 2;
@@ -245,6 +248,11 @@ impl<'a> PacketWriter<'a> {
         self.buffer[start..end].copy_from_slice(report);
         (self.end, self.count) = (end, self.count + 1);
         true
+    }
+
+    /// How long the datagram would be, if it were sealed with an extra now.
+    pub fn bytes(&self) -> usize {
+        self.end + Tag::BYTES
     }
 
     /// Adds `extras` if the reports have left room for them all. They never hold a report up.

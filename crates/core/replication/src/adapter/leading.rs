@@ -1,5 +1,7 @@
 //! What only a leader asks of `raft`: appending, and tracking how far each follower has got.
 
+use std::mem;
+
 use directory::ServerId;
 use raft::eraftpb::MessageType;
 use raft::{Progress, ProgressState};
@@ -9,11 +11,14 @@ use crate::Index;
 use crate::command::Command;
 use crate::membership::{raft_id, server_id};
 use crate::memory_log::EntryId;
+use crate::message::Body;
 
 /// An append holds this much, or one entry if that is larger.
-pub(super) const MAX_APPEND_BYTES: usize = 1 << 20;
-/// An append every millisecond, across a 70 ms round trip and a slow sync.
-pub(super) const MAX_APPENDS_IN_FLIGHT: usize = 256;
+const MAX_APPEND_BYTES: usize = 1 << 20;
+/// Likewise for one that only finds out where a follower's log ends, and may be sent several times.
+pub(super) const PROBE_BYTES: usize = 8 << 10;
+/// An append for every batch, for as long as a vehicle would wait for slow syncs.
+pub(super) const MAX_APPENDS_IN_FLIGHT: usize = 1024;
 /// For each follower. It allows over 200 MB/s across a 70 ms round trip.
 const MAX_BYTES_IN_FLIGHT: usize = 16 << 20;
 
@@ -47,31 +52,40 @@ impl RaftNode {
         self.0.ping();
     }
 
-    /// Sends `member` all that it lacks, as far as its window allows.
-    pub fn send_entries(&mut self, member: ServerId) {
-        self.limit_bytes_in_flight(member);
-        let (mut next, last) = (0, self.log().last());
-        while let Some(progress) = self.0.prs().get(raft_id(member))
-            && (next + 1..=last).contains(&progress.next_idx)
-        {
-            next = progress.next_idx;
-            self.0.send_append(raft_id(member));
-        }
+    /// The next entry for `member`, unless `raft` is still finding out where its log ends.
+    pub fn streams_from(&self, member: ServerId) -> Option<Index> {
+        let progress = self.0.prs().get(raft_id(member))?;
+        (progress.state == ProgressState::Replicate).then_some(progress.next_idx)
     }
 
-    /// `raft` limits appends in flight by number. Once a follower lacks more than we would have in
-    /// flight, allow only as many as would fit if every one were full.
-    pub fn limit_bytes_in_flight(&mut self, member: ServerId) {
-        let Some(progress) = self.0.prs().get(raft_id(member)) else {
-            return;
-        };
-        let all_would_fit = self.log().bytes_after(progress.matched) <= MAX_BYTES_IN_FLIGHT;
-        let appends = if all_would_fit {
-            MAX_APPENDS_IN_FLIGHT
-        } else {
-            MAX_BYTES_IN_FLIGHT / MAX_APPEND_BYTES
-        };
-        self.0.adjust_max_inflight_msgs(raft_id(member), appends);
+    /// Sends `member` what it lacks, until that comes to `budget` bytes or its window is full. Returns the last entry
+    /// that it has now been sent, and how many bytes this added.
+    pub fn send_entries(&mut self, member: ServerId, budget: usize) -> (Index, usize) {
+        let (mut next, mut unsent_at_first, mut sent) = (0, None, 0);
+        while let Some(progress) = self.0.prs().get(raft_id(member))
+            && mem::replace(&mut next, progress.next_idx) < next
+        {
+            let unsent = self.log().bytes_after(next - 1);
+            sent = *unsent_at_first.get_or_insert(unsent) - unsent;
+            let in_flight = (self.log().bytes_after(progress.matched)).saturating_sub(unsent);
+            let is_full = progress.state == ProgressState::Replicate
+                && in_flight >= MAX_BYTES_IN_FLIGHT
+                && progress.ins.count() >= MAX_BYTES_IN_FLIGHT / MAX_APPEND_BYTES;
+            if sent >= budget || next > self.log().last() || is_full {
+                break;
+            }
+            self.0.max_msg_size = (budget - sent).min(MAX_APPEND_BYTES) as u64;
+            self.0.send_append(raft_id(member));
+        }
+        self.0.max_msg_size = PROBE_BYTES as u64;
+        (next.saturating_sub(1), sent)
+    }
+
+    /// Counts `member`'s disk towards a commit. `raft` would now send it all that it lacks, so it is shown no entries.
+    pub fn ack(&mut self, member: ServerId, through: Index) {
+        self.0.mut_store().withholds_entries = true;
+        self.step(member, self.term(), Body::Appended { through }, Vec::new());
+        self.0.mut_store().withholds_entries = false;
     }
 
     /// Each member, ourselves included, and how much of the log `raft` has been told that it holds.

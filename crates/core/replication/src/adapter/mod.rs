@@ -9,6 +9,7 @@
 //! | `election_elapsed` | We run every timer, and never call `tick` | Only the check on a vote request reads it, and a leader's message resets it |
 //! | `term`, `vote` | To start from our own hard state, with the vote spent | A vote for any other id refuses every candidate of that term |
 //! | `msgs` | To send each message as it is made | Nothing reads a message back |
+//! | `max_msg_size` | To fit an append to its follower's credit | It is read afresh for each append |
 //! | `pending_conf_index` | We append membership changes ourselves | With `applied`, it alone decides `has_pending_conf` |
 //! | `raft_log.unstable` | New entries move to our log at once | The store may hold entries that are not yet `persisted` |
 //! | `raft_log.persisted`, `committed`, `applied` | Our disk and our state machine report to us | `applied` may pass `persisted` |
@@ -71,7 +72,7 @@ impl RaftNode {
             check_quorum: true,
             pre_vote: true,
             skip_bcast_commit: true,
-            max_size_per_msg: leading::MAX_APPEND_BYTES as u64,
+            max_size_per_msg: leading::PROBE_BYTES as u64,
             max_inflight_msgs: leading::MAX_APPENDS_IN_FLIGHT,
             ..raft::Config::default()
         };

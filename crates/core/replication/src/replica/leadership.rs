@@ -1,13 +1,13 @@
 //! The leader's side of the log: proposing, keeping followers fed, and deciding what is committed.
 
 use std::collections::BTreeMap;
-use std::mem;
 use std::time::Duration;
 
 use bytes::Bytes;
 use directory::ServerId;
 
 use super::Replica;
+use super::feeding::Feed;
 use super::read_index::ReadIndex;
 use super::reconfiguration::Transfer;
 use super::stall::CommitProgress;
@@ -38,7 +38,8 @@ pub(super) struct Leadership {
     pub transfer: Transfer,
     /// We have found that we ourselves count as recovered.
     pub is_recovered: bool,
-    has_unsent: bool,
+    /// What has been proposed in this turn. `None` if the turn has given no reason to send anything.
+    pub unsent_bytes: Option<usize>,
     is_marked: bool,
 }
 
@@ -52,6 +53,7 @@ pub(super) struct Follower {
     pub acked: Index,
     pub answered_round: u64,
     pub silent_ticks: u32,
+    pub feed: Feed,
     stalled_ticks: u32,
     is_marked: bool,
 }
@@ -66,7 +68,7 @@ impl Leadership {
             read_index: ReadIndex::default(),
             transfer: Transfer::default(),
             is_recovered: false,
-            has_unsent: false,
+            unsent_bytes: None,
             is_marked: false,
         }
     }
@@ -113,31 +115,12 @@ impl Replica {
 
     pub(super) fn append(&mut self, command: Command) -> Index {
         self.raft.append(command);
-        self.leadership
-            .as_mut()
-            .expect("only a leader appends")
-            .has_unsent = true;
         self.collect();
-        self.log().last()
-    }
-
-    /// Sends the turn's entries together. Followers whose windows are full get them as they ack.
-    pub(super) fn send_proposals(&mut self) {
-        let Some(leadership) = &mut self.leadership else {
-            return;
-        };
-        if !mem::take(&mut leadership.has_unsent) {
-            return;
-        }
-        for member in self
-            .applied
-            .membership
-            .members()
-            .filter(|&member| member != self.setup.me)
-        {
-            self.raft.send_entries(member);
-        }
-        self.collect();
+        let last = self.log().last();
+        let bytes = self.log().bytes_after(last - 1);
+        let leadership = self.leadership.as_mut().expect("only a leader appends");
+        *leadership.unsent_bytes.get_or_insert(0) += bytes;
+        last
     }
 
     pub(super) fn tick_leadership(&mut self, now: Duration) {
@@ -250,7 +233,7 @@ impl Replica {
         self.reached(claim_of) > 0
     }
 
-    pub(super) fn on_follower_reply(&mut self, from: ServerId, header: &Header) {
+    pub(super) fn on_follower_reply(&mut self, from: ServerId, header: &Header, now: Duration) {
         let known = self.leadership.as_ref();
         let weight = match known.and_then(|it| it.followers.get(&from)) {
             // We mark another run of that server only after forgetting this one.
@@ -263,6 +246,7 @@ impl Replica {
         if header.term != self.raft.term() || !self.applied.membership.has_member(from) {
             return;
         }
+        leadership.unsent_bytes.get_or_insert(0);
         let follower = leadership.followers.entry(from).or_default();
         follower.silent_ticks = 0;
         // Recovery is believed only from a reply in our own term. A replica that a later leader has
@@ -275,6 +259,7 @@ impl Replica {
         match header.body {
             Body::Appended { through } if through > follower.acked => {
                 (follower.acked, follower.stalled_ticks) = (through, 0);
+                follower.feed.on_ack(through, now);
                 self.count_acks();
             }
             Body::HeartbeatReply { round } => {
@@ -325,13 +310,8 @@ impl Replica {
             if server == self.setup.me {
                 self.raft.ack_own(through);
             } else {
-                self.raft.limit_bytes_in_flight(server);
-                self.step_raft(
-                    server,
-                    self.raft.term(),
-                    Body::Appended { through },
-                    Vec::new(),
-                );
+                self.raft.ack(server, through);
+                self.collect();
             }
         }
     }

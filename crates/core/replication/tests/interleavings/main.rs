@@ -237,7 +237,8 @@ fn a_follower_takes_no_more_than_its_disk_may_owe() {
 
     bench.server(5).disk_is_stuck = false;
     bench.server(5).replica.synced(u64::MAX);
-    bench.work(1, &ALL);
+    // Each of these entries is far beyond its credit, so it takes a round trip of its own.
+    (0..2).for_each(|_| bench.work(1, &ALL));
     assert_eq!(bench.server(5).applied.len(), 16);
 }
 

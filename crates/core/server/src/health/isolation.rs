@@ -64,7 +64,7 @@ impl Isolation {
     }
 
     pub fn tick(&mut self, nearby: &[ShardId], cx: &Context, rpc: &mut Rpc, shedder: &Shedder) {
-        let passed = u32::from(!shedder.is_behind(cx.now) && !cx.congestion.is_severe());
+        let passed = u32::from(!shedder.is_behind() && !cx.congestion.is_severe());
         self.silent_ticks = self.silent_ticks.saturating_add(passed);
         self.unanswered_ticks = self.unanswered_ticks.saturating_add(passed);
         let is_overdue = self.silent_ticks >= SILENCE.probe_from_ticks

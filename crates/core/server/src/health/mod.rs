@@ -118,7 +118,7 @@ impl HealthMonitor {
             self.ask_time(peers, cx, rpc);
         }
         self.isolation.tick(&self.nearby, cx, rpc, shedder);
-        let counts = !shedder.is_behind(now) && !cx.congestion.is_severe();
+        let counts = !shedder.is_behind() && !cx.congestion.is_severe();
         self.minority.tick(counts, &self.nearby, cx, rpc);
         self.awaited.retain(|&shard, since| {
             let log = LogId::Shard(shard);

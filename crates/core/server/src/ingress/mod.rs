@@ -4,7 +4,8 @@
 
 mod nonces;
 
-use bytes::Bytes;
+use std::time::Duration;
+
 use directory::LogId;
 use keys::NonceRange;
 use nonces::Nonces;
@@ -14,9 +15,9 @@ use crate::{
     Counters, Entropy, OpenedBatch, Opener, Outbox, WorkedHandshake,
     context::Context,
     load::Load,
-    messages::{RequestBody, Verdict},
+    messages::{Call, RequestBody, Verdict},
     receiver::{Config, Destinations, Now, Output, Receiver},
-    rpc::{self, Rpc},
+    rpc::{self, Resend, Rpc},
     shard::state::KeyStep,
 };
 
@@ -36,9 +37,15 @@ impl Ingress {
     /// Call when the directory or the redirects have changed. What a closed shard owes goes to its children.
     pub fn follow_routes(&mut self, cx: &Context, rpc: &mut Rpc) {
         self.receiver.configure(config(cx));
-        for (shard, batch) in self.receiver.redirect(cx.now) {
-            request_verdicts(shard, batch, cx, rpc);
-        }
+        let any = self.receiver.redirect(cx.now);
+        self.send(
+            Destinations {
+                near: any,
+                far: any,
+            },
+            cx,
+            rpc,
+        );
     }
 
     pub fn opener(&self, cx: &Context) -> Opener {
@@ -72,13 +79,24 @@ impl Ingress {
         &mut self,
         verdicts: Vec<(u64, Verdict)>,
         key_step: KeyStep,
+        leaders_lag: Duration,
         cx: &Context,
-        counters: &mut Counters,
+        load: &mut Load,
         out: &mut Outbox,
     ) {
-        let now = now(cx);
-        let output = &mut Output::new(&mut out.replies, counters);
-        self.receiver.on_verdicts(now, verdicts, key_step, output);
+        // Peers' frames are read before datagrams, so no verdict waits in the socket's queue.
+        let lag = leaders_lag.max(load.shedder.lag(cx.now));
+        let output = &mut Output::new(&mut out.replies, &mut load.counters);
+        self.receiver
+            .on_verdicts(now(cx), verdicts, key_step, lag, output);
+    }
+
+    pub fn on_returned(&mut self, verdicts: &[(u64, Verdict)]) {
+        self.receiver.on_returned(verdicts);
+    }
+
+    pub fn has_refused_for(&self, now: Duration) -> Duration {
+        self.receiver.has_refused_for(now)
     }
 
     pub fn on_nonces(&mut self, request: u64, range: NonceRange) {
@@ -108,18 +126,21 @@ impl Ingress {
         rpc: &mut Rpc,
         counters: &mut Counters,
     ) {
-        for (shard, batch) in self.receiver.forward(cx.now, going) {
-            request_verdicts(shard, batch, cx, rpc);
-        }
+        self.send(going, cx, rpc);
         self.receiver.expire(cx.now, counters);
     }
 
-    /// Asks again about all that `log` has yet to answer.
-    pub fn resend(&self, log: LogId, cx: &Context, rpc: &mut Rpc) {
-        let LogId::Shard(shard) = log else { return };
-        for batch in self.receiver.unanswered(shard) {
-            request_verdicts(shard, batch, cx, rpc);
+    fn send(&mut self, going: Destinations, cx: &Context, rpc: &mut Rpc) {
+        for (shard, batch) in self.receiver.forward(cx.now, going) {
+            rpc.request(cx, LogId::Shard(shard), RequestBody::Verdicts(batch));
         }
+    }
+
+    /// Asks again about what `log` has yet to answer.
+    pub fn resend(&mut self, log: LogId, which: Resend, cx: &Context, rpc: &mut Rpc) {
+        let LogId::Shard(shard) = log else { return };
+        self.receiver.resend(shard, which, cx.now);
+        self.send(Destinations::default(), cx, rpc);
     }
 
     pub fn overdue_shards(&self, cx: &Context) -> impl Iterator<Item = ShardId> {
@@ -138,18 +159,22 @@ impl Ingress {
     ) {
         let now = now(cx);
         let output = &mut Output::new(&mut out.replies, counters);
-        self.receiver.tick(now, is_isolated, output);
-        // If no other report comes for a silent shard, this is what finds its new leader.
-        for shard in self.overdue_shards(cx) {
-            rpc.ping_unless_waiting(cx, LogId::Shard(shard));
+        self.receiver
+            .tick(now, rpc::request_timeout(cx), is_isolated, output);
+        for log in self.overdue_shards(cx).map(LogId::Shard) {
+            if rpc.answered_within(log, rpc::request_timeout(cx), cx.now)
+                && !cx.congestion.is_severe()
+            {
+                // Its commits are slow. To take that for silence would send reports the long way round.
+                rpc.notify(cx, log, Call::Ping);
+            } else {
+                // If no other report comes for a silent shard, this is what finds its new leader.
+                rpc.ping_unless_waiting(cx, log);
+            }
         }
         self.nonces
             .tick(self.receiver.nonces_left(), nearby, cx, rpc);
     }
-}
-
-fn request_verdicts(shard: ShardId, batch: Bytes, cx: &Context, rpc: &mut Rpc) {
-    rpc.request(cx, LogId::Shard(shard), RequestBody::Verdicts(batch));
 }
 
 fn now(cx: &Context) -> Now {

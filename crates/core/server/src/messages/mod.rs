@@ -207,6 +207,9 @@ pub(crate) enum ResponseBody<Proof = Committed> {
     Verdicts {
         key_step: KeyStep,
         verdicts: Vec<(u64, Verdict<Proof>)>,
+        /// The longest of the leader's queues that these verdicts did not wait in. It limits the receiver's credit.
+        #[serde(default, with = "directory::since_v2::hint")]
+        lag_ms: u16,
     },
     Reply {
         id: u64,
@@ -432,6 +435,7 @@ impl ResponseBody {
         Self::Verdicts {
             key_step: KeyStep::default(),
             verdicts: ids.map(|id| (id, Verdict::NO_LEADER)).collect(),
+            lag_ms: 0,
         }
     }
 }
@@ -439,13 +443,18 @@ impl ResponseBody {
 impl ResponseBody<Uncommitted> {
     pub fn committed(self, proof: Committed) -> ResponseBody {
         match self {
-            Self::Verdicts { key_step, verdicts } => {
+            Self::Verdicts {
+                key_step,
+                verdicts,
+                lag_ms,
+            } => {
                 let verdicts = verdicts
                     .into_iter()
                     .map(|(id, verdict)| (id, verdict.committed(proof)));
                 ResponseBody::Verdicts {
                     key_step,
                     verdicts: verdicts.collect(),
+                    lag_ms,
                 }
             }
             Self::Reply { id, reply } => ResponseBody::Reply { id, reply },

@@ -62,6 +62,13 @@ impl<'a> Forwarded<'a> {
         .filter(|it| !matches!(it, Self::Packet { packet, .. } | Self::Opening { packet, .. } if packet.reports.0.len() > MAX_RUN_BYTES))
     }
 
+    pub fn bulk_bytes(&self) -> usize {
+        match self {
+            Self::Packet { packet, .. } if packet.class != Class::Fresh => packet.reports.0.len(),
+            _ => 0,
+        }
+    }
+
     pub fn id(&self) -> u64 {
         let (Self::Packet { id, .. } | Self::Opening { id, .. } | Self::Hello { id, .. }) = self;
         *id

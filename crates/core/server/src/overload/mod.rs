@@ -2,18 +2,19 @@
 //!
 //! They are shared by the server and its storage. Every `now` is a monotonic time.
 
-mod backlog_share;
-mod classifier;
+mod class;
 pub(crate) mod congestion;
 mod delay;
+mod gate;
 mod query_gate;
 mod query_limit;
 mod queue;
 mod shedder;
 mod waitlist;
 
-pub(crate) use classifier::Class;
+pub(crate) use class::{Class, MAX_FRESH_BYTES};
 pub use delay::QueueDelay;
+pub(crate) use gate::{Gate, Terms};
 pub(crate) use query_gate::{Pass, QueryGate};
 pub(crate) use query_limit::{LoopReading, QueryLimits};
 pub use queue::Queue;

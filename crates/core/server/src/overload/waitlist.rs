@@ -1,26 +1,41 @@
-//! Chooses times to retry, so that refused work comes back about as fast as it can be served.
+//! Chooses times to retry, so that refused vehicles come back a little faster than they can be served.
 //!
 //! With a fixed time, the more vehicles are refused the more retries there are each second, until refusing is all
 //! that a server does. So each refusal takes the next place in a virtual queue, of which only the end is stored.
 
 use std::time::Duration;
 
+use wire::SessionId;
+
 const MIN_WAIT: Duration = Duration::from_millis(200);
-/// A vehicle adds up to half. A longer wait could leave the server idle once the overload has ended.
-const MAX_WAIT: Duration = Duration::from_secs(3);
+/// The queue may be this long, and a third of the time that it has stood. A rate that was measured for a moment says
+/// little of the minute after, and a wait that is too long leaves the server idle.
+const FIRST_MAX_WAIT: Duration = Duration::from_secs(3);
+/// With the half that a vehicle may add, it is under a minute.
+const MAX_WAIT: Duration = Duration::from_secs(40);
 const MEASURE_OVER: Duration = Duration::from_millis(500);
-/// Places pass at least this fast, so that one vehicle's window of packets does not make a long queue.
-const MIN_ADMITTED: u32 = 200;
+/// Fewer admissions than this say nothing of their rate.
+const FEWEST_TO_GO_BY: u32 = 10;
+/// So many are asked back for each that is admitted, so that room which appears is found.
+const RETURNS_FOR_EACH: u32 = 2;
 /// By then a vehicle that was refused has come back, with its jitter and any backoff of its own.
 const RETURNS_WITHIN: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
 pub(crate) struct Waitlist {
-    /// When the present run of refusals began, and when its last place comes up.
-    queue: Option<(Duration, Duration)>,
+    run: Option<Run>,
     /// In the last span of [`MEASURE_OVER`], and so far in the one that ends at `measure_at`.
     admitted: (u32, u32),
     measure_at: Duration,
+}
+
+/// A span in which somebody has always been waiting.
+#[derive(Clone, Copy)]
+struct Run {
+    since: Duration,
+    until: Duration,
+    /// The last refusal: whose it was, when, and its place.
+    last: (SessionId, Duration, Duration),
 }
 
 impl Waitlist {
@@ -29,27 +44,38 @@ impl Waitlist {
         self.admitted.1 += 1;
     }
 
-    /// Returns how long the refused work should wait.
-    pub fn join(&mut self, now: Duration) -> Duration {
+    /// Returns how long the vehicle should wait.
+    pub fn join(&mut self, session: SessionId, now: Duration) -> Duration {
         self.measure(now);
-        let spacing = MEASURE_OVER / self.admitted.0.max(self.admitted.1).max(MIN_ADMITTED);
-        let (since, end) = self.standing(now).unwrap_or((now, now));
-        let wait = (end + spacing)
-            .saturating_sub(now)
-            .clamp(MIN_WAIT, MAX_WAIT);
-        self.queue = Some((since, now + wait));
+        let spacing = MEASURE_OVER
+            / RETURNS_FOR_EACH
+            / self.admitted.0.max(self.admitted.1).max(FEWEST_TO_GO_BY);
+        let Run { since, until, last } = self.standing(now).unwrap_or(Run {
+            since: now,
+            until: now,
+            last: (session, now, now),
+        });
+        // The packets of one flight share a place.
+        let wait = (last.2 + spacing * u32::from(last.0 != session)).saturating_sub(now);
+        // Beyond the end it begins again from the front, so a crowd is spread evenly and does not come back as one.
+        let fits = wait <= MAX_WAIT.min(FIRST_MAX_WAIT + (now - since) / 3);
+        let wait = if fits { wait.max(MIN_WAIT) } else { MIN_WAIT };
+        self.run = Some(Run {
+            since,
+            until: until.max(now + wait),
+            last: (session, now, now + wait),
+        });
         wait
     }
 
-    /// For how long there has always been somebody waiting.
+    /// For how long it has been refusing vehicles, if it still is.
     pub fn has_stood_for(&self, now: Duration) -> Duration {
-        self.standing(now).map_or(Duration::ZERO, |(since, end)| {
-            end.min(now).saturating_sub(since)
-        })
+        let run = self.run.filter(|it| now < it.last.1 + RETURNS_WITHIN);
+        run.map_or(Duration::ZERO, |it| it.until.min(now) - it.since)
     }
 
-    fn standing(&self, now: Duration) -> Option<(Duration, Duration)> {
-        self.queue.filter(|(_, end)| now < *end + RETURNS_WITHIN)
+    fn standing(&self, now: Duration) -> Option<Run> {
+        self.run.filter(|it| now < it.until + RETURNS_WITHIN)
     }
 
     fn measure(&mut self, now: Duration) {
@@ -69,19 +95,18 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_crowd_is_asked_back_at_the_rate_of_admissions_and_a_lone_vehicle_soon() {
+    fn a_crowd_is_asked_back_evenly_at_twice_the_rate_of_admissions_and_a_lone_vehicle_soon() {
         let (mut waitlist, now) = (Waitlist::default(), Duration::from_secs(1));
-        (0..5_000).for_each(|_| waitlist.on_admitted(now));
+        (0..2_500).for_each(|_| waitlist.on_admitted(now));
 
-        let waits = Vec::from_iter((0..50_000).map(|_| waitlist.join(now)));
-        assert_eq!(
-            [waits[0], waits[10_000], waits[49_999]],
-            [MIN_WAIT, MIN_WAIT + now, MAX_WAIT]
-        );
-        assert_eq!(waitlist.has_stood_for(3 * now), 2 * now);
-        assert_eq!(
-            (waitlist.has_stood_for(10 * now), waitlist.join(10 * now)),
-            (Duration::ZERO, MIN_WAIT)
-        );
+        let waits = Vec::from_iter((0..56_002).map(|nth| waitlist.join(SessionId(nth), now)));
+        assert_eq!([waits[0], waits[10_000]], [MIN_WAIT, MIN_WAIT + now]);
+        assert_eq!(waits[28_000], FIRST_MAX_WAIT);
+        assert_eq!(waits[..28_001], waits[28_001..]);
+        assert_eq!(waitlist.has_stood_for(2 * now), now);
+
+        assert_eq!(waitlist.has_stood_for(10 * now), Duration::ZERO);
+        let flight = [(); 50].map(|()| waitlist.join(SessionId(1), 10 * now));
+        assert_eq!(flight, [MIN_WAIT; 50]);
     }
 }

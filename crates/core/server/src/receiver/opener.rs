@@ -6,9 +6,7 @@
 use std::{ops::Range, sync::Arc, time::Duration};
 
 use keys::{GroupTime, Keyring, Opened, Unopened};
-use wire::{
-    Buffer, Datagram, Generation, Hello, KeyId, Malformed, Position, SealedPacket, ShortSeq, Tag,
-};
+use wire::{Buffer, Datagram, Hello, KeyId, Malformed, Position, SealedPacket, Tag};
 
 use super::{Now, pending::ToAnswer};
 use crate::{Dropped, ReturnPath, shard::state::Run};
@@ -42,8 +40,7 @@ pub(super) enum Arrival {
 
 pub(super) struct OpenedPacket {
     pub to_answer: ToAnswer,
-    pub generation: Generation,
-    pub first: ShortSeq,
+    pub age: Option<wire::Age>,
     pub supports: u16,
     pub is_falling_behind: bool,
     /// Boxed, since few packets have it.
@@ -117,6 +114,8 @@ fn open_packet(
     };
     let to_answer = ToAnswer {
         session,
+        generation,
+        first: body.first,
         epoch,
         ack_key,
         packet_number: sealed.packet_number,
@@ -124,15 +123,14 @@ fn open_packet(
         reports: body.reports.len() as u8,
         bytes: sealed.bytes.len() as u16,
     };
-    let (first, supports) = (body.first, body.extras.supports());
+    let (age, supports) = (body.extras.age(), body.extras.supports());
     let is_falling_behind = body.extras.is_falling_behind();
     let acknowledged = body.extras.acknowledged().map(Box::new);
     let start = batch.runs.len();
     Run::append(body.reports, &mut batch.runs);
     Arrival::Packet(OpenedPacket {
         to_answer,
-        generation,
-        first,
+        age,
         supports,
         is_falling_behind,
         acknowledged,
@@ -144,7 +142,7 @@ fn open_packet(
 mod tests {
     use keys::{GroupSecret, HandshakeSeed, Schedule, Seeds};
     use rand::SeedableRng;
-    use wire::{Epoch, Header, PacketWriter, Position, RootKey, SessionId};
+    use wire::{Epoch, Generation, Header, PacketWriter, Position, RootKey, SessionId};
 
     use super::*;
 

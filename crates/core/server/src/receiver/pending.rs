@@ -2,26 +2,62 @@
 
 use std::{collections::VecDeque, slice, time::Duration};
 
-use wire::{Epoch, Greeted, Secret, SessionId, Tag};
+use wire::{Epoch, Generation, Greeted, Secret, SessionId, ShardId, ShortSeq, Tag};
 
-use crate::{ReturnPath, messages::Verdict, prefetch::prefetch, shard::state::KeyStep};
+use crate::{
+    ReturnPath, messages::Verdict, overload::Class, prefetch::prefetch, shard::state::KeyStep,
+};
 
 /// For this long a copy of a packet shares its verdict. An attacker's copy may have come first.
 pub(super) const SHARE_FOR: Duration = Duration::from_millis(500);
-/// By now the vehicle has sent the reports again.
-const GIVE_UP_AFTER: Duration = Duration::from_secs(3);
+/// A vehicle believes no ack that is later.
+pub(super) const GIVE_UP_AFTER: Duration = Duration::from_secs(10);
 /// About 50 MB, and a second of all that a server can take. When it is full the oldest is forgotten.
 const CAPACITY: usize = 200_000;
+/// So a chain has one or two sessions when that is full, and the table of them stays in the cache.
+const CHAIN_BITS: u32 = 17;
+/// More than a vehicle has in flight. It bounds what one packet can cost.
+const MAX_LOOKED_AT: usize = 128;
 
 pub(super) struct Slot {
     pub arrived: Duration,
     pub path: ReturnPath,
+    pub place: Place,
     pub about: About,
+}
+
+/// The lane that it is in, and its batch once it has one.
+#[derive(Clone, Copy)]
+pub(super) struct Place {
+    pub shard: ShardId,
+    pub batch: Option<u64>,
+}
+
+#[derive(Clone, Copy)]
+pub(super) struct Rank {
+    pub class: Class,
+    /// How many of its session's packets have come in a row before it. It wraps.
+    pub streak: u8,
+    /// How many of its first reports were not forwarded, since an earlier packet had them on their way.
+    pub left_out: u8,
+    /// The next packet of its session was refused, so those beyond that would only meet a gap.
+    pub ends_a_flight: bool,
+}
+
+/// One of [`Pending::packets_of`].
+#[derive(Clone, Copy)]
+pub(super) struct Earlier<'a> {
+    pub id: u64,
+    pub slot: &'a Slot,
+    pub packet: &'a ToAnswer,
+    pub rank: Rank,
+    pub is_waiting: bool,
 }
 
 pub(super) enum About {
     Packet {
         packet: ToAnswer,
+        rank: Rank,
         verdict: Option<(Verdict, KeyStep)>,
     },
     /// `None` once answered.
@@ -31,12 +67,27 @@ pub(super) enum About {
 /// All that it takes to answer a packet.
 pub(super) struct ToAnswer {
     pub session: SessionId,
+    pub generation: Generation,
+    pub first: ShortSeq,
     pub epoch: Epoch,
     pub ack_key: Secret,
     pub packet_number: u16,
     pub tag: Tag,
     pub reports: u8,
     pub bytes: u16,
+}
+
+impl ToAnswer {
+    pub fn end(&self) -> u16 {
+        self.first.0.wrapping_add(self.reports.into())
+    }
+
+    /// How many of the first reports of `other`, which is of the same session, it has under the same key.
+    pub fn overlap(&self, other: &Self) -> u8 {
+        let before = u8::try_from(other.first.0.wrapping_sub(self.first.0)).unwrap_or(u8::MAX);
+        let is_alike = (self.generation, self.epoch) == (other.generation, other.epoch);
+        self.reports.saturating_sub(before).min(other.reports) * u8::from(is_alike)
+    }
 }
 
 impl Slot {
@@ -47,7 +98,7 @@ impl Slot {
             if (packet.session, packet.bytes) != (other.session, other.bytes))
     }
 
-    fn is_answered(&self) -> bool {
+    pub fn is_answered(&self) -> bool {
         matches!(
             self.about,
             About::Packet {
@@ -59,10 +110,30 @@ impl Slot {
 }
 
 /// Ids count up from 0, so a slot is found by subtraction.
-#[derive(Default)]
 pub(super) struct Pending {
-    slots: VecDeque<Slot>,
+    /// Each with the link to the packet before it in its chain.
+    slots: VecDeque<(Slot, Link)>,
     pub first_id: u64,
+    /// The last packet of the sessions that have each hash.
+    chains: Box<[Link]>,
+}
+
+/// The low bits of one more than an id. One that is stale leads to no slot, or to another session's.
+type Link = u32;
+
+impl Default for Pending {
+    fn default() -> Self {
+        Self {
+            slots: VecDeque::new(),
+            first_id: 0,
+            chains: vec![0; 1 << CHAIN_BITS].into(),
+        }
+    }
+}
+
+/// A shard's sessions share their low bits, so all must be mixed.
+fn chain_of(session: SessionId) -> usize {
+    (session.0.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> (u64::BITS - CHAIN_BITS)) as usize
 }
 
 impl Pending {
@@ -71,12 +142,56 @@ impl Pending {
     }
 
     pub fn push(&mut self, slot: Slot) {
-        self.slots.push_back(slot);
+        let link = (self.next_id() + 1) as Link;
+        let before = match &slot.about {
+            About::Packet { packet, .. } => {
+                std::mem::replace(&mut self.chains[chain_of(packet.session)], link)
+            }
+            About::Hello(_) => 0,
+        };
+        self.slots.push_back((slot, before));
+    }
+
+    /// The session's packets that are waiting or were lately answered, newest first.
+    pub fn packets_of(&self, session: SessionId) -> impl Iterator<Item = Earlier<'_>> {
+        let follow = |link: Link, from: usize| {
+            Some(link.wrapping_sub((self.first_id + 1) as Link) as usize).filter(|it| *it < from)
+        };
+        let last = follow(self.chains[chain_of(session)], self.slots.len());
+        let chain = std::iter::successors(last, move |&at| follow(self.slots[at].1, at));
+        chain.take(MAX_LOOKED_AT).filter_map(move |at| {
+            let (slot, _) = &self.slots[at];
+            match &slot.about {
+                About::Packet {
+                    packet,
+                    rank,
+                    verdict,
+                } if packet.session == session => Some(Earlier {
+                    id: self.first_id + at as u64,
+                    slot,
+                    packet,
+                    rank: *rank,
+                    is_waiting: verdict.is_none(),
+                }),
+                _ => None,
+            }
+        })
+    }
+
+    pub fn end_flight_at(&mut self, id: u64) {
+        if let Some(About::Packet { rank, .. }) = self.get_mut(id).map(|it| &mut it.about) {
+            rank.ends_a_flight = true;
+        }
+    }
+
+    pub fn prefetch_chain(&self, session: SessionId) {
+        prefetch(slice::from_ref(&self.chains[chain_of(session)]));
     }
 
     pub fn get_mut(&mut self, id: u64) -> Option<&mut Slot> {
         self.slots
             .get_mut(usize::try_from(id.checked_sub(self.first_id)?).ok()?)
+            .map(|(slot, _)| slot)
     }
 
     /// Whether a verdict for `id` would still be of use.
@@ -84,7 +199,7 @@ impl Pending {
         let slot = id
             .checked_sub(self.first_id)
             .and_then(|nth| self.slots.get(nth as usize));
-        slot.is_some_and(|slot| !slot.is_answered())
+        slot.is_some_and(|(slot, _)| !slot.is_answered())
     }
 
     pub fn prefetch(&mut self, id: u64) {
@@ -96,7 +211,7 @@ impl Pending {
     /// Forgets what is of no more use. Returns how many of those were never answered.
     pub fn expire(&mut self, now: Duration) -> u64 {
         let mut unanswered = 0;
-        while let Some(slot) = self.slots.front() {
+        while let Some((slot, _)) = self.slots.front() {
             let life = if slot.is_answered() {
                 SHARE_FOR
             } else {

@@ -30,6 +30,14 @@ pub(crate) fn request_timeout(cx: &Context) -> Duration {
     REQUEST_TIMEOUT + cx.congestion.allowance()
 }
 
+/// Which of the requests that a log has yet to answer are to be sent again.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Resend {
+    /// Those that came back for want of a leader. It is the same one as before, so it has the rest.
+    Refused,
+    All,
+}
+
 #[derive(Default)]
 pub(super) struct Leaders(BTreeMap<LogId, Route>);
 
@@ -85,15 +93,16 @@ impl Route {
             .expect("the cycle is endless")
     }
 
-    /// Returns whether earlier requests may have gone to someone who will never answer them.
-    fn follow(&mut self, leader: ServerId, now: Duration) -> bool {
+    /// Says which earlier requests may have gone to someone who will never answer them.
+    fn follow(&mut self, leader: ServerId, now: Duration) -> Option<Resend> {
         let previous = self.leader.replace(leader);
         if let Some(previous) = previous.filter(|previous| *previous != leader) {
             self.deposed = Some((previous, now));
         }
         let has_changed = previous.map_or(self.given_up > 0, |previous| previous != leader);
         (self.waiting_since, self.given_up) = (None, 0);
-        self.refused_since.take().is_some() || has_changed
+        let refused = self.refused_since.take().map(|_| Resend::Refused);
+        refused.max(has_changed.then_some(Resend::All))
     }
 }
 
@@ -136,21 +145,21 @@ impl Leaders {
         route.neighbour.map_or(to, |(neighbour, _)| neighbour)
     }
 
-    /// `leader` has answered, directly or `through` another server. Returns whether to resend.
+    /// `leader` has answered, directly or `through` another server. Returns what to resend.
     pub fn answered(
         &mut self,
         log: LogId,
         leader: ServerId,
         through: ServerId,
         now: Duration,
-    ) -> bool {
+    ) -> Option<Resend> {
         let route = self.of(log);
         route.answered_at = Some(now);
         if route
             .deposed
             .is_some_and(|(deposed, at)| deposed == leader && now < at + STALE_MESSAGES_LAST)
         {
-            return false;
+            return None;
         }
         // It was only late.
         route
@@ -166,21 +175,29 @@ impl Leaders {
         route.follow(leader, now)
     }
 
-    /// A replica says that `leader` leads in `term`. Returns whether to resend.
-    pub fn hinted(&mut self, log: LogId, leader: ServerId, term: u64, now: Duration) -> bool {
+    /// A replica says that `leader` leads in `term`. Returns what to resend.
+    pub fn hinted(
+        &mut self,
+        log: LogId,
+        leader: ServerId,
+        term: u64,
+        now: Duration,
+    ) -> Option<Resend> {
         let route = self.of(log);
         if route
             .hinted
             .is_some_and(|(later, at)| term < later && now < at + STALE_MESSAGES_LAST)
         {
-            return false;
+            return None;
         }
         let is_new_term = route
             .hinted
             .replace((term, now))
             .is_none_or(|(known, _)| known != term);
         (route.to, route.avoided, route.neighbour) = (Some(leader), None, None);
-        route.follow(leader, now) || is_new_term
+        route
+            .follow(leader, now)
+            .max(is_new_term.then_some(Resend::All))
     }
 
     /// A replica knew of no leader that could take a request. Returns whether there may yet be one soon.

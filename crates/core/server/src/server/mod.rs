@@ -226,7 +226,6 @@ impl Server {
             reports: self.load.counters.reports_saved + self.load.reports_applied,
         };
         self.requests.limits.observe(reading);
-        self.load.shedder.observe_cpu(reading);
         self.slow.checks.used_cpu(cpu, now);
     }
 

@@ -103,7 +103,9 @@ impl Server {
             can_use_archive: self.can_use_archive,
             slow: self.slowness(),
             shedding_queries_ms: self.requests.has_shed_queries_for(self.cx.now).as_millis() as u64,
-            shedding_ms: self.load.shedder.has_shed_for(self.cx.now).as_millis() as u64,
+            shedding_ms: (self.load.shedder.waitlist.has_stood_for(self.cx.now))
+                .max(self.ingress.has_refused_for(self.cx.now))
+                .as_millis() as u64,
             saved_series: self.saved_series,
             saved_group_version: self.saved_group_version,
             fetching: fetching.collect(),

@@ -13,6 +13,9 @@ const CPU_WINDOW: Duration = Duration::from_millis(100);
 /// An overloaded loop that shares its core never gets that much. So one that runs late is also busy if it has
 /// this many datagrams and reports to handle each second, which is six times a server's share of the fleet.
 const HEAVY_WORK_PER_S: f32 = 10_000.0;
+/// With this share of what it sends, bulk has filled a link that lags. A link that is really slow soon has far less,
+/// since bulk gives way.
+const BULK_SHARE: f32 = 0.25;
 /// A turn this late is no mere jitter of the scheduler.
 const STARVED_AFTER: Duration = Duration::from_millis(50);
 /// Both outlast the time that neighbours take to notice.
@@ -25,6 +28,8 @@ pub(crate) struct SelfChecks {
     cpu_window: Option<(Duration, Duration)>,
     busy_until: Duration,
     work: Rate,
+    sent: Rate,
+    bulk_sent: Rate,
     turn_due: Option<Duration>,
     starved_until: Duration,
 }
@@ -32,12 +37,14 @@ pub(crate) struct SelfChecks {
 impl SelfChecks {
     pub fn new() -> Self {
         let (cpu_window, busy_until, turn_due, starved_until) = Default::default();
-        let work = Rate::over(Duration::from_secs(1));
+        let [work, sent, bulk_sent] = [(); 3].map(|()| Rate::over(Duration::from_secs(1)));
         Self {
             disk: DiskTimer::new(),
             cpu_window,
             busy_until,
             work,
+            sent,
+            bulk_sent,
             turn_due,
             starved_until,
         }
@@ -60,6 +67,8 @@ impl SelfChecks {
             load.counters.datagrams + load.reports_applied / REPLICAS as u64,
             cx.now,
         );
+        self.sent.update(load.counters.frame_bytes_sent, cx.now);
+        self.bulk_sent.update(load.bulk_bytes, cx.now);
     }
 
     pub fn ended_turn(&mut self, next_due: Duration, now: Duration) {
@@ -73,7 +82,9 @@ impl SelfChecks {
     }
 
     pub(super) fn is_busy(&self, now: Duration) -> bool {
-        now < self.busy_until || self.work.per_s >= HEAVY_WORK_PER_S && self.is_starved(now)
+        now < self.busy_until
+            || self.work.per_s >= HEAVY_WORK_PER_S && self.is_starved(now)
+            || self.bulk_sent.per_s > BULK_SHARE * self.sent.per_s
     }
 
     /// Its loop has lately run late, or is doing so now.

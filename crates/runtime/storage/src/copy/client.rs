@@ -1,9 +1,15 @@
 //! The asking end. It keeps connections open, since a TLS handshake costs more than most requests.
 
-use std::{io::ErrorKind, time::Duration};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    io::ErrorKind,
+    ops::Range,
+    time::Duration,
+};
 
 use directory::ServerId;
 use host::{sync::Mutex, time::Instant};
+use types::{BULK_LAG, Credit};
 
 use super::{CopyError, Dial, Reply, Request, Stream, receive_reply, send};
 use crate::lock;
@@ -11,11 +17,17 @@ use crate::lock;
 /// The other end hangs up after ten seconds of silence.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(8);
 const STALL_TIMEOUT: Duration = Duration::from_secs(10);
+/// The least that is asked for at once. The other end checks a whole block for each request, however short.
+const STEP_BYTES: usize = 16 << 10;
+/// Credit is spent in about this many requests, so that the link is busy while each is answered.
+const REQUESTS_IN_FLIGHT: usize = 4;
 
 pub struct Peers {
     dial: Dial,
     /// At most one for each thread and peer.
     idle: Mutex<Vec<Idle>>,
+    credits: Mutex<BTreeMap<ServerId, Credit>>,
+    began: Instant,
 }
 
 struct Idle {
@@ -29,13 +41,77 @@ impl Peers {
         Self {
             dial,
             idle: Mutex::default(),
+            credits: Mutex::default(),
+            began: Instant::now(),
         }
     }
 
     pub fn ask(&self, peer: ServerId, request: &Request) -> Result<Reply, CopyError> {
+        self.on_a_stream(peer, |stream| {
+            send(stream, request)?;
+            receive_reply(stream, request)
+        })
+    }
+
+    /// Asks for `range` in parts, as fast as the peer's [`Credit`] allows. Returns the reply to each part.
+    pub fn ask_in_parts(
+        &self,
+        peer: ServerId,
+        range: Range<u64>,
+        request_for: impl Fn(u64, u32) -> Request,
+    ) -> Result<Vec<Reply>, CopyError> {
+        self.on_a_stream(peer, |stream| {
+            let (mut asked, mut replies) = (VecDeque::new(), Vec::new());
+            let mut offset = range.start;
+            let mut exchange = || loop {
+                while let Some(len) = self.spend(peer, range.end - offset, asked.is_empty()) {
+                    let request = request_for(offset, len as u32);
+                    let sent = send(stream, &request);
+                    asked.push_back((request, len, self.began.elapsed()));
+                    offset += len as u64;
+                    sent?;
+                }
+                let Some(&(ref request, len, sent_at)) = asked.front() else {
+                    return Ok(());
+                };
+                replies.push(receive_reply(stream, request)?);
+                asked.pop_front();
+                self.with_credit(peer, |credit| {
+                    credit.refund(len);
+                    credit.align(host::time::since_1970(), self.began.elapsed());
+                    credit.on_answer(sent_at, Duration::ZERO, self.began.elapsed());
+                });
+            };
+            let ended = exchange();
+            let unanswered = asked.iter().map(|(_, len, _)| len).sum();
+            self.with_credit(peer, |credit| credit.refund(unanswered));
+            ended.map(|()| replies)
+        })
+    }
+
+    /// How much of the bytes that are `wanted` to ask for now. No thread is left with nothing to wait for.
+    fn spend(&self, peer: ServerId, wanted: u64, is_idle: bool) -> Option<usize> {
+        let now = self.began.elapsed();
+        self.with_credit(peer, |credit| {
+            let len = (credit.limit() / REQUESTS_IN_FLIGHT).max(STEP_BYTES);
+            let may_ask = wanted > 0 && (is_idle || credit.left(now) > 0);
+            let len = may_ask.then_some(wanted.min(len as u64) as usize);
+            len.inspect(|len| credit.spend(*len, now))
+        })
+    }
+
+    fn with_credit<T>(&self, peer: ServerId, act: impl FnOnce(&mut Credit) -> T) -> T {
+        let new = || Credit::new(BULK_LAG, STEP_BYTES);
+        act(lock(&self.credits).entry(peer).or_insert_with(new))
+    }
+
+    fn on_a_stream<T>(
+        &self,
+        peer: ServerId,
+        talk: impl Fn(&mut dyn Stream) -> Result<T, CopyError>,
+    ) -> Result<T, CopyError> {
         let exchange = |mut stream: Box<dyn Stream>| {
-            send(&mut *stream, request)?;
-            let reply = receive_reply(&mut *stream, request)?;
+            let reply = talk(&mut *stream)?;
             lock(&self.idle).push(Idle {
                 to: peer,
                 stream,

@@ -260,32 +260,44 @@ struct Copying<'a> {
 
 impl Copying<'_> {
     fn ask(&self, peer: ServerId, id: PieceId, range: Range<u64>) -> Option<(Description, Bytes)> {
-        let len = range.end - range.start;
-        let request = Request::Range {
-            shard: self.shard,
+        let (shard, mut file) = (self.shard, None);
+        let request_for = |offset, len| Request::Range {
+            shard,
             id,
-            offset: range.start,
-            len: len as u32,
+            offset,
+            len,
         };
-        match self.send(peer, &request, len)? {
-            Reply::Range(description, bytes) if bytes.len() as u64 == len => {
-                Some((description, bytes))
-            }
+        let bytes = self.copy(peer, range, request_for, |reply| match reply {
+            Reply::Range(of, bytes) if *file.get_or_insert(of) == of => Some(bytes),
             _ => None,
-        }
+        })?;
+        Some((file?, bytes))
     }
 
-    fn send(&self, peer: ServerId, request: &Request, len: u64) -> Option<Reply> {
+    /// The whole of `range`, if `bytes_in` accepts the reply to each part of it.
+    fn copy(
+        &self,
+        peer: ServerId,
+        range: Range<u64>,
+        request_for: impl Fn(u64, u32) -> Request,
+        bytes_in: impl FnMut(Reply) -> Option<Bytes>,
+    ) -> Option<Bytes> {
         if lock(&self.failed).contains(&peer) || self.shared.is_stopped() {
             return None;
         }
+        let (len, peers) = (range.end - range.start, &self.shared.peers);
         self.shared.copy_limits.incoming.spend(len);
-        let reply = self.shared.peers.ask(peer, request).inspect_err(|error| {
+        let replies = match len {
+            0 => (peers.ask(peer, &request_for(range.start, 0))).map(|reply| vec![reply]),
+            _ => peers.ask_in_parts(peer, range, request_for),
+        };
+        let replies = replies.inspect_err(|error| {
             let shard = self.shard;
             tracing::debug!("cannot read the history of shard {shard} from server {peer}: {error}");
             lock(&self.failed).insert(peer);
         });
-        reply.ok()
+        let parts: Option<Vec<_>> = replies.ok()?.into_iter().map(bytes_in).collect();
+        Some(Bytes::from(parts?.concat())).filter(|it| it.len() as u64 == len)
     }
 }
 
@@ -308,17 +320,17 @@ impl PeerFiles for Copying<'_> {
     }
 
     fn remnant(&self, peer: ServerId, id: PieceId, range: Range<u64>) -> Option<Bytes> {
-        let len = range.end - range.start;
-        let request = Request::Remnant {
-            shard: self.shard,
+        let shard = self.shard;
+        let request_for = |offset, len| Request::Remnant {
+            shard,
             id,
-            offset: range.start,
-            len: len as u32,
+            offset,
+            len,
         };
-        match self.send(peer, &request, len)? {
-            Reply::Remnant(bytes) if bytes.len() as u64 == len => Some(bytes),
+        self.copy(peer, range, request_for, |reply| match reply {
+            Reply::Remnant(bytes) => Some(bytes),
             _ => None,
-        }
+        })
     }
 
     fn waits(&self) -> bool {

@@ -123,8 +123,9 @@ impl Overview {
             Reason::ClockWrong => return self.about_clocks().collect(),
             Reason::Silent | Reason::OutOfService | Reason::Slow => return self.about_servers(),
             Reason::Shedding => format!(
-                "Getting more packets than one core can handle, and asking vehicles to wait, backlogs first: \
-                 {servers}. Vehicles keep their reports. Unless there is a surge, add servers to that site."
+                "Getting more packets than can be saved, and asking vehicles to wait, backlogs first: \
+                 {servers}. Vehicles keep their reports. Unless there is a surge, add servers to that site, or widen \
+                 its links."
             ),
             Reason::SheddingQueries => format!(
                 "Asked more queries than the group can spare the time for, and refusing the excess: {servers}. \

@@ -69,6 +69,8 @@ impl Worker<'_> {
             _ => {}
         }
         if step.phase == Phase::Undo && has_started {
+            let period = self.world.workload.group_of(member.number).period;
+            member.vehicle.backdate(period * backlog);
             (0..backlog).for_each(|_| self.make_report(seat, at));
         }
     }

@@ -1,23 +1,27 @@
 //! Admission control at a leader: how much more its memory and its disk can take.
 //!
-//! Fresh reports are refused only at the bounds of its memory. Backlogs come far faster than any disk flushes them,
-//! so they are admitted at a rate, which falls as half of that memory fills. It settles where the disk's own rate
-//! is, with flushes always waiting, so the disk never idles while vehicles do.
+//! Receivers hold bulk back, by the lag that the leader reports to them. That includes how full the memory of its
+//! unwritten flushes is, so bulk settles at the disk's own rate, with flushes always waiting. The leader itself refuses
+//! reports only at the bounds of its memory.
 
 use std::time::Duration;
+
+use types::BULK_LAG;
 
 use crate::overload::{Class, Waitlist};
 
 /// Beyond this, more would only wait longer: it is over a second of the busiest shard's traffic.
 const MAX_UNCOMMITTED_BYTES: usize = 8 << 20;
-const MAX_UNCOMMITTED_BYTES_FOR_BACKLOGS: usize = MAX_UNCOMMITTED_BYTES / 4;
 /// A shard that has this many flushes unwritten is behind.
 const FLUSHES_BEHIND: usize = 2;
 /// Once all of a server's replicas have this many between them, one that is behind takes nothing, which
 /// bounds memory. Short of it, a disk that turns slow for a while costs memory instead of waits.
 const MAX_FLUSHES_UNWRITTEN: usize = 14;
-/// Backlogs may take what is left of their budget over this long.
-const SPEND_OVER: Duration = Duration::from_secs(1);
+/// The memory of this many counts as all the lag that backlogs may cause. At half as much again, bulk is refused.
+const FLUSHES_FOR_BULK: usize = 6;
+
+/// A vehicle has only so many packets in flight, so commits that take this long hold its backlog up, whatever room there is.
+const SLOW_COMMIT: Duration = Duration::from_millis(500);
 
 /// The flushes that the disk has yet to write.
 #[derive(Clone, Copy)]
@@ -44,17 +48,16 @@ impl Unwritten {
 pub(crate) struct Headroom {
     /// The flushes that must end to make more: the shard's own if it is behind, or else any on the server.
     flushes_in_the_way: usize,
-    /// How long the next entry may grow, in each [`lane`].
+    /// How long the next entry may grow, for fresh reports and for others.
     entry_bytes: [usize; 2],
-    /// Vehicles that are catching up may take one flush more than backlogs can.
-    has_memory_for_catching_up: bool,
-    memory_for_backlogs: usize,
+    /// Of the queues that no verdict waits in.
+    pub lag: Duration,
     /// Small flushes that hang take little memory, but `status` must tell of them before they stop the shard.
     is_disk_behind: bool,
 }
 
 impl Headroom {
-    pub fn with(uncommitted_bytes: usize, unwritten: Unwritten) -> Self {
+    pub fn with(uncommitted_bytes: usize, followers_lag: Duration, unwritten: Unwritten) -> Self {
         let room = |max_bytes: usize| {
             if unwritten.is_too_many() {
                 0
@@ -62,46 +65,41 @@ impl Headroom {
                 max_bytes.saturating_sub(uncommitted_bytes)
             }
         };
-        let budget = unwritten
-            .bytes_a_flush
-            .saturating_mul(MAX_FLUSHES_UNWRITTEN / 2);
+        let budget = unwritten.bytes_a_flush.saturating_mul(FLUSHES_FOR_BULK);
+        let used = (unwritten.bytes as f32 / budget as f32).min(2.0);
+        let for_bulk = if used < 1.5 {
+            MAX_UNCOMMITTED_BYTES / 2
+        } else {
+            0
+        };
         Self {
             flushes_in_the_way: if unwritten.is_behind() {
                 unwritten.of_shard
             } else {
                 unwritten.of_server
             },
-            entry_bytes: [MAX_UNCOMMITTED_BYTES, MAX_UNCOMMITTED_BYTES_FOR_BACKLOGS].map(room),
-            has_memory_for_catching_up: unwritten.bytes
-                < budget.saturating_add(unwritten.bytes_a_flush),
-            memory_for_backlogs: budget.saturating_sub(unwritten.bytes),
+            entry_bytes: [MAX_UNCOMMITTED_BYTES, for_bulk].map(room),
+            // Steep, so that a few flushes count for nothing.
+            lag: followers_lag.max(BULK_LAG.mul_f32(used.powi(4))),
             is_disk_behind: unwritten.are_queued
+                || used >= 1.0
                 || unwritten.of_server >= MAX_FLUSHES_UNWRITTEN / 2,
         }
     }
 
-    /// When the whole fleet is catching up, it too must be held to the disk's rate.
-    pub fn rank(&self, class: Class) -> Class {
-        match class {
-            Class::CatchingUp if !self.has_memory_for_catching_up => Class::Backlog,
-            class => class,
-        }
+    pub fn fits(&self, class: Class, drafted_bytes: usize) -> bool {
+        drafted_bytes < self.entry_bytes[usize::from(class != Class::Fresh)]
     }
 }
 
-/// A leader tells only backlogs from the rest.
-fn lane(class: Class) -> usize {
-    usize::from(class == Class::Backlog)
-}
-
-/// Shares out a leader's [`Headroom`], and remembers when it last had any.
+/// Remembers when a leader last had any [`Headroom`], and whom it has refused.
 pub(crate) struct AdmissionControl {
-    /// A token bucket, in bytes, and when it was last filled. The last packet to be admitted may overdraw it.
-    backlog_credit: (f64, Duration),
-    waitlists: [Waitlist; 2],
+    pub waitlist: Waitlist,
     had_room_for_fresh: Option<Duration>,
     /// With a disk that was keeping up.
     had_room_for_backlogs: Duration,
+    /// Until then, bulk is taken to be waiting for slow commits.
+    slow_until: Duration,
     /// When it last had that or came nearer to it, and how many flushes are in the way.
     progress: (Duration, usize),
 }
@@ -109,24 +107,22 @@ pub(crate) struct AdmissionControl {
 impl AdmissionControl {
     pub fn new(now: Duration) -> Self {
         Self {
-            backlog_credit: (f64::MAX, now),
-            waitlists: Default::default(),
+            waitlist: Waitlist::default(),
             had_room_for_fresh: None,
             had_room_for_backlogs: now,
+            slow_until: now,
             progress: (now, 0),
         }
     }
 
     pub fn note(&mut self, headroom: &Headroom, drafted_bytes: usize, now: Duration) {
-        let ((credit, filled_at), memory) =
-            (self.backlog_credit, headroom.memory_for_backlogs as f64);
-        let earned = memory * now.saturating_sub(filled_at).div_duration_f64(SPEND_OVER);
-        self.backlog_credit = (memory.min(credit + earned), now);
-
-        if self.fits(Class::Fresh, headroom, drafted_bytes) {
+        if headroom.fits(Class::Fresh, drafted_bytes) {
             self.had_room_for_fresh = Some(now);
         }
-        if self.fits(Class::Backlog, headroom, drafted_bytes) && !headroom.is_disk_behind {
+        if headroom.fits(Class::Backlog, drafted_bytes)
+            && !headroom.is_disk_behind
+            && now >= self.slow_until
+        {
             self.had_room_for_backlogs = now;
         }
         let (at, flushes) = self.progress;
@@ -138,22 +134,9 @@ impl AdmissionControl {
         self.progress = (at, headroom.flushes_in_the_way);
     }
 
-    pub fn fits(&self, class: Class, headroom: &Headroom, drafted_bytes: usize) -> bool {
-        drafted_bytes < headroom.entry_bytes[lane(class)]
-            && (class != Class::Backlog || self.backlog_credit.0 > 0.0)
-    }
-
-    /// Only what is saved is charged, so that replays cannot use up the credit.
-    pub fn charge(&mut self, class: Class, bytes: usize, now: Duration) {
-        self.waitlists[lane(class)].on_admitted(now);
-        if class == Class::Backlog {
-            self.backlog_credit.0 -= bytes as f64;
-        }
-    }
-
-    /// Returns how long the vehicle should wait.
-    pub fn refuse(&mut self, class: Class, now: Duration) -> Duration {
-        self.waitlists[lane(class)].join(now)
+    pub fn on_bulk_committed(&mut self, took: Duration, now: Duration) {
+        // The next entry may just miss a sync, and its vehicle must hear of this one first.
+        self.slow_until = now + 3 * took * u32::from(took >= SLOW_COMMIT);
     }
 
     /// A probe is one byte, so it need not win a race with the reports that it stands for.
@@ -163,7 +146,7 @@ impl AdmissionControl {
     }
 
     pub fn backlogs_refused_for(&self, now: Duration) -> Duration {
-        let queued_for = self.waitlists[lane(Class::Backlog)].has_stood_for(now);
+        let queued_for = self.waitlist.has_stood_for(now);
         queued_for.max(now.saturating_sub(self.had_room_for_backlogs))
     }
 

@@ -23,6 +23,7 @@ pub(super) struct Withheld {
     proposed_at: Option<Duration>,
     /// How many of the leader's `changes` the entry makes.
     pub changes: usize,
+    pub has_bulk: bool,
     responses: Vec<(Requester, ResponseBody<Uncommitted>)>,
 }
 
@@ -82,10 +83,11 @@ impl Leader {
     ) {
         while let Some((withheld, proof)) = self.withheld.pop_committed(replica) {
             if let Some(proposed_at) = withheld.proposed_at {
-                counters
-                    .latencies
-                    .commit
-                    .record(cx.now.saturating_sub(proposed_at));
+                let took = cx.now.saturating_sub(proposed_at);
+                counters.latencies.commit.record(took);
+                if withheld.has_bulk {
+                    self.admission.on_bulk_committed(took, cx.now);
+                }
             }
             self.changes.release(withheld.changes);
             for (requester, body) in withheld.responses {

@@ -36,7 +36,7 @@ use crate::{
     context::Context,
     load::Load,
     messages::{Forwarded, Packet, Requester, ResponseBody, Uncommitted, Verdict},
-    overload::{Class, Shedder},
+    overload::Class,
     shard::state::{
         Command, Index, Ledger, Memtable, Stage, State,
         compression::Compression,
@@ -190,8 +190,7 @@ impl Leader {
 
     /// Whether its memory would take a fresh report.
     pub fn has_room(&self, view: &LeaderView<'_>) -> bool {
-        self.admission
-            .fits(Class::Fresh, &view.headroom, self.draft.bytes())
+        view.headroom.fits(Class::Fresh, self.draft.bytes())
     }
 
     /// Drafts a probe if fresh reports are being accepted.
@@ -226,15 +225,12 @@ impl Leader {
         }
         let (mut verdicts, mut refusals) = (Vec::with_capacity(batch.len()), Vec::new());
         for forwarded in batch {
+            load.bulk_bytes += (forwarded.bulk_bytes() * (directory::REPLICAS - 1)) as u64;
             let decided = match forwarded {
                 // Its receiver has a false directory.
                 _ if !self.stage.accepts(forwarded.session()) => Err(Verdict::NO_LEADER),
                 _ if view.is_given_up => Err(Verdict::Revoked),
-                _ if let Err(wait) =
-                    self.admit(requester, &forwarded, &view.headroom, cx, &mut load.shedder) =>
-                {
-                    Err(Verdict::overloaded(wait))
-                }
+                _ if let Err(wait) = self.admit(&forwarded, view) => Err(Verdict::overloaded(wait)),
                 Forwarded::Hello {
                     session,
                     public_key,
@@ -271,44 +267,38 @@ impl Leader {
             load.saw_stop_and_wait_at = Some(cx.now);
         }
         let key_step = view.epochs.key_step;
+        let lag = view.headroom.lag.max(load.shedder.lag(cx.now));
+        let lag_ms = lag.as_millis().try_into().unwrap_or(u16::MAX);
         if !verdicts.is_empty() {
-            self.withhold(requester, ResponseBody::Verdicts { key_step, verdicts });
+            self.withhold(
+                requester,
+                ResponseBody::Verdicts {
+                    key_step,
+                    verdicts,
+                    lag_ms,
+                },
+            );
         }
         // "Not now" promises nothing, and nor does naming a step that has committed, so they need not wait.
         (!refusals.is_empty()).then_some(ResponseBody::Verdicts {
             key_step,
             verdicts: refusals,
+            lag_ms,
         })
     }
 
     /// Takes a packet or a hello, or says how long its vehicle should wait.
-    fn admit(
-        &mut self,
-        requester: Requester,
-        forwarded: &Forwarded<'_>,
-        headroom: &Headroom,
-        cx: &Context,
-        shedder: &mut Shedder,
-    ) -> Result<(), Duration> {
-        let (class, reports, fits) = match forwarded {
+    fn admit(&mut self, forwarded: &Forwarded<'_>, view: &LeaderView<'_>) -> Result<(), Duration> {
+        let fits = match forwarded {
             // It writes nothing, and a refusal would throw away its curve work, at both ends.
-            Forwarded::Hello { .. } => (Class::Fresh, 0, true),
+            Forwarded::Hello { .. } => true,
             Forwarded::Packet { packet, .. } | Forwarded::Opening { packet, .. } => {
-                let reports = packet.reports.count();
-                let class = headroom.rank(packet.class);
-                (
-                    class,
-                    reports,
-                    self.admission.fits(class, headroom, self.draft.bytes()),
-                )
+                view.headroom.fits(packet.class, self.draft.bytes())
             }
         };
-        if !fits || self.withheld_count >= MAX_WITHHELD {
-            Err(self.admission.refuse(class, cx.now))
-        } else if requester.origin.server != cx.me {
-            shedder.admit_forwarded(class, reports, cx.now)
-        } else {
-            Ok(())
+        match fits && self.withheld_count < MAX_WITHHELD {
+            true => Ok(()),
+            false => Err(self.admission.waitlist.join(forwarded.session(), view.now)),
         }
     }
 
@@ -416,13 +406,13 @@ impl Leader {
                     id,
                     bucket.half_of(id),
                     new,
-                    class,
+                    class.is_passing(reports.0.len(), new),
                     is_falling_behind,
                     view.now,
                 );
             }
-            self.admission
-                .charge(view.headroom.rank(class), reports.0.len(), view.now);
+            self.admission.waitlist.on_admitted(view.now);
+            self.withheld.next.has_bulk |= class == Class::Backlog;
             let via = requester.origin.server;
             self.draft.push(&Record::Reports {
                 session: id,
@@ -487,6 +477,7 @@ impl Leader {
             ResponseBody::Verdicts {
                 key_step: view.epochs.key_step,
                 verdicts: vec![(held.id, verdict)],
+                lag_ms: 0,
             },
         );
         verdict

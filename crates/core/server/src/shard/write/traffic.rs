@@ -10,7 +10,6 @@ use directory::{Layout, LoadSample, ServerId, SiteId};
 use wire::SessionId;
 
 use super::slot_of;
-use crate::overload::Class;
 
 /// Keeps a check-in small, for a shard whose vehicles are everywhere.
 const MAX_SITES: usize = 8;
@@ -60,12 +59,12 @@ impl Traffic {
         id: SessionId,
         half: usize,
         reports: u8,
-        class: Class,
+        is_backlog: bool,
         is_falling_behind: bool,
         now: Duration,
     ) {
         let slot = &mut self.backlogs[slot_of(id) % BACKLOG_SLOTS];
-        if class == Class::Backlog {
+        if is_backlog {
             *slot = (id, now + BACKLOG_LINGERS);
         }
         if slot.0 == id && now < slot.1 && !is_falling_behind {

@@ -1,0 +1,282 @@
+//! One receiver's way to one shard: what waits for credit, the next batch, and the batches that are unanswered.
+//!
+//! A leader judges a resent packet as it would any replay, and a slot takes only one verdict. So nothing
+//! is lost by resending too much or too little: the vehicle's own retry is always behind it.
+
+use std::{collections::VecDeque, mem, time::Duration};
+
+use bytes::Bytes;
+
+use super::pending::{GIVE_UP_AFTER, Pending};
+use crate::{
+    encoding,
+    messages::Forwarded,
+    overload::{Class, Gate, Terms},
+};
+
+/// Outlasts a failover. What is older is left to vehicles' retries, which do not all come at once.
+const KEEP_FOR: Duration = Duration::from_millis(1500);
+/// A leader answers batches in order, but for the packets that it holds behind a gap. It holds none for this long.
+const HELD_AT_MOST: Duration = Duration::from_millis(250);
+
+pub(super) struct Lane {
+    /// See [`gate_of`].
+    pub gates: [Gate; 2],
+    next: Batch<Vec<u8>>,
+    /// In order of number.
+    unanswered: VecDeque<Sent>,
+    pub last_sent_at: Duration,
+    round_trip: Duration,
+}
+
+/// Which of a lane's gates a class must pass.
+pub(super) fn gate_of(class: Class) -> Option<usize> {
+    match class {
+        Class::Fresh => None,
+        Class::CatchingUp => Some(0),
+        Class::Backlog => Some(1),
+    }
+}
+
+#[derive(Default)]
+struct Batch<B> {
+    number: u64,
+    bytes: B,
+    /// How many of its packets have no verdict yet.
+    waiting: u32,
+    /// What it owes each gate.
+    on_credit: [usize; 2],
+}
+
+struct Sent {
+    /// Its bytes are gone once it is too old to be sent again.
+    batch: Batch<Bytes>,
+    first_at: Duration,
+    last_at: Duration,
+    fate: Fate,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Fate {
+    Unknown,
+    Judged,
+    /// It reached no leader that could take it, and waits for word of one.
+    Returned,
+    /// It is to be sent again now.
+    Lost,
+}
+
+impl Lane {
+    /// No packet that is still pending may have been in a batch of `number` or above.
+    pub fn starting_at(number: u64, now: Duration) -> Self {
+        Self {
+            gates: [Terms::CATCHING_UP, Terms::BACKLOG].map(Gate::new),
+            next: Batch {
+                number,
+                ..Batch::default()
+            },
+            unanswered: VecDeque::new(),
+            last_sent_at: now,
+            round_trip: Duration::ZERO,
+        }
+    }
+
+    /// Returns the number of its batch, unless it must first wait at the gate.
+    pub fn push(
+        &mut self,
+        forwarded: &Forwarded<'_>,
+        gate: Option<usize>,
+        now: Duration,
+    ) -> Option<u64> {
+        if let Some(gate) =
+            gate.filter(|&it| !self.gates[it].lets_through(forwarded.session(), now))
+            && let Forwarded::Packet { id, packet } = forwarded
+        {
+            let mut bytes = Vec::with_capacity(wire::MAX_DATAGRAM_BYTES);
+            encoding::put(forwarded, &mut bytes);
+            self.gates[gate].push(packet.session, packet.first, (*id, bytes), now);
+            return None;
+        }
+        let before = self.next.bytes.len();
+        encoding::put(forwarded, &mut self.next.bytes);
+        let bytes = self.next.bytes.len() - before;
+        match gate {
+            Some(gate) => {
+                self.gates[gate].credit.spend(bytes, now);
+                self.next.on_credit[gate] += bytes;
+            }
+            None => self.gates.iter_mut().for_each(|gate| gate.earn(bytes)),
+        }
+        self.next.waiting += 1;
+        Some(self.next.number)
+    }
+
+    /// Moves into the next batch all that the gates now let through.
+    pub fn open_gates(&mut self, pending: &mut Pending, now: Duration) {
+        let Self { gates, next, .. } = self;
+        for (gate, on_credit) in gates.iter_mut().zip(&mut next.on_credit) {
+            while let Some(((id, bytes), cost)) = gate.pass(|id| pending.is_waiting(id), now) {
+                next.bytes.extend(bytes);
+                (next.waiting, *on_credit) = (next.waiting + 1, *on_credit + cost);
+                pending.get_mut(id).expect("it is waiting").place.batch = Some(next.number);
+            }
+        }
+    }
+
+    pub fn is_busy(&self) -> bool {
+        !self.unanswered.is_empty() || self.gates.iter().any(|it| it.packets() > 0)
+    }
+
+    pub fn next_bytes(&self) -> usize {
+        self.next.bytes.len()
+    }
+
+    /// Takes the next batch, which is kept for resending if there is memory for that.
+    pub fn send(&mut self, has_memory: bool, now: Duration) -> Bytes {
+        let bytes = Bytes::from(mem::take(&mut self.next.bytes));
+        let kept = has_memory.then(|| bytes.clone());
+        self.unanswered.push_back(Sent {
+            batch: Batch {
+                number: self.next.number,
+                bytes: kept.unwrap_or_default(),
+                waiting: mem::take(&mut self.next.waiting),
+                on_credit: mem::take(&mut self.next.on_credit),
+            },
+            first_at: now,
+            last_at: now,
+            fate: Fate::Unknown,
+        });
+        (self.next.number, self.last_sent_at) = (self.next.number + 1, now);
+        bytes
+    }
+
+    fn find(&self, batch: u64) -> Option<usize> {
+        let found = (self.unanswered).binary_search_by_key(&batch, |it| it.batch.number);
+        found.ok()
+    }
+
+    /// Whether a verdict can be expected for a packet of `batch`, with no more help from its vehicle.
+    pub fn expects(&self, batch: Option<u64>) -> bool {
+        batch.is_none_or(|it| it == self.next.number || self.find(it).is_some())
+    }
+
+    pub fn on_verdict(&mut self, batch: u64) {
+        if let Some(at) = self.find(batch) {
+            self.unanswered[at].batch.waiting -= 1;
+        }
+    }
+
+    /// The leader has released `batch`, one of whose packets `arrived` then. It has a `lag` only if it waited for a commit of its own.
+    pub fn on_released(
+        &mut self,
+        batch: u64,
+        arrived: Duration,
+        lag: Option<Duration>,
+        now: Duration,
+    ) {
+        let Some(at) = self.find(batch) else {
+            // It was given up too soon.
+            self.round_trip = now - arrived;
+            return;
+        };
+        let sent = &mut self.unanswered[at];
+        let first_at = sent.first_at;
+        refund(&mut self.gates, sent);
+        if mem::replace(&mut sent.fate, Fate::Judged) == Fate::Unknown
+            && let Some(lag) = lag
+        {
+            self.round_trip = now - first_at;
+            for gate in &mut self.gates {
+                gate.credit.on_answer(first_at, lag, now);
+            }
+        }
+        for earlier in self.unanswered.range_mut(..at) {
+            let held_for = HELD_AT_MOST * u32::from(earlier.fate != Fate::Returned);
+            if earlier.last_at + held_for < first_at {
+                earlier.fate = Fate::Lost;
+            }
+        }
+    }
+
+    pub fn on_returned(&mut self, batch: u64) {
+        if let Some(at) = self.find(batch) {
+            self.unanswered[at].fate = Fate::Returned;
+        }
+    }
+
+    pub fn lose(&mut self, is_lost: impl Fn(Fate) -> bool) {
+        let lost = self.unanswered.iter_mut().filter(|it| is_lost(it.fate));
+        lost.for_each(|it| it.fate = Fate::Lost);
+    }
+
+    /// Returns how many bytes it keeps for resending.
+    pub fn tick(&mut self, timeout: Duration, now: Duration) -> usize {
+        // Only the answer to a later batch shows that one was lost. With none on its way the lane is idle, so a
+        // resend crowds nothing.
+        let is_idle =
+            now >= self.last_sent_at + timeout + (2 * self.round_trip).min(GIVE_UP_AFTER / 2);
+        let keep = |sent: &mut Sent| {
+            if now >= sent.first_at + KEEP_FOR {
+                sent.batch.bytes = Bytes::new();
+            }
+            if is_idle || now >= sent.first_at + GIVE_UP_AFTER {
+                sent.fate = Fate::Lost;
+            }
+            sent.batch.bytes.len()
+        };
+        self.unanswered.iter_mut().map(keep).sum()
+    }
+
+    /// Forgets the batches that are over, and gives what is still waiting of those that were lost.
+    pub fn settle(&mut self, pending: &Pending, now: Duration, mut resend: impl FnMut(Bytes)) {
+        self.unanswered.retain_mut(|sent| {
+            if sent.fate == Fate::Lost {
+                let mut bytes = Vec::new();
+                waiting_in(&sent.batch.bytes, pending)
+                    .for_each(|it| encoding::put(&it, &mut bytes));
+                if !bytes.is_empty() {
+                    (sent.fate, sent.last_at, self.last_sent_at) = (Fate::Unknown, now, now);
+                    resend(bytes.into());
+                }
+            }
+            let is_over = sent.fate == Fate::Lost || sent.batch.waiting == 0;
+            if is_over {
+                refund(&mut self.gates, sent);
+            }
+            !is_over
+        });
+    }
+
+    /// The batches that are unanswered and can be sent again, oldest first, with when each first was.
+    pub fn kept(&self) -> impl Iterator<Item = (&Bytes, Duration)> {
+        let all = self
+            .unanswered
+            .iter()
+            .map(|it| (&it.batch.bytes, it.first_at));
+        all.filter(|(bytes, _)| !bytes.is_empty())
+    }
+
+    /// All that it holds, in order, with the gate that each has yet to pass.
+    pub fn into_contents(mut self) -> Vec<(Bytes, Option<usize>)> {
+        let mut contents = Vec::from_iter(self.kept().map(|(bytes, _)| (bytes.clone(), None)));
+        contents.push((self.next.bytes.into(), None));
+        for (nth, gate) in self.gates.iter_mut().enumerate() {
+            let queued = std::iter::from_fn(|| gate.pop());
+            contents.extend(queued.map(|(_, bytes)| (bytes.into(), Some(nth))));
+        }
+        contents
+    }
+}
+
+fn refund(gates: &mut [Gate; 2], sent: &mut Sent) {
+    for (gate, bytes) in gates.iter_mut().zip(mem::take(&mut sent.batch.on_credit)) {
+        gate.credit.refund(bytes);
+    }
+}
+
+pub(super) fn waiting_in<'a>(
+    batch: &'a [u8],
+    pending: &Pending,
+) -> impl Iterator<Item = Forwarded<'a>> {
+    Forwarded::all_in(batch).filter(|it| pending.is_waiting(it.id()))
+}

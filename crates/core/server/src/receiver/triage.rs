@@ -1,0 +1,113 @@
+//! What to do with a packet, given what else its session has lately sent to this server.
+
+use std::time::Duration;
+
+use wire::ShardId;
+
+use super::{
+    lane::gate_of,
+    lanes::Lanes,
+    opener::OpenedPacket,
+    pending::{Pending, Rank},
+};
+use crate::{
+    ReturnPath,
+    overload::{Class, MAX_FRESH_BYTES, Shedder},
+};
+
+pub(super) enum Triage {
+    Forward(Rank),
+    /// It shares the verdict of the packet with this id.
+    CopyOf(u64),
+    /// An earlier packet has the same reports on their way, and its ack will do.
+    Drop,
+    /// With how long its vehicle should wait.
+    Refuse(Duration),
+}
+
+pub(super) fn triage(
+    opened: &OpenedPacket,
+    path: &ReturnPath,
+    shard: ShardId,
+    pending: &mut Pending,
+    lanes: &mut Lanes,
+    shedder: &mut Shedder,
+    now: Duration,
+) -> Triage {
+    let packet = &opened.to_answer;
+    let earlier = || pending.packets_of(packet.session);
+    let last = earlier().next();
+    let ahead_by = last.map(|it| packet.first.0.wrapping_sub(it.packet.end()) as i16);
+
+    let mut left_out = 0;
+    if ahead_by.is_some_and(|it| it < 0) {
+        for other in earlier().filter(|it| it.is_waiting) {
+            if other.packet.tag == packet.tag && other.packet.bytes == packet.bytes {
+                return Triage::CopyOf(other.id);
+            }
+            let overlap = other.packet.overlap(packet);
+            // From another address its ack would go astray, and an attacker's copy could silence the vehicle.
+            if overlap > left_out
+                && other.slot.path.vehicle == path.vehicle
+                && lanes.expects(other.slot.place)
+            {
+                left_out = overlap;
+            }
+        }
+    }
+    let new = packet.reports - left_out;
+    if new == 0 && left_out > 0 {
+        return Triage::Drop;
+    }
+
+    let bytes = usize::from(packet.bytes) * usize::from(new) / usize::from(packet.reports.max(1));
+    let mut class = Class::of(bytes, new, opened.age);
+    if last.is_some() {
+        let waiting = earlier().take_while(|it| it.is_waiting);
+        let mut bytes_ahead = waiting.scan(0, |sum, it| {
+            *sum += usize::from(it.packet.bytes);
+            Some(*sum)
+        });
+        if class == Class::Fresh && bytes_ahead.any(|it| it >= MAX_FRESH_BYTES) {
+            class = Class::CatchingUp;
+        }
+        class = lanes.queued_class(shard, packet.session).unwrap_or(class);
+    }
+
+    let served = last.filter(|it| it.rank.class != Class::Fresh || ahead_by <= Some(0));
+    let streak = served.map(|it| it.rank.streak.wrapping_add(1));
+    let admitted =
+        if ahead_by > Some(0) && last.is_some_and(|it| it.rank.ends_a_flight && it.is_waiting) {
+            Err(Duration::ZERO)
+        } else if class != Class::Backlog
+            && let Err(wait) = shedder.admit(packet.session, new, now)
+        {
+            lanes.on_shed(shard);
+            Err(wait)
+        } else {
+            gate_of(class).map_or(Ok(()), |gate| {
+                lanes.admit((shard, gate), packet.session, streak, now)
+            })
+        };
+    if let Err(wait) = admitted {
+        if let Some(id) = last.map(|it| it.id) {
+            pending.end_flight_at(id);
+        }
+        return Triage::Refuse(wait);
+    }
+    if let Some(gate) = gate_of(class).filter(|_| ahead_by.is_some_and(|it| it != 0))
+        && earlier().take_while(|it| it.is_waiting).any(|it| {
+            it.slot.place.batch.is_some()
+                && it.packet.first.0.wrapping_sub(packet.end()) as i16 >= 0
+        })
+        && let Some(lane) = lanes.get_mut(shard)
+    {
+        lane.gates[gate].hurry(packet.session);
+    }
+    Triage::Forward(Rank {
+        class,
+        streak: streak.unwrap_or(0),
+        left_out,
+        ends_a_flight: false,
+    })
+}
