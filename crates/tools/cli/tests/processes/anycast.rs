@@ -26,7 +26,8 @@ fn acks_keep_coming_from_the_anycast_address_as_a_kernel_route_moves_from_server
     let (network, shell) = (Network::new(), Shell::new());
     fs::write(shell.path("plan.toml"), plan()).unwrap();
     shell.run("init plan.toml");
-    shell.run("enroll van");
+    // It tries to reach the servers, whose addresses are ours only within these namespaces.
+    network.within(Network::VEHICLE, || shell.run("enroll van"));
     let config = |id| format!("--config wrenfield-group/servers/{id}/server.toml");
     let _servers = Vec::from_iter(
         (1..=5).map(|id| network.within(id, || shell.start(&format!("server {}", config(id)), ""))),
