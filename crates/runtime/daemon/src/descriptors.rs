@@ -16,6 +16,11 @@ pub fn for_strangers() -> usize {
     (limit() / 16).max(1) as usize
 }
 
+/// For the extra connections to peers whose packets are being lost.
+pub fn for_stripes() -> usize {
+    (limit() / 8) as usize
+}
+
 /// Whether a caller may keep it, beyond the few that are reserved for its key.
 pub fn can_spare(socket: &impl AsRawFd) -> bool {
     (socket.as_raw_fd() as u64) < limit() / 2

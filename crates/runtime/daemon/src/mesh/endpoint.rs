@@ -17,15 +17,17 @@ use socket2::{Domain, Socket, Type};
 pub enum Protocol {
     Frames,
     Copies,
+    Stripes,
 }
 
 impl Protocol {
-    const ALL: [Self; 2] = [Self::Frames, Self::Copies];
+    const ALL: [Self; 3] = [Self::Frames, Self::Copies, Self::Stripes];
 
     fn alpn(self) -> Vec<u8> {
         match self {
             Self::Frames => b"wrenfield-frames/1".into(),
             Self::Copies => b"wrenfield-copies/1".into(),
+            Self::Stripes => b"wrenfield-stripes/1".into(),
         }
     }
 }
@@ -168,7 +170,7 @@ impl Endpoint {
             .into_iter()
             .find(|protocol| tls.alpn_protocol() == Some(&protocol.alpn()))
         {
-            Some(Protocol::Copies) if !members.addresses.contains_key(&id) => {
+            Some(Protocol::Copies | Protocol::Stripes) if !members.addresses.contains_key(&id) => {
                 refuse("it is not a member")
             }
             Some(protocol) => Ok((id, protocol)),

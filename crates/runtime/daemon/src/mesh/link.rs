@@ -11,7 +11,11 @@ use mio::{event::Event, net::TcpStream};
 use rustls::Connection;
 use socket2::{SockRef, TcpKeepalive};
 
-use super::framing::{self, Deframer};
+use super::{
+    framing::{self, Deframer},
+    loss::Losses,
+    window::Window,
+};
 
 /// Keeps the path of a warm but unused connection open too. Firewalls and on-demand tunnels between sites
 /// may forget a path after half a minute, and a flap would then wait for them instead of for TLS.
@@ -21,6 +25,12 @@ pub struct Link {
     pub socket: TcpStream,
     pub tls: Connection,
     pub stage: Stage,
+    pub is_stripe: bool,
+    /// The stream whose pieces this stripe has brought.
+    pub stream: Option<u64>,
+    losses: Losses,
+    /// Since its losses were last counted.
+    has_sent: bool,
     deframer: Deframer,
     /// Readiness is edge-triggered, so it is remembered until a system call says otherwise.
     readable: bool,
@@ -47,6 +57,10 @@ impl Link {
             socket,
             tls,
             stage,
+            is_stripe: false,
+            stream: None,
+            losses: Losses::default(),
+            has_sent: false,
             deframer,
             readable: false,
             writable: false,
@@ -70,6 +84,12 @@ impl Link {
 
     pub fn was_dialled(&self) -> bool {
         matches!(self.tls, Connection::Client(_))
+    }
+
+    /// Call it at each sweep. An idle link costs no system call.
+    pub fn is_lossy(&mut self, now: Duration) -> bool {
+        std::mem::take(&mut self.has_sent)
+            && Window::of(&self.socket).is_ok_and(|window| self.losses.is_lossy(window, now))
     }
 
     /// Takes the handshake as far as it will go, and returns whether it is done.
@@ -142,6 +162,7 @@ impl Link {
     }
 
     pub fn seal(&mut self, frame: &[u8]) -> io::Result<()> {
+        self.has_sent = true;
         let prefix = framing::prefix(frame);
         // With no buffer limit, rustls takes it all.
         self.tls

@@ -1,7 +1,8 @@
 //! Frames between servers, over mutual TLS.
 //!
 //! The mesh promises what a network does and no more: a frame arrives whole, from the server that it
-//! says, or not at all. Frames can be lost or reordered whenever a connection is replaced.
+//! says, or not at all. Frames can be lost or reordered whenever a connection is replaced, and when [`stripes`]
+//! begin or end.
 //!
 //! Each turn the loop passes on readiness with [`Mesh::note`], calls [`Mesh::receive`], queues frames
 //! with [`Mesh::send`], and ends with [`Mesh::flush`].
@@ -10,11 +11,15 @@ pub mod copies;
 mod endpoint;
 mod framing;
 mod link;
+mod loss;
 mod opening;
 mod peer;
 mod resolver;
+mod stream;
+mod stripes;
 #[cfg(test)]
 mod tests;
+mod window;
 
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -25,7 +30,7 @@ use std::{
 
 use api::PeerCounters;
 use bytes::Bytes;
-use directory::ServerId;
+use directory::{GroupVersion, ServerId};
 use mio::{Interest, Registry, Token, event::Event, net::TcpListener};
 use slab::Slab;
 use tracing::debug;
@@ -63,6 +68,9 @@ pub struct Mesh {
     /// The links that are not open yet, oldest first, with when each began.
     opening: VecDeque<(LinkKey, Duration)>,
     peers: BTreeMap<ServerId, Peer>,
+    may_stripe: bool,
+    outgoing: BTreeMap<ServerId, stripes::Outgoing>,
+    incoming: BTreeMap<ServerId, stripes::Incoming>,
 
     /// What this turn has to visit, so that its cost does not grow with the group.
     ready: Vec<LinkKey>,
@@ -100,6 +108,9 @@ impl Mesh {
             links: Slab::new(),
             opening: VecDeque::new(),
             peers: BTreeMap::new(),
+            may_stripe: false,
+            outgoing: BTreeMap::new(),
+            incoming: BTreeMap::new(),
             ready: Vec::new(),
             unflushed: Vec::new(),
             hung_up: Vec::new(),
@@ -129,9 +140,15 @@ impl Mesh {
             .filter_map(|(key, link)| Some((key, self.endpoint.admit(&link.tls).err()?)))
             .collect();
         for (key, why) in refused {
-            self.links[key].discard_unsent();
+            // One stripe takes the others with it.
+            self.links.get(key).inspect(|link| link.discard_unsent());
             self.close(key, &why, now);
         }
+    }
+
+    /// The previous release knows nothing of stripes.
+    pub fn set_version(&mut self, version: GroupVersion) {
+        self.may_stripe = version >= GroupVersion::V2;
     }
 
     /// Gives every peer this much longer to answer. To replace links that are only late would take a handshake
@@ -210,6 +227,9 @@ impl Mesh {
                 None => return Ok(()),
             },
         };
+        if self.links[key].is_stripe {
+            return self.visit_stripe(key, id, now, deliver);
+        }
         let link = &mut self.links[key];
         let (mut frames, mut receipts) = (0, 0);
         link.receive(&mut self.scratch, &mut |frame| {
@@ -217,8 +237,7 @@ impl Mesh {
                 receipts += 1;
             } else {
                 frames += 1;
-                self.counters.messages_received += 1;
-                self.counters.bytes_received += (framing::PREFIX_BYTES + frame.len()) as u64;
+                count_received(&mut self.counters, &frame);
                 deliver(id, frame);
             }
         })?;
@@ -258,9 +277,11 @@ impl Mesh {
             self.sweep_at = now + SWEEP_EVERY;
             self.sweep(now);
         }
+        self.flush_stripes(now);
         while let Some(id) = self.unflushed.pop() {
             match self.peers[&id].link() {
                 None => self.dial(id, now),
+                Some(_) if self.is_striping(id) => {}
                 Some(key) => self
                     .write(id, key, now)
                     .unwrap_or_else(|error| self.on_failure(key, &error, now)),
@@ -301,12 +322,14 @@ impl Mesh {
         for id in silent {
             self.cut(id, "it has gone silent", now);
         }
+        self.sweep_stripes(allowance, now);
         self.copies.cut(|_| false);
         self.abandon_slow_handshakes(allowance, now);
         self.warm(now);
     }
 
     fn cut(&mut self, id: ServerId, why: &str, now: Duration) {
+        self.end_stripes(id);
         while let Some(key) = self.peers.get(&id).and_then(Peer::link) {
             self.links[key].discard_unsent();
             self.close(key, &io::Error::other(why), now);
@@ -314,11 +337,16 @@ impl Mesh {
     }
 
     fn on_failure(&mut self, key: LinkKey, why: &io::Error, now: Duration) {
-        let stage = self.links.get(key).map(|link| link.stage);
+        let stage = self
+            .links
+            .get(key)
+            .filter(|link| !link.is_stripe)
+            .map(|link| link.stage);
         self.close(key, why, now);
         if let Some(Stage::Open(id)) = stage
             && self.peers[&id].link().is_none()
         {
+            self.end_stripes(id);
             self.hung_up.push(id);
         }
     }
@@ -329,10 +357,16 @@ impl Mesh {
         };
         debug!(stage = ?link.stage, %why, "closed a peer connection");
         match link.stage {
+            _ if link.is_stripe => self.on_stripe_closed(key, &link),
             Stage::Open(id) => self.peers.entry(id).or_default().closed(key, now),
             Stage::Accepting | Stage::Dialling(_) => self.failed_to_open(key, link.stage, why, now),
         }
     }
+}
+
+fn count_received(counters: &mut PeerCounters, frame: &[u8]) {
+    counters.messages_received += 1;
+    counters.bytes_received += (framing::PREFIX_BYTES + frame.len()) as u64;
 }
 
 impl Drop for Mesh {

@@ -41,7 +41,7 @@ impl Mesh {
             }
             let accepted = self.listener.accept().and_then(|(socket, _)| {
                 let link = Link::new(socket, self.endpoint.accept_tls()?.into(), Stage::Accepting)?;
-                self.begin(link, now)
+                self.begin(link, now).map(drop)
             });
             match accepted {
                 Ok(()) => self.make_room(now),
@@ -52,7 +52,7 @@ impl Mesh {
     }
 
     fn make_room(&mut self, now: Duration) {
-        let affordable = self.dials() + crate::descriptors::for_strangers();
+        let affordable = self.dials().count() + crate::descriptors::for_strangers();
         if self.opening.len() > MAX_OPENING.min(affordable)
             && let Some(&(oldest, _)) = self
                 .opening
@@ -71,17 +71,7 @@ impl Mesh {
         if !self.peers.entry(to).or_default().may_dial(now) {
             return;
         }
-        let members = self.endpoint.members();
-        let address = members
-            .addresses
-            .get(&to)
-            .and_then(|host_port| self.resolver.resolve(host_port, now));
-        let begun = address.is_some_and(|address| {
-            let begun = self.connect(to, address, now);
-            begun
-                .inspect_err(|error| debug!(peer = %to, %address, %error, "cannot dial"))
-                .is_ok()
-        });
+        let begun = self.try_dial(to, Protocol::Frames, now).is_some();
         let peer = self.peers.entry(to).or_default();
         peer.dialling = begun;
         if !begun {
@@ -91,7 +81,26 @@ impl Mesh {
         }
     }
 
-    fn connect(&mut self, to: ServerId, address: SocketAddr, now: Duration) -> io::Result<()> {
+    pub(super) fn try_dial(
+        &mut self,
+        to: ServerId,
+        protocol: Protocol,
+        now: Duration,
+    ) -> Option<LinkKey> {
+        let members = self.endpoint.members();
+        let address = self.resolver.resolve(members.addresses.get(&to)?, now)?;
+        self.connect(to, address, protocol, now)
+            .inspect_err(|error| debug!(peer = %to, %address, %error, "cannot dial"))
+            .ok()
+    }
+
+    fn connect(
+        &mut self,
+        to: ServerId,
+        address: SocketAddr,
+        protocol: Protocol,
+        now: Duration,
+    ) -> io::Result<LinkKey> {
         self.counters.dials += 1;
         let socket = self.endpoint.socket_towards(address)?;
         socket.set_nonblocking(true)?;
@@ -99,15 +108,11 @@ impl Mesh {
             Err(error) if error.raw_os_error() != Some(libc::EINPROGRESS) => return Err(error),
             _ => {}
         }
-        let tls = self.endpoint.dial_tls(to, Protocol::Frames)?;
-        self.begin(
-            Link::new(
-                TcpStream::from_std(socket.into()),
-                tls.into(),
-                Stage::Dialling(to),
-            )?,
-            now,
-        )
+        let tls = self.endpoint.dial_tls(to, protocol)?;
+        let socket = TcpStream::from_std(socket.into());
+        let mut link = Link::new(socket, tls.into(), Stage::Dialling(to))?;
+        link.is_stripe = protocol == Protocol::Stripes;
+        self.begin(link, now)
     }
 
     /// Dials the next member after the last one tried that we have no link to.
@@ -126,14 +131,14 @@ impl Mesh {
         }
     }
 
-    fn begin(&mut self, mut link: Link, now: Duration) -> io::Result<()> {
+    fn begin(&mut self, mut link: Link, now: Duration) -> io::Result<LinkKey> {
         let key = self.links.vacant_key();
         let interest = Interest::READABLE | Interest::WRITABLE;
         self.registry
             .register(&mut link.socket, Token(FIRST_LINK_TOKEN + key), interest)?;
         self.links.insert(link);
         self.opening.push_back((key, now));
-        Ok(())
+        Ok(key)
     }
 
     /// Returns the peer once the link is open for frames.
@@ -158,6 +163,9 @@ impl Mesh {
         if protocol == Protocol::Copies {
             return self.hand_to_copies(key, id).map(|()| None);
         }
+        if protocol == Protocol::Stripes {
+            return self.open_stripe(key, id).map(|()| Some(id));
+        }
 
         link.stage = Stage::Open(id);
         let peer = self.peers.entry(id).or_default();
@@ -171,6 +179,7 @@ impl Mesh {
         peer.opened(key);
         if let Some(old) = replaced {
             self.close(old, &io::Error::other("a newer one replaces it"), now);
+            self.end_stripes(id);
         }
         debug!(peer = %id, dialled, "opened a peer connection");
         Ok(Some(id))
@@ -195,15 +204,13 @@ impl Mesh {
     /// A server with no links cannot hear of congestion. If it is its handshakes that are too many to finish in time,
     /// to begin them all again would keep that so. Callers do not count, since anyone can call.
     pub(super) fn allowance_for_dials(&self) -> Duration {
-        MAX_ALLOWANCE_FOR_DIALS
-            .min(ALLOWANCE_PER_DIAL * self.dials().saturating_sub(FEW_DIALS) as u32)
+        let dials = self.dials().filter(|link| !link.is_stripe).count();
+        MAX_ALLOWANCE_FOR_DIALS.min(ALLOWANCE_PER_DIAL * dials.saturating_sub(FEW_DIALS) as u32)
     }
 
-    fn dials(&self) -> usize {
-        let opening = self.opening.iter();
-        opening
-            .filter(|(key, _)| self.links[*key].was_dialled())
-            .count()
+    fn dials(&self) -> impl Iterator<Item = &Link> {
+        let opening = self.opening.iter().map(|&(key, _)| &self.links[key]);
+        opening.filter(|link| link.was_dialled())
     }
 
     pub(super) fn abandon_slow_handshakes(&mut self, allowance: Duration, now: Duration) {

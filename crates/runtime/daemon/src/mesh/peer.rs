@@ -14,7 +14,7 @@ const MAX_QUEUED_FOR: Duration = Duration::from_secs(1);
 
 /// A partition that drops packets stalls TCP, whose retransmissions then back off for minutes. So a
 /// peer that leaves our frames unanswered for this long is cut off and dialled again.
-const SILENCE: Duration = Duration::from_secs(2);
+pub const SILENCE: Duration = Duration::from_secs(2);
 /// If we have had nothing to say for this long after a frame, we send an empty one as a receipt.
 /// Leaves room within `SILENCE` for a sweep and a round trip.
 const RECEIPT_AFTER: Duration = Duration::from_secs(1);

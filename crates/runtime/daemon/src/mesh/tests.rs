@@ -482,3 +482,78 @@ fn a_server_of_another_group_with_the_same_root_is_not_heard() {
         [0, 0]
     );
 }
+
+/// The first has found that it is losing packets to the second.
+fn lossy_pair(version: GroupVersion, is_listed: bool) -> (Node, Node) {
+    let (mut one, mut two) = connected_pair(&TestGroup::found());
+    if is_listed {
+        two.knows(1, &one.address);
+    }
+    one.mesh.set_version(version);
+    one.mesh.begin_striping(ServerId(2), one.now);
+    one.after(250);
+    run_until(&mut one, &mut two, |one, _| {
+        one.mesh.outgoing.values().all(|it| it.dialling.is_empty())
+    });
+    (one, two)
+}
+
+#[test]
+fn frames_go_round_a_stripe_that_is_stuck_and_stay_in_order() {
+    let (mut one, mut two) = lossy_pair(GroupVersion::V2, true);
+    let (_, stuck) = (two.mesh.links.iter_mut().find(|(_, it)| it.is_stripe)).unwrap();
+    two.poll.registry().deregister(&mut stuck.socket).unwrap();
+    let frames = Vec::from_iter((1..100).map(|nth| (1, Bytes::from(vec![nth; 9_000]))));
+    two.received.clear();
+
+    (frames.iter()).for_each(|(_, frame)| one.send(2, frame.clone()));
+    run_until(&mut one, &mut two, |one, two| {
+        one.send(2, "heartbeat");
+        two.now += Duration::from_millis(5);
+        two.received.len() >= frames.len()
+    });
+
+    assert!(two.received[..frames.len()] == frames);
+    let used = two.mesh.links.iter().filter(|(_, it)| it.stream.is_some());
+    assert_eq!(used.count(), 7);
+}
+
+#[test]
+fn stripes_are_closed_once_they_lose_nothing_and_that_is_no_hang_up() {
+    let (mut one, mut two) = lossy_pair(GroupVersion::V2, true);
+    one.mesh.allow(100 * stripes::KEPT_FOR);
+    assert!(one.mesh.is_striping(ServerId(2)));
+
+    while one.mesh.is_striping(ServerId(2)) {
+        one.after(1_000);
+    }
+    one.send(2, "as before");
+    run_until(&mut one, &mut two, |_, two| {
+        two.has(1, "as before") && two.mesh.links.len() == 1
+    });
+
+    assert_eq!(two.mesh.take_hung_up(), []);
+}
+
+#[test]
+fn a_peer_that_may_not_or_will_not_have_stripes_loses_no_frame() {
+    for (version, dials) in [(GroupVersion::V1, 1), (GroupVersion::V2, 9)] {
+        let (mut one, mut two) = lossy_pair(version, false);
+
+        one.send(2, "as before");
+        one.after(250);
+        run_until(&mut one, &mut two, |_, two| two.has(1, "as before"));
+
+        assert_eq!(one.mesh.counters().dials, dials);
+    }
+}
+
+#[test]
+fn a_removed_server_loses_its_stripes_too() {
+    let (mut one, mut two) = lossy_pair(GroupVersion::V2, true);
+
+    two.removes(1);
+
+    assert!(two.mesh.links.is_empty());
+    run_until(&mut one, &mut two, |one, _| one.mesh.links.is_empty());
+}

@@ -1,0 +1,59 @@
+//! What the kernel knows of one TCP connection's path, and of its congestion window.
+
+use std::{io, mem, os::fd::AsRawFd, time::Duration};
+
+use mio::net::TcpStream;
+
+/// `TCP_CA_Open`: nothing that it has sent is thought to be lost.
+const NOTHING_LOST: u8 = 0;
+/// The longest that Linux usually holds back an ack.
+const ACK_DELAY: Duration = Duration::from_millis(40);
+
+#[derive(Clone, Copy, Default)]
+pub struct Window {
+    /// How many bytes would leave at once, and not be held up behind a known loss.
+    pub room: usize,
+    /// All that it has sent has been acknowledged.
+    pub is_idle: bool,
+    /// Since the connection began.
+    pub retransmissions: u32,
+    /// Its last packet timed out, and nothing has been acknowledged since.
+    pub has_timed_out: bool,
+    /// Smoothed, and less what delayed acks may have added.
+    pub round_trip: Duration,
+    /// The least single round trip of the last few minutes.
+    pub distance: Duration,
+}
+
+impl Window {
+    pub fn of(socket: &TcpStream) -> io::Result<Self> {
+        let info = tcp_info(socket)?;
+        let packets = match info.tcpi_ca_state == NOTHING_LOST || info.tcpi_unacked == 0 {
+            true => info.tcpi_snd_cwnd.saturating_sub(info.tcpi_unacked),
+            false => 0,
+        };
+        let [smoothed, distance] = [info.tcpi_rtt, info.tcpi_min_rtt.min(info.tcpi_rtt)]
+            .map(|us| Duration::from_micros(us.into()));
+        Ok(Self {
+            room: packets as usize * info.tcpi_snd_mss as usize,
+            is_idle: info.tcpi_unacked == 0,
+            retransmissions: info.tcpi_total_retrans,
+            has_timed_out: info.tcpi_retransmits > 0,
+            round_trip: smoothed.saturating_sub(ACK_DELAY).max(distance),
+            distance,
+        })
+    }
+}
+
+#[expect(unsafe_code, reason = "neither socket2 nor rustix reads TCP_INFO")]
+fn tcp_info(socket: &TcpStream) -> io::Result<libc::tcp_info> {
+    // SAFETY: it holds only integers.
+    let mut info: libc::tcp_info = unsafe { mem::zeroed() };
+    let (fd, mut length) = (socket.as_raw_fd(), size_of_val(&info) as libc::socklen_t);
+    let into = (&raw mut info).cast();
+    // SAFETY: the socket is open, and the kernel writes at most `length` bytes, which `info` has.
+    match unsafe { libc::getsockopt(fd, libc::IPPROTO_TCP, libc::TCP_INFO, into, &mut length) } {
+        0 => Ok(info),
+        _ => Err(io::Error::last_os_error()),
+    }
+}
