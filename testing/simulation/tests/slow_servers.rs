@@ -309,6 +309,36 @@ fn a_server_that_is_late_under_a_heavy_load_keeps_its_work() {
     }
 }
 
+/// However few datagrams that is.
+#[test]
+fn a_server_that_is_late_under_three_times_its_usual_load_keeps_its_work() {
+    let mut world = running();
+    for tenth in 0..900 {
+        if tenth == 800 {
+            world.inflict(Fault::SlowCpu(VICTIM, ms(200)));
+        }
+        world.flood(VICTIM, if tenth < 790 { 20 } else { 64 });
+        world.run_for(ms(100));
+        assert_eq!(out_of_routes(&world), [], "at {:?}", world.now());
+    }
+}
+
+#[test]
+fn a_server_may_catch_up_after_one_long_pause_but_not_after_each_of_many() {
+    let mut world = running();
+    let out_after_pauses = [(); 2].map(|()| {
+        world.inflict(Fault::Pause(VICTIM));
+        world.run_for(seconds(4));
+        world.inflict(Fault::Resume(VICTIM));
+        for stall in [ms(200), Duration::ZERO] {
+            world.inflict(Fault::SlowCpu(VICTIM, stall));
+            world.run_for(seconds(2));
+        }
+        world.health_of(VICTIM) == Some(Health::SlowCpu)
+    });
+    assert_eq!(out_after_pauses, [false, true]);
+}
+
 #[test]
 fn a_far_site_is_not_slow() {
     nothing_moves(

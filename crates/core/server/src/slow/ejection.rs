@@ -6,12 +6,12 @@
 //! ```
 //!
 //! Once it is out it sends very little, and a narrow link then looks as good as any. So on trial it
-//! pads its links to what it used to send, while no vehicle depends on it.
+//! pads its output up to what it used to need, and no further, while no vehicle depends on it.
 
 use std::time::Duration;
 
 use super::rate::Rate;
-use crate::{Counters, Slowness};
+use crate::{Slowness, context::Context, load::Load};
 
 /// It must be clear for this long before a trial. Each relapse doubles that, up to the limit.
 const MIN_WAIT: Duration = Duration::from_secs(5);
@@ -19,14 +19,10 @@ const MAX_WAIT: Duration = Duration::from_secs(320);
 /// To fall slow this soon after coming back is a relapse.
 const RELAPSE_WITHIN: Duration = Duration::from_secs(600);
 const TRIAL: Duration = Duration::from_secs(3);
-/// A link that is only just too narrow takes longer than a trial to show it, and TCP sends more than we count.
-const TRIAL_HEADROOM: f32 = 2.0;
 /// Each failed trial asks for this share of the last, in case the server was ejected at a peak.
 const NEXT_TRIAL_SHARE: f32 = 0.95;
-/// Over ten times what a server sends at the full fleet's load.
-const MAX_PADDING_BYTES_PER_S: f32 = 8e6;
-/// Its output is averaged over about this long.
-const OUTPUT_WINDOW: Duration = Duration::from_secs(5);
+/// Its output is averaged over about this long. In its last seconds it may have had the shards of others to lead.
+const OUTPUT_WINDOW: Duration = Duration::from_secs(60);
 /// A frame's TLS, TCP and IP headers, and an ack with its UDP and IP headers.
 const FRAME_OVERHEAD_BYTES: u64 = 76;
 const ACK_BYTES: u64 = 79;
@@ -45,8 +41,10 @@ pub(super) struct Ejection {
     out: Option<Out>,
     /// When it last came back, and the wait that it had been given.
     returned: Option<(Duration, Duration)>,
-    /// What it sends while it is in service.
+    /// What it sends while it is in service and on time, apart from bulk.
     bytes: Rate,
+    /// All that it had sent by the last tick, with that tick's padding.
+    padded_to: u64,
 }
 
 struct Out {
@@ -62,6 +60,7 @@ impl Ejection {
             out: None,
             returned: None,
             bytes: Rate::over(OUTPUT_WINDOW),
+            padded_to: 0,
         }
     }
 
@@ -105,21 +104,25 @@ impl Ejection {
     }
 
     /// Returns how many bytes of padding to send.
-    pub fn tick(&mut self, counters: &Counters, now: Duration) -> usize {
+    pub fn tick(&mut self, load: &Load, is_lagging: bool, cx: &Context) -> usize {
+        let counters = &load.counters;
         let total = counters.frame_bytes_sent
             + FRAME_OVERHEAD_BYTES * counters.frames_sent
             + ACK_BYTES * counters.acks;
-        let Some(out) = &self.out else {
-            self.bytes.update(total, now);
-            return 0;
-        };
-        self.bytes.skip(total, now);
-        let bytes_per_s = (self.bytes.per_s * TRIAL_HEADROOM).min(MAX_PADDING_BYTES_PER_S);
-        let is_padding = out.is_on_trial && out.cause == Slowness::Network;
-        if is_padding {
-            (bytes_per_s * replication::TICK.as_secs_f32()) as usize
-        } else {
-            0
+        let needed = total.saturating_sub(load.bulk_bytes);
+        match self.out.is_some() || is_lagging {
+            true => self.bytes.skip(needed, cx.now),
+            false => self.bytes.update(needed, cx.now),
         }
+        let is_padding = !cx.congestion.is_severe()
+            && (self.out.as_ref())
+                .is_some_and(|out| out.is_on_trial && out.cause == Slowness::Network);
+        let due = match is_padding {
+            true => self.bytes.per_s * replication::TICK.as_secs_f32(),
+            false => 0.0,
+        };
+        let padding = (due as u64).saturating_sub(total.saturating_sub(self.padded_to));
+        self.padded_to = total + padding;
+        padding as usize
     }
 }

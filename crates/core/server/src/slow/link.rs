@@ -26,7 +26,7 @@ const FRESH_FOR: Duration = ms(250);
 /// At this lag, evidence gathers as fast as time passes. At twice the lag it gathers twice as fast.
 const SERIOUS_LAG: Duration = ms(150);
 /// A neighbour that was silent for this long was taken for dead. To come back late, once, is not slowness.
-const OUTAGE: Duration = Duration::from_secs(1);
+pub(super) const OUTAGE: Duration = Duration::from_secs(1);
 /// A slow disk delays no commit at first, so there is time to be sure.
 const DISK_EVIDENCE_IS_SLOWER_BY: u32 = 5;
 
@@ -57,6 +57,8 @@ pub(super) struct Link {
     /// What the lags since then amount to, if they turn out to be unusual.
     pending: Duration,
     worst: Peak,
+    /// While a queue that congestion or a busy spell left may be draining: the least lag since, and when that was reached.
+    draining: Option<(Duration, Duration)>,
     round_trips: Evidence,
     disk: Evidence,
 }
@@ -114,6 +116,7 @@ impl Link {
             last_lag: Duration::ZERO,
             lags,
             worst: Peak::over(WORST_LAG_SPAN),
+            draining: None,
             pending,
             round_trips,
             disk,
@@ -169,6 +172,9 @@ impl Link {
             return;
         }
         self.heard = Some((probe, now));
+        if probe.is_busy {
+            self.let_drain(now);
+        }
         self.unheard.clear();
         // The two clocks differ by a constant, which a comparison cancels.
         let transit = |&(sent_us, read_at): &(u64, Duration)| {
@@ -193,6 +199,13 @@ impl Link {
             .min(round_trip);
         let lag = round_trip - self.distance;
         (self.last_lag, self.lags[0]) = (lag, self.lags[0].max(lag));
+        self.draining = match self.draining.filter(|_| lag > MIN_LAG) {
+            Some((least, _)) if lag + MIN_LAG / 2 < least => Some((lag, now)),
+            other => other.filter(|&(_, at)| now < at + OUTAGE),
+        };
+        if self.draining.is_some() {
+            return;
+        }
         if lag > MIN_LAG {
             // Weighed by the gap, so that the frames which one stall released together count once.
             let evidence = gap
@@ -207,6 +220,11 @@ impl Link {
         } else {
             self.prompt_at = now;
         }
+    }
+
+    /// Queues drain at different rates, so the last would stand out. But a link whose queue is shrinking is wide enough.
+    pub fn let_drain(&mut self, now: Duration) {
+        self.draining = Some((Duration::MAX, now));
     }
 
     /// Call it at least every tick. With nothing `usual` to go by, nothing counts against the neighbour.

@@ -79,6 +79,7 @@ pub(crate) struct SlowServers {
     /// The control group's last word on whether the cap has room for this server.
     pub may_leave_routes: bool,
     compared_at: Duration,
+    ticked_at: Duration,
     /// Of most of its links, as of the last tick.
     usual_lag: Duration,
 }
@@ -95,6 +96,7 @@ impl SlowServers {
             choked_credit: Duration::ZERO,
             may_leave_routes: true,
             compared_at: now,
+            ticked_at: now,
             usual_lag: Duration::ZERO,
         }
     }
@@ -201,6 +203,7 @@ impl SlowServers {
         load: &Load,
     ) {
         let now = cx.now;
+        self.ticked_at = now;
         self.checks.count_work(cx, load);
         self.checks.disk.time_flushes(oldest_write, now);
         self.suspicions.retain(|(_, by), (_, repeated_at)| {
@@ -209,11 +212,14 @@ impl SlowServers {
         });
         let heard = self.links.values().filter(|link| link.is_heard(now));
         self.usual_lag = congestion::reached_by_most(heard.map(|link| (link.site, link.last_lag)));
+        if cx.congestion.is_severe() {
+            self.links.values_mut().for_each(|link| link.let_drain(now));
+        }
         self.check_for_choking(cx);
         self.judge_neighbours(replicas.clone(), cx, rpc);
         self.judge_self(cx);
 
-        let padding = self.ejection.tick(&load.counters, now);
+        let padding = self.ejection.tick(load, self.most_links_lag(), cx);
         let heard = || self.links.iter().filter(|(_, link)| link.is_heard(now));
         if let Some(bytes @ 1..) = padding.checked_div(heard().count()) {
             heard().for_each(|(&to, _)| rpc.send(to, Message::Padding(vec![0; bytes].into())));
@@ -225,13 +231,19 @@ impl SlowServers {
         });
         let needs_all = heartbeat_links.sum::<usize>() < ENOUGH_TO_COMPARE
             && self.links.values().any(Link::is_lagging);
+        // If most links lag, more probes would only join the queue that they share.
+        let has_room = !cx.congestion.is_severe() && !self.most_links_lag();
         self.send_latency_probes(cx, rpc, |link, _| {
-            let is_urgent = !cx.congestion.is_severe() && (needs_all || link.is_lagging());
+            let is_urgent = has_room && (needs_all || link.is_lagging());
             link.is_owed_a_frame(is_urgent, now)
         });
     }
 
-    /// Adds latency probes to the frames that are about to go.
+    fn most_links_lag(&self) -> bool {
+        self.usual_lag > congestion::MIN_LAG
+    }
+
+    /// Adds latency probes to the frames that are about to go. On full links, short frames go only at ticks.
     pub fn end_turn<'a>(
         &mut self,
         replicas: impl Iterator<Item = (LogId, &'a Replica)> + Clone,
@@ -243,6 +255,14 @@ impl SlowServers {
             self.judge_neighbours(replicas, cx, rpc);
         }
         let now = cx.now;
+        // Headers are half of what a quiet server sends, and late answers miss the frames that they would have shared.
+        let holds = now != self.ticked_at
+            && self.most_links_lag()
+            && !(self.checks.is_busy(now) || self.checks.is_starved(now));
+        rpc.hold_short_frames(holds);
+        if holds {
+            return;
+        }
         self.send_latency_probes(cx, rpc, |link, has_frame| {
             has_frame && link.is_owed_a_probe(now)
         });

@@ -2,17 +2,18 @@
 
 use std::time::Duration;
 
-use directory::REPLICAS;
-
-use super::{disk::DiskTimer, rate::Rate};
+use super::{disk::DiskTimer, link::OUTAGE, rate::Rate};
 use crate::{context::Context, load::Load};
 
 /// A loop that uses this much of a core is late because of its load. A starved one uses little.
 const BUSY_SHARE: f32 = 0.75;
 const CPU_WINDOW: Duration = Duration::from_millis(100);
-/// An overloaded loop that shares its core never gets that much. So one that runs late is also busy if it has
-/// this many datagrams and reports to handle each second, which is six times a server's share of the fleet.
-const HEAVY_WORK_PER_S: f32 = 10_000.0;
+/// An overloaded loop that shares its core never gets that much. So one that runs late is also busy if it gets this
+/// many times the datagrams that it has usually handled on time.
+const SWAMPED_AT: f32 = 2.0;
+const USUAL_OVER: Duration = Duration::from_secs(3600);
+/// After an outage it has all of that time's work to catch up on. One that follows another within this is no excuse.
+const OUTAGES_RECUR_WITHIN: Duration = Duration::from_secs(30);
 /// With this share of what it sends, bulk has filled a link that lags. A link that is really slow soon has far less,
 /// since bulk gives way.
 const BULK_SHARE: f32 = 0.25;
@@ -27,7 +28,9 @@ pub(crate) struct SelfChecks {
     /// When the present window began, and the CPU time then.
     cpu_window: Option<(Duration, Duration)>,
     busy_until: Duration,
-    work: Rate,
+    datagrams: Rate,
+    usual_datagrams: Rate,
+    resumed_at: Option<Duration>,
     sent: Rate,
     bulk_sent: Rate,
     turn_due: Option<Duration>,
@@ -37,12 +40,14 @@ pub(crate) struct SelfChecks {
 impl SelfChecks {
     pub fn new() -> Self {
         let (cpu_window, busy_until, turn_due, starved_until) = Default::default();
-        let [work, sent, bulk_sent] = [(); 3].map(|()| Rate::over(Duration::from_secs(1)));
+        let [datagrams, sent, bulk_sent] = [(); 3].map(|()| Rate::over(Duration::from_secs(1)));
         Self {
             disk: DiskTimer::new(),
             cpu_window,
             busy_until,
-            work,
+            datagrams,
+            usual_datagrams: Rate::over(USUAL_OVER),
+            resumed_at: None,
             sent,
             bulk_sent,
             turn_due,
@@ -56,34 +61,54 @@ impl SelfChecks {
         if now >= began + CPU_WINDOW {
             self.cpu_window = Some((now, cpu));
             if cpu.saturating_sub(cpu_then) >= (now - began).mul_f32(BUSY_SHARE) {
-                self.busy_until = now + BUSY_FOR;
+                self.busy_until = self.busy_until.max(now + BUSY_FOR);
             }
         }
     }
 
     /// Call it every tick.
     pub(super) fn count_work(&mut self, cx: &Context, load: &Load) {
-        self.work.update(
-            load.counters.datagrams + load.reports_applied / REPLICAS as u64,
-            cx.now,
-        );
+        let datagrams = load.counters.datagrams;
+        self.datagrams.update(datagrams, cx.now);
+        // Time out of the routes says nothing of what is usual.
+        match self.is_starved(cx.now) || self.datagrams.per_s < 1.0 {
+            true => self.usual_datagrams.skip(datagrams, cx.now),
+            false => self.usual_datagrams.update(datagrams, cx.now),
+        }
         self.sent.update(load.counters.frame_bytes_sent, cx.now);
         self.bulk_sent.update(load.bulk_bytes, cx.now);
     }
 
     pub fn ended_turn(&mut self, next_due: Duration, now: Duration) {
-        if self
-            .turn_due
-            .replace(next_due.max(now))
-            .is_some_and(|due| now > due + STARVED_AFTER)
-        {
+        let late_by = self.late_by(now);
+        if late_by > STARVED_AFTER {
             self.starved_until = now + STARVED_FOR;
         }
+        if self.is_resuming(now) {
+            self.busy_until = now + BUSY_FOR + late_by.min(BUSY_FOR);
+        }
+        if late_by > OUTAGE {
+            self.resumed_at = Some(now);
+        }
+        self.turn_due = Some(next_due.max(now));
+    }
+
+    fn late_by(&self, now: Duration) -> Duration {
+        now.saturating_sub(self.turn_due.unwrap_or(now))
+    }
+
+    fn is_resuming(&self, now: Duration) -> bool {
+        self.late_by(now) > OUTAGE
+            && self
+                .resumed_at
+                .is_none_or(|at| now > at + OUTAGES_RECUR_WITHIN)
     }
 
     pub(super) fn is_busy(&self, now: Duration) -> bool {
         now < self.busy_until
-            || self.work.per_s >= HEAVY_WORK_PER_S && self.is_starved(now)
+            || self.is_resuming(now)
+            || self.datagrams.per_s > SWAMPED_AT * self.usual_datagrams.per_s.max(1.0)
+                && self.is_starved(now)
             || self.bulk_sent.per_s > BULK_SHARE * self.sent.per_s
     }
 
