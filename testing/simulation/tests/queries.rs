@@ -317,6 +317,16 @@ fn a_turn_gives_fewer_pages_if_they_hold_many_small_reports() {
 /// A page waits on the leader's link in front of the log's entries.
 #[test]
 fn a_reader_that_asks_for_many_pages_of_the_feed_at_once_does_not_hold_up_reports() {
+    flood_the_feed_on_links_of(125_000_000);
+}
+
+#[test]
+#[should_panic(expected = "reports waited")]
+fn known_issue_389_large_reads_do_not_hold_up_reports_on_narrow_links() {
+    flood_the_feed_on_links_of(3_000_000);
+}
+
+fn flood_the_feed_on_links_of(bytes_per_s: u32) {
     let shape = Shape {
         flush_bytes: 32 << 20,
         ..Shape::calm(5, 1, VEHICLES)
@@ -326,12 +336,12 @@ fn a_reader_that_asks_for_many_pages_of_the_feed_at_once_does_not_hold_up_report
     world.is_reading = false;
     world.push_reports(0, 4000);
     world.run_until_acked(60 * SECOND);
-    let gigabit = SlowNet {
-        bytes_per_s: Some(125_000_000),
+    let link = SlowNet {
+        bytes_per_s: Some(bytes_per_s),
         ..SlowNet::default()
     };
     for id in world.servers() {
-        world.inflict(Fault::SlowNet(id, gigabit));
+        world.inflict(Fault::SlowNet(id, link));
     }
     world.is_reporting = true;
     world.run_for(SECOND);
@@ -350,5 +360,8 @@ fn a_reader_that_asks_for_many_pages_of_the_feed_at_once_does_not_hold_up_report
     world.run_until_acked(60 * SECOND);
 
     let waits = world.p99_by_second(began);
-    assert!(waits.iter().all(|p99| *p99 < SECOND), "{waits:?}");
+    assert!(
+        waits.iter().all(|p99| *p99 < SECOND),
+        "reports waited {waits:?}"
+    );
 }
