@@ -37,6 +37,19 @@ Trials now go by the last minute's output and not the last 5 s, which by itself 
 We tried excusing such a stand-in for 20 s ([the patch](a-full-link-is-not-slow-stand-ins.patch)). Two servers were then out, after 5 to 9 elections. But the p99 was 6.9, 1.0 and 0.9 s
 against 1.5, 0.5 and 0.8, so it lost. The cure is probably to give each log a different successor.
 
+## What it cost
+
+Each figure is a worst second's p99 in ms, from one run on a shared machine.
+
+| | Before | After |
+|---|---|---|
+| `gray.toml`, side by side: late link, narrow link, slow disk, pauses | 1,884, 1,663, 334, 528 | 1,794, 1,531, 352, 509 |
+| `outages.toml`: stop, kill, pause, partition | 195, 383, 479, 1,139 | 177, 383, 504, 1,114 |
+| Its last fault, with three servers down | 1,778 | 2,589 |
+
+Other changes lay between those builds. With that last fault alone, on builds that differed only in this, it was 2,768 before and 2,474 after.
+Repeats were spoilt by other work on the machine: both builds then had waits of 10 s or more.
+
 ## Reads still flood narrow links
 
 `wan-backlog.toml` ends with an audit by 256 readers at once. Reads are not on credit, so they fill the links and time out, and the drill fails on those timeouts.

@@ -45,6 +45,7 @@ in a run whose driver was up to 269 ms late. Three changes were made together, b
 
 - There is still one order for all of a peer's frames. A loss holds a verdict up for about one and a half round trips, and heartbeats do not overtake entries.
 - A full link is told from a lossy one only by a queue of over 80 ms in the last 2 s. In `wan-backlog.toml`, stripes began 3 times during the backlog, and 18 times when the audit flooded the links.
+- They also began twice with no loss, on a machine that had run out of cores.
 - Two or three times in each run, a server was still put out of the routes as slow.
 - Copies of history keep to one connection each, so repair is slow under loss.
 - Stripes have been measured only at 8,000 reports a second on ten servers. The simulation does not model them.
