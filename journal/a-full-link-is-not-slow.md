@@ -48,7 +48,8 @@ Each figure is a worst second's p99 in ms, from one run on a shared machine.
 | Its last fault, with three servers down | 1,778 | 2,589 |
 
 Other changes lay between those builds. With that last fault alone, on builds that differed only in this, it was 2,768 before and 2,474 after.
-Repeats were spoilt by other work on the machine: both builds then had waits of 10 s or more.
+A repeat without it had no second over 2,015. Three more, of both builds, were spoilt by other work on the machine and waited over 10 s.
+So it is not settled whether that fault has become worse.
 
 ## Reads still flood narrow links
 
