@@ -36,7 +36,8 @@ fn main() {
         }
     }
     let began = Instant::now();
-    let large = found(&map(125), 8, Spread::default());
+    let mut large = found(&map(125), 8, Spread::default());
+    large.begin_gathered();
     println!("1,000 servers are founded in {:.0?}", began.elapsed());
     time_plans(large);
 }

@@ -79,7 +79,7 @@ impl Planner<'_> {
 
     /// How many of `leader`'s open shards `holder` has.
     fn led_by(&self, leader: ServerId, holder: ServerId) -> usize {
-        self.companions.get(&(leader, holder)).copied().unwrap_or(0)
+        self.companions[&leader].get(&holder).copied().unwrap_or(0)
     }
 
     /// Counts the replicas of an open shard that has come to `place`, or has left it.
@@ -89,8 +89,8 @@ impl Planner<'_> {
         };
         let peak = self.observed.loads.get(&id).map_or(0, |it| it.peak);
         for (slot, id) in place.target.into_iter().enumerate() {
-            let companions = self.companions.entry((place.target[0], id)).or_default();
-            let total = &mut self.servers.entry(id).or_default().peak;
+            let companions = self.companions[&place.target[0]].entry(id).or_default();
+            let total = &mut self.servers[&id].peak;
             (*companions, *total) = match has_come {
                 true => (*companions + 1, *total + work(peak, slot)),
                 false => (*companions - 1, *total - work(peak, slot)),

@@ -60,6 +60,8 @@ pub struct ShardLoad {
     pub peak: u64,
     /// It has been watched for a whole window, its leader is working, and no split of it has just failed.
     pub may_split: bool,
+    /// Vehicles in both of its halves have kept falling behind, so it is offered more than its rate.
+    pub is_behind: bool,
     /// The planner has known its rate for a window, and has left it where it is.
     pub is_at_rest: bool,
     /// What the quieter of its children would take, of the least of its rate.
@@ -311,6 +313,7 @@ impl Watched {
                 && self.own_samples >= OWN_SAMPLES_TO_SPLIT
                 && self.is_current(now)
                 && now >= self.split_again_at,
+            is_behind: (0..2).all(keeps_falling_behind) && samples().all(|it| it.is_any_behind()),
             is_at_rest: self.has_a_whole_window() && now >= self.rests_from,
             lesser_half: usual_lesser_half.map_or(lesser_half, |it| it.min(lesser_half)),
             sessions: self.latest.sessions,

@@ -6,6 +6,7 @@
 //! The planner only names targets. A log reaches its target in one joint change, so each membership
 //! that it ever has is some target, and no target has more than two servers in a site.
 
+mod by_number;
 mod founding;
 mod gathering;
 mod loads;
@@ -22,7 +23,10 @@ use std::{
 use wire::ShardId;
 
 pub use self::loads::{LoadHistory, LoadSample, Rate, RecentRates, ShardLoad};
-use self::sites::{A_SERVERS_SHARE, Seeker, SiteChooser, Sites};
+use self::{
+    by_number::ByNumber,
+    sites::{A_SERVERS_SHARE, Seeker, SiteChooser, Sites},
+};
 use crate::{
     Autosplit, DiskSpace, DiskUsage, Layout, LogId, Phase, Placement, REPLICAS, ServerId, SiteId,
     Spread,
@@ -124,10 +128,13 @@ struct Planner<'a> {
     fair_share: u64,
     /// Likewise, what all their replicas weigh.
     mean_load: u64,
-    servers: BTreeMap<ServerId, Tally>,
-    sites: BTreeMap<SiteId, Tally>,
+    servers: ByNumber<ServerId, Tally>,
+    sites: ByNumber<SiteId, Tally>,
+    site_of: ByNumber<ServerId, SiteId>,
+    /// Servers that are gone, leaving or low on room.
+    unfit: BTreeSet<ServerId>,
     /// How many of a leader's open shards a server has. Likewise only in a group that gathers.
-    companions: BTreeMap<(ServerId, ServerId), usize>,
+    companions: ByNumber<ServerId, BTreeMap<ServerId, usize>>,
     /// Servers involved in a move. Repair is urgent, but a mere improvement waits for them.
     busy: BTreeSet<ServerId>,
     /// Servers with an open replica that is not [at rest](ShardLoad::is_at_rest).
@@ -158,6 +165,11 @@ impl<'a> Planner<'a> {
                 .and_modify(|most| *most = bytes.max(*most))
                 .or_insert(bytes);
         }
+        let last = layout.members.keys().next_back();
+        let mut site_of = ByNumber::new(last, SiteId(0));
+        for (id, member) in &layout.members {
+            site_of[id] = member.site;
+        }
         let mut planner = Self {
             layout,
             observed,
@@ -167,14 +179,22 @@ impl<'a> Planner<'a> {
             rates: BTreeMap::new(),
             fair_share: 0,
             mean_load: 0,
-            servers: BTreeMap::from_iter(layout.members.keys().map(|&id| (id, Tally::default()))),
-            sites: BTreeMap::from_iter(layout.sites.keys().map(|&id| (id, Tally::default()))),
-            companions: BTreeMap::new(),
+            servers: ByNumber::new(last, Tally::default()),
+            sites: ByNumber::new(layout.sites.keys().next_back(), Tally::default()),
+            site_of,
+            unfit: BTreeSet::new(),
+            companions: ByNumber::new(last, BTreeMap::new()),
             busy: BTreeSet::new(),
             unsettled: BTreeSet::new(),
             log_bytes,
             incoming_bytes: BTreeMap::new(),
         };
+        planner.unfit = layout
+            .members
+            .keys()
+            .copied()
+            .filter(|id| planner.is_unfit(*id))
+            .collect();
         for (&id, shard) in layout.shards.iter().filter(|(_, it)| it.children.is_none()) {
             let load = observed.loads.get(&id);
             if !load.is_some_and(|it| it.is_at_rest) {
@@ -230,16 +250,16 @@ impl<'a> Planner<'a> {
             led: rate,
             ..Tally::default()
         };
-        change(self.sites.entry(place.home).or_default(), lead);
-        change(self.servers.entry(place.target[0]).or_default(), lead);
+        change(&mut self.sites[&place.home], lead);
+        change(&mut self.servers[&place.target[0]], lead);
         for (slot, id) in place.target.into_iter().enumerate() {
             let replica = Tally {
                 load: self.weight(rate, slot),
                 open_replicas: 1,
                 ..Tally::default()
             };
-            change(self.servers.entry(id).or_default(), replica);
-            change(self.sites.entry(self.site(id)).or_default(), replica);
+            change(&mut self.servers[&id], replica);
+            change(&mut self.sites[&self.site_of[&id]], replica);
         }
     }
 
@@ -343,7 +363,7 @@ impl<'a> Planner<'a> {
     }
 
     fn site(&self, id: ServerId) -> SiteId {
-        self.layout.members[&id].site
+        self.site_of[&id]
     }
 }
 

@@ -31,17 +31,20 @@ impl Planner<'_> {
         moves
     }
 
+    pub(super) fn is_unfit(&self, id: ServerId) -> bool {
+        self.layout.removed.contains(&id)
+            || self.layout.members[&id].draining
+            || self.observed.away.contains(&id)
+            // A low disk may never become full, since its shards refuse reports first.
+            || self.space(id).is_some_and(|it| it.level() >= DiskLevel::Low)
+    }
+
     /// Replaces every unfit server for which there is a replacement.
     fn repair(&self, log: LogId, placement: &Placement) -> Option<Place> {
         let mut place = Place::from(placement);
         for slot in 0..REPLICAS {
             let id = place.target[slot];
-            if self.layout.removed.contains(&id)
-                || self.layout.members[&id].draining
-                || self.observed.away.contains(&id)
-                // A low disk may never become full, since its shards refuse reports first.
-                || self.space(id).is_some_and(|it| it.level() >= DiskLevel::Low)
-                || placement.is_moving() && self.cannot_finish_copy(log, id)
+            if self.unfit.contains(&id) || placement.is_moving() && self.cannot_finish_copy(log, id)
             {
                 let fits = |to| self.space_with(log, to).is_none_or(DiskSpace::has_headroom);
                 place.target[slot] = self
@@ -72,7 +75,7 @@ impl Planner<'_> {
     /// Keeps a replica on a server that has come back while it was being replaced, if it would otherwise be deleted
     /// there and later copied back. No move that was made for the better can be undone by this.
     fn take_back(&self, log: LogId, placement: &Placement) -> Option<Place> {
-        let place = Place::from(placement);
+        let place = placement.is_moving().then(|| Place::from(placement))?;
         let leaving = placement.holders.iter().copied();
         let mut leaving = leaving.filter(|id| {
             !place.target.contains(id) && self.is_taker(*id) && !self.layout.reservations.holds(*id)

@@ -139,9 +139,30 @@ impl Planner<'_> {
             (self.sites[&site].open_replicas as u64) < self.takers_in(site)
         };
         self.is_hot(home, load)
+            || self.alone_cannot_keep_up(home, load)
             || load.sessions > MAX_SESSIONS
             || target.into_iter().any(has_too_few_replicas)
             || id.is_root() && self.better_home(home, load.rate, load).is_some()
+    }
+
+    /// A shard that is held to what it can save may never look hot, however much it is offered. If most of its home's are
+    /// behind, the cause is one that they share, and a split is no cure. Nor is it for one that saves less than they do.
+    fn alone_cannot_keep_up(&self, home: SiteId, load: &ShardLoad) -> bool {
+        let most_keep_up = || {
+            let is_here = |id| {
+                self.layout
+                    .shards
+                    .get(id)
+                    .is_some_and(|it| it.placement.home == home)
+            };
+            let here = self.observed.loads.iter().filter(|(id, _)| is_here(*id));
+            2 * here.clone().filter(|(_, it)| it.is_behind).count() <= here.count()
+        };
+        load.is_behind
+            && self.takers_in(home) > 1
+            && load.rate.least >= self.observed.autosplit.min_reports_per_min()
+            && load.rate.least * self.takers_in(home) > self.sites[&home].led.most
+            && most_keep_up()
     }
 
     /// A busy site's shards are not hot if it has no other server to lead their children. A server that is down

@@ -34,6 +34,8 @@ struct Group {
     /// Where a prefix's vehicles are, if not at its root's home.
     sites: BTreeMap<Prefix, Vec<SiteId>>,
     sessions_a_prefix: u32,
+    /// These are offered more than they save.
+    behind: BTreeSet<ShardId>,
     down: BTreeSet<ServerId>,
     disks: BTreeMap<ServerId, DiskUsage>,
     drops_splits: bool,
@@ -62,6 +64,7 @@ impl Group {
             hot_spot: None,
             sites: BTreeMap::new(),
             sessions_a_prefix: 0,
+            behind: BTreeSet::new(),
             down: BTreeSet::new(),
             disks: BTreeMap::new(),
             drops_splits: false,
@@ -98,7 +101,7 @@ impl Group {
         let sites = sites.unwrap_or_else(|| vec![home_of(id.prefix().root())]);
         LoadSample {
             reports_per_min: self.halves(id).map(|it| (60.0 * it * noise) as u32),
-            is_behind: [false; 2],
+            is_behind: [self.behind.contains(&id); 2],
             has_left_home: !sites.contains(&home_of(id)),
             sites,
             sessions: self.sessions_a_prefix >> self.layout.shards[&id].bucket.depth,
@@ -586,4 +589,15 @@ fn a_short_outage_hardly_puts_off_a_new_home_and_vehicles_that_come_and_go_get_n
         home_after(&[(12, 5 * MINUTE), (1, 3 * MINUTE)].repeat(20)),
         [1].into()
     );
+}
+
+#[test]
+fn a_shard_that_is_offered_more_than_it_saves_splits_unless_its_whole_site_is_behind() {
+    let splits = |behind: u64| {
+        let mut group = usual();
+        *group.rates.get_mut(&Prefix(0)).unwrap() *= 1.3;
+        group.behind = (0..behind).map(ShardId).collect();
+        group.run(10 * MINUTE).0
+    };
+    assert_eq!([0, 1, 3].map(splits), [0, 1, 0]);
 }
