@@ -54,7 +54,8 @@ fn assert_survives(mut world: World, lost: &[SiteId], outage: Outage) {
         world.lose_sites(lost, outage, 10 * MINUTE);
         world.run_for(8 * SECOND);
     });
-    assert!(wait <= 3 * SECOND, "{wait:?} after {outage:?} of {lost:?}");
+    println!("{wait:?} after {outage:?} of {lost:?}");
+    assert!(wait <= 3 * SECOND);
     world.audit_queries();
 }
 

@@ -80,23 +80,22 @@ pub struct LoadHistory {
 
 /// What one leader of the control group leaves to the next.
 #[derive(Clone, Default, Serialize, Deserialize)]
-pub struct RecentRates(
-    /// Each shard's samples in the last window, and how many it has had of its own.
-    Vec<(ShardId, VecDeque<Sampled>, u32)>,
-    /// Where its vehicles have been, and its peak.
-    #[serde(with = "since_v2::hint")]
-    Vec<(ShardId, Whereabouts, f32)>,
-);
+pub struct RecentRates {
+    /// Each shard's in the last window, and how many it has had of its own.
+    samples: Vec<(ShardId, VecDeque<Sampled>, u32)>,
+    #[serde(default, with = "since_v2::hint")]
+    whereabouts_and_peaks: Vec<(ShardId, Whereabouts, f32)>,
+}
 
 impl RecentRates {
     /// What is still of use once they are this old.
     #[must_use]
     pub fn aged(mut self, age: Duration, settings: Autosplit) -> Self {
         if age >= settings.window() {
-            self.0.clear();
+            self.samples.clear();
         }
         if age >= settings.time_to_change_home() {
-            self.1.clear();
+            self.whereabouts_and_peaks.clear();
         }
         self
     }
@@ -134,7 +133,7 @@ struct Watched {
 impl LoadHistory {
     /// Goes on from what another leader has watched for longer. Nothing is at rest until this one has watched it too.
     pub fn inherit(&mut self, rates: RecentRates, settings: Autosplit, now: Duration) {
-        for (id, mut rates, own_samples) in rates.0 {
+        for (id, mut rates, own_samples) in rates.samples {
             let watched = self.shards.entry(id).or_default();
             rates.truncate(Autosplit::SAMPLES_IN_A_WINDOW as usize + 1);
             if rates.len() > watched.rates.len() {
@@ -142,7 +141,7 @@ impl LoadHistory {
                 watched.rests_from = now + settings.window();
             }
         }
-        for (id, whereabouts, peak) in rates.1 {
+        for (id, whereabouts, peak) in rates.whereabouts_and_peaks {
             let watched = self.shards.entry(id).or_default();
             watched.whereabouts.merge(whereabouts);
             watched.peak = watched.peak.max(peak).min(u32::MAX as f32);
@@ -157,7 +156,10 @@ impl LoadHistory {
             )
         };
         let (samples, whereabouts_and_peaks) = self.shards.iter().map(of).unzip();
-        RecentRates(samples, whereabouts_and_peaks)
+        RecentRates {
+            samples,
+            whereabouts_and_peaks,
+        }
     }
 
     pub fn hear(&mut self, shard: ShardId, sample: &LoadSample, now: Duration) {

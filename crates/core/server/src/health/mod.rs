@@ -156,9 +156,7 @@ impl HealthMonitor {
     pub fn on_overdue_verdicts(&mut self, shards: impl Iterator<Item = ShardId>, cx: &Context) {
         for shard in shards {
             self.await_answers([shard], cx.now);
-            if self.nearby.contains(&shard) {
-                self.minority.call_the_roll(cx);
-            }
+            self.minority.doubt();
         }
     }
 
