@@ -17,8 +17,8 @@ class Watcher:
         open(f"{root}/prometheus.yml", "w").write(
             open("deploy/prometheus.yml").read().replace(": 15s", ": 2s")
         )
-        targets = json.dumps([group.addresses(server)[2] for server in servers])
-        group.edit(f"{root}/prometheus.yml", r"targets: .*", f"targets: {targets}")
+        targets = [group.addresses(server)[2] for server in servers]
+        open(f"{root}/targets.json", "w").write(json.dumps([{"targets": targets}]))
         flags = [
             f"--config.file={root}/prometheus.yml",
             f"--storage.tsdb.path={root}/tsdb",
