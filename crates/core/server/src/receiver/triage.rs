@@ -41,17 +41,25 @@ pub(super) fn triage(
 
     let mut left_out = 0;
     if ahead_by.is_some_and(|it| it < 0) {
+        let mut on_their_way = Vec::new();
         for other in earlier().filter(|it| it.is_waiting) {
             if other.packet.tag == packet.tag && other.packet.bytes == packet.bytes {
                 return Triage::CopyOf(other.id);
             }
             let overlap = other.packet.overlap(packet);
             // From another address its ack would go astray, and an attacker's copy could silence the vehicle.
-            if overlap > left_out
+            if overlap > 0
                 && other.slot.path.vehicle == path.vehicle
                 && lanes.expects(other.slot.place)
             {
-                left_out = overlap;
+                let before = packet.first.0.wrapping_sub(other.packet.first.0) as u8;
+                on_their_way.push(other.rank.left_out.saturating_sub(before)..overlap);
+            }
+        }
+        // Oldest first. A packet that was trimmed saves nothing unless what it left out is still on its way too.
+        for reports in on_their_way.into_iter().rev() {
+            if reports.contains(&left_out) {
+                left_out = reports.end;
             }
         }
     }
