@@ -16,4 +16,5 @@ The cost is that a shard which lost nothing refuses those dates too. A site that
 A child gets its parent's spans at a split, but only on group version 2. One that was split off before then still answers a query of those dates.
 
 The recorder's judge now allows a refusal after an unsafe recovery, if the dates asked for meet the gap, and the gap ends before the recovery did.
+For a query, the gap must also hold no report that the vehicle is known to have kept.
 The test is `histories/unsafe_recovery_answers_dates_short.py`.

@@ -1,5 +1,7 @@
 """Shows that the judge can fail: each forgery alters one event of a real record, and must be caught."""
 
+import json
+import re
 import sys
 
 from judge import NEVER, Judge, load
@@ -112,6 +114,18 @@ def forgeries(truth):
         ):
             gone = next(row for row in e["rows"] if kept(row, e))
             yield promise, e, [{**e, "rows": [row for row in e["rows"] if row[:2] != gone[:2]]}]
+    if not truth.dates_step and (
+        e := last(
+            "refused",
+            lambda e: (
+                e["status"] == 410
+                and '"Lost"' in e["text"]
+                and truth.has_kept(e.get("v"), 0, json.loads(e["text"])["refusal"]["Lost"]["gap"]["until"])
+            ),
+        )
+    ):
+        since_ever = re.sub(r'"from":\d+', '"from":0', e["text"])
+        yield "acknowledged reports stay readable", e, [{**e, "text": since_ever}]
     if e := last("purged", lambda e: True):
         yield (
             "a purge destroys the bytes",

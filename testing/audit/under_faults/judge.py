@@ -705,6 +705,10 @@ class Judge:
             ):  # it names a former holder that is down
                 self.fail("a purge destroys the bytes", e, f"they are in {found}")
 
+    def has_kept(self, v: int | None, after_ms: int, before_ms: int) -> bool:
+        """Whether some answer gave a report of that vehicle's from the first history, dated between those times."""
+        return any(key[:2] == (0, v) and after_ms < date < before_ms for key, date in self.dates.items())
+
     def on_refused(self, e, h):
         if not e["status"]:
             return
@@ -725,6 +729,8 @@ class Judge:
             gap = problem["refusal"]["Lost"]["gap"]
             if (since or until) and (since or 0) < gap["until"] and gap["from"] < (until or NEVER):
                 ends = [it["t1"] for it in self.of["unsafe_recovery_ended"] if it["t0"] < e["t1"]]
+                if not self.dates_step and self.has_kept(v, gap["from"], gap["until"]):
+                    ends = []  # A recovery's span begins after the last report that it kept.
                 ends += [self.restored] if h == 1 and self.copied < NEVER else []
                 if any(gap["until"] <= 1000 * it or self.dates_step for it in ends):
                     return  # It asked for dates that a restore in place or an unsafe recovery may have lost.
