@@ -45,6 +45,9 @@ pub(super) fn triage(
         for other in earlier().filter(|it| it.is_waiting) {
             if other.packet.tag == packet.tag && other.packet.bytes == packet.bytes {
                 return Triage::CopyOf(other.id);
+            } else if other.packet.tag == packet.tag {
+                // No retry has its original's tag, and a forged one must shadow nothing.
+                continue;
             }
             let overlap = other.packet.overlap(packet);
             // From another address its ack would go astray, and an attacker's copy could silence the vehicle.
