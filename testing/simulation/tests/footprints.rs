@@ -73,6 +73,13 @@ fn snapshots_are_noticed_though_the_group_ran_on_only_until_its_first_acks() {
         let mut world = archiving(seed);
         let copy = world.take_cold_copy();
         report(&mut world);
+        // A shard that has served nobody has lost nothing, and rightly goes on granting nonces. So each serves something.
+        for root in Vec::from_iter(world.directory().layout.roots()) {
+            if !(0..12).any(|it| world.shard_of(it) == root) {
+                let start = server::Cursor::new(root, Default::default());
+                world.feed_from(start).unwrap();
+            }
+        }
 
         world.return_to(&copy, false);
 

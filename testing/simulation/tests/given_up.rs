@@ -231,6 +231,8 @@ fn an_heir_may_restart_lose_its_disk_or_be_lost_itself() {
         let vehicle = vehicles_of(&world, shard)[0];
         world.inflict(Fault::Add(SiteId(1)));
         finish_commands(&mut world);
+        // Or the shard may be on its way to the new server, and keep a holder that is not in its target.
+        world.run_until_whole(TIMEOUT);
         world.inflict(Fault::Store(StoreFault::Down, Duration::from_secs(40)));
         let lost = lose(&mut world, shard);
         world.inflict(Fault::UnsafeRecovery(lost));
@@ -457,14 +459,25 @@ fn the_control_groups_heir_may_restart_lose_its_disk_or_be_lost_itself() {
     assert!((1..20).any(|seed| try_the_control_groups_heir(seed, Some(OnDisk::Empty))));
 }
 
-/// Returns whether the heir stayed in the group each time.
+#[test]
+#[should_panic(expected = "a command waits")]
+fn known_issue_391_a_third_loss_amid_moves_does_not_hold_up_an_unsafe_recovery() {
+    try_the_heir_after(|_| (), 1, Some(OnDisk::Empty));
+}
+
 fn try_the_control_groups_heir(seed: u64, fate: Option<OnDisk>) -> bool {
+    try_the_heir_after(|world| _ = world.run_until_whole(TIMEOUT), seed, fate)
+}
+
+/// `settle` follows the adding of two servers. Returns whether the heir stayed in the group each time.
+fn try_the_heir_after(settle: fn(&mut World), seed: u64, fate: Option<OnDisk>) -> bool {
     let (mut had_another_heir, mut has_stayed) = (false, true);
     for after_ms in [0, 100, 300, 600, 1000, 2000, 4000] {
         eprintln!("seed {seed}: {fate:?} after {after_ms} ms");
         let mut world = running(seed, false);
         (1..=2).for_each(|site| world.inflict(Fault::Add(SiteId(site))));
         finish_commands(&mut world);
+        settle(&mut world);
         let mut lost = lose_all_that_saw_a_move(&mut world, LogId::Control, 2);
         let mut layout = world.directory().layout.clone();
         layout.removed.extend(&lost);

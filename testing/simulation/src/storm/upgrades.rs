@@ -17,6 +17,13 @@ impl Spell<'_> {
             return self.start_the_previous_release_too_late();
         }
         if self.rng.random_bool(0.7) && self.world.finalise() {
+            // A server that is just going back still runs the new release, so nothing stops this. It will stay out.
+            for id in self.world.releases.installed_previous.clone() {
+                let noticed = Duration::from_secs(5);
+                self.down_until.insert(id, self.world.now() + noticed);
+                self.later(noticed, Fault::Install(id, GroupVersion::CURRENT));
+                self.later(noticed, Fault::Restart(id, OnDisk::Kept));
+            }
             return;
         }
         let (release, count) = match self.rng.random_bool(0.75) {
