@@ -11,11 +11,12 @@ from pathlib import Path
 
 sys.path.append(str(Path(__file__).resolve().parents[3] / "examples/python"))
 
-from group import verdict
 from handshake import Credentials
-from rig import Rig, behind_proxies
 from vehicle import Vehicle
 from wire import Outcome, Packet, Position
+
+from group import verdict
+from rig import Rig, behind_proxies
 
 REPORTS = [bytes([nth]) for nth in range(200)]
 
