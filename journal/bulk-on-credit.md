@@ -43,6 +43,64 @@ These ran once each, with a development build, on a machine whose load was over 
 
 Both runs with backlogs still failed their final audit, whose reads timed out: [bug 389](bug-389-large-reads-fill-narrow-links.md).
 
+## Against the previous release
+
+The servers of `470dfff1` and `370827d1` ran alternately, three times each, by [this method](../docs/performance.md#narrow-links-loss-and-slow-disks). These are all the runs, in order.
+`370827d1` lacks the later fixes to trimmed retries (`2b3ffa0b`, `33279a13`, `f6dd5b33`), which may change `all-disks-slow`.
+
+A wait is the worst second's p99 of vehicles with no backlog, in ms. A fault's row covers the reports that fell due from its start until the next fault's, so a long wait may have met the next fault too.
+
+| Workload | Figure | `470dfff1` | `370827d1` |
+|---|---|---|---|
+| `backlog-on-finite-links` | Wait | 138,412; 138,864; 138,812 | 557; 549; 520 |
+| | Seconds over 500 ms | 80; 80; 80 | 5; 4; 2 |
+| | Cleared in, s | Never: 654,340; 870,778; 932,387 reports were left | 118; 123; 118 |
+| | Lowest acks a second | 1,062; 5; 341 | 7,442; 7,477; 7,469 |
+| | Failures of `read_back` | 519; 158; 279 | 840; 971; 764 |
+| | Failures of `all_acknowledged` | 9,880; 10,837; 14,046 | None |
+| `wan-backlog` | Wait | 62,390; 48,497; 61,080 | 606; 432; 365 |
+| | Seconds over 500 ms | 80; 80; 80 | 1; 0; 0 |
+| | Cleared in, s | 138; 126; 130 | 77; 74; 71 |
+| | Lowest acks a second | 726; 993; 1,903 | 7,458; 7,495; 7,479 |
+| | Failures of `read_back` | 893; 731; 788 | 989; 946; 979 |
+| `wan-rebuild`, never judged | Lowest acks a second, over 2 s | 407; 51; 1,491 | 7,508; 7,122; 7,508 |
+| | Most reports queued, sampled every 2 s | 97,886; 83,501; 45,747 | 2,370; 5,124; 2,412 |
+| `wan-steady-loss` | Wait: one site loses 3% | 733; 1,212; 655 | 358; 297; 315 |
+| | All lose 2% | 67,515; 64,487; 63,701 | 220; 234; 344 |
+| | Lowest acks a second | 0; 0; 0 | 7,813; 7,779; 7,782 |
+| `wan-loss` | Wait: 0.5% | 190; 186; 184 | 194; 185; 188 |
+| | 2% | 64,487; 56,099; 69,730 | 217; 233; 217 |
+| | 5% | 42,205; 42,205; 49,545 | 453; 758; 455 |
+| | Lowest acks a second | 0; 0; 0 | 7,751; 7,670; 7,678 |
+| `all-disks-slow` | Wait: syncs of 0.3 s | 3,359; 3,293; 3,310 | 3,228; 3,228; 3,211 |
+| | 0.7 s | 27,525; 27,525; 27,525 | 4,456; 4,456; 4,456 |
+| | 1.2 s | 25,952; 25,821; 25,811 | 13,369; 13,369; 13,369 |
+| | Lowest acks a second | 0; 0; 0 | 0; 0; 0 |
+| `gray` | Wait: 300 ms late | 778; 885; 766 | 872; 782; 774 |
+| | 2 Mbit/s | 1,393; 1,434; 1,450 | 1,442; 1,434; 1,425 |
+| | Syncs of 800 ms | 477; 485; 205 | 197; 181; 197 |
+| | Frozen for 400 ms in each second | 475; 463; 483 | 438; **1,212; 1,384** |
+| | Lowest acks a second | 11,400; 11,458; 11,493 | 11,478; 11,436; 11,438 |
+| `outages` | Wait: a restart | 245; 248; 231 | 166; 247; 274 |
+| | A crash | 379; 381; 381 | 381; 379; 385 |
+| | A pause | 1,262; 844; 1,229 | 807; 844; 885 |
+| | A site cut off | 1,483; 1,180; 1,180 | 958; 983; 995 |
+| | One server away, and then two crash | 1,655; 1,630; 1,679 | **2,507**; 1,712; **2,507** |
+| | Lowest acks a second | 40,661; 40,813; 40,601 | 40,870; 40,682; 41,046 |
+| `region-lost` | Wait | 62,128; 62,128; 62,128 | 1,712; 1,737; 1,671 |
+| | From the sites' return | 2,114; 2,195; 2,130 | 226; 223; 227 |
+| | Lowest acks a second | 1,618; 1,611; 1,633 | 3,374; 3,329; 3,402 |
+
+- **Both backlog workloads failed in every run,** and more reads failed than before. Each run's first failure was an error in the final audit, as in [bug 389](bug-389-large-reads-fill-narrow-links.md). We did not read the rest.
+- **`wan-rebuild` has no waits and no verdict.** All six runs played to the end and finished their audit, but the limit of 295 s stopped them while they were compacting or reading the disks. Its figures are from the progress lines.
+- The other six workloads passed in every run. `power-cut-amid-maintenance` lasts 400 s, and was not run.
+- **`all-disks-slow` still has a second with no ack** at each of its three steps. A sudden rise in the time to commit would leave one by itself. We did not record how long the gaps were.
+- **Two faults were worse in two runs of three:** the last of `gray`, and the last of `outages`. We do not know why. The commits differ in much besides credit, such as the stripes that carry loss and the zones that outlast a region.
+- The old servers cleared `wan-backlog` in 130 s here, and not the 315 s above, which was measured with another driver and other links.
+
+After the handshakes, at most 17 of the 32 cores were busy, by means over 20 s. The driver's lag had a p99 of 1 to 2 ms, or 56 to 103 ms with a backlog. The links' own lag was at most 18 ms, with no overrun.
+The VM's cores waited for the host's for 3, 30 and 7 s in the old runs, and for 28, 137 and 80 s in the new, of about 3,700 s used. So the new code had the busier host.
+
 ## Each change by itself
 
 Unless a workload is named, these are from the simulation: 1,000 vehicles on ten servers, of which 100 bring 1,500 reports, with 400 kB/s a site.
