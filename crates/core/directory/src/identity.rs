@@ -2,14 +2,14 @@
 
 use std::fmt;
 
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, Serializer};
 
-use crate::ServerId;
+use crate::{ServerId, since_v2};
 
 /// Written in a certificate as its DNS name: `7.server.wrenfield`, `ada.admin.wrenfield` and so on. A
 /// vehicle has no X.509 certificate, so it is none of these.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-#[serde(into = "String", try_from = "String")]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Deserialize)]
+#[serde(try_from = "String")]
 pub enum Identity {
     /// May talk to other servers, and ask itself how it is.
     Server(ServerId),
@@ -25,6 +25,8 @@ pub enum Identity {
     Provisioner(String),
     /// The root with this number. It calls nothing, and is named as the issuer of certificates.
     Root(u8),
+    /// May send commands to vehicles, and read no reports.
+    Sender(String),
 }
 
 impl Identity {
@@ -39,6 +41,7 @@ impl Identity {
             "scraper" => Some(Self::Scraper(name.into())),
             "enroller" => Some(Self::Enroller(name.into())),
             "provisioner" => Some(Self::Provisioner(name.into())),
+            "sender" => Some(Self::Sender(name.into())),
             "root" => name.parse().ok().map(Self::Root),
             _ => None,
         }
@@ -58,6 +61,7 @@ impl Identity {
             Self::Enroller(name) => ("enroller", name.clone()),
             Self::Provisioner(name) => ("provisioner", name.clone()),
             Self::Root(number) => ("root", number.to_string()),
+            Self::Sender(name) => ("sender", name.clone()),
         }
     }
 }
@@ -70,9 +74,19 @@ impl fmt::Display for Identity {
     }
 }
 
-impl From<Identity> for String {
-    fn from(identity: Identity) -> Self {
-        identity.to_string()
+/// The previous release refuses a certificate for a role that it does not know, and could not read a record of one.
+impl Serialize for Identity {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        match self {
+            Self::Server(_)
+            | Self::Admin(_)
+            | Self::Reader(_)
+            | Self::Scraper(_)
+            | Self::Enroller(_)
+            | Self::Provisioner(_)
+            | Self::Root(_) => self.to_string().serialize(serializer),
+            _ => since_v2::variant(&self.to_string(), serializer),
+        }
     }
 }
 

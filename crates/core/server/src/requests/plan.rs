@@ -297,6 +297,11 @@ fn plan_as_listed(
                 }));
             })
         }
+        Request::Credentials(list)
+            if GroupVersion::needed_by(&list) > gossip.directory().group_version() =>
+        {
+            Err(Refusal::NotFinalised)
+        }
         Request::Credentials(list) => {
             change_by_gossip(gossip, None, |directory| {
                 directory.signed.credentials.merge(&list);

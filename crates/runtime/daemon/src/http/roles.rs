@@ -40,6 +40,7 @@ fn may_call(who: &Identity, method: &Method, route: &str) -> bool {
             true,
             "/v1/health" | "/v1/directory" | "/v1/vehicles/{name}" | "/v1/sessions/{session}",
         ) => true,
+        (Identity::Sender(_), true, "/v1/health" | "/v1/directory" | "/v1/vehicles/{name}") => true,
         _ => false,
     }
 }

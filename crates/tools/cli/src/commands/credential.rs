@@ -12,7 +12,7 @@ use std::{
 use anyhow::{Context, bail, ensure};
 use api::{Health, Identity, PublicDirectory};
 use authority::{Authority, Paths, read_credential_list};
-use directory::{CredentialList, Member, ServerId};
+use directory::{CredentialList, GroupVersion, Member, ServerId};
 
 use crate::{
     consent::Consent,
@@ -73,6 +73,9 @@ enum Role {
     Enroller,
     /// May certify new servers without the root key
     Provisioner,
+    /// May send commands to vehicles, and read no reports
+    #[value(hide = true)]
+    Sender,
     /// Replaces the certificate of a server that exists
     Server,
 }
@@ -167,6 +170,12 @@ impl Issue {
             }
         }
         let holder = self.holder(&authority)?;
+        // The record would be in every list that this folder gives the group, which would refuse them all.
+        let version = seen.map_or(authority.directory().group_version(), |it| it.group_version);
+        ensure!(
+            GroupVersion::needed_by(&holder) <= version,
+            api::Refusal::NotFinalised
+        );
         let is_server = matches!(holder, Identity::Server(_));
         // A thief may be why our admin is refused, so of what a visitor has read, only this name's records are taken.
         let theirs = authority.verified(&signed.unwrap_or_default()).credentials;
@@ -236,6 +245,7 @@ impl Issue {
             Role::Scraper => Identity::Scraper,
             Role::Enroller => Identity::Enroller,
             Role::Provisioner => Identity::Provisioner,
+            Role::Sender => Identity::Sender,
         };
         // It becomes one label of a DNS name.
         let is_allowed =
