@@ -13,7 +13,9 @@ Each recovery's cut is now a lost span, from the shard's last report until the l
 | Count only the shards that lost three voters | No cut records whether its shard did |
 
 The cost is that a shard which lost nothing refuses those dates too. A site that is added later has a cut as well, so a span begins no earlier than its log.
-A child gets its parent's spans at a split, but only on group version 2. One that was split off before then still answers a query of those dates.
+A child gets its parent's spans at a split, but only on group version 2. One that was split off before then at first still answered a query of those dates.
+It now sends such a query on to its parent, which refuses it. To have the child fetch the spans once would have needed a new command, and so would have left the time before the upgrade is finalised.
+The cost is that, after any unsafe recovery, a query of dates from before a split needs the parent even if that has none of the vehicle's reports.
 
 The recorder's judge now allows a refusal after an unsafe recovery, if the dates asked for meet the gap, and the gap ends before the recovery did.
 For a query, the gap must also hold no report that the vehicle is known to have kept.

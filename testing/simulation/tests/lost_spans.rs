@@ -2,10 +2,10 @@
 
 use std::time::Duration;
 
-use directory::Archive;
+use directory::{Archive, GroupVersion, Redundancy, ServerId, SiteId};
 use keys::{GroupTime, WallTime};
-use server::{Answer, Cursor, FeedPage, Query, Refusal};
-use wrenfield_simulation::{Shape, SplitStep, World};
+use server::{Answer, Cursor, FeedPage, Query, Refusal, Request};
+use wrenfield_simulation::{Fault, Shape, SplitStep, World};
 
 const TIMEOUT: Duration = Duration::from_secs(60);
 
@@ -125,4 +125,32 @@ fn snapshots_that_served_and_stopped_again_before_their_restore_refuse_what_they
     let later = report(&mut world);
     let refused = [kept, lost, later].map(|date| is_refused(&mut world, date));
     assert_eq!(refused, [false, true, false]);
+}
+
+/// Bug 455. Until the upgrade is finalised, a child cannot be handed its parent's spans.
+#[test]
+fn a_span_that_an_unsafe_recovery_lost_outlives_splits_before_the_upgrade() {
+    let shape = Shape {
+        periods_ms: &[300],
+        founded_on: GroupVersion::PREVIOUS,
+        ..Shape::calm(5, 1, 4)
+    };
+    let mut world = World::new(3, shape);
+    world.run_until_whole(TIMEOUT);
+    world.command(Request::SetRedundancy(Redundancy::FiveCopies));
+    let mut kept = vec![report(&mut world)];
+    world.run_for(Duration::from_secs(5));
+    let (lost, gone) = (world.true_date(), [1, 2, 3].map(ServerId));
+    (gone.iter()).for_each(|&id| world.inflict(Fault::CutPower(id)));
+    world.run_for(Duration::from_secs(3));
+    world.inflict(Fault::UnsafeRecovery(gone.into()));
+    (1..=3).for_each(|site| world.inflict(Fault::Add(SiteId(site))));
+    world.run_until_whole(3 * TIMEOUT);
+
+    for _ in 0..2 {
+        kept.push(report(&mut world));
+        split(&mut world);
+        assert!(is_refused(&mut world, lost));
+        assert!(!kept.iter().any(|&date| is_refused(&mut world, date)));
+    }
 }

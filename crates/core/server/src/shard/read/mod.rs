@@ -502,6 +502,9 @@ impl Reads {
         rpc: &mut Rpc,
         out: &mut Outbox,
     ) {
+        if let Some(gap) = (feed.state).lost_in_a_recovery(seek.session, seek.from..seek.until) {
+            return self.answer(read, Err(Refusal::Lost { gap, resume: None }), rpc);
+        }
         match seek::seek(seek, index, feed) {
             Sought::At(first) => {
                 let span = seek::span(seek, first, feed.state);

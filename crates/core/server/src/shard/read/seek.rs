@@ -40,7 +40,9 @@ pub(super) fn seek(
     } = *feed;
     let (session, timeline) = (index.session(id).unwrap_or_default(), &state.timeline);
     let (end, inherited) = (session.position.next, index.inherited(id, memtable));
-    if from >= until || from > session.heard_by() {
+    if let Some(parent) = state.parent_with_lost_spans(from..until) {
+        return Sought::InParent(parent);
+    } else if from >= until || from > session.heard_by() {
         return Sought::At(end);
     } else if from < timeline.starts.max(GroupTime(1)) {
         // A query from there is told where the session's history now starts.

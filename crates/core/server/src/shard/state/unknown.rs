@@ -6,8 +6,10 @@ use std::ops::Range;
 use directory::GroupVersion;
 use keys::{GroupTime, WallTime};
 use serde::{Deserialize, Serialize};
+use wire::{SessionId, ShardId};
 
 use super::{State, ledger::ColdCopy};
+use crate::Gap;
 
 /// From a backup or a cold copy until the shard went on from it.
 #[derive(Clone, Serialize, Deserialize)]
@@ -89,8 +91,40 @@ impl State {
         spans
     }
 
-    /// From the last report that each unsafe recovery kept, or from the log's first entry if that is later.
+    /// A child that was split off on group version 1 was not handed the spans of its parent's unsafe recoveries, and
+    /// nothing records that. So once there has been a recovery, a query of its ancestors' positions asks them too.
+    pub fn parent_with_lost_spans(&self, positions: Range<GroupTime>) -> Option<ShardId> {
+        let may_have_some = positions.start < positions.end.min(self.inherited_until)
+            && !self.timeline.has_expired_any()
+            && self.manifest.cuts.iter().any(|it| it.recovery > 0);
+        self.stage.parent().filter(|_| may_have_some)
+    }
+
+    /// An ancestor's answer to that. A child's own first cut speaks for the time after the ancestor's last report.
+    pub fn lost_in_a_recovery(
+        &self,
+        session: SessionId,
+        positions: Range<GroupTime>,
+    ) -> Option<Gap> {
+        let from = positions.start.max(self.ledger.expire_before);
+        let lost = self.positions_before_recoveries().find(|it| {
+            it.start < self.reports_end() && it.start.max(from) < it.end.min(positions.end)
+        })?;
+        let dates = self.span_of_dates(lost).overrun;
+        Some(Gap {
+            first_session: session,
+            last_session: session,
+            from: dates.start,
+            until: dates.end,
+        })
+    }
+
     fn spans_before_recoveries(&self) -> impl Iterator<Item = Unknown> {
+        (self.positions_before_recoveries()).map(|it| self.span_of_dates(it))
+    }
+
+    /// From the last report that each unsafe recovery kept, or from the log's first entry if that is later.
+    fn positions_before_recoveries(&self) -> impl Iterator<Item = Range<GroupTime>> {
         let before_the_log =
             (self.calendar.blackouts().first()).filter(|it| it.start == GroupTime(0));
         let began = before_the_log.map_or(GroupTime(0), |it| it.end);
@@ -98,7 +132,6 @@ impl State {
             .filter(|it| it.recovery > 0)
             .map(move |it| it.end.max(began)..it.at)
             .filter(|it| !it.is_empty())
-            .map(|it| self.span_of_dates(it))
     }
 
     /// The history that is lost may have run until the restore, or the clocks have been slow until then. `None` if the
@@ -129,7 +162,6 @@ impl State {
 #[cfg(test)]
 mod tests {
     use keys::ClockOffset;
-    use wire::ShardId;
 
     use super::*;
     use crate::{
