@@ -10,6 +10,6 @@ In a pause a backup brought no footprint after it, so the hole lasted for up to 
 A footprint now counts only if it was left at the shard's present stage, as a backup does, and one follows every backup even in a pause.
 The second change alone would have left the race with that one write.
 
-What is left, by reading: a name that `revoke --unregistered` has blocked is in the directory, and in no shard's log. The footprint that follows its backup is not waited for, and stops only snapshots that lack the shard's last entry.
+What was left is [bug 500](bug-500-a-blocked-name-succeeded-before-it-was-safe.md): a name that `revoke --unregistered` has blocked is in the directory, and in no shard's log. The footprint that follows its backup is not waited for, and stops only snapshots that lack the shard's last entry.
 
 The test is `histories/split_hides_a_revocation_from_snapshots.py`.

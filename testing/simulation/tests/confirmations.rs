@@ -178,3 +178,22 @@ fn a_revocation_is_confirmed_while_others_in_its_shard_never_cease() {
     }
     assert!(is_revoked_in_the_store(&world));
 }
+
+/// Bug 500. The name is in no shard's log, so only an entry that follows it can show that snapshots lack it.
+#[test]
+fn snapshots_that_lack_a_confirmed_blocked_name_are_noticed() {
+    let mut world = archiving(8);
+    revoke(&mut world);
+    confirm(&mut world);
+    let (snapshots, session) = (world.take_snapshots_while_running(), world.session_of(VAN));
+    let within_prefix = SessionId::new(wire::Prefix(0), session.0).0;
+    carry_out(&mut world, Request::BlockName { within_prefix });
+    world.run_for(Duration::from_millis(300));
+    confirm(&mut world);
+
+    world.return_to(&snapshots, false);
+    world.run_for(Duration::from_secs(20));
+    let root = LogId::Shard(world.shard_of(VAN));
+    let status = world.status().logs.into_iter().find(|it| it.0 == root);
+    assert!(status.unwrap().1.unwrap().rolled_back.is_some());
+}

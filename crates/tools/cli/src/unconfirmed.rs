@@ -20,7 +20,20 @@ const ASK_EVERY: Duration = Duration::from_millis(100);
 
 /// A command puts all of its changes in force before it waits for any, so a store that hangs holds none up.
 #[derive(Default)]
-pub struct Unconfirmed(pub BTreeSet<SessionId>);
+pub struct Unconfirmed {
+    sessions: BTreeSet<SessionId>,
+    /// Whether the directory's list of blocked names must have them too.
+    are_blocked: bool,
+}
+
+impl FromIterator<SessionId> for Unconfirmed {
+    fn from_iter<T: IntoIterator<Item = SessionId>>(sessions: T) -> Self {
+        Self {
+            sessions: sessions.into_iter().collect(),
+            are_blocked: false,
+        }
+    }
+}
 
 impl Unconfirmed {
     /// Makes a `call` that changes `session`, and takes it for done once it is in force.
@@ -32,7 +45,7 @@ impl Unconfirmed {
     ) -> Result<Progress, api::Error> {
         match call(&server.without_awaiting_backups()) {
             Err(api::Error::Refused(Refusal::NotBackedUp(_))) => {
-                self.0.insert(session);
+                self.sessions.insert(session);
                 Ok(Progress {
                     waiting_for: Vec::new(),
                 })
@@ -43,6 +56,36 @@ impl Unconfirmed {
 
     pub fn revoke(&mut self, group: &mut Group, session: SessionId) -> anyhow::Result<()> {
         group.finish(|server| self.call(server, session, |it| it.revoke_unregistered(session)))
+    }
+
+    /// For a name that has just been blocked, whatever the shards said before they knew of that.
+    pub fn add_blocked(&mut self, group: &mut Group, name: &str) -> anyhow::Result<()> {
+        let seen = group.latest_directory()?;
+        if seen.group_version >= directory::GroupVersion::V2 {
+            let roots = seen.layout.roots();
+            self.sessions = roots
+                .map(|it| SessionId::of_name(it.prefix(), name))
+                .collect();
+            self.are_blocked = true;
+        }
+        Ok(())
+    }
+
+    /// What `server` says that a change to `session` is waiting for.
+    fn delay(
+        &self,
+        server: &Client,
+        session: SessionId,
+    ) -> Result<Option<BackupDelay>, api::Error> {
+        // A server that has yet to hear of the block would not have the shard wait for it.
+        let name = SessionId::new(wire::Prefix(0), session.0).0;
+        if self.are_blocked && !server.directory()?.blocked_names.contains(name) {
+            return Ok(Some(BackupDelay::Unanswered));
+        }
+        match server.without_awaiting_backups().confirm(session) {
+            Err(api::Error::Refused(Refusal::NotBackedUp(delay))) => Ok(Some(delay)),
+            answer => answer.map(|it| (!it.is_done()).then_some(BackupDelay::Unanswered)),
+        }
     }
 
     /// Waits for the store. `change` says what is in force, and `next_step` what to do if that is all.
@@ -65,19 +108,9 @@ impl Unconfirmed {
         next_step: &str,
     ) -> anyhow::Result<()> {
         let (mut began, mut has_said) = (Instant::now(), false);
-        for &session in &self.0 {
+        for &session in &self.sessions {
             loop {
-                let answer =
-                    group.ask(
-                        |server| match server.without_awaiting_backups().confirm(session) {
-                            Err(api::Error::Refused(Refusal::NotBackedUp(delay))) => {
-                                Ok(Some(delay))
-                            }
-                            answer => {
-                                answer.map(|it| (!it.is_done()).then_some(BackupDelay::Unanswered))
-                            }
-                        },
-                    );
+                let answer = group.ask(|server| self.delay(server, session));
                 let why = match answer {
                     Ok(None) => break,
                     Ok(Some(delay))

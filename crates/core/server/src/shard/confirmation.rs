@@ -3,6 +3,7 @@
 //! They would once the store has a later footprint, so that the returned shard serves nobody, and a backup with them,
 //! from which `restore` repeats them. Snapshots may be from before a split, so each ancestor needs both from after it closed.
 
+use directory::Directory;
 use replication::Replica;
 use types::BackupDelay;
 use wire::{Prefix, SessionId};
@@ -25,6 +26,14 @@ impl Shard {
         cx: &Context,
         rpc: &mut Rpc,
     ) {
+        // A blocked name is in no shard's log. Only an entry that follows it can show that snapshots lack it.
+        if is_blocked
+            && lists_name_of(session, cx.directory())
+            && let Some((leader, _)) = self.as_leader(replica, cx)
+            && leader.backup_requests.blocked.insert(session)
+        {
+            leader.back_up_for(session);
+        }
         if let Some(delay) = self.backup_delay(session, is_blocked, cx) {
             let refusal = Reply::Answer(Err(Refusal::NotBackedUp(delay)));
             rpc.reply(self.log(), requester, id, refusal);
@@ -59,10 +68,15 @@ impl Shard {
     }
 
     fn is_stored(&self, session: SessionId, is_blocked: bool, cx: &Context) -> Option<bool> {
-        let awaited = self.leader.as_ref()?.backup_requests.awaited_by(session);
+        let requests = &self.leader.as_ref()?.backup_requests;
         let (backed_up, directory) = self.backups.requests_stored(self.state.stage, cx)?;
-        let name = SessionId::new(Prefix(0), session.0).0;
         let stored = backed_up.min(self.footprints.requests_stored(self.state.stage, cx)?);
-        Some(stored >= awaited && (!is_blocked || directory.blocked_names.contains(name)))
+        let has_the_name =
+            || requests.blocked.contains(&session) && lists_name_of(session, directory);
+        Some(stored >= requests.awaited_by(session) && (!is_blocked || has_the_name()))
     }
+}
+
+fn lists_name_of(session: SessionId, directory: &Directory) -> bool {
+    (directory.blocked_names).contains(SessionId::new(Prefix(0), session.0).0)
 }

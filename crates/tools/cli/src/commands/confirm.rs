@@ -46,7 +46,7 @@ impl Confirm {
             api::Refusal::NotFinalised
         );
         let change = format!("any change to {name}");
-        Unconfirmed([session].into()).confirm(&mut group, &change, REPEAT)?;
+        Unconfirmed::from_iter([session]).confirm(&mut group, &change, REPEAT)?;
         println!("the archive has every revocation, erasure and new key of {name}");
         Ok(())
     }

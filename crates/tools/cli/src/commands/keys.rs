@@ -201,6 +201,7 @@ pub fn revoke(
             .finish(|server| server.block_name(name.as_str()))
             .context("it is blocked in every present shard, but not yet in those of sites that are added later")?;
     revoke_under_every_prefix(group, name, &mut changes)?;
+    changes.add_blocked(group, name.as_str())?;
     changes.confirm(group, &change, REPEAT)?;
     println!(
         "blocked the name {name}: the group knows no such vehicle, and will save no report of one"

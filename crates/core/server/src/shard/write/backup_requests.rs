@@ -2,6 +2,8 @@
 //!
 //! To wait for the latest request instead would never end while other sessions go on being changed.
 
+use std::collections::BTreeSet;
+
 use wire::SessionId;
 
 /// 32 KiB, taken only at the first change. A session that shares its slot may wait for one backup more.
@@ -12,6 +14,8 @@ const SLOTS: usize = 4096;
 pub(crate) struct BackupRequests {
     drafted: u64,
     awaited: Vec<u64>,
+    /// Those whose blocked names have had a request. The directory bounds their number.
+    pub blocked: BTreeSet<SessionId>,
 }
 
 impl BackupRequests {

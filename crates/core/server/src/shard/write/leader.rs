@@ -136,7 +136,7 @@ impl Leader {
     }
 
     /// Likewise, for a change that an operator will want [confirmed](crate::Request::ConfirmBackup).
-    pub(super) fn back_up_for(&mut self, session: SessionId) {
+    pub fn back_up_for(&mut self, session: SessionId) {
         self.back_up_soon();
         self.backup_requests.assign_last_to(session);
     }
