@@ -20,6 +20,6 @@ We built only the chosen one. A shard lists 8,192 alarms, to bound its checkpoin
 
 ## What it cannot do
 
-A parked vehicle says nothing until it has a report, and firmware of release 0.1.0 never does. The feed and exports have no flag, since they have no answer for a session to put it in. Alarms are a new kind of entry, so they need group version 2.
+A parked vehicle says nothing until it has a report, and firmware of release 0.1.0 never does. The feed flags reports, since it has no answer for a session (bug 501). A shard that has split flags none, because no `clear-alarm` reaches it, so each page also counts its shard's alarms. To list them all in every page would have cost up to 155 KB a poll. Alarms are a new kind of entry, so they need group version 2.
 
 The tests are the simulation's `alarms.rs`, and `undeclared_snapshots_are_not_flagged.py`, which follows the advice of `status` on real processes.

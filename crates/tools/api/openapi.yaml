@@ -245,13 +245,18 @@ paths:
                     type: [integer, "null"]
                     description: Every report acknowledged before the call lies before this position. Null if you are far behind, or the shard has split.
                   history_starts_ms: { type: integer, description: The date up to which reports have expired. It is 0 if none has. }
+                  alarms: { type: integer, description: How many of the shard's vehicles say that it has lost reports. It is left out if none does. }
+                  perhaps_incomplete: { type: array, items: { $ref: "#/components/schemas/Session" }, description: Those of them that have reports in this page. }
                   reports:
                     type: array
                     items:
                       allOf:
                         - $ref: "#/components/schemas/Report"
                         - required: [session, name]
-                          properties: { session: { $ref: "#/components/schemas/Session" }, name: { $ref: "#/components/schemas/Name" } }
+                          properties:
+                            session: { $ref: "#/components/schemas/Session" }
+                            name: { $ref: "#/components/schemas/Name" }
+                            perhaps_incomplete: { $ref: "#/components/schemas/PerhapsIncomplete" }
             application/vnd.wrenfield.feed.v1:
               schema:
                 description: |

@@ -5,7 +5,10 @@ import json
 import os
 import re
 
+import deltalake
 import https
+import pyarrow.parquet
+from erasure_rig import until
 from group import verdict
 from restore_rig import Fleet
 
@@ -30,16 +33,32 @@ def get(path, **headers):
             return answer, body
 
 
+def alarms_in_the_table():
+    if group.run("table", group.lake, "--once").returncode:
+        return None
+    files = deltalake.DeltaTable(f"{group.lake}/group-{group.id}/gaps").file_uris()
+    rows = [row for it in files for row in pyarrow.parquet.read_table(it.removeprefix("file://")).to_pylist()]
+    return {"%016x" % it["first_session"] for it in rows if it["reason"] == "alarm"}
+
+
 def flagged():
     """The vehicles that are flagged. Every way of reading must agree."""
     listed = {json.loads(it)["name"] for it in group.must("vehicles", "--flagged", "--json").splitlines()}
     rows = {it.split()[0]: it for it in group.must("vehicles").splitlines()}
+    lines = map(json.loads, group.must("feed").splitlines())
+    in_feed = {it["name"] for it in lines if it.get("perhaps_incomplete")}
+    export = group.run("export", f"{group.root}/all.parquet")
+    rows_exported = pyarrow.parquet.read_table(f"{group.root}/all.parquet").to_pylist()
+    in_export = {it["name"] for it in rows_exported if it.get("perhaps_incomplete")}
+    expect(("perhaps incomplete" in export.stderr) == bool(listed), f"`export` says: {export.stderr}")
     for name, session in sessions.items():
         path, query = f"/v1/sessions/{session}/reports", group.run("query", name)
         signs = [
             "perhaps incomplete" in query.stderr,
             "perhaps incomplete" in group.must("vehicle", name),
             "perhaps incomplete" in rows[name],
+            name in in_feed,
+            name in in_export,
             json.loads(get(path)[1]).get("perhaps_incomplete", False),
             "Wrenfield-Perhaps-Incomplete" in get(path, Accept="application/x-ndjson")[0].headers,
         ]
@@ -65,6 +84,9 @@ print(advice(), group.must("vehicle", "van"), sep="\n")
 expect(re.search("2 vehicles.*restore --in-place --revoked FILE", advice()), "`status` advises no restore")
 counts = re.findall(r"^wrenfield_shard_alarms_unexplained\{.* (\d+)$", get("/metrics")[1], re.M)
 expect(sum(map(int, counts)) == 2, f"the metrics count {counts}")
+
+group.with_archive()
+until(lambda: alarms_in_the_table() == {sessions["van"], sessions["cab"]}, 90, "the table's alarms")
 
 group.must("restore", "--in-place", "--revoked", os.devnull, "--yes", timeout=300)
 expect("accounts for that" in advice(), f"after the restore, `status` says: {advice()}")

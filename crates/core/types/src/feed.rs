@@ -5,7 +5,7 @@
 //! describes the reports already read by what never changes: each one's position, which is the group
 //! time at which it was accepted, and its key. Dates would not do, since they can step back.
 
-use std::{fmt, str::FromStr};
+use std::{collections::BTreeSet, fmt, str::FromStr};
 
 use bytes::{Buf, BufMut, Bytes};
 use keys::{GroupTime, WallTime};
@@ -194,12 +194,29 @@ pub struct FeedPage {
     pub history_starts: WallTime,
     /// Of the vehicles whose reports these are, if the reader asked for them.
     pub names: Option<Box<Names>>,
+    /// A shard that has split flags nothing, since its children have taken over its alarms.
+    #[serde(default, with = "directory::since_v2::hint")]
+    pub flagged: Option<Box<Flagged>>,
+}
+
+/// A shard's sessions that are [perhaps incomplete](crate::Summary::perhaps_incomplete), if it has any.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Flagged {
+    /// How many vehicles have raised an alarm there.
+    pub alarms: u64,
+    /// Those that have reports in the page.
+    pub sessions: BTreeSet<SessionId>,
 }
 
 impl FeedPage {
     /// `None` if the vehicle has never been registered, or names were not asked for.
     pub fn name_of(&self, session: SessionId) -> Option<&str> {
         self.names.as_ref()?.get(session)
+    }
+
+    /// For a session that has reports here.
+    pub fn is_perhaps_incomplete(&self, session: SessionId) -> bool {
+        (self.flagged.as_ref()).is_some_and(|it| it.sessions.contains(&session))
     }
 }
 

@@ -25,7 +25,7 @@ pub use counters::{Counters, Dropped};
 pub use credit::{BULK_LAG, Credit};
 pub use evidence::{Census, Check, HeardFrom, ProbeRefusal, Scrub, ShardEvidence, Spread};
 pub use feed::{
-    BadCursor, Batch, BatchedReport, Cursor, FeedPage, LoggedReport, PartlyRead, ReportKey,
+    BadCursor, Batch, BatchedReport, Cursor, FeedPage, Flagged, LoggedReport, PartlyRead, ReportKey,
 };
 pub use latencies::{Histogram, Latencies};
 pub use name::{BadName, Name, Names, Namesake};

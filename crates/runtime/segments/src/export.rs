@@ -5,7 +5,7 @@ use std::{io::Write, sync::Arc};
 
 use parquet::{
     basic::Encoding,
-    data_type::{ByteArray, ByteArrayType, DataType, Int64Type},
+    data_type::{BoolType, ByteArray, ByteArrayType, DataType, Int64Type},
     errors::Result,
     file::{
         properties::WriterProperties,
@@ -22,6 +22,7 @@ const SCHEMA: &str = "message report {
     required int64 seq;
     required int64 received (TIMESTAMP(MILLIS, true));
     required binary payload;
+    required boolean perhaps_incomplete;
 }";
 
 /// What DuckDB gives to each of its threads. It is all that is held in memory.
@@ -36,6 +37,7 @@ pub struct Export<W: Write + Send> {
     seqs: Vec<i64>,
     received_ms: Vec<i64>,
     payloads: Vec<ByteArray>,
+    flags: Vec<bool>,
 }
 
 impl<W: Write + Send> Export<W> {
@@ -59,6 +61,7 @@ impl<W: Write + Send> Export<W> {
             seqs: vec![],
             received_ms: vec![],
             payloads: vec![],
+            flags: vec![],
         })
     }
 
@@ -69,6 +72,7 @@ impl<W: Write + Send> Export<W> {
         seq: u64,
         received_ms: u64,
         payload: bytes::Bytes,
+        perhaps_incomplete: bool,
     ) -> Result<()> {
         self.sessions.push(session.to_string().into_bytes().into());
         self.names.extend(name.map(ByteArray::from));
@@ -76,6 +80,7 @@ impl<W: Write + Send> Export<W> {
         self.seqs.push(seq.cast_signed());
         self.received_ms.push(received_ms.cast_signed());
         self.payloads.push(payload.into());
+        self.flags.push(perhaps_incomplete);
         if self.seqs.len() == ROW_GROUP_ROWS {
             self.write_row_group()
         } else {
@@ -98,6 +103,7 @@ impl<W: Write + Send> Export<W> {
         write_column::<Int64Type, _>(&mut row_group, &mut self.seqs, None)?;
         write_column::<Int64Type, _>(&mut row_group, &mut self.received_ms, None)?;
         write_column::<ByteArrayType, _>(&mut row_group, &mut self.payloads, None)?;
+        write_column::<BoolType, _>(&mut row_group, &mut self.flags, None)?;
         row_group.close().map(drop)
     }
 }

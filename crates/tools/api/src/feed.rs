@@ -5,7 +5,7 @@ use std::fmt::Write;
 use bytes::Bytes;
 use keys::{GroupTime, WallTime};
 use serde::{Deserialize, Serialize, de::Error};
-use types::{Batch, Cursor, FeedPage, Name, Names};
+use types::{Batch, Cursor, FeedPage, Flagged, Name, Names};
 use wire::{SessionId, ShardId};
 
 use crate::{
@@ -53,7 +53,7 @@ pub struct FeedQuery {
 }
 
 /// A [`FeedPage`] but for its reports.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct FeedPosition {
     /// Null on a shard's last page, so that a reader that overlooks `children` fails, and does not wait for ever.
     next: Option<CursorText>,
@@ -63,7 +63,15 @@ pub struct FeedPosition {
     read_until_ms: GroupTime,
     end_ms: Option<GroupTime>,
     history_starts_ms: WallTime,
+    /// See [`Flagged`].
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    alarms: Option<u64>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    perhaps_incomplete: Vec<SessionText>,
 }
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+struct SessionText(#[serde(with = "as_text")] SessionId);
 
 /// A report among those of other sessions.
 #[derive(Serialize)]
@@ -75,6 +83,8 @@ pub struct FeedReport<'a> {
     received_ms: WallTime,
     #[serde(with = "as_base64")]
     payload: &'a [u8],
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    perhaps_incomplete: bool,
 }
 
 /// A [`FeedPage`] as JSON has it.
@@ -93,6 +103,10 @@ impl From<&FeedPage> for FeedPosition {
             read_until_ms: page.next.from,
             end_ms: page.end,
             history_starts_ms: page.history_starts,
+            alarms: page.flagged.as_ref().map(|it| it.alarms),
+            perhaps_incomplete: (page.flagged.iter().flat_map(|it| &it.sessions))
+                .map(|it| SessionText(*it))
+                .collect(),
         }
     }
 }
@@ -106,6 +120,7 @@ impl<'a> FeedReport<'a> {
             seq: report.seq,
             received_ms: report.received,
             payload: report.payload,
+            perhaps_incomplete: page.is_perhaps_incomplete(report.session),
         })
     }
 }
@@ -157,6 +172,8 @@ pub(crate) fn decode_binary(
         children,
         end_ms,
         history_starts_ms,
+        alarms,
+        perhaps_incomplete,
         ..
     } = serde_json::from_slice(&take_line(&mut body))?;
     let malformed = || serde_json::Error::custom("the line of names is malformed");
@@ -168,6 +185,10 @@ pub(crate) fn decode_binary(
         children: children.map(|it| it.map(|it| it.0).into()),
         end: end_ms,
         history_starts: history_starts_ms,
+        flagged: alarms.map(|alarms| {
+            let sessions = perhaps_incomplete.iter().map(|it| it.0).collect();
+            Box::new(Flagged { alarms, sessions })
+        }),
     })
 }
 

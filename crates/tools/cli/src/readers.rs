@@ -70,6 +70,7 @@ impl Selection {
             skip_lost: self.skip_lost,
             pages: sender,
             note_of_expiry: Arc::new(Once::new()),
+            note_of_alarms: Arc::new(Once::new()),
         };
         starts
             .cursors
@@ -99,6 +100,7 @@ struct Reader {
     skip_lost: bool,
     pages: SyncSender<anyhow::Result<FeedPage>>,
     note_of_expiry: Arc<Once>,
+    note_of_alarms: Arc<Once>,
 }
 
 impl Reader {
@@ -195,6 +197,14 @@ impl Reader {
             if cursor.wants_oldest() && page.history_starts > WallTime(0) {
                 self.note_of_expiry.call_once(|| {
                     eprintln!("note: some reports have expired, so this begins with the oldest that are kept")
+                });
+            }
+            if page.flagged.is_some() {
+                self.note_of_alarms.call_once(|| {
+                    eprintln!(
+                        "warning: some vehicles say that the group has lost reports, so theirs are perhaps incomplete; \
+                         `wrenfield vehicles --flagged` lists them"
+                    )
                 });
             }
             let has_caught_up = page.end.is_some() && page.reports.0.is_empty();

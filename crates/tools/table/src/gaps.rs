@@ -42,6 +42,7 @@ pub fn rows(
     let losses = losses.into_iter().map(|(gap, loss)| match loss {
         Loss::Abandoned => (gap, "abandoned"),
         Loss::RolledBack => (gap, "rolled_back"),
+        Loss::Alarm => (gap, "alarm"),
     });
     let everything = Gap::of_prefix(prefix, WallTime(0)..NO_END);
     let gaps = losses.chain(is_left_out.then_some((everything, "unreadable_backup")));

@@ -16,7 +16,7 @@ use crate::{
 
 /// Write every report acknowledged so far to a Parquet file, for DuckDB and the like
 ///
-/// Its columns are session (hex), name, seq, received (a timestamp) and payload.
+/// Its columns are session (hex), name, seq, received (a timestamp), payload and perhaps_incomplete.
 #[derive(clap::Args)]
 pub struct Export {
     file: PathBuf,
@@ -57,8 +57,9 @@ impl Export {
                 payload,
             } in wanted()
             {
-                let name = page.name_of(session);
-                export.push(session, name, seq, received.0, reports.0.slice_ref(payload))?;
+                let (name, payload) = (page.name_of(session), reports.0.slice_ref(payload));
+                let is_flagged = page.is_perhaps_incomplete(session);
+                export.push(session, name, seq, received.0, payload, is_flagged)?;
             }
             progress.inc(wanted().count() as u64);
         }

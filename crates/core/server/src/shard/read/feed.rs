@@ -91,6 +91,7 @@ impl Window {
             end: self.end,
             history_starts: self.history_starts,
             names: None,
+            flagged: None,
         }
     }
 }
@@ -165,6 +166,7 @@ impl Feed<'_> {
                     end: self.end_to_tell(),
                     history_starts,
                     names: None,
+                    flagged: None,
                 }));
             }
             cursor = Cursor::new(cursor.shard, first);
@@ -242,6 +244,7 @@ impl Feed<'_> {
             end: None,
             history_starts: self.history_starts(),
             names: None,
+            flagged: None,
         })
     }
 

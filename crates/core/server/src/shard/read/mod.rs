@@ -816,6 +816,7 @@ impl Reads {
             page.reports
                 .retain(|it| it.seq >= erasures.below(it.session));
         }
+        page.flagged = state.flagged_among(page.reports.iter().map(|it| it.session));
         if let Wanted::Query(Query::Feed { names: true, .. }) = read.wanted {
             // A replica that has been deposed may have dropped it. The caller then asks the new leader.
             let Some(index) = index else { return };

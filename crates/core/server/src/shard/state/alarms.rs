@@ -6,12 +6,13 @@
 use std::collections::BTreeMap;
 
 use directory::Bucket;
-use keys::GroupTime;
+use keys::{GroupTime, WallTime};
 use serde::{Deserialize, Serialize};
-use types::{Alarm, AlarmStatus, Name};
-use wire::SessionId;
+use types::{Alarm, AlarmStatus, Flagged, Name};
+use wire::{SessionId, ShardId};
 
 use super::State;
+use crate::Gap;
 
 /// Twice the sessions of a shard of the full fleet, in about 250 KB of each checkpoint. One more flags every session.
 const MAX_LISTED: usize = 8192;
@@ -55,6 +56,11 @@ impl Alarms {
         }
     }
 
+    /// Those that found no room count as one.
+    fn count(&self) -> u64 {
+        self.listed.len() as u64 + u64::from(self.overflow.is_some())
+    }
+
     pub fn of(&self, session: SessionId) -> Option<Alarm> {
         self.listed.get(&session).map(|it| it.alarm)
     }
@@ -65,6 +71,31 @@ impl State {
     pub fn is_perhaps_incomplete(&self, session: SessionId) -> bool {
         (self.alarms.overflow.is_some() || self.alarms.listed.contains_key(&session))
             && self.stage.accepts(session)
+    }
+
+    /// For a page of the feed that has reports of `sessions`.
+    pub fn flagged_among(&self, sessions: impl Iterator<Item = SessionId>) -> Option<Box<Flagged>> {
+        let alarms = self.alarms.count();
+        (alarms > 0 && self.stage.children().is_none()).then(|| {
+            let sessions = sessions
+                .filter(|it| self.is_perhaps_incomplete(*it))
+                .collect();
+            Box::new(Flagged { alarms, sessions })
+        })
+    }
+
+    /// For each alarm, from the last report that the shard still had until the vehicle said so.
+    pub(super) fn alarmed_gaps(&self, shard: ShardId) -> impl Iterator<Item = Gap> {
+        let listed = self.alarms.listed.iter().map(|(&session, it)| Gap {
+            first_session: session,
+            last_session: session,
+            // It is rounded up to a whole second.
+            from: (self.calendar).date_of(GroupTime(it.heard_by.0.saturating_sub(1000))),
+            until: it.alarm.raised,
+        });
+        let dates = WallTime(0)..self.calendar.date_of(self.time);
+        let others = (self.alarms.overflow).map(|_| Gap::of_prefix(shard.prefix(), dates));
+        (listed.chain(others)).filter(|_| self.stage.children().is_none())
     }
 
     /// Those of the child that takes `bucket`.
@@ -99,7 +130,7 @@ impl State {
         };
         let examples = whose_is(false).chain(whose_is(true)).take(MAX_EXAMPLES);
         AlarmStatus {
-            vehicles: listed.len() as u64 + u64::from(overflow.is_some()),
+            vehicles: self.alarms.count(),
             unexplained: whose_is(false).count() as u64 + u64::from(*overflow >= Some(declared)),
             overflowed: overflow.is_some(),
             examples: examples.map(|id| (id, name_of(id))).collect(),
@@ -111,8 +142,7 @@ impl State {
 mod tests {
     use std::sync::Arc;
 
-    use keys::WallTime;
-    use wire::{Prefix, ShardId};
+    use wire::Prefix;
 
     use super::*;
 

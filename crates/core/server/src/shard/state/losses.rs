@@ -15,6 +15,8 @@ pub enum Loss {
     Abandoned,
     /// A restore or an unsafe recovery took the log back past them, so later reports may have their numbers.
     RolledBack,
+    /// A vehicle says that it was acknowledged more than the shard has. It may lie.
+    Alarm,
 }
 
 /// Give all the shards of a prefix, since only a child can tell that its parent has lost the end of its log.
@@ -34,6 +36,7 @@ pub fn losses_at<'a>(
             .chain(state.gap_of_all(shard, lost_end));
         losses.extend(abandoned.map(|gap| (gap, Loss::Abandoned)));
         losses.extend(state.rolled_back(shard).map(|gap| (gap, Loss::RolledBack)));
+        losses.extend(state.alarmed_gaps(shard).map(|gap| (gap, Loss::Alarm)));
     }
     Some(losses)
 }

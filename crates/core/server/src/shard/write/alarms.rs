@@ -29,6 +29,8 @@ impl Leader {
                 raised: view.date,
             };
             self.command(Command::RaiseAlarm(id, Raised { alarm, heard_by }), view);
+            // The table learns of it from the backup.
+            self.back_up_soon();
         }
     }
 
@@ -41,6 +43,7 @@ impl Leader {
         let is_ours = session.is_none_or(|it| self.stage.accepts(it));
         (is_ours && self.ledger.version >= GroupVersion::V2).then(|| {
             self.command(Command::ClearAlarms(session), view);
+            self.back_up_soon();
             Reply::Done
         })
     }
