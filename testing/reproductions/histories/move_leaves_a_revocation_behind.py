@@ -35,6 +35,9 @@ if "next-only" not in sys.argv:
     # A next store that has lost its backups cannot show that the first one's are the latest.
     assert is_refused(group.run(*restore, "--from", second, "--from", first), "out of date")
 shutil.move(copied, backups)
+if "next-only" in sys.argv and (refusal := group.run(*restore, *stores, timeout=300)).returncode:
+    assert is_refused(refusal, f"give --from file://{first} too")
+    stores += ["--from", first]
 group.must(*restore, *stores, timeout=300)
 read = group.query("stolen")
 said = group.run("send", "stolen", "--to", group.addresses(1)[0], "--patience", 90, input="x\n").stderr

@@ -5,6 +5,7 @@
 //! group-5f0c…/roll-call         a history that means to claim it, asking whether the owner is still running
 //! group-5f0c…/answers/7c2a…/12  server 12 says that it is
 //! group-5f0c…/left              the group has gone to another store
+//! group-5f0c…/arrived           the group has come from another store, of which this began as a copy
 //! ```
 //!
 //! Copies of a group's disks cannot tell a disaster from a rehearsal, and the running group may be out of their reach.
@@ -18,7 +19,6 @@ use keys::{StoreKey, StoreTag};
 use server::Backup;
 
 const CLAIM: &str = "claim";
-const FAREWELL: &str = "farewell";
 
 /// The histories that have claimed a store, in order, each with its claim's number. The group's first needs no claim.
 pub(crate) struct Owners(Vec<(u64, u64)>);
@@ -164,54 +164,73 @@ impl RollCall {
     }
 }
 
-/// The note in a store that the group has left. It may come back, so a later backup there outdates the note.
-pub struct Farewell {
-    /// The history that left, and the archive's last epoch there.
+/// The note of a move, in either of its stores. The group may come back, so a later backup there outdates the note.
+pub struct Move {
+    /// The history that moved, and the archive's last epoch before that.
     at: (HistoryRank, u64),
-    /// The next store's URL. It is empty if there was to be none.
-    pub to: String,
+    /// The other store's URL. It is empty if there was to be no next one.
+    pub other: String,
 }
 
-impl Farewell {
-    pub fn path(group: u64) -> String {
-        format!("group-{group:016x}/left")
-    }
+/// Which end of a [`Move`] a store is.
+#[derive(Clone, Copy)]
+pub enum End {
+    Left,
+    Arrived,
+}
 
-    pub fn new(history: HistoryRank, archive: Option<&Archive>, to: &str) -> Self {
-        Self {
-            at: (history, archive.map_or(0, |it| it.epoch)),
-            to: to.into(),
+impl End {
+    pub fn path(self, group: u64) -> String {
+        match self {
+            Self::Left => format!("group-{group:016x}/left"),
+            Self::Arrived => format!("group-{group:016x}/arrived"),
         }
     }
 
-    pub fn write(&self, store: &Store, group: u64, key: &StoreKey) -> Result<(), Error> {
+    fn kind(self) -> &'static str {
+        match self {
+            Self::Left => "farewell",
+            Self::Arrived => "arrival",
+        }
+    }
+}
+
+impl Move {
+    pub fn new(history: HistoryRank, archive: Option<&Archive>, other: &str) -> Self {
+        Self {
+            at: (history, archive.map_or(0, |it| it.epoch)),
+            other: other.into(),
+        }
+    }
+
+    pub fn write(&self, store: &Store, end: End, group: u64, key: &StoreKey) -> Result<(), Error> {
         let ((root, date), epoch) = self.at;
-        let text = format!("{root} {date} {epoch} {}", self.to);
-        let tagged = postcard::to_stdvec(&(key.tag(FAREWELL, text.as_bytes()), text));
-        store.put(&Self::path(group), &tagged.expect("a vector never fills"))
+        let text = format!("{root} {date} {epoch} {}", self.other);
+        let tagged = postcard::to_stdvec(&(key.tag(end.kind(), text.as_bytes()), text));
+        store.put(&end.path(group), &tagged.expect("a vector never fills"))
     }
 
     /// One that no server has tagged is an error, since it may have been put over a true one.
-    pub fn read(store: &Store, group: u64, roots: &Roots) -> Result<Option<Self>, Error> {
-        let tagged = match store.read_whole(&Self::path(group)) {
+    pub fn read(store: &Store, end: End, group: u64, roots: &Roots) -> Result<Option<Self>, Error> {
+        let tagged = match store.read_whole(&end.path(group)) {
             Err(Error::Missing(_)) => return Ok(None),
             read => read?,
         };
         let parse = || {
             let (tag, text) = postcard::from_bytes::<(StoreTag, String)>(&tagged).ok()?;
-            is_genuine(&tag, (group, roots), FAREWELL, text.as_bytes()).then_some(())?;
+            is_genuine(&tag, (group, roots), end.kind(), text.as_bytes()).then_some(())?;
             let mut fields = text.splitn(4, ' ');
             let history = (fields.next()?.parse().ok()?, fields.next()?.parse().ok()?);
             Some(Self {
                 at: (history, fields.next()?.parse().ok()?),
-                to: fields.next()?.replace(char::is_control, "?"),
+                other: fields.next()?.replace(char::is_control, "?"),
             })
         };
         let damaged = || {
             Error::Invalid(format!(
                 "{} is not as the group's servers wrote it, so someone else has written to the store. Find out whether the \
              group had moved to another store, and delete that note only if it had not",
-                Self::path(group)
+                end.path(group)
             ))
         };
         parse().ok_or_else(damaged).map(Some)

@@ -10,7 +10,7 @@ use types::{ArchiveProbe, ProbeStep, Probed};
 use super::{Connection, PING_TIMEOUT, connect};
 use crate::{
     lock,
-    ownership::{self, Farewell, RollCall},
+    ownership::{self, End, Move, RollCall},
     shared::Shared,
 };
 
@@ -81,19 +81,21 @@ pub(super) fn take_step(
         }
         _ => {
             let present = connect(shared, directory.archive.as_ref().map(|it| it.epoch))?;
+            let note = |other| {
+                Move::new(
+                    directory.signed.history_rank(),
+                    directory.archive.as_ref(),
+                    other,
+                )
+            };
+            let is_moving = probe.url != present.url;
+            if is_moving {
+                note(&present.url).write(store, End::Arrived, group, &*key()?)?;
+            }
             // A folder that is not mounted would take the note, and hide it once the store is back.
             present.store.ping(group, PING_TIMEOUT)?;
-            let to = if probe.url == present.url {
-                ""
-            } else {
-                &probe.url
-            };
-            Farewell::new(
-                directory.signed.history_rank(),
-                directory.archive.as_ref(),
-                to,
-            )
-            .write(&present.store, group, &*key()?)?;
+            let to = if is_moving { probe.url.as_str() } else { "" };
+            note(to).write(&present.store, End::Left, group, &*key()?)?;
         }
     }
     Ok(probed)

@@ -8,7 +8,7 @@ use wire::ShardId;
 
 use super::{PING_TIMEOUT, Work, connect, footprints::Folder, ranks, spawn};
 use crate::{
-    ownership::{Farewell, Owners},
+    ownership::{End, Move, Owners},
     shared::Shared,
 };
 
@@ -41,12 +41,14 @@ fn find(shared: &Shared, shard: ShardId, log: &LogOutline) -> Result<Traces, Err
         } else if ranks::are_in_use(&directory) || !folder.has_any_of(log.end.history) {
             traces.ranks.extend(ranks::read(store, &directory, shard)?);
         }
-        let note = match Farewell::read(store, group, &directory.roots()) {
+        let note = match Move::read(store, End::Left, group, &directory.roots()) {
             // Whoever can forge a note could as well have deleted a true one, and must not stop the group.
             Err(Error::Invalid(_)) => None,
             note => note?,
         };
-        Ok(note.filter(|it| it.is_news_to(&directory)).map(|it| it.to))
+        Ok(note
+            .filter(|it| it.is_news_to(&directory))
+            .map(|it| it.other))
     };
     let (mut next, mut asked) = (ours.call(&mut look)?, vec![ours.url.clone()]);
     while let Some(url) = next.filter(|it| !asked.contains(it) && asked.len() < MAX_MOVES) {
@@ -62,7 +64,7 @@ fn find(shared: &Shared, shard: ShardId, log: &LogOutline) -> Result<Traces, Err
             Error::Invalid(format!(
                 "{} in {} says that the group was leaving that store, and no later one can be asked: {why}. Delete that \
                  note only if these are the latest disks, and the command that wrote it was interrupted",
-                Farewell::path(group),
+                End::Left.path(group),
                 asked[asked.len() - 1]
             ))
         })?;

@@ -65,7 +65,6 @@ pub(super) fn run(args: &Restore, old_dir: &Path, paths: &Paths) -> anyhow::Resu
     });
     tags.check_none_has_ended(found.values().map(|(backup, _)| backup))?;
     server::pedigree::retain_present(&mut found, |(backup, _)| backup);
-    let backups = || found.values().map(|(backup, _)| backup);
 
     let last_server = record.layout.members.keys().chain(&record.layout.removed);
     let plan = args.plan.as_deref().map(Plan::load).transpose()?;
@@ -79,6 +78,11 @@ pub(super) fn run(args: &Restore, old_dir: &Path, paths: &Paths) -> anyhow::Resu
     let mut draft = old.draft(&old_group(&record), plan, args.stolen)?;
     args.settle(&draft.foreign)?;
     let stores = stores_by_region(&found)?;
+    for (shard, (backup, source)) in &mut found {
+        let layout = &backup.group.layout;
+        *source = stores[layout.region_of(layout.shards[shard].placement.home)];
+    }
+    let backups = || found.values().map(|(backup, _)| backup);
     take_settings(&mut draft.founding, &record, &stores);
 
     // Tried once before anything is copied, since that may take hours.
@@ -248,15 +252,17 @@ fn stores_by_region<'a>(
         let listed = layout.shards.get(shard);
         let home = listed.ok_or_else(|| misfit(*shard))?.placement.home;
         let region = layout.region_of(home);
-        let first: &Source = stores.entry(region.clone()).or_insert(*source);
-        ensure!(
-            first.url == source.url,
-            "the backups of {region} are in both {} and {}; give only the store that it last used",
-            first.url,
-            source.url
-        );
+        // Of two that the region moved between, the later has a copy of every object.
+        let epoch = backup.group.archive.as_ref().map(|it| it.epoch);
+        let last = stores.entry(region.clone()).or_insert((epoch, *source));
+        if epoch > last.0 {
+            *last = (epoch, *source);
+        }
     }
-    Ok(stores)
+    Ok(stores
+        .into_iter()
+        .map(|(region, it)| (region, it.1))
+        .collect())
 }
 
 fn take_settings(new: &mut Directory, old: &GroupRecord, stores: &BTreeMap<Region, &Source>) {

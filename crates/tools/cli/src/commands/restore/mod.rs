@@ -22,7 +22,10 @@ use api::WallTime;
 use archive::{Location, Store};
 use authority::Paths;
 use server::Backup;
-use storage::{backups, ownership::Farewell};
+use storage::{
+    backups,
+    ownership::{End, Move},
+};
 use wire::ShardId;
 
 use crate::{consent::Consent, group::Target};
@@ -217,6 +220,7 @@ fn read_backups<'a>(
         Ok((backup.context("its backup has just been deleted")?, source))
     })?;
     check_none_was_left(sources, group, roots, &found)?;
+    check_none_is_a_mere_copy(sources, group, roots, &found)?;
     sources.iter().try_for_each(|it| it.check_is_there(group))?;
     Ok(found)
 }
@@ -242,16 +246,17 @@ fn check_none_was_left(
     let is_complete =
         !found.is_empty() && server::restore::roots_without_backup(backups).is_empty();
     for Source { url, store, .. } in sources {
-        let Some(note) = Farewell::read(store, group, roots).with_context(|| url.clone())? else {
+        let Some(note) = Move::read(store, End::Left, group, roots).with_context(|| url.clone())?
+        else {
             continue;
         };
         let taken = found.values().filter(|(_, source)| source.url == *url);
         let taken = Vec::from_iter(taken.map(|(backup, _)| backup));
-        let next = sources.iter().find(|it| it.url == note.to);
+        let next = sources.iter().find(|it| it.url == note.other);
         let is_followed = next.is_some();
         // A store that was left before its first backup must still send the operator to the next.
         let is_beside_the_point =
-            taken.is_empty() && (note.to.is_empty() || is_complete || is_followed);
+            taken.is_empty() && (note.other.is_empty() || is_complete || is_followed);
         // The next store may not have a later backup of every shard, and then these are the latest.
         let was_restored = taken.iter().any(|it| note.is_from_a_later_history_than(it));
         if is_beside_the_point
@@ -271,10 +276,10 @@ fn check_none_was_left(
             format!(
                 "the backups in {url} are out of date, since the group then {went}. If there are no later ones, delete \
                  {} there, and afterwards repeat every later revocation and erasure",
-                Farewell::path(group)
+                End::Left.path(group)
             )
         };
-        match note.to.as_str() {
+        match note.other.as_str() {
             "" => bail!(out_of_date("turned its archive off")),
             to if was_restored => bail!(Moved(out_of_date(&format!(
                 "was restored in place and went on with {to}, which you should check and give as --from too"
@@ -283,6 +288,39 @@ fn check_none_was_left(
                 "moved to {to}, which you should check and give as --from, together with --from {url}"
             )))),
         }
+    }
+    Ok(())
+}
+
+/// A store begins as a copy of the last, and lacks what was backed up there while it was being copied.
+fn check_none_is_a_mere_copy(
+    sources: &[Source],
+    group: u64,
+    roots: &directory::Roots,
+    found: &BTreeMap<ShardId, (Backup, &Source)>,
+) -> anyhow::Result<()> {
+    let latest = server::restore::latest(found.values().map(|(backup, _)| backup));
+    let is_listed = |shard| latest.is_some_and(|it| it.group.layout.shards.contains_key(shard));
+    for Source { url, store, .. } in sources {
+        let note = Move::read(store, End::Arrived, group, roots).with_context(|| url.clone())?;
+        let Some(note) = note.filter(|note| sources.iter().all(|it| it.url != note.other)) else {
+            continue;
+        };
+        let copied = found.iter().filter(|(shard, (backup, source))| {
+            source.url == *url && is_listed(shard) && !note.is_before(backup)
+        });
+        let copied = Vec::from_iter(copied.map(|(shard, _)| shard));
+        ensure!(
+            copied.is_empty(),
+            Moved(format!(
+                "the backups of shards {} in {url} were only copied there, so they may lack revocations and erasures. Check \
+                 {from}, which the group moved from, and give --from {from} too. If that is gone for good, delete {} in \
+                 {url}, and afterwards repeat every revocation and erasure since the copy was begun",
+                crate::text::list(copied),
+                End::Arrived.path(group),
+                from = note.other,
+            ))
+        );
     }
     Ok(())
 }
