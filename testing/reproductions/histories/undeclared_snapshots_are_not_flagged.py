@@ -6,8 +6,9 @@ import os
 import re
 
 import deltalake
-import https
 import pyarrow.parquet
+
+import https
 from erasure_rig import until
 from group import verdict
 from restore_rig import Fleet
