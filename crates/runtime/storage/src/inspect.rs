@@ -19,7 +19,7 @@ use wire::{Position, SessionId, ShardId};
 
 use crate::{
     Failure, OpenError,
-    disk::{checksummed, data_dir, replica::CHECKPOINT},
+    disk::{checkpoint_files, checksummed, data_dir},
     log::Log,
     pieces::flush::for_history,
 };
@@ -204,7 +204,7 @@ pub fn runs_in_part(
     Ok(runs)
 }
 
-/// What a file of these bytes holds, if it is an intact checkpoint.
+/// What a file of these bytes holds, if it is an intact checkpoint. Most of its sessions may be in another file.
 pub fn checkpoint_in(file: &[u8]) -> Option<Checkpoint> {
     checksummed::decode(file).ok()
 }
@@ -262,7 +262,7 @@ impl Inspection {
         archived: &HashMap<SessionId, Position>,
         positions: &mut Positions,
     ) -> Result<ShardOnDisk, segments::Error> {
-        let checkpoint = checksummed::peek::<Checkpoint>(&folder.join(CHECKPOINT));
+        let checkpoint = checkpoint_files::peek(folder);
         let manifest = checkpoint.as_ref().and_then(server::manifest_at);
         let last_logged = checkpoint
             .as_ref()

@@ -239,9 +239,11 @@ fn carry_out(
             let pace = flush::pace(u64::MAX, &shared.io_pacer, priority);
             // A disk that is behind then writes one for a whole run, and the rest find their work done.
             let later = superseding().filter(|later| later.at.index > checkpoint.at.index);
-            shared
-                .open_replica(log)?
-                .save_checkpoint(later.unwrap_or_else(|| checkpoint.clone()), pace)?;
+            shared.open_replica(log)?.save_checkpoint(
+                later.unwrap_or_else(|| checkpoint.clone()),
+                shared.data_dir.version(),
+                pace,
+            )?;
             Some(Done::Checkpointed { log, checkpoint })
         }
         Job::Fetch { log, from, after } => Some(Done::Fetched {

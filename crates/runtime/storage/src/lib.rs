@@ -37,6 +37,7 @@
 //! log/synced.0, log/synced.1      how much of each of its files has been synced
 //! control/checkpoint
 //! shards/12/checkpoint
+//! shards/12/sessions-….checkpoint its sessions as of some flush, if `checkpoint` has only those that have changed since
 //! shards/12/wiped                 how many of its erasures this disk is clean of
 //! shards/12/*.parquet             this server's pieces of that shard's history
 //! shards/12/indexes/              copies of the indexes of its archived parts

@@ -17,7 +17,11 @@ use crate::{
     DataDir, Failure,
     archive::{copies, vouchers},
     backups,
-    disk::{checksummed, data_dir::replica_folder, replica::CHECKPOINT},
+    disk::{
+        checkpoint_files::{CHECKPOINT, CheckpointFiles},
+        checksummed,
+        data_dir::replica_folder,
+    },
     list,
 };
 
@@ -256,8 +260,7 @@ impl DataDir {
             let log = LogId::Shard(*shard);
             let folder = replica_folder(self.path(), log);
             create_folder(&folder)?;
-            let saved = (checkpoint, (self.group(), log));
-            checksummed::save(&folder.join(CHECKPOINT), &saved, drop)?;
+            CheckpointFiles::of(self, log).save(checkpoint.clone(), None, self.version(), drop)?;
             sync_folder(self.path())?;
         }
         Ok(())

@@ -29,6 +29,8 @@ pub struct Tuning {
     pub rest_between_scrubs: Duration,
     /// From when a shard leaves this server until the log is wiped of it. Shards tend to move together.
     pub wipe_after_move: Duration,
+    /// With fewer sessions than this, a checkpoint is cheaper to write whole than to keep their base in a file apart.
+    pub sessions_in_a_base: usize,
     /// It takes a steady poll of the store, which the simulation has no second group to need.
     pub answers_roll_calls: bool,
 }
@@ -48,6 +50,7 @@ impl Default for Tuning {
             first_scrub_after: Duration::from_secs(30),
             rest_between_scrubs: Duration::from_secs(6 * 3600),
             wipe_after_move: Duration::from_secs(600),
+            sessions_in_a_base: 2000,
             answers_roll_calls: true,
         }
     }

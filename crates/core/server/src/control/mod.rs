@@ -50,8 +50,7 @@ fn checkpoint_of(directory: Bytes, at: Checkpointed) -> Checkpoint {
         at,
         flushes: 0,
         state: directory,
-        session_snapshot: Bytes::new(),
-        names: Default::default(),
+        sessions: Default::default(),
     }
 }
 

@@ -145,7 +145,7 @@ impl RaftGroup {
             return;
         }
         let is_current = match &mut self.machine {
-            StateMachine::Shard(shard) => shard.flush_written(checkpoint.flushes),
+            StateMachine::Shard(shard) => shard.flush_written(checkpoint),
             StateMachine::Control(_) => true,
         };
         if is_current {

@@ -301,7 +301,10 @@ fn a_session_that_is_near_its_last_number_is_taken_from_no_entry_and_no_checkpoi
         let is_installed = Bench::of(SHARD).offer_with(|at| Checkpoint {
             at,
             state: State::new(ShardId(0)).encode(),
-            session_snapshot: [&1u64.to_le_bytes()[..], fields, &[0; 8]].concat().into(),
+            sessions: crate::SessionSnapshot::new(
+                [&1u64.to_le_bytes()[..], fields, &[0; 8]].concat().into(),
+                Default::default(),
+            ),
             ..Checkpoint::default()
         });
         assert_eq!([is_imported, is_installed], [is_sound; 2], "{next}");

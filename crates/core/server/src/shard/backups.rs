@@ -179,8 +179,7 @@ impl Backups {
             at: replica.checkpoint(),
             flushes: state.manifest.flushes(),
             state: Bytes::new(),
-            session_snapshot: Bytes::new(),
-            names: Default::default(),
+            sessions: Default::default(),
         });
         let backup = Box::new(Backup {
             shard,

@@ -10,7 +10,7 @@ use wire::{SessionId, ShardId};
 use super::{
     Shard, history,
     history_driver::history_view,
-    state::{self, Index, Stage},
+    state::{Index, Stage},
     write::epochs::Epochs,
 };
 use crate::{
@@ -44,8 +44,7 @@ impl Shard {
             status.epoch = cx
                 .stamp()
                 .map(|stamp| Epochs::new(ledger, 0, schedule, stamp.time()).current());
-            let as_of_last_flush =
-                state::session_snapshot::rows(self.memtable.session_snapshot()).len();
+            let as_of_last_flush = self.memtable.session_snapshot().len();
             status.sessions = self
                 .index
                 .as_ref()

@@ -4,7 +4,7 @@ use replication::Replica;
 
 use super::{
     Shard,
-    state::{Command, Index, ledger::TargetConfiguration},
+    state::{Command, ledger::TargetConfiguration},
 };
 use crate::{
     Outbox,
@@ -64,9 +64,7 @@ impl Shard {
             leader.command(Command::Flush, &view);
             self.applied_at_last_flush = load.bytes_applied;
         }
-        let extra_eighths = self
-            .memtable
-            .extra_eighths_for(self.index.as_ref().map_or(0, Index::sessions));
+        let extra_eighths = self.memtable.extra_eighths();
         let backed_up_since = self.backups.cure();
         let Some((leader, view)) = self.as_leader(replica, cx) else {
             return;

@@ -261,8 +261,10 @@ mod tests {
         /// Each block has one session or one name, but nothing says so until it has been unpacked.
         fn of(session_blocks: usize, name_blocks: u16) -> Self {
             let checkpoint = Checkpoint {
-                session_snapshot: vec![0; 67].into(),
-                names: Arc::new([(SessionId(0), "van")].into_iter().collect()),
+                sessions: server::SessionSnapshot::new(
+                    vec![0; 67].into(),
+                    [(SessionId(0), "van")].into_iter().collect(),
+                ),
                 ..Checkpoint::default()
             };
             let one: Self =

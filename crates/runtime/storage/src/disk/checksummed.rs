@@ -45,7 +45,7 @@ pub fn encode_after(mut bytes: Vec<u8>, value: &impl Serialize) -> Vec<u8> {
 fn encode_in_pieces(
     value: &impl Serialize,
     put: impl FnMut(&[u8]) -> io::Result<()>,
-) -> io::Result<()> {
+) -> io::Result<u64> {
     let mut pieces = Pieces {
         put,
         checksum: Xxh3::new(),
@@ -77,7 +77,8 @@ impl<P: FnMut(&[u8]) -> io::Result<()>> Pieces<P> {
 }
 
 impl<P: FnMut(&[u8]) -> io::Result<()>> Flavor for Pieces<P> {
-    type Output = io::Result<()>;
+    /// The checksum.
+    type Output = io::Result<u64>;
 
     fn try_push(&mut self, byte: u8) -> postcard::Result<()> {
         self.try_extend(&[byte])
@@ -89,8 +90,9 @@ impl<P: FnMut(&[u8]) -> io::Result<()>> Flavor for Pieces<P> {
     }
 
     fn finalize(mut self) -> postcard::Result<Self::Output> {
-        self.add(&self.checksum.digest().to_le_bytes());
-        Ok(self.outcome)
+        let checksum = self.checksum.digest();
+        self.add(&checksum.to_le_bytes());
+        Ok(self.outcome.map(|()| checksum))
     }
 }
 
@@ -114,15 +116,30 @@ pub fn value_in(bytes: &[u8]) -> Result<(GroupVersion, &[u8]), Unreadable> {
 }
 
 /// Replaces the file at `path`, atomically and durably. `pace` is told each piece's length, and may sleep.
-pub fn save(path: &Path, value: &impl Serialize, mut pace: impl FnMut(u64)) -> Result<(), Failure> {
-    let mut file = NewFile::create(path.parent().expect("every file is in the data directory"))?;
+pub fn save(path: &Path, value: &impl Serialize, pace: impl FnMut(u64)) -> Result<(), Failure> {
+    save_as(path, |_| path.to_owned(), value, pace).map(drop)
+}
+
+/// Likewise, for a file `beside` another that is named by its checksum, which is returned.
+pub fn save_as(
+    beside: &Path,
+    path: impl FnOnce(u64) -> PathBuf,
+    value: &impl Serialize,
+    mut pace: impl FnMut(u64),
+) -> Result<u64, Failure> {
+    let mut file = NewFile::create(
+        beside
+            .parent()
+            .expect("every file is in the data directory"),
+    )?;
     let mut buffered = BufWriter::new(&mut file);
     let put = |piece: &[u8]| buffered.write_all(piece).map(|()| pace(piece.len() as u64));
-    encode_in_pieces(value, put)
-        .and_then(|()| buffered.flush())
-        .map_err(Failure::writing(path))?;
+    let checksum = encode_in_pieces(value, put)
+        .and_then(|checksum| buffered.flush().map(|()| checksum))
+        .map_err(Failure::writing(beside))?;
     drop(buffered);
-    Ok(file.commit(path)?)
+    file.commit(&path(checksum))?;
+    Ok(checksum)
 }
 
 /// `None` if there is no such file, or if it was damaged and has now been set aside.
@@ -134,6 +151,15 @@ pub fn load<T: DeserializeOwned>(path: &Path) -> Result<Option<T>, Failure> {
 pub fn load_or_give_up<T: DeserializeOwned>(
     path: &Path,
     may_give_up: bool,
+) -> Result<Option<T>, Failure> {
+    load_with(path, may_give_up, decode)
+}
+
+/// Likewise, for a file that has more to be checked.
+pub fn load_with<T>(
+    path: &Path,
+    may_give_up: bool,
+    decode: impl FnOnce(&[u8]) -> Result<T, Unreadable>,
 ) -> Result<Option<T>, Failure> {
     let why = match fs::read(path).map(|bytes| decode(&bytes)) {
         Ok(Ok(value)) => return Ok(Some(value)),

@@ -97,6 +97,11 @@ impl DataDir {
         Self { tuning, ..self }
     }
 
+    /// No release that does not know this version opens it.
+    pub(crate) fn version(&self) -> GroupVersion {
+        *self.version.lock()
+    }
+
     pub(crate) fn tuning(&self) -> Tuning {
         self.tuning
     }

@@ -1,5 +1,6 @@
 //! The files and folders that a server owns, and the room that is left for them.
 
+pub mod checkpoint_files;
 pub mod checksummed;
 pub mod data_dir;
 mod forecast;

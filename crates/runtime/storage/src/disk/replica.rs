@@ -1,12 +1,11 @@
 //! One replica's folder: its checkpoint and, if it is a shard's, its history.
 
 use std::{
-    io::ErrorKind,
     path::{Path, PathBuf},
     sync::atomic::{AtomicBool, AtomicUsize, Ordering},
 };
 
-use directory::LogId;
+use directory::{GroupVersion, LogId};
 use host::{
     fs,
     sync::{Mutex, RwLock, RwLockReadGuard},
@@ -14,15 +13,12 @@ use host::{
 use segments::{Folder, NewFile, OnChange, create_folder, sync_folder};
 use server::Checkpoint;
 
-use super::{checksummed, data_dir::replica_folder, unreadable::GiveUp};
-use crate::{DataDir, Failure, error::is_unreadable, lock};
-
-/// It holds a checkpoint and then its [`Owner`].
-pub const CHECKPOINT: &str = "checkpoint";
-const FOREIGN: &str = "it is another log's";
-
-/// A group and one of its logs. A file that has landed in the wrong place passes its checksum, so only this can tell.
-type Owner = (u64, LogId);
+use super::{
+    checkpoint_files::{CHECKPOINT, CheckpointFiles, Saved},
+    data_dir::replica_folder,
+    unreadable::GiveUp,
+};
+use crate::{DataDir, Failure, lock};
 
 pub struct Replica {
     pub log: LogId,
@@ -30,9 +26,9 @@ pub struct Replica {
     /// How many are under way.
     pub fetches: AtomicUsize,
     path: PathBuf,
-    owner: Owner,
+    files: CheckpointFiles,
     /// The durable checkpoint. Peers are served from this copy, and a damaged file is rewritten from it.
-    checkpoint: Mutex<Option<Checkpoint>>,
+    checkpoint: Mutex<Option<Saved>>,
     /// Held while the checkpoint's file is written or checked, which is too slow to do under `checkpoint`.
     saving: Mutex<()>,
     retired: AtomicBool,
@@ -56,18 +52,14 @@ impl Replica {
                 None
             }
         };
-        let (file, owner) = (path.join(CHECKPOINT), (data_dir.group(), log));
-        let mut saved: Option<(Checkpoint, Owner)> =
-            checksummed::load_or_give_up(&file, give_up == GiveUp::Anything)?;
-        if saved.take_if(|(_, found)| *found != owner).is_some() {
-            checksummed::set_aside(&file, FOREIGN)?;
-        }
+        let files = CheckpointFiles::of(data_dir, log);
+        let saved = files.load(give_up == GiveUp::Anything)?;
         Ok(Self {
             log,
-            owner,
+            files,
             folder,
             fetches: AtomicUsize::new(0),
-            checkpoint: Mutex::new(saved.map(|(checkpoint, _)| checkpoint)),
+            checkpoint: Mutex::new(saved),
             saving: Mutex::default(),
             path,
             retired: AtomicBool::new(false),
@@ -84,6 +76,10 @@ impl Replica {
     }
 
     pub fn checkpoint(&self) -> Option<Checkpoint> {
+        self.saved().map(|it| it.checkpoint)
+    }
+
+    fn saved(&self) -> Option<Saved> {
         lock(&self.checkpoint).clone()
     }
 
@@ -91,41 +87,31 @@ impl Replica {
     pub fn save_checkpoint(
         &self,
         checkpoint: Checkpoint,
+        version: GroupVersion,
         pace: impl FnMut(u64),
     ) -> Result<(), Failure> {
         let _saving = lock(&self.saving);
-        if self
-            .checkpoint()
-            .is_none_or(|saved| saved.at.index < checkpoint.at.index)
-        {
-            checksummed::save(
-                &self.path.join(CHECKPOINT),
-                &(&checkpoint, self.owner),
-                pace,
-            )?;
-            *lock(&self.checkpoint) = Some(checkpoint);
+        let last = self.saved();
+        if (last.as_ref()).is_none_or(|it| it.checkpoint.at.index < checkpoint.at.index) {
+            let saved = self.files.save(checkpoint, last.as_ref(), version, pace)?;
+            *lock(&self.checkpoint) = Some(saved);
         }
         Ok(())
     }
 
-    /// Rewrites the checkpoint's file unless the device gives it back whole. The old one stays until it is replaced.
+    /// False if there is any doubt.
+    pub fn has_checkpoint_files(&self) -> bool {
+        self.saved().is_none_or(|it| self.files.are_there(&it))
+    }
+
+    /// Rewrites the checkpoint's files unless the device gives them back whole. The old ones stay until they are replaced.
     pub fn scrub_checkpoint(&self) -> Result<(), Failure> {
         let _saving = lock(&self.saving);
-        let (path, Some(checkpoint)) = (self.path.join(CHECKPOINT), self.checkpoint()) else {
-            return Ok(());
-        };
-        let decode = |it: Vec<u8>| checksummed::decode::<(Checkpoint, Owner)>(&it);
-        let why = match fs::read_uncached(&path).map(decode) {
-            Ok(Ok((_, found))) if found == self.owner => return Ok(()),
-            Ok(Ok(_)) => FOREIGN.into(),
-            Ok(Err(damaged)) => damaged.to_string(),
-            Err(error) if error.kind() == ErrorKind::NotFound || is_unreadable(&error) => {
-                error.to_string()
-            }
-            Err(error) => return Err(Failure::reading(&path)(error)),
-        };
-        tracing::error!(file = %path.display(), "a checkpoint is written again ({why})");
-        checksummed::save(&path, &(checkpoint, self.owner), drop)
+        if let Some(saved) = self.saved() {
+            let saved = self.files.scrub(saved)?;
+            *lock(&self.checkpoint) = Some(saved);
+        }
+        Ok(())
     }
 
     /// Keeps the folder from being deleted, unless it is about to be. Flushes and checkpoints need not

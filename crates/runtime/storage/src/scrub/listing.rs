@@ -7,7 +7,7 @@ use host::{fs, time::Instant};
 use segments::{Error, Folder, file_name, pieces_in};
 use server::Done;
 
-use crate::{Failure, disk::replica::CHECKPOINT, lock, shared::Shared};
+use crate::{Failure, lock, shared::Shared};
 
 const MIN_INTERVAL: Duration = Duration::from_secs(2);
 const MAX_INTERVAL: Duration = Duration::from_secs(30);
@@ -56,7 +56,7 @@ fn look_for_everything(shared: &Shared) -> Result<u32, Failure> {
         };
         // Its folder may have gone too. Writing to that fails, and the storage is then opened afresh.
         // If there is any doubt, reading the checkpoint will tell.
-        if !matches!(fs::exists(replica.path().join(CHECKPOINT)), Ok(true)) {
+        if !replica.has_checkpoint_files() {
             replica.scrub_checkpoint()?;
         }
         pieces += replica.folder.as_ref().map_or(Ok(0), look_for_pieces)?;

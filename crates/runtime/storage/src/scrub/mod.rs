@@ -379,11 +379,10 @@ mod tests {
             at: Default::default(),
             flushes: 1,
             state: "state".into(),
-            session_snapshot: Default::default(),
-            names: Default::default(),
+            sessions: Default::default(),
         };
         shared.replicas()[0]
-            .save_checkpoint(checkpoint, drop)
+            .save_checkpoint(checkpoint, directory::GroupVersion::CURRENT, drop)
             .unwrap();
         let checkpoint = folder.path().join("shards/0/checkpoint");
         let intact = damage(&checkpoint);

@@ -565,7 +565,7 @@ pub fn flush_job(flush: u64, pieces: Pieces) -> Job {
         .concat();
     session_snapshot.resize(67, 0);
     let checkpoint = Checkpoint {
-        session_snapshot: session_snapshot.into(),
+        sessions: server::SessionSnapshot::new(session_snapshot.into(), Default::default()),
         ..checkpoint(flush + 1, flush + 1)
     };
     Job::Flush {
@@ -590,8 +590,7 @@ pub fn checkpoint(index: u64, flushes: u64) -> Checkpoint {
         at,
         flushes,
         state: format!("the state at {index}").into(),
-        session_snapshot: Bytes::new(),
-        names: Default::default(),
+        sessions: Default::default(),
     }
 }
 

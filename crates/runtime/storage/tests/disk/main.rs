@@ -1,6 +1,7 @@
 //! Storage's promises, on real files, with peers joined by socket pairs.
 
 mod archived;
+mod checkpoints;
 mod coded;
 mod copies;
 mod data_dir;

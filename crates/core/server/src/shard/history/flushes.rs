@@ -226,15 +226,9 @@ mod tests {
         let mut manifest = Manifest::default();
         let holders = Holders::among([1, 2, 3, 4, 5].map(ServerId), Redundancy::Coded, None);
         manifest.apply(ManifestChange::Target(holders));
-        let checkpoint = |flushes| {
-            let (at, state, session_snapshot, names) = Default::default();
-            Checkpoint {
-                at,
-                flushes,
-                state,
-                session_snapshot,
-                names,
-            }
+        let checkpoint = |flushes| Checkpoint {
+            flushes,
+            ..Checkpoint::default()
         };
         let mut flushes = Flushes::new(ShardId(0), ServerId(5));
         for index in 1..=count {

@@ -44,7 +44,7 @@ pub(super) fn page_after(
             next: next.into(),
         };
     }
-    let ids = index.ids_after(cursor.after, vehicles_a_page(cx), feed.memtable);
+    let ids = Vec::from_iter(index.ids_after(cursor.after).take(vehicles_a_page(cx)));
     ids.iter().for_each(|&id| index.prefetch(id));
     let describe = |&id: &SessionId| {
         let session = index.session(id).filter(|it| it.is_a_vehicles())?;

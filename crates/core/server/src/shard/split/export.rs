@@ -156,7 +156,6 @@ impl Shard {
         let (ids, used) = self.split.export.ids.get_or_insert_with(|| {
             let mut ids = [Vec::new(), Vec::new()];
             index.ids().for_each(|id| ids[bucket.half_of(id)].push(id));
-            ids.iter_mut().for_each(|ids| ids.sort_unstable());
             (ids, cx.now)
         });
         *used = cx.now;

@@ -1,28 +1,51 @@
 //! A Raft group's snapshot, as it is saved and sent to peers.
 
-use std::sync::Arc;
-
 use bytes::Bytes;
 use replication::Checkpointed;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, Serializer};
 use types::Names;
 
-use super::{names_encoding, snapshot_encoding};
+use super::{layers::SessionSnapshot, names_encoding, snapshot_encoding};
 
 /// Stands in for a log up to some index. It lists a shard's history, but needs none of it to be here.
-#[derive(Clone, Default, Serialize, Deserialize)]
+#[derive(Clone, Default, Deserialize)]
+#[serde(from = "Read")]
 pub struct Checkpoint {
     pub at: Checkpointed,
     /// Always 0 for the control group, which has no history.
     pub flushes: u64,
     /// The state machine, encoded, but for a shard's sessions.
     pub state: Bytes,
-    /// A shard's sessions, in rows of one width.
+    pub sessions: SessionSnapshot,
+}
+
+#[derive(Deserialize)]
+#[serde(rename = "Checkpoint")]
+struct Read {
+    at: Checkpointed,
+    flushes: u64,
+    state: Bytes,
     #[serde(with = "snapshot_encoding")]
-    pub session_snapshot: Bytes,
-    /// Of those that have been registered.
+    session_snapshot: Bytes,
     #[serde(with = "names_encoding")]
-    pub names: Arc<Names>,
+    names: Names,
+}
+
+impl From<Read> for Checkpoint {
+    fn from(read: Read) -> Self {
+        Self {
+            at: read.at,
+            flushes: read.flushes,
+            state: read.state,
+            sessions: SessionSnapshot::new(read.session_snapshot, read.names),
+        }
+    }
+}
+
+impl Serialize for Checkpoint {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        (&self.at, self.flushes, &self.state, &self.sessions).serialize(serializer)
+    }
 }
 
 /// How many times as long a state can be in memory. A segment or an erasure that is all zeros comes nearest.

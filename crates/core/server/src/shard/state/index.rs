@@ -1,6 +1,7 @@
 //! What a leader needs and a follower does not: every session as it stands, and its recent reports.
 //!
-//! It is built from the last session snapshot and the entries since, when a replica first leads. Each session's
+//! It is built from the entries since the last session snapshot, when a replica first leads. A session that has none of
+//! those is looked up in the snapshot, so a vehicle that is silent costs a leader nothing. Each session's
 //! records are chained backwards, so indexing one costs a single push, and a query walks only the
 //! session that it wants. A long chain has shortcuts into it, so a query walks little more than its page.
 
@@ -8,14 +9,15 @@ use std::{
     collections::{BTreeMap, VecDeque},
     iter,
     ops::{Bound, Range},
-    sync::Arc,
 };
 
 use bytes::Bytes;
 use wire::{Position, SessionId};
 
 use super::{
+    SessionSnapshot,
     entry::{Record, Records},
+    layers::merged,
     memtable::Memtable,
     session::Session,
     session_snapshot,
@@ -25,6 +27,8 @@ use crate::{Names, Report, prefetch::prefetch};
 
 /// Queries are served on the loop, and one busy vehicle can have a million reports in a memtable.
 const SHORTCUT_EVERY: u64 = 256;
+/// This many are begun before the first is needed, so that they wait for memory together.
+const LOOKUPS_AT_ONCE: usize = 32;
 
 /// Counts places from 1. The default is no place. Six bytes are what a session's cache line has left,
 /// and last one leader for nine years at a million records a second.
@@ -51,14 +55,15 @@ struct Place {
 }
 
 pub(crate) struct Index {
+    /// The memtable's.
+    snapshot: SessionSnapshot,
+    /// Every session that has a record in the memtable, with the last of those, and some that have had one.
     sessions: Table<(Session, Link)>,
-    /// The counts of the sessions that were imported after the snapshot that this was built from. They do not fit
+    /// The counts of the sessions that the memtable's entries import, each with its entry's number. They do not fit
     /// in a session's cache line, and only queries need them.
-    imported: BTreeMap<SessionId, u64>,
-    /// Those that the memtable's snapshot lacks, each with the number of its first entry.
+    imported: BTreeMap<SessionId, (u64, u32)>,
+    /// Those that the snapshot lacks, each with the number of its first entry.
     new_sessions: BTreeMap<SessionId, u32>,
-    /// Those of the memtable's snapshot, and those that its entries have added.
-    names: Arc<Names>,
     new_names: BTreeMap<SessionId, Box<str>>,
     places: VecDeque<Place>,
     /// To each record that takes its session past a multiple of [`SHORTCUT_EVERY`], by where the record ends.
@@ -69,21 +74,17 @@ pub(crate) struct Index {
 
 impl Index {
     pub fn of(memtable: &Memtable) -> Self {
-        let rows = session_snapshot::rows(memtable.session_snapshot());
+        let snapshot = memtable.session_snapshot().clone();
         let mut index = Self {
-            sessions: Table::with_room_for(rows.len()),
+            sessions: Table::with_room_for(snapshot.last_changed()),
+            snapshot,
             imported: BTreeMap::new(),
-            names: memtable.names().clone(),
             new_names: BTreeMap::new(),
             new_sessions: BTreeMap::new(),
             places: VecDeque::new(),
             shortcuts: BTreeMap::new(),
             released: 0,
         };
-        for row in rows {
-            index.sessions.get_or_add(session_snapshot::id_in(row)).0 =
-                session_snapshot::decode(row);
-        }
         memtable
             .entries()
             .for_each(|(number, entry)| index.add(number, entry, |_| None));
@@ -105,26 +106,47 @@ impl Index {
             self.prefetch(id);
             Some((offset, id, judged(id), record))
         }));
+        let mut absent = Vec::from_iter(records.iter().map(|it| it.1));
+        absent.retain(|id| self.sessions.get(*id).is_none());
+        absent.dedup();
+        self.make_room_for(&absent, number);
         for (offset, id, judged, record) in records {
-            let (session, last) = self.sessions.get_or_add_and(id, || {
-                self.new_sessions.insert(id, number);
+            let (session, last) = self.sessions.get_or_add(id, || {
+                let row = self.snapshot.get(id);
+                (
+                    row.map(session_snapshot::decode).unwrap_or_default(),
+                    Link::default(),
+                )
             });
             session.apply_judged(&record, time, judged);
+            self.places.push_back(Place {
+                entry: number,
+                offset: offset as u32,
+                previous: *last,
+            });
+            *last = Link::to(self.released + self.places.len() as u64);
             if let Record::Reports { first_seq, .. } = record {
-                self.places.push_back(Place {
-                    entry: number,
-                    offset: offset as u32,
-                    previous: *last,
-                });
-                *last = Link::to(self.released + self.places.len() as u64);
                 let end = session.position.next;
                 if first_seq / SHORTCUT_EVERY < end / SHORTCUT_EVERY {
                     self.shortcuts.insert((id, end), *last);
                 }
             } else if let Record::Import { .. } = record {
-                self.imported.insert(id, session.position.next);
+                self.imported.insert(id, (session.position.next, number));
             } else if let Record::Name { name, .. } = record {
                 self.new_names.entry(id).or_insert_with(|| name.into());
+            }
+        }
+    }
+
+    /// Makes ready for sessions that the table lacks. One whose last record has been released is as the snapshot has it.
+    fn make_room_for(&mut self, absent: &[SessionId], entry: u32) {
+        for some in absent.chunks(LOOKUPS_AT_ONCE) {
+            some.iter().for_each(|&id| self.snapshot.prefetch(id));
+            for &id in some {
+                (self.sessions).make_room_for(id, |(_, last)| last.place() <= self.released);
+                if self.snapshot.get(id).is_none() {
+                    self.new_sessions.insert(id, entry);
+                }
             }
         }
     }
@@ -140,37 +162,29 @@ impl Index {
             .retain(|_, link| link.place() > self.released);
         self.new_sessions
             .retain(|_, entry| memtable.entry(*entry).is_some());
-        self.names = memtable.names().clone();
-        self.new_names.retain(|id, _| self.names.get(*id).is_none());
+        self.imported
+            .retain(|_, (_, entry)| memtable.entry(*entry).is_some());
+        self.snapshot = memtable.session_snapshot().clone();
+        self.new_names
+            .retain(|id, _| self.snapshot.name(*id).is_none());
     }
 
     pub fn sessions(&self) -> usize {
-        self.sessions.len()
+        self.snapshot.len() + self.new_sessions.len()
     }
 
-    /// In no order.
+    /// In order.
     pub fn ids(&self) -> impl Iterator<Item = SessionId> {
-        self.sessions.ids()
+        self.ids_after(None)
     }
 
-    /// The first `count` that come after `after`, in order.
-    pub fn ids_after(
-        &self,
-        after: Option<SessionId>,
-        count: usize,
-        memtable: &Memtable,
-    ) -> Vec<SessionId> {
-        let rows = session_snapshot::rows(memtable.session_snapshot());
-        let passed = rows.partition_point(|row| Some(session_snapshot::id_in(row)) <= after);
-        let old = rows[passed..].iter().map(session_snapshot::id_in);
+    pub fn ids_after(&self, after: Option<SessionId>) -> impl Iterator<Item = SessionId> {
+        let old = self.snapshot.rows_after(after).map(session_snapshot::id_in);
         let new = self.new_sessions.range((
             after.map_or(Bound::Unbounded, Bound::Excluded),
             Bound::Unbounded,
         ));
-        let mut ids = Vec::from_iter(old.take(count).chain(new.map(|(id, _)| *id).take(count)));
-        ids.sort();
-        ids.truncate(count);
-        ids
+        merged(old, new.map(|(id, _)| *id), |id| *id)
     }
 
     /// These sessions, as a session snapshot would have them.
@@ -185,12 +199,13 @@ impl Index {
     }
 
     pub fn session(&self, id: SessionId) -> Option<Session> {
-        self.sessions.get(id).map(|(session, _)| *session)
+        let recent = self.sessions.get(id).map(|(session, _)| *session);
+        recent.or_else(|| self.snapshot.get(id).map(session_snapshot::decode))
     }
 
     pub fn name(&self, id: SessionId) -> Option<&str> {
         let new = || self.new_names.get(&id).map(|name| &**name);
-        self.names.get(id).or_else(new)
+        self.snapshot.name(id).or_else(new)
     }
 
     /// Of those of these sessions that have one. They may come in any order, and more than once.
@@ -204,11 +219,14 @@ impl Index {
 
     /// How many reports a session had when it came from the parent.
     pub fn inherited(&self, id: SessionId, memtable: &Memtable) -> u64 {
-        self.imported.get(&id).copied().unwrap_or_else(|| {
-            let rows = session_snapshot::rows(memtable.session_snapshot());
-            let place = rows.binary_search_by_key(&id, session_snapshot::id_in);
-            place.map_or(0, |place| session_snapshot::inherited_in(&rows[place]))
-        })
+        let flushed = || {
+            memtable
+                .session_snapshot()
+                .get(id)
+                .map(session_snapshot::inherited_in)
+        };
+        let imported = self.imported.get(&id).map(|(reports, _)| *reports);
+        imported.or_else(flushed).unwrap_or(0)
     }
 
     /// For a session that is about to be looked up.
@@ -238,7 +256,7 @@ impl Index {
                 first_seq, reports, ..
             } = Record::at(entry, place.offset as usize, id)
             else {
-                unreachable!("only reports are linked")
+                continue;
             };
             let newer = found.len();
             let wanted = (first_seq..)
@@ -309,13 +327,9 @@ mod tests {
         let mut memtable = Memtable::new(ShardId(0), 1 << 30, None);
         let mut index = Index::of(&memtable);
         push(&mut memtable, &mut index, 0..900);
-        let (at, state, session_snapshot, names) = Default::default();
         let flush = memtable.flush(Checkpoint {
-            at,
             flushes: 1,
-            state,
-            session_snapshot,
-            names,
+            ..Checkpoint::default()
         });
         flush.make(|_| Ok::<_, ()>(())).unwrap();
         push(&mut memtable, &mut index, 900..3000);

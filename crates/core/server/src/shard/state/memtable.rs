@@ -10,10 +10,11 @@ use keys::GroupTime;
 use wire::ShardId;
 
 use super::{
+    SessionSnapshot,
     entry::Records,
     flush::{Flush, PendingSnapshot},
 };
-use crate::{Checkpoint, Names};
+use crate::Checkpoint;
 
 /// What an entry costs in memory beside its bytes, here and in the replica's log.
 const ENTRY_OVERHEAD_BYTES: usize = 256;
@@ -57,7 +58,7 @@ impl Memtable {
     /// Every replica must flush at the same entries, so `flush_bytes` is the same throughout a group.
     pub fn new(shard: ShardId, flush_bytes: usize, checkpoint: Option<&Checkpoint>) -> Self {
         let (flushes, session_snapshot) = checkpoint
-            .map(|it| (it.flushes, (it.session_snapshot.clone(), it.names.clone())))
+            .map(|it| (it.flushes, it.sessions.clone()))
             .unwrap_or_default();
         // Shards with the same traffic would otherwise all write their segments at the same moment.
         let stagger = flush_bytes / 64
@@ -85,16 +86,7 @@ impl Memtable {
         (self.pushed.entries - 1) as u32
     }
 
-    pub fn session_snapshot(&self) -> &[u8] {
-        &self.before_entries().0
-    }
-
-    /// Those that the session snapshot has.
-    pub fn names(&self) -> &Arc<Names> {
-        &self.before_entries().1
-    }
-
-    fn before_entries(&self) -> &(Bytes, Arc<Names>) {
+    pub fn session_snapshot(&self) -> &SessionSnapshot {
         self.session_snapshot
             .get()
             .expect("only a flush that has been made is released")
@@ -135,9 +127,10 @@ impl Memtable {
                 .is_some_and(|opened| time.0 >= opened.0 + LONGEST_FLUSH_MS)
     }
 
-    /// Each flush saves a snapshot of every session, on all five replicas. So a shard with very many
+    /// Each flush saves the sessions that it has changed, on all five replicas. So a shard with very many that report
     /// flushes less often, up to half as often, which costs it that much more memory.
-    pub fn extra_eighths_for(&self, sessions: usize) -> u8 {
+    pub fn extra_eighths(&self) -> u8 {
+        let sessions = self.session_snapshot().last_changed();
         let eighths = sessions * FLUSH_BYTES_A_SESSION / (self.flush_at_bytes / 8).max(1);
         eighths.clamp(8, 16) as u8 - 8
     }

@@ -12,6 +12,7 @@ pub mod compression;
 pub mod entry;
 mod flush;
 pub mod index;
+mod layers;
 pub mod ledger;
 mod losses;
 pub mod memtable;
@@ -50,6 +51,7 @@ pub use self::{
     compression::decompress,
     entry::reports_in,
     flush::Flush,
+    layers::SessionSnapshot,
     losses::{Loss, losses_at},
     session_snapshot::{imported_in, inherited_at, positions_at, sessions_at},
 };
@@ -344,12 +346,11 @@ fn is_readable(entry: &[u8]) -> bool {
 
 /// Whether a shard can start from a checkpoint that a peer has sent.
 pub fn is_readable_checkpoint(checkpoint: &Checkpoint) -> bool {
-    let rows = session_snapshot::rows(&checkpoint.session_snapshot);
-    let ids = rows.iter().map(session_snapshot::id_in);
+    let ids = checkpoint.sessions.rows().map(session_snapshot::id_in);
     State::decode(checkpoint.state.clone())
         .is_some_and(|it| it.is_well_formed() && it.manifest.flushes() == checkpoint.flushes)
         && ids.is_sorted_by(|a, b| a < b)
-        && (rows.iter()).all(|row| session_snapshot::decode(row).has_room_to_count())
+        && (checkpoint.sessions.rows()).all(|row| session_snapshot::decode(row).has_room_to_count())
 }
 
 /// Whether an entry that comes straight from a peer has a child's `Open`.

@@ -3,11 +3,8 @@
 //! A session's id is its shard's prefix and a hash of its name, so it is worked out again. The hash cannot be
 //! compressed, and would take twice the room that a name like `van-104233` does.
 
-use std::sync::Arc;
-
 use bytes::Bytes;
-use directory::GroupVersion;
-use serde::{Deserialize, Deserializer, Serialize, Serializer, de::Error};
+use serde::{Deserialize, Deserializer, de::Error};
 use types::{Name, Names};
 use wire::{Prefix, SessionId};
 
@@ -16,20 +13,19 @@ const NAMES_IN_A_BLOCK: usize = 4000;
 pub(super) const BLOCK_BYTES: usize = NAMES_IN_A_BLOCK * (Name::MAX_BYTES + 12);
 const LEVEL: i32 = 1;
 
-pub(crate) fn serialize<S: Serializer>(names: &Names, serializer: S) -> Result<S::Ok, S::Error> {
-    if GroupVersion::is_dry_run() {
-        return serializer.serialize_unit();
-    }
-    let all = Vec::from_iter(names.iter());
+pub(super) fn blocks<'a>(
+    names: impl Iterator<Item = (SessionId, &'a str)>,
+) -> Vec<(Prefix, Bytes)> {
+    let all = Vec::from_iter(names);
     let blocks = all.chunks(NAMES_IN_A_BLOCK).map(|block| {
         let lines = String::from_iter(block.iter().flat_map(|(_, name)| [name, "\n"]));
         let compressed = zstd::bulk::compress(lines.as_bytes(), LEVEL).expect("the level is valid");
         (block[0].0.prefix(), Bytes::from(compressed))
     });
-    Vec::from_iter(blocks).serialize(serializer)
+    blocks.collect()
 }
 
-pub(crate) fn deserialize<'de, D: Deserializer<'de>>(from: D) -> Result<Arc<Names>, D::Error> {
+pub(crate) fn deserialize<'de, D: Deserializer<'de>>(from: D) -> Result<Names, D::Error> {
     let mut names = Names::default();
     for (prefix, block) in Vec::<(Prefix, Bytes)>::deserialize(from)? {
         let lines = zstd::bulk::decompress(&block, NAMES_IN_A_BLOCK * (Name::MAX_BYTES + 1))
@@ -44,7 +40,7 @@ pub(crate) fn deserialize<'de, D: Deserializer<'de>>(from: D) -> Result<Arc<Name
             }
         }
     }
-    Ok(Arc::new(names))
+    Ok(names)
 }
 
 #[cfg(test)]
@@ -53,8 +49,8 @@ mod tests {
 
     use super::*;
 
-    #[derive(PartialEq, Serialize, Deserialize)]
-    struct Saved(#[serde(with = "super")] Arc<Names>);
+    #[derive(PartialEq, Deserialize)]
+    struct Saved(#[serde(with = "super")] Names);
 
     #[test]
     fn any_number_of_names_is_read_back_and_a_numbered_one_takes_under_five_bytes() {
@@ -62,10 +58,8 @@ mod tests {
             let names = (0..count).map(|nth| format!("van-{}", nth * 241));
             let names =
                 BTreeMap::from_iter(names.map(|it| (SessionId::of_name(Prefix(3), &it), it)));
-            let saved = Saved(Arc::new(
-                names.iter().map(|(id, it)| (*id, &it[..])).collect(),
-            ));
-            let encoded = postcard::to_stdvec(&saved).unwrap();
+            let saved = Saved(names.iter().map(|(id, it)| (*id, &it[..])).collect());
+            let encoded = postcard::to_stdvec(&blocks(saved.0.iter())).unwrap();
 
             assert!(encoded.len() <= 100 + 5 * count, "{}", encoded.len());
             assert!(postcard::from_bytes::<Saved>(&encoded).unwrap() == saved);

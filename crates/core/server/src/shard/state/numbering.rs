@@ -4,6 +4,7 @@
 //! acknowledged. So a follower must keep such a record out of its log, where nobody can yet have been told of it.
 //!
 //! Four followers do this for every report, so each entry is read once, and is checked and counted by one lookup a record.
+//! A session that no entry has had since the session snapshot is looked up there.
 
 use std::num::NonZeroU64;
 
@@ -13,7 +14,7 @@ use replication::{Entry, Replica};
 use wire::SessionId;
 
 use super::{
-    Memtable, decompress,
+    Memtable, SessionSnapshot, decompress,
     entry::{Record, Records},
     session_snapshot,
     table::{QuarterLine, Table},
@@ -25,7 +26,11 @@ const LOOKUPS_AT_ONCE: usize = 64;
 
 pub(crate) struct Numbering {
     through: Milestone,
+    /// Has the count of any session that `counts` lacks.
+    snapshot: SessionSnapshot,
     counts: Table<Count, QuarterLine>,
+    /// False while it counts entries that have been applied, which needs no look at the snapshot.
+    is_checking: bool,
 }
 
 /// A session's next number, and in the lowest bit whether it has saved reports in this shard, after which it can no
@@ -53,7 +58,9 @@ impl Numbering {
         let earlier = earlier.filter(|it| it.through.index <= through.index && it.is_of(replica));
         let mut numbering = earlier.unwrap_or_else(|| {
             let mut applied = Self::of(memtable.session_snapshot(), replica.milestone());
+            applied.is_checking = false;
             memtable.entries().for_each(|(_, it)| _ = applied.add(it));
+            applied.is_checking = true;
             applied
         });
         let since = replica.proposals_in(numbering.through.index + 1..=through.index);
@@ -68,7 +75,7 @@ impl Numbering {
     pub fn fits_under_log(checkpoint: &Checkpoint, replica: &Replica) -> bool {
         let at = checkpoint.at.milestone();
         let kept = replica.proposals_in(at.index + 1..=u64::MAX);
-        !replica.has_entry(at) || Self::of(&checkpoint.session_snapshot, at).add_logged(kept)
+        !replica.has_entry(at) || Self::of(&checkpoint.sessions, at).add_logged(kept)
     }
 
     /// As it will be once the replica has taken `entries`. `None` if they cannot be read, or may not come next.
@@ -87,15 +94,19 @@ impl Numbering {
         replica.has_entry(self.through)
     }
 
-    fn of(session_snapshot: &[u8], through: Milestone) -> Self {
-        let rows = session_snapshot::rows(session_snapshot);
-        let mut counts = Table::with_room_for(rows.len());
-        for row in rows {
-            let next = session_snapshot::decode(row).position.next;
-            *counts.get_or_add(session_snapshot::id_in(row)) =
-                Count::new(next, next != session_snapshot::inherited_in(row));
+    /// Lets go of its session snapshot for a later one, which is as of the entry at `index`.
+    pub fn rebased(self, snapshot: &SessionSnapshot, index: u64) -> Option<Self> {
+        let snapshot = snapshot.clone();
+        (index <= self.through.index).then_some(Self { snapshot, ..self })
+    }
+
+    fn of(snapshot: &SessionSnapshot, through: Milestone) -> Self {
+        Self {
+            through,
+            snapshot: snapshot.clone(),
+            counts: Table::with_room_for(snapshot.last_changed()),
+            is_checking: true,
         }
-        Self { through, counts }
     }
 
     /// Like [`Self::add`], for entries that come straight from a log.
@@ -147,17 +158,27 @@ impl Numbering {
     }
 
     fn take(&mut self, steps: &[(SessionId, Step)]) -> bool {
-        (steps.iter()).all(|&(id, step)| self.counts.get_or_add(id).take(step))
-    }
-}
-
-impl Default for Count {
-    fn default() -> Self {
-        Self::new(0, false)
+        steps.iter().all(|&(id, step)| {
+            let first = || match step {
+                Step::Save {
+                    first_seq,
+                    reports: 1..,
+                } if !self.is_checking => Count::new(first_seq, false),
+                _ => Count::in_snapshot(id, &self.snapshot),
+            };
+            self.counts.get_or_add(id, first).take(step)
+        })
     }
 }
 
 impl Count {
+    fn in_snapshot(id: SessionId, snapshot: &SessionSnapshot) -> Self {
+        snapshot.get(id).map_or(Self::new(0, false), |row| {
+            let next = session_snapshot::decode(row).position.next;
+            Self::new(next, next != session_snapshot::inherited_in(row))
+        })
+    }
+
     /// No count that a peer gives reaches 2^62, which leaves as many again to count on.
     fn new(next: u64, has_own: bool) -> Self {
         Self(NonZeroU64::MIN.saturating_add(next << 1 | u64::from(has_own)))
@@ -204,7 +225,8 @@ mod tests {
         let sessions = 0..2 * LOOKUPS_AT_ONCE + 3;
         for odd_one in sessions.clone() {
             for its_seq in [1, 2, 3] {
-                let mut numbering = Numbering::of(&[], Milestone { term: 0, index: 0 });
+                let mut numbering =
+                    Numbering::of(&Default::default(), Milestone { term: 0, index: 0 });
                 assert!(numbering.add(&entry(sessions.clone().map(|_| 0))));
                 let seq_of = |session| if session == odd_one { its_seq } else { 2 };
                 assert_eq!(

@@ -13,7 +13,7 @@ use replication::Checkpointed;
 use types::KeyRecord;
 use wire::{SessionId, ShardId};
 
-use super::{Checkpoint, Ledger, Stage, State, Unknown, session_snapshot};
+use super::{Checkpoint, Ledger, SessionSnapshot, Stage, State, Unknown, session_snapshot};
 
 /// A shard that is being restored.
 pub(crate) struct Restored {
@@ -48,7 +48,7 @@ impl Restored {
 
     /// What a child of this shard, `parent`, would hold as it opened.
     pub fn child(&self, parent: ShardId, child: ShardId, bucket: Bucket) -> Self {
-        let rows = session_snapshot::rows(&self.checkpoint.session_snapshot).iter();
+        let rows = self.checkpoint.sessions.rows();
         let rows = rows.filter(|row| bucket.contains(session_snapshot::id_in(row)));
         let rows = rows.map(|row| {
             let (id, session) = (session_snapshot::id_in(row), session_snapshot::decode(row));
@@ -56,7 +56,7 @@ impl Restored {
             session_snapshot::encode(id, &session, session.position.next, &mut row);
             row
         });
-        let names = self.checkpoint.names.iter();
+        let names = self.checkpoint.sessions.names();
         Self {
             state: State {
                 stage: Stage::Open {
@@ -72,8 +72,10 @@ impl Restored {
                 ..State::new(child)
             },
             checkpoint: Checkpoint {
-                session_snapshot: Vec::from_iter(rows).into_flattened().into(),
-                names: Arc::new(names.filter(|(id, _)| bucket.contains(*id)).collect()),
+                sessions: SessionSnapshot::from_rows(
+                    rows,
+                    names.filter(|(id, _)| bucket.contains(*id)).collect(),
+                ),
                 ..self.checkpoint.clone()
             },
             lost_above: Vec::new(),
@@ -85,19 +87,11 @@ impl Restored {
     /// its ancestors have. So it takes those of `opened`, which is itself as its parent would make it. They are revoked,
     /// like all that such a shard knows of.
     pub fn recall_sessions(&mut self, opened: &Self) {
-        let (own, inherited) = (&self.checkpoint, &opened.checkpoint);
-        let rows = session_snapshot::rows(&inherited.session_snapshot).iter();
-        let rows = rows.map(revoked);
-        let rows = rows.chain(
-            session_snapshot::rows(&own.session_snapshot)
-                .iter()
-                .copied(),
-        );
+        let (own, inherited) = (&self.checkpoint.sessions, &opened.checkpoint.sessions);
+        let rows = inherited.rows().map(revoked).chain(own.rows().copied());
         let rows = BTreeMap::from_iter(rows.map(|row| (session_snapshot::id_in(&row), row)));
-        let names = BTreeMap::from_iter(inherited.names.iter().chain(own.names.iter()));
-        self.checkpoint.names = Arc::new(names.into_iter().collect());
-        self.checkpoint.session_snapshot =
-            Vec::from_iter(rows.into_values()).into_flattened().into();
+        let names = own.names().chain(inherited.names()).collect();
+        self.checkpoint.sessions = SessionSnapshot::from_rows(rows.into_values(), names);
         // Without a lost flush to refuse it, a query by date must be sent on to the parent.
         if self.state.reports_end() == GroupTime(0) {
             self.state.inherited_until = opened.state.inherited_until;
@@ -147,8 +141,7 @@ impl Restored {
     /// running hash. So that is changed, and the vehicle sends what it holds under new numbers, as after any loss.
     pub fn allow_for_loss(&mut self, date: WallTime) {
         let lost = Vec::from_iter(self.lost());
-        let rows = session_snapshot::rows(&self.checkpoint.session_snapshot).iter();
-        let rows = rows.map(|&(mut row)| {
+        self.checkpoint.sessions = self.checkpoint.sessions.map(|&(mut row)| {
             let (id, mut session) = (
                 session_snapshot::id_in(&row),
                 session_snapshot::decode(&row),
@@ -169,7 +162,6 @@ impl Restored {
             }
             row
         });
-        self.checkpoint.session_snapshot = Vec::from_iter(rows).into_flattened().into();
 
         // It may have acknowledged more after its backup, or at any time if it has none. A last flush, which is lost,
         // stands for those.
@@ -211,7 +203,7 @@ impl Restored {
     }
 
     pub fn sessions(&self) -> usize {
-        session_snapshot::rows(&self.checkpoint.session_snapshot).len()
+        self.checkpoint.sessions.len()
     }
 
     /// The first checkpoint of its new log, and where that is. `missing` are objects that the store has lost.
@@ -305,8 +297,7 @@ pub(crate) fn begin_again(
         state.unknown.push(Unknown::exactly(state.time..until));
         state.time = until;
         // So its summaries are true, and a group that is restored from its next backup refuses them too.
-        let rows = session_snapshot::rows(&checkpoint.session_snapshot).iter();
-        checkpoint.session_snapshot = Vec::from_iter(rows.map(revoked)).into_flattened().into();
+        checkpoint.sessions = checkpoint.sessions.map(revoked);
     }
     Arc::make_mut(&mut state.manifest).keep_only_the_archive(voters, &[], &[]);
     if state.timeline.end > state.timeline.last_flush_end() {
@@ -347,14 +338,15 @@ pub fn key_records_at(checkpoint: &Checkpoint) -> impl Iterator<Item = KeyRecord
             (session_snapshot::id_in(row), session_snapshot::decode(row));
         KeyRecord {
             session: id,
-            name: checkpoint.names.get(id).and_then(|it| it.parse().ok()),
+            name: checkpoint.sessions.name(id).and_then(|it| it.parse().ok()),
             public_key: session.public_key,
             key_serial: session.generation.key_replacements(),
             revoked: session.revoked,
         }
     };
-    let rows = session_snapshot::rows(&checkpoint.session_snapshot);
-    rows.iter()
+    checkpoint
+        .sessions
+        .rows()
         .map(record)
         .filter(|it| it.revoked || it.public_key.is_some())
 }

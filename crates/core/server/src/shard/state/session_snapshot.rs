@@ -83,27 +83,29 @@ pub(super) fn decode_fields(fields: &Fields) -> Session {
 
 /// How far each session had got at a shard's checkpoint.
 pub fn positions_at(checkpoint: &Checkpoint) -> impl Iterator<Item = (SessionId, Position)> {
-    rows(&checkpoint.session_snapshot)
-        .iter()
+    checkpoint
+        .sessions
+        .rows()
         .map(|row| (id_in(row), decode(row).position))
 }
 
 /// Every session at a shard's checkpoint, in order, with its name. `None` if the checkpoint is of an unknown version.
 pub fn sessions_at(checkpoint: &Checkpoint) -> Option<impl Iterator<Item = (SessionId, Summary)>> {
     let state = State::decode(checkpoint.state.clone())?;
-    Some(rows(&checkpoint.session_snapshot).iter().map(move |row| {
+    Some(checkpoint.sessions.rows().map(move |row| {
         let id = id_in(row);
         (
             id,
-            state.summary(id, &decode(row), checkpoint.names.get(id)),
+            state.summary(id, &decode(row), checkpoint.sessions.name(id)),
         )
     }))
 }
 
 /// How many reports each session had when it came from the shard's parent, for those that had any.
 pub fn inherited_at(checkpoint: &Checkpoint) -> impl Iterator<Item = (SessionId, u64)> {
-    rows(&checkpoint.session_snapshot)
-        .iter()
+    checkpoint
+        .sessions
+        .rows()
         .map(|row| (id_in(row), inherited_in(row)))
         .filter(|(_, reports)| *reports > 0)
 }

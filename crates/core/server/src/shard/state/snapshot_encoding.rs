@@ -5,10 +5,9 @@
 //! It is the shuffle filter of HDF5 and Blosc, and needs to know nothing of the fields.
 
 use bytes::Bytes;
-use directory::GroupVersion;
-use serde::{Deserialize, Deserializer, Serialize, Serializer, de::Error};
+use serde::{Deserialize, Deserializer, de::Error};
 
-use super::session_snapshot::{Row, rows};
+use super::session_snapshot::Row;
 
 const ROW_BYTES: usize = size_of::<Row>();
 /// So that a block and its transpose stay in the processor's cache.
@@ -18,22 +17,24 @@ pub(super) const BLOCK_BYTES: usize = ROWS_IN_A_BLOCK * ROW_BYTES;
 /// Most of the gain is from columns that hold one value.
 const LEVEL: i32 = 1;
 
-pub(crate) fn serialize<S: Serializer>(snapshot: &Bytes, serializer: S) -> Result<S::Ok, S::Error> {
-    if GroupVersion::is_dry_run() {
-        return serializer.serialize_unit();
-    }
+pub(super) fn blocks<'a>(mut rows: impl Iterator<Item = &'a Row>) -> Vec<Bytes> {
     let mut compressor = zstd::bulk::Compressor::new(LEVEL).expect("the level is valid");
-    let mut columns = Vec::new();
-    let blocks = rows(snapshot).chunks(ROWS_IN_A_BLOCK).map(|rows| {
+    let (mut block, mut columns, mut blocks) = (Vec::<Row>::new(), Vec::new(), Vec::new());
+    loop {
+        block.clear();
+        block.extend(rows.by_ref().take(ROWS_IN_A_BLOCK));
+        if block.is_empty() {
+            return blocks;
+        }
         columns.clear();
-        (0..ROW_BYTES).for_each(|column| columns.extend(rows.iter().map(|row| row[column])));
-        Bytes::from(
-            compressor
-                .compress(&columns)
-                .expect("its buffer has room for the worst case"),
-        )
-    });
-    Vec::from_iter(blocks).serialize(serializer)
+        (0..ROW_BYTES).for_each(|column| columns.extend(block.iter().map(|row| row[column])));
+        let compressed = compressor.compress(&columns);
+        blocks.push(
+            compressed
+                .expect("its buffer has room for the worst case")
+                .into(),
+        );
+    }
 }
 
 pub(crate) fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Bytes, D::Error> {
@@ -58,7 +59,7 @@ mod tests {
 
     use super::*;
 
-    #[derive(Debug, PartialEq, Serialize, Deserialize)]
+    #[derive(Debug, PartialEq, Deserialize)]
     struct Snapshot(#[serde(with = "super")] Bytes);
 
     #[test]
@@ -69,7 +70,7 @@ mod tests {
                 std::array::from_fn(|column| if column % 3 == 0 { rng.random() } else { 7 })
             };
             let snapshot = Snapshot(Bytes::from_iter((0..count).flat_map(row)));
-            let encoded = postcard::to_stdvec(&snapshot).unwrap();
+            let encoded = postcard::to_stdvec(&blocks(snapshot.0.as_chunks().0.iter())).unwrap();
 
             assert!(encoded.len() <= 100 + count * (ROW_BYTES.div_ceil(3) + 1));
             assert!(postcard::from_bytes::<Snapshot>(&encoded).unwrap() == snapshot);
