@@ -54,7 +54,8 @@ paths:
       summary: Tell the group of enrolled vehicles. From then on no other key opens their sessions
       description: |
         A name has one session in the whole group. The call is refused with 409 (`NameTaken`) if another vehicle has one of these
-        names, or a name with the same hash. To tell, it needs a shard under every prefix.
+        names, or the low 48 bits of one of these sessions. To tell, it needs a shard under every prefix. A dry run says `HashTaken`
+        if a vehicle of another name has those bits. The name then takes its next choice of id: the first with bit 24, bit 25 or both flipped.
       parameters:
         - { name: dry_run, in: query, description: "Register nothing, and only refuse if any vehicle has one of the names.", schema: { type: boolean } }
         - { name: over_revoked, in: query, description: "For an admin. Let them have names that revoked sessions have.", schema: { type: boolean } }

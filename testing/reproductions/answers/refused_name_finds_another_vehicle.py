@@ -1,7 +1,6 @@
-"""data.md says that one fleet in 140 has two names with the same 48-bit hash, and that the second is
-refused. These are such a pair. The group finds a vehicle by the hash alone, though it has the name. So the
-refused name, which is nobody's, gives the other vehicle's reports, and `revoke` and `erase` of it end and
-destroy the other vehicle's. The control is a name that was never tried."""
+"""These two names have the same 48-bit hash, and only one is enrolled. The group found a vehicle by the hash alone,
+though it had the name. So the other name, which is nobody's, gave that vehicle's reports, and `revoke` and `erase` of
+it ended and destroyed that vehicle's. The control is a name with another hash."""
 
 from group import Group, is_refused, verdict
 
@@ -9,7 +8,6 @@ ENROLLED, REFUSED = "van-4275327", "van-20624869"
 group = Group([1] * 5).found()
 group.must("enroll", ENROLLED, "--home", "s1")
 assert group.send(ENROLLED, range(100), via=1)
-print(group.run("enroll", REFUSED, "--home", "s2").stderr, end="")
 assert is_refused(group.run("query", "van-1"), "no vehicle with the name"), "the control failed"
 
 query = group.run("query", REFUSED)

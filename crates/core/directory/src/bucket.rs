@@ -76,5 +76,6 @@ mod tests {
             bucket = halves[half];
         }
         assert_eq!(bucket.depth, Bucket::MAX_DEPTH);
+        assert!(session.choices().iter().all(|it| bucket.contains(*it)));
     }
 }

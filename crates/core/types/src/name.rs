@@ -68,7 +68,7 @@ impl fmt::Display for Name {
 
 /// A vehicle whose session id has some name's hash, under one of the prefixes.
 ///
-/// Servers register only one vehicle for a hash. But one that the root key has enrolled can connect without that.
+/// Servers register only one vehicle for a name. But one that the root key has enrolled can connect without that.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Namesake {
     /// Its session.
@@ -89,6 +89,11 @@ impl Namesake {
     /// under it, once the operator has revoked the others.
     pub fn choose(name: &str, mut found: Vec<Self>) -> Result<Option<SessionId>, Refusal> {
         found.retain(|it| it.name.as_ref().is_none_or(|its| its.as_str() == name));
+        // A name has a later choice of id because another name has its first.
+        let is_later = |it: &Self| it.session.choice_for(name) > Some(0);
+        if found.iter().any(is_later) {
+            found.retain(|it| it.name.is_some());
+        }
         let rank = |it: &Self| (it.name.is_some(), !it.revoked);
         found.sort_by_key(|it| (rank(it), it.session));
         let Some((best, others)) = found.split_last() else {

@@ -31,6 +31,10 @@ pub enum Query {
         within_shard: u64,
         /// Whether it is of [`QueryKind::Admin`].
         by_admin: bool,
+        /// With the [rest of the name's hash](SessionId::rest_of_hash), it finds the name at any of its choices of id,
+        /// and no vehicle that has another name.
+        #[serde(default, with = "directory::since_v2::hint")]
+        rest_of_hash: Option<u64>,
     },
     /// One page of a shard's feed, of about `max_bytes`, or less: 256 KiB, or 1 MiB at the shard's leader.
     Feed {
@@ -110,6 +114,7 @@ impl Query {
         Self::Find {
             within_shard: SessionId::of_name(Prefix(0), name).0,
             by_admin,
+            rest_of_hash: Some(SessionId::rest_of_hash(name)),
         }
     }
 

@@ -86,8 +86,8 @@ pub enum Request {
     },
     /// Like `Register` by an admin, but a session that has been revoked gives up its name.
     RegisterOverRevoked(Vec<(SessionId, Fingerprint, Name)>),
-    /// Is refused if any vehicle has the hash in one of these ids, under any prefix. It registers nothing.
-    CheckNames(Vec<SessionId>),
+    /// Is refused if any vehicle has one of these names, or the hash in its id, under any prefix. It registers nothing.
+    CheckNames(Vec<(SessionId, Name)>),
     /// Ends a revocation and every ticket, and leaves the session its key.
     RenewKey {
         /// The session whose device is to be trusted again.
@@ -387,7 +387,8 @@ pub enum Refusal {
     SessionTaken(SessionId),
     /// Another vehicle has the name that was to be registered, or a name with the same hash.
     #[error(
-        "session {holder} already has the name of session {wanted}, or one with the same hash; choose another name"
+        "session {holder} already has the name of session {wanted}, or one with the same hash. If the names \
+         differ, enrol it again while the group can be reached; if not, choose another name"
     )]
     NameTaken {
         /// The session that was to be registered.
@@ -521,6 +522,16 @@ pub enum Refusal {
     /// A revocation, an erasure or a new key has taken effect, but the store is not known to have it.
     #[error("the change is in force, but not yet safe from a return to snapshots: {0}")]
     NotBackedUp(#[serde(serialize_with = "since_v2::variant")] BackupDelay),
+    /// In a check of names: a vehicle of another name has the id, so this one must take its next
+    /// [choice](SessionId::choices).
+    #[error("session {holder} has another name with the hash in session {wanted}; enrol it again")]
+    HashTaken {
+        /// The session that was to be registered.
+        #[serde(serialize_with = "since_v2::variant")]
+        wanted: SessionId,
+        /// The one that has the hash.
+        holder: SessionId,
+    },
 }
 
 /// Why the store is not known to have a change.

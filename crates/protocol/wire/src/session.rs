@@ -17,16 +17,35 @@ impl SessionId {
         Self(u64::from(prefix.0) << 48 | within_prefix & ((1 << 48) - 1))
     }
 
-    /// The session of the vehicle enrolled under `name`: the first 48 bits of the name's SHA-256.
+    /// The first of the [choices](Self::choices) for a vehicle enrolled under `name`: the first 48 bits of its SHA-256.
     pub fn of_name(prefix: Prefix, name: &str) -> Self {
         let hash = Sha256::digest(name);
         let first = hash.first_chunk().expect("SHA-256 gives 32 bytes");
         Self::new(prefix, u64::from_be_bytes(*first) >> 16)
     }
 
-    /// Whether this is the id that `name` gives under this prefix.
+    /// The last 64 bits of that hash, which tell apart two names that have the same first choice.
+    pub fn rest_of_hash(name: &str) -> u64 {
+        let hash = Sha256::digest(name);
+        u64::from_be_bytes(*hash.last_chunk().expect("SHA-256 gives 32 bytes"))
+    }
+
+    /// The ids that a name may have, in order, if this is its first choice. It takes the first that no other name has.
+    ///
+    /// They differ only in two bits that no split goes by, so one shard has them all. Each has the same four as its own.
+    pub fn choices(self) -> [Self; 4] {
+        [0, 1, 2, 3].map(|nth| Self(self.0 ^ nth << 24))
+    }
+
+    /// Which of the choices for `name` this is, under its prefix.
+    pub fn choice_for(self, name: &str) -> Option<usize> {
+        let choices = Self::of_name(self.prefix(), name).choices();
+        choices.iter().position(|it| *it == self)
+    }
+
+    /// Whether `name` may have this id.
     pub fn is_named(self, name: &str) -> bool {
-        self == Self::of_name(self.prefix(), name)
+        self.choice_for(name).is_some()
     }
 
     /// Where it was enrolled. The directory says which shard has it now.

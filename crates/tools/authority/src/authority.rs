@@ -369,7 +369,8 @@ impl Authority {
                 Ok(enroller.derive_for(session))
             }
             _ => {
-                let credentials = enroller.derive(name.as_str(), *home);
+                let first = enroller.session(name.as_str(), *home);
+                let credentials = enroller.derive_for(ledger.choose(first).unwrap_or(first));
                 ledger
                     .record(name, credentials.session(), credentials.certificate.public)
                     .map(|()| credentials)

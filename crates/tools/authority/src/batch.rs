@@ -30,6 +30,13 @@ pub struct Enrolled {
 }
 
 impl Batch {
+    /// For ids whose hashes the group has given to other names, of which the ledger here knows nothing.
+    #[must_use]
+    pub fn passing_over(mut self, sessions: &[SessionId]) -> Self {
+        sessions.iter().for_each(|it| self.ledger.pass_over(*it));
+        self
+    }
+
     /// # Panics
     /// If a home is not one of the group's sites.
     pub fn add(&mut self, applicants: &[Applicant]) -> Result<Vec<Enrolled>, Error> {
@@ -37,9 +44,17 @@ impl Batch {
             .par_iter()
             .try_for_each(|it| check_public_key(&it.name, it.public_key))?;
         let enroller = &self.enroller;
-        let enrolled: Vec<_> = applicants
+        let first_choices: Vec<_> = applicants
             .par_iter()
-            .map(|applicant| enroll(enroller, applicant))
+            .map(|it| enroller.session(it.name.as_str(), it.home))
+            .collect();
+        let mut sessions = Vec::with_capacity(applicants.len());
+        for (Applicant { name, .. }, first) in applicants.iter().zip(first_choices) {
+            let session = self.ledger.choose(first);
+            sessions.push(session.ok_or_else(|| Error::SessionTaken(name.clone(), first))?);
+        }
+        let enrolled: Vec<_> = (applicants.par_iter().zip(sessions))
+            .map(|(it, session)| certify(enroller, &it.name, session, it.public_key))
             .collect();
         for (Applicant { name, .. }, Enrolled { registration, .. }) in
             applicants.iter().zip(&enrolled)
@@ -120,22 +135,6 @@ impl Enrolled {
         format!("{{\"name\":\"{name}\",\"session\":\"{session}\",\"credentials\":{credentials}}}\n")
             .into()
     }
-}
-
-fn enroll(
-    enroller: &Enroller,
-    Applicant {
-        name,
-        home,
-        public_key,
-    }: &Applicant,
-) -> Enrolled {
-    certify(
-        enroller,
-        name,
-        enroller.session(name.as_str(), *home),
-        *public_key,
-    )
 }
 
 fn certify(

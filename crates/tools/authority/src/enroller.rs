@@ -75,7 +75,7 @@ impl Enroller {
         }
     }
 
-    /// The session that `name` gets, in one of the shards homed nearest to `home`.
+    /// The first choice of session for `name`, in one of the shards homed nearest to `home`.
     ///
     /// # Panics
     /// If `home` is not one of the group's sites.

@@ -1,10 +1,9 @@
 //! The record of every vehicle enrolled: one `name,session,public key` line each, only ever appended to.
 //! A line that replaces a key has a fourth field, which is the group's count of that session's replacements.
 //!
-//! A session id holds 48 bits of a name's hash, and one fleet of 2 million in 140 has two names that
-//! collide. A look-up by name could then find either, and in one shard they would fence each other's
-//! keys for ever. The ledger is what refuses the second of them. Commands take a name or a session id,
-//! so it also refuses to let one vehicle's name be another's id.
+//! A session id holds 48 bits of a name's hash, and among 20 million names two are as likely as not to share those. In
+//! one shard they would fence each other's keys for ever, so the ledger gives the second its next choice of id. Commands
+//! take a name or a session id, so it also refuses to let one vehicle's name be another's id.
 
 use std::{
     collections::{HashMap, HashSet},
@@ -31,6 +30,8 @@ pub(crate) struct Ledger {
     sessions: HashMap<SessionId, SessionId>,
     /// The names that can be read as session ids.
     names_like_ids: HashSet<SessionId>,
+    /// Those that are spoken for, and not recorded. They too go by their bits within the shard.
+    chosen: HashSet<SessionId>,
     unwritten: String,
 }
 
@@ -109,6 +110,7 @@ impl Ledger {
             by_name,
             sessions,
             names_like_ids,
+            chosen: HashSet::new(),
             unwritten,
         };
         parse(path, whole_lines(&text))?
@@ -139,6 +141,21 @@ impl Ledger {
             .filter(|id| self.sessions.get(&in_any_shard(*id)) == Some(id))
     }
 
+    /// Has [`Self::choose`] pass over the hash in `session`, which a vehicle that is listed elsewhere has.
+    pub(crate) fn pass_over(&mut self, session: SessionId) {
+        self.chosen.insert(in_any_shard(session));
+    }
+
+    /// The first choice that nobody has, which is then not chosen again.
+    pub(crate) fn choose(&mut self, first_choice: SessionId) -> Option<SessionId> {
+        let mut choices = first_choice.choices().into_iter();
+        choices.find(|&it| !self.is_taken(it) && self.chosen.insert(in_any_shard(it)))
+    }
+
+    fn is_taken(&self, session: SessionId) -> bool {
+        self.sessions.contains_key(&in_any_shard(session)) || self.names_like_ids.contains(&session)
+    }
+
     /// The entry counts only once it is committed.
     pub(crate) fn record(
         &mut self,
@@ -152,11 +169,10 @@ impl Ledger {
         if self.session_by_id(name).is_some() {
             return Err(Error::NameIsSession(name.clone()));
         }
-        if self.sessions.contains_key(&in_any_shard(session))
-            || self.names_like_ids.contains(&session)
-        {
+        if self.is_taken(session) {
             return Err(Error::SessionTaken(name.clone(), session));
         }
+        self.chosen.remove(&in_any_shard(session));
         self.record_key(name, session, key, 0);
         Ok(())
     }

@@ -497,12 +497,13 @@ impl Group {
             answer if is_given_up(&answer) => Ok(None),
             answer => answer,
         })?;
+        // Of a vehicle that was never registered, the group knows only the hash.
+        let theirs = match theirs.filter(|&it| Some(it) != ours && Some(it) != word.as_session()) {
+            Some(it) if paths.name_of(it)?.is_some_and(|name| name != *word) => None,
+            _ => theirs,
+        };
         let Some(ours) = ours.filter(|&it| Some(it) != theirs) else {
-            // Of a vehicle that was never registered, the group knows only the hash.
-            return match theirs.filter(|&it| ours.is_none() && Some(it) != word.as_session()) {
-                Some(it) if paths.name_of(it)?.is_some_and(|name| name != *word) => Ok(None),
-                _ => Ok(theirs),
-            };
+            return Ok(theirs);
         };
         match (self.summary_if_known(ours)?, theirs) {
             // The files here list an enrolment that the group refused, or that has been given up.

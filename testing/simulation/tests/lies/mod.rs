@@ -178,6 +178,7 @@ fn stir(world: &mut World, rng: &mut ChaCha8Rng) {
             by_admin: true,
         },
         4 => Query::Find {
+            rest_of_hash: None,
             within_shard: session.0 & ((1 << 48) - 1),
             by_admin: true,
         },
@@ -241,7 +242,7 @@ fn stir(world: &mut World, rng: &mut ChaCha8Rng) {
             key_serial: 0,
             revoked: false,
         }]),
-        30 => Request::CheckNames(vec![session]),
+        30 => Request::CheckNames(vec![(session, "van".parse().unwrap())]),
         31 => Request::BlockName { within_prefix: 77 },
         32 => Request::CancelDrain { id: ServerId(6) },
         33 => Request::AddRoot { site: SiteId(2) },

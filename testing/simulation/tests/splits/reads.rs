@@ -159,6 +159,7 @@ fn whatever_is_asked_of_a_shard_that_has_just_closed_is_done_by_its_children() {
 
     let within_shard = session.0;
     let (answer, _) = overtaken(Request::Query(Query::Find {
+        rest_of_hash: None,
         within_shard,
         by_admin: false,
     }));

@@ -116,7 +116,11 @@ fn only_its_own_name_is_taken_and_from_an_enroller_only_with_the_registered_key(
 
 /// As an enroller would register `name` under this prefix.
 fn enrolment(prefix: u16, name: &str) -> (SessionId, Request) {
-    let session = SessionId::of_name(wire::Prefix(prefix), name);
+    enrolment_at(prefix, name, 0)
+}
+
+fn enrolment_at(prefix: u16, name: &str, choice: usize) -> (SessionId, Request) {
+    let session = SessionId::of_name(wire::Prefix(prefix), name).choices()[choice];
     let vehicles = vec![(session, key(7), name.parse().unwrap())];
     let by_admin = false;
     (session, Request::Register { vehicles, by_admin })
@@ -143,12 +147,23 @@ fn look_up(world: &mut World, name: &str) -> Result<Option<SessionId>, Refusal> 
 
 #[test]
 fn of_enrollers_that_race_for_a_name_only_one_gets_it_whatever_leader_fails_meanwhile() {
+    race_for_names(|round, nth| ((round + nth * 2) as u16 % 5, 0));
+}
+
+#[test]
+fn nor_can_two_of_them_get_it_at_different_choices_of_id() {
+    race_for_names(|round, nth| ((round + nth * (round % 3)) as u16 % 5, (round + nth) % 4));
+}
+
+/// `place` gives the prefix and the choice of id for each round and rival.
+fn race_for_names(place: impl Fn(usize, usize) -> (u16, usize)) {
     let mut world = World::new(3, Shape::calm(5, 1, 1));
     world.run_until_whole(TIMEOUT);
     let servers = world.servers();
     for round in 0..40 {
         let name = format!("raced-{round}");
-        let rivals = [0, 1, 2].map(|nth| enrolment((round + nth * 2) as u16 % 5, &name));
+        let rivals = [0, 1, 2].map(|nth| place(round, nth));
+        let rivals = rivals.map(|(prefix, choice)| enrolment_at(prefix, &name, choice));
         let leader = world.leader_of(LogId::Shard(rivals[round % 3].0.prefix().root()));
         for (nth, (_, request)) in rivals.iter().enumerate() {
             world.command_once_at(servers[(round / 5 + nth) % 5], request.clone());
@@ -182,6 +197,62 @@ fn a_name_is_not_taken_for_another_with_the_same_hash() {
     }
     assert_eq!(look_up(&mut world, "van-4275327"), Ok(Some(session)));
     assert_eq!(look_up(&mut world, "van-20624869"), Ok(None));
+}
+
+#[test]
+fn two_names_with_one_hash_each_keep_their_own_session_through_splits_and_a_blackout() {
+    let mut world = reporting(4);
+    let names = ["van-4275327", "van-20624869"];
+    let prefix = world.session_of(0).prefix().0;
+    let [(first, request), (second, next)] = [0, 1].map(|it| enrolment_at(prefix, names[it], it));
+    carry_out(&mut world, request);
+    let check = |session| Request::CheckNames(vec![(session, names[1].parse().unwrap())]);
+    let (wanted, holder) = (first, first);
+    assert_eq!(
+        world.answer_to(check(first)).err(),
+        Some(Refusal::HashTaken { wanted, holder })
+    );
+    carry_out(&mut world, check(second));
+    carry_out(&mut world, next);
+
+    for step in 0..3 {
+        assert_eq!(
+            names.map(|it| look_up(&mut world, it)),
+            [Ok(Some(first)), Ok(Some(second))]
+        );
+        let again = world.answer_to(enrolment_at(prefix, names[1], 2).1);
+        assert!(matches!(again, Err(Refusal::NameTaken { holder, .. }) if holder == second));
+        if step == 0 {
+            split(&mut world, 0);
+        } else {
+            carry_out(&mut world, Request::Flush);
+            world.run_for(seconds(3));
+            black_out(&mut world);
+        }
+    }
+    world.audit();
+}
+
+#[test]
+fn a_name_whose_shard_is_down_is_not_called_unknown_because_another_has_its_hash() {
+    let mut world = World::new(5, Shape::calm(5, 2, 10));
+    world.run_until_whole(TIMEOUT);
+    let own = world.holders(LogId::Shard(wire::Prefix(0).root()));
+    let is_apart = |it: &u16| {
+        world
+            .holders(LogId::Shard(wire::Prefix(*it).root()))
+            .iter()
+            .all(|it| !own.contains(it))
+    };
+    let apart = (1..10).find(is_apart).unwrap();
+    carry_out(&mut world, enrolment_at(0, "van-4275327", 0).1);
+    carry_out(&mut world, enrolment_at(apart, "van-20624869", 1).1);
+    let others = Vec::from_iter(world.servers().into_iter().filter(|it| !own.contains(it)));
+    (others.iter()).for_each(|&it| world.inflict(Fault::CutPower(it)));
+    world.run_for(seconds(2));
+
+    assert!(matches!(look_up(&mut world, "van-4275327"), Ok(Some(_))));
+    assert!(look_up(&mut world, "van-20624869").is_err());
 }
 
 #[test]

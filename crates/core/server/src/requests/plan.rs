@@ -1,12 +1,12 @@
 //! Turns a request into a call and the logs to make it to. A change that must not wait for a quorum takes effect here.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use directory::{Directory, GroupVersion, Invalid, Layout, LogId, Phase};
 use keys::SeriesSecret;
 use wire::{Prefix, SessionId, ShardId};
 
-use super::registration::shards_of_namesakes;
+use super::registration::{check_among, shards_of_namesakes};
 use crate::{
     Cursor, Query, Refusal, Request, VehicleCursor,
     context::{Gossip, Redirects},
@@ -143,25 +143,24 @@ fn plan_as_listed(
             }
         },
         Request::Register { vehicles, .. } | Request::RegisterOverRevoked(vehicles) => {
-            let mut by_hash = BTreeMap::new();
-            for &(wanted, ..) in &vehicles {
-                let holder = by_hash.insert(SessionId::new(Prefix(0), wanted.0), wanted);
-                if let Some(holder) = holder.filter(|it| *it != wanted) {
-                    return Err(Refusal::NameTaken { wanted, holder });
-                }
-            }
+            let named = vehicles.iter().map(|it| (it.0, &it.2));
+            check_among(named, gossip.directory().group_version())?;
             let logs = vehicles
                 .iter()
                 .map(|&(session, ..)| log_of(session))
                 .collect::<Result<_, _>>()?;
             Ok((Call::Register(RegistrationStep::Reserve(vehicles)), logs))
         }
-        Request::CheckNames(sessions) => {
+        Request::CheckNames(vehicles) => {
+            let named = vehicles.iter().map(|it| (it.0, &it.1));
+            check_among(named, gossip.directory().group_version())?;
+            let (sessions, names): (Vec<_>, _) = vehicles.into_iter().unzip();
             let logs = shards_of_namesakes(&sessions, layout);
             let check = RegistrationStep::Check {
                 sessions,
                 over_revoked: false,
                 is_dry_run: true,
+                names,
             };
             Ok((Call::Register(check), logs))
         }

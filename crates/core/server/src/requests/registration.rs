@@ -1,8 +1,8 @@
 //! Registers vehicles so that a name has one session in the whole group, though each prefix has its own logs.
 //!
 //! 1. **Reserve.** The vehicles' own leaders note, in memory, the sessions that are new.
-//! 2. **Check.** Under every other prefix, the shard that would have a namesake refuses if it has one. Otherwise it
-//!    cancels any reservation for one.
+//! 2. **Check.** Under every prefix, the shard that would have a namesake refuses if it has one. Otherwise it
+//!    cancels any reservation for one. A namesake has the same hash in its id, or the same name at another of its choices.
 //! 3. **Commit.** Their own leaders register them, if the same leaders have held the reservations since step 1.
 //! 4. **Name.** Closed ancestors that have their earlier reports are given the names.
 //!
@@ -14,12 +14,12 @@ use std::{
     mem,
 };
 
-use directory::{Layout, LogId};
-use wire::{SessionId, ShardId};
+use directory::{GroupVersion, Layout, LogId};
+use wire::{Prefix, SessionId, ShardId};
 
 use super::{plan::serving, trail::Step};
 use crate::{
-    Answer, Request,
+    Answer, Name, Refusal, Request,
     messages::{Call, Enrolment, RegistrationStep, Reservation},
 };
 
@@ -73,12 +73,15 @@ impl Registration {
         let sessions = mem::take(&mut self.sessions);
         let (step, logs) = match done {
             RegistrationStep::Reserve(_) if !sessions.is_empty() => {
-                let sessions = Vec::from_iter(sessions);
+                let names = BTreeMap::from_iter(self.vehicles.iter().map(|it| (it.0, &it.2)));
+                let named = |id| Some((id, (*names.get(&id)?).clone()));
+                let (sessions, names): (Vec<_>, _) = sessions.into_iter().filter_map(named).unzip();
                 let logs = shards_of_namesakes(&sessions, layout);
                 let check = RegistrationStep::Check {
                     sessions,
                     over_revoked: self.over_revoked,
                     is_dry_run: false,
+                    names,
                 };
                 (check, logs)
             }
@@ -112,6 +115,27 @@ impl Registration {
         };
         Step::CallEach(logs, Call::Register(step))
     }
+}
+
+/// Refuses one call's vehicles if any two are namesakes, or if a server of the previous release could not keep one's name.
+pub(super) fn check_among<'a>(
+    vehicles: impl Iterator<Item = (SessionId, &'a Name)>,
+    version: GroupVersion,
+) -> Result<(), Refusal> {
+    let (mut by_hash, mut by_name) = (BTreeMap::new(), BTreeMap::new());
+    for (wanted, name) in vehicles {
+        let hash = SessionId::new(Prefix(0), wanted.0);
+        let holders = [
+            by_hash.insert(hash, wanted),
+            by_name.insert((hash.choices().into_iter().min(), name), wanted),
+        ];
+        if let Some(holder) = holders.into_iter().flatten().find(|it| *it != wanted) {
+            return Err(Refusal::NameTaken { wanted, holder });
+        } else if version < GroupVersion::V2 && wanted.choice_for(name.as_str()) > Some(0) {
+            return Err(Refusal::NotFinalised);
+        }
+    }
+    Ok(())
 }
 
 /// The open shards that would have a session with the same hash as one of these.

@@ -439,8 +439,11 @@ async fn register(
     if query.over_revoked && (query.dry_run || !api.is_admin()) {
         return invalid("`over_revoked` is only for an admin, and not with `dry_run`".into());
     } else if query.dry_run {
-        let sessions = vehicles.iter().map(|it| it.session).collect();
-        return ask(api, Request::CheckNames(sessions)).await;
+        let named = vehicles.iter().map(|it| Ok((it.session, it.name.parse()?)));
+        return match named.collect::<Result<_, api::BadName>>() {
+            Ok(named) => ask(api, Request::CheckNames(named)).await,
+            Err(bad) => invalid(bad.to_string()),
+        };
     }
     if let who @ Identity::Enroller(_) = &api.holder.identity {
         // If its key turns out to be stolen, these are the vehicles to check.

@@ -81,7 +81,7 @@ impl Enroll {
             // That server may be empty. Any one may claim to be the latest, so this can only make us refuse.
             let latest = group.latest_directory()?;
             let _known_there = group.ask(|server| server.publish(delegate.record()))?;
-            let batch = delegate.begin_batch(&directory)?;
+            let batch = || delegate.begin_batch(&directory);
             let check = |vehicles: &[_]| {
                 check_none_is_given_up(&latest.layout, vehicles)?;
                 self.check_no_row_is_blocked(&latest.blocked_names, vehicles)?;
@@ -140,7 +140,7 @@ impl Enroll {
             }
             Ok(())
         };
-        let enrolled = self.enroll(paths, authority.begin_batch_in(&layout)?, &layout, check)?;
+        let enrolled = self.enroll(paths, || authority.begin_batch_in(&layout), &layout, check)?;
         let blocked = check_none_is_blocked(&blocked_names, &enrolled);
         register_if_reachable(group, enrolled).and(blocked)
     }
@@ -235,6 +235,26 @@ impl Enroll {
 
     /// `check` is given the vehicles before anything is kept.
     fn enroll(
+        &self,
+        paths: &Paths,
+        begin: impl Fn() -> Result<Batch, authority::Error>,
+        layout: &Layout,
+        mut check: impl FnMut(&[Registration]) -> anyhow::Result<()>,
+    ) -> anyhow::Result<Vec<Registration>> {
+        let mut taken = Vec::new();
+        loop {
+            let outcome =
+                self.try_to_enroll(paths, begin()?.passing_over(&taken), layout, &mut check);
+            match outcome.as_ref().err().and_then(|it| it.downcast_ref()) {
+                Some(api::Refusal::HashTaken { wanted, .. }) if !taken.contains(wanted) => {
+                    taken.push(*wanted)
+                }
+                _ => return outcome,
+            }
+        }
+    }
+
+    fn try_to_enroll(
         &self,
         paths: &Paths,
         batch: Batch,

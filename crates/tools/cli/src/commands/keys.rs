@@ -234,14 +234,15 @@ fn ensure_no_other_has_the_hash(
     let refusal = |holder| {
         anyhow!(
             "{name} has the hash of another vehicle's name, so to block it would revoke that vehicle, which is session \
-             {holder}. The group never registers {name}; if it has connected all the same, revoke it by its session id"
+             {holder}. If {name} has been enrolled, revoke it by its session id"
         )
     };
     let session = SessionId::of_name(Prefix(0), name.as_str());
     if paths.ledger().exists() {
         let listed = authority::read_ledger(&paths.ledger())?;
-        let is_other =
-            |it: &&Registration| it.session.is_named(name.as_str()) && it.name != name.as_str();
+        let is_other = |it: &&Registration| {
+            it.session.choice_for(name.as_str()) == Some(0) && it.name != name.as_str()
+        };
         if let Some(other) = listed.iter().find(is_other) {
             return Err(refusal(other.session));
         }
@@ -254,7 +255,9 @@ fn ensure_no_other_has_the_hash(
     };
     let checked = check_names_are_free(group, &[vehicle]);
     checked.map_err(|error| match error.downcast_ref() {
-        Some(Refusal::NameTaken { holder, .. }) => refusal(*holder),
+        Some(Refusal::NameTaken { holder, .. } | Refusal::HashTaken { holder, .. }) => {
+            refusal(*holder)
+        }
         _ => error,
     })
 }

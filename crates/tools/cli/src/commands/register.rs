@@ -205,6 +205,9 @@ fn first_refused(
         && let Refusal::SessionTaken(session)
         | Refusal::NameTaken {
             wanted: session, ..
+        }
+        | Refusal::HashTaken {
+            wanted: session, ..
         } = why
         && let Some(place) = vehicles.iter().position(|it| it.session == *session)
     {
@@ -218,6 +221,12 @@ fn first_refused(
         if let Some(place) = vehicles.iter().position(is_lost) {
             return Ok(Some((place, why.clone())));
         }
+    }
+    if let Some(api::Error::Refused(why @ Refusal::NotFinalised)) = error.downcast_ref()
+        && let Some(place) =
+            (vehicles.iter()).position(|it| it.session.choice_for(&it.name) > Some(0))
+    {
+        return Ok(Some((place, why.clone())));
     }
     Err(error)
 }

@@ -231,6 +231,56 @@ fn no_command_reaches_a_vehicle_by_another_name_with_the_same_hash() {
 }
 
 #[test]
+fn names_with_the_same_hash_both_enrol_whoever_enrols_them() {
+    let names = ["van-4275327", "van-20624869"];
+    let [first, second] = names.map(|it| SessionId::of_name(wire::Prefix(0), it));
+    assert_eq!(first, second);
+    for way in ["in one file", "offline", "by an enroller"] {
+        let group = Group::new();
+        let away = group.away(ADMIN, 1);
+        match way {
+            "in one file" => {
+                fs::write(
+                    group.path("fleet.csv"),
+                    format!("name\n{}", names.join("\n")),
+                )
+                .unwrap();
+                group.run("enroll --csv fleet.csv --out fleet.jsonl");
+                // Which also puts their credentials where the rig looks for them.
+                names
+                    .iter()
+                    .for_each(|it| drop(group.run(&format!("enroll {it} --replace"))));
+            }
+            "offline" => names.iter().for_each(|it| enroll_offline(&group, it)),
+            _ => {
+                group.run("credential issue enroller factory");
+                let factory = "--credentials wrenfield-group/credentials/factory.enroller";
+                group.run(&format!("enroll {} --home 1", names[0]));
+                group.run(&format!("enroll {} --home 2 {factory}", names[1]));
+            }
+        }
+        let mut vans = names.map(|it| group.van(it));
+        for (nth, van) in vans.iter_mut().enumerate() {
+            (0..=nth).for_each(|_| van.report(group.router()));
+        }
+        for (name, van) in names.iter().zip(&vans) {
+            assert_eq!(group.query(name), van.reports, "{way}");
+        }
+        group.run("register");
+        for (name, van) in names.iter().zip(&vans) {
+            assert_eq!(group.query(&format!("{name} {away}")), van.reports, "{way}");
+            assert_mentions(
+                &group.refuse(&format!("enroll {name}")),
+                &["already enrolled"],
+            );
+        }
+        group.run(&format!("revoke {} {away}", names[1]));
+        assert_revoked(&group, names[1]);
+        vans[0].report(group.router());
+    }
+}
+
+#[test]
 fn the_vehicles_of_up_have_their_names() {
     let group = Group::with("--vehicles 2");
     assert_mentions(&group.run("vehicles"), &["demo-1", "demo-2"]);

@@ -25,8 +25,8 @@ use self::{
     seek::Sought,
 };
 use crate::{
-    Answer, Batch, Cursor, FeedPage, Found, HistoryRead, Job, Kept, Lookup, Namesake, Outbox, Page,
-    Query, Refusal, Refused, Scan, Span, Start, Summary, VehiclePage,
+    Answer, Batch, Cursor, FeedPage, Found, HistoryRead, Job, Kept, Lookup, Outbox, Page, Query,
+    Refusal, Refused, Scan, Span, Start, Summary, VehiclePage,
     context::Context,
     messages::{Inherited, Onward, Origin, Reply, Requester, Seek},
     overload::{BYTES_A_REPORT, Queue},
@@ -448,15 +448,13 @@ impl Reads {
                 });
                 self.answer(read, Ok(Answer::Summary(summary)), rpc);
             }
-            Query::Find { within_shard, .. } => {
+            Query::Find {
+                within_shard,
+                rest_of_hash,
+                ..
+            } => {
                 let id = SessionId::new(self.shard.prefix(), within_shard);
-                let session = index.session(id).filter(|it| it.is_a_vehicles());
-                let found = session.map(|session| Namesake {
-                    session: id,
-                    name: index.name(id).and_then(|name| name.parse().ok()),
-                    revoked: session.revoked,
-                });
-                self.answer(read, Ok(Answer::Found(Vec::from_iter(found))), rpc);
+                self.answer(read, Ok(Answer::Found(index.find(id, rest_of_hash))), rpc);
             }
             // Its caller would have been refused by now, had it missed any.
             Query::Roots => self.reply(read, Reply::Done, rpc),

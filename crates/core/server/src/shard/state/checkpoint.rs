@@ -37,7 +37,7 @@ impl From<Read> for Checkpoint {
             at: read.at,
             flushes: read.flushes,
             state: read.state,
-            sessions: SessionSnapshot::new(read.session_snapshot, read.names),
+            sessions: SessionSnapshot::with_lines(read.session_snapshot, read.names),
         }
     }
 }

@@ -23,7 +23,7 @@ use super::{
     session_snapshot,
     table::Table,
 };
-use crate::{Names, Report, prefetch::prefetch};
+use crate::{Names, Namesake, Report, prefetch::prefetch};
 
 /// Queries are served on the loop, and one busy vehicle can have a million reports in a memtable.
 const SHORTCUT_EVERY: u64 = 256;
@@ -206,6 +206,26 @@ impl Index {
     pub fn name(&self, id: SessionId) -> Option<&str> {
         let new = || self.new_names.get(&id).map(|name| &**name);
         self.snapshot.name(id).or_else(new)
+    }
+
+    /// The vehicles that may have a name, by its first choice of id. One that has never been registered is known only
+    /// by its id, so it counts only there.
+    pub fn find(&self, first_choice: SessionId, rest_of_hash: Option<u64>) -> Vec<Namesake> {
+        let namesake = |id| {
+            let session = self.session(id).filter(Session::is_a_vehicles)?;
+            let name = self.name(id);
+            let may_be_it = match name.zip(rest_of_hash) {
+                Some((name, rest)) => SessionId::rest_of_hash(name) == rest,
+                None => id == first_choice,
+            };
+            may_be_it.then(|| Namesake {
+                session: id,
+                name: name.and_then(|it| it.parse().ok()),
+                revoked: session.revoked,
+            })
+        };
+        let choices = first_choice.choices().into_iter();
+        choices.filter_map(namesake).collect()
     }
 
     /// Of those of these sessions that have one. They may come in any order, and more than once.

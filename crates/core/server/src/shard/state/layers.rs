@@ -34,6 +34,7 @@ pub struct SessionSnapshot {
 #[derive(Default)]
 struct Layer {
     rows: Bytes,
+    /// As [lines](names_encoding).
     names: Arc<Names>,
     /// Ids are hashes, so equal spans of them have a few rows each. This is where each span's rows begin.
     starts: Vec<u32>,
@@ -96,7 +97,11 @@ impl Layer {
 impl SessionSnapshot {
     /// Of one layer. `rows` are in order of id.
     pub fn new(rows: Bytes, names: Names) -> Self {
-        Self::of(Layer::new(rows, names.into()))
+        Self::with_lines(rows, names_encoding::lines_of(names.iter()))
+    }
+
+    pub(super) fn with_lines(rows: Bytes, lines: Names) -> Self {
+        Self::of(Layer::new(rows, lines.into()))
     }
 
     pub(super) fn from_rows(rows: impl Iterator<Item = Row>, names: Names) -> Self {
@@ -143,7 +148,8 @@ impl SessionSnapshot {
     }
 
     pub(super) fn name(&self, id: SessionId) -> Option<&str> {
-        (self.base.names.get(id)).or_else(|| self.changed.names.get(id))
+        let line = (self.base.names.get(id)).or_else(|| self.changed.names.get(id))?;
+        Some(names_encoding::parse(line).0)
     }
 
     /// In order of id.
@@ -158,6 +164,11 @@ impl SessionSnapshot {
 
     /// In order of id.
     pub(super) fn names(&self) -> impl Iterator<Item = (SessionId, &str)> {
+        self.lines()
+            .map(|(id, line)| (id, names_encoding::parse(line).0))
+    }
+
+    fn lines(&self) -> impl Iterator<Item = (SessionId, &str)> {
         merged(self.base.names.iter(), self.changed.names.iter(), |it| it.0)
     }
 
@@ -202,7 +213,7 @@ impl SessionSnapshot {
         let mut rows = Vec::with_capacity(self.len);
         rows.extend(self.rows().copied());
         let names = match self.changed.names.iter().next() {
-            Some(_) => Arc::new(self.names().collect()),
+            Some(_) => Arc::new(self.lines().collect()),
             None => self.base.names.clone(),
         };
         Layer::new(rows.into_flattened().into(), names)
@@ -263,9 +274,10 @@ impl Flushing {
     pub fn finish(mut self, new_names: Vec<(SessionId, &str)>) -> SessionSnapshot {
         self.rows.extend_from_slice(&self.old.rows()[self.passed..]);
         self.rows.shrink_to_fit();
+        let new_lines = names_encoding::lines_of(new_names.iter().copied());
         let names = match new_names.is_empty() {
             true => self.old.names.clone(),
-            false => Arc::new(self.old.names.iter().chain(new_names).collect()),
+            false => Arc::new(self.old.names.iter().chain(new_lines.iter()).collect()),
         };
         let carried = self.carried + self.rows.len() - self.changed;
         let layer = Layer::new(self.rows.into_flattened().into(), names);
@@ -304,7 +316,7 @@ impl Serialize for SessionSnapshot {
             true => serializer.serialize_unit(),
             false => (
                 snapshot_encoding::blocks(self.rows()),
-                names_encoding::blocks(self.names()),
+                names_encoding::blocks(self.lines()),
             )
                 .serialize(serializer),
         }
@@ -318,7 +330,7 @@ impl<'de> Deserialize<'de> for SessionSnapshot {
             #[serde(with = "snapshot_encoding")] Bytes,
             #[serde(with = "names_encoding")] Names,
         );
-        Stored::deserialize(deserializer).map(|Stored(rows, names)| Self::new(rows, names))
+        Stored::deserialize(deserializer).map(|Stored(rows, names)| Self::with_lines(rows, names))
     }
 }
 

@@ -1,7 +1,10 @@
 //! How a checkpoint's names are written to disk and sent to peers: one a line, compressed, and without their sessions.
 //!
 //! A session's id is its shard's prefix and a hash of its name, so it is worked out again. The hash cannot be
-//! compressed, and would take twice the room that a name like `van-104233` does.
+//! compressed, and would take twice the room that a name like `van-104233` does. The rare name that has a later
+//! choice of id says which on its line, as in `van-20624869/1`. In memory too it is kept as its line.
+
+use std::borrow::Cow;
 
 use bytes::Bytes;
 use serde::{Deserialize, Deserializer, de::Error};
@@ -9,10 +12,30 @@ use types::{Name, Names};
 use wire::{Prefix, SessionId};
 
 const NAMES_IN_A_BLOCK: usize = 4000;
+const MAX_LINE_BYTES: usize = Name::MAX_BYTES + 2;
 /// The most that a block takes in a table of [`Names`].
-pub(super) const BLOCK_BYTES: usize = NAMES_IN_A_BLOCK * (Name::MAX_BYTES + 12);
+pub(super) const BLOCK_BYTES: usize = NAMES_IN_A_BLOCK * (MAX_LINE_BYTES + 12);
 const LEVEL: i32 = 1;
 
+/// In any order. A session keeps its first name.
+pub(super) fn lines_of<'a>(names: impl Iterator<Item = (SessionId, &'a str)>) -> Names {
+    let line = |(id, name): (SessionId, &'a str)| match id.choice_for(name) {
+        Some(nth @ 1..) => (id, Cow::from(format!("{name}/{nth}"))),
+        _ => (id, name.into()),
+    };
+    let lines = Vec::from_iter(names.map(line));
+    lines.iter().map(|(id, line)| (*id, &**line)).collect()
+}
+
+/// A line's name, and which of its choices it has.
+pub(super) fn parse(line: &str) -> (&str, usize) {
+    match line.as_bytes() {
+        [name @ .., b'/', nth @ b'1'..=b'3'] => (&line[..name.len()], usize::from(nth - b'0')),
+        _ => (line, 0),
+    }
+}
+
+/// Of lines.
 pub(super) fn blocks<'a>(
     names: impl Iterator<Item = (SessionId, &'a str)>,
 ) -> Vec<(Prefix, Bytes)> {
@@ -28,14 +51,16 @@ pub(super) fn blocks<'a>(
 pub(crate) fn deserialize<'de, D: Deserializer<'de>>(from: D) -> Result<Names, D::Error> {
     let mut names = Names::default();
     for (prefix, block) in Vec::<(Prefix, Bytes)>::deserialize(from)? {
-        let lines = zstd::bulk::decompress(&block, NAMES_IN_A_BLOCK * (Name::MAX_BYTES + 1))
+        let lines = zstd::bulk::decompress(&block, NAMES_IN_A_BLOCK * (MAX_LINE_BYTES + 1))
             .map_err(D::Error::custom)?;
         let lines = str::from_utf8(&lines).map_err(D::Error::custom)?.lines();
-        for (nth, name) in lines.enumerate() {
+        for (nth, line) in lines.enumerate() {
             if nth == NAMES_IN_A_BLOCK {
                 return Err(D::Error::custom("a block has too many names"));
             }
-            if !Name::is_valid(name) || !names.push(SessionId::of_name(prefix, name), name) {
+            let (name, choice) = parse(line);
+            let id = SessionId::of_name(prefix, name).choices()[choice];
+            if !Name::is_valid(name) || !names.push(id, line) {
                 return Err(D::Error::custom("a name is malformed or out of order"));
             }
         }

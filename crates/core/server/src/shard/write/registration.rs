@@ -21,8 +21,16 @@ const RESERVED_FOR: Duration = HistoryRead::MAX_TIME_LEFT;
 #[derive(Default)]
 pub(super) struct Reservations {
     last_serial: u64,
-    /// Each with the serial since which it has been held without a break, and when it was last asked for.
-    held: BTreeMap<SessionId, (u64, Duration)>,
+    held: BTreeMap<SessionId, Held>,
+    /// The names that this leader has drafted, and may have yet to apply. These are never forgotten before then.
+    drafted: BTreeMap<SessionId, Name>,
+}
+
+struct Held {
+    name: Name,
+    /// The serial since which it has been held without a break.
+    since: u64,
+    asked_at: Duration,
 }
 
 impl Leader {
@@ -39,7 +47,10 @@ impl Leader {
                 sessions,
                 over_revoked,
                 is_dry_run,
-            } => self.check_for_namesakes(shard, &sessions, over_revoked, is_dry_run, view),
+                names,
+            } => {
+                self.check_for_namesakes(shard, (&sessions, &names), over_revoked, is_dry_run, view)
+            }
             RegistrationStep::Commit {
                 vehicles,
                 by_admin,
@@ -65,16 +76,29 @@ impl Leader {
     fn reserve(&mut self, vehicles: &[Enrolment], view: &LeaderView<'_>) -> Result<Reply, Refusal> {
         self.ensure_none_is_taken(vehicles, view)?;
         let new = vehicles.iter().filter(|it| self.is_new(it, view));
-        let new = Vec::from_iter(new.map(|it| it.0));
-        let Reservations { last_serial, held } = &mut self.reservations;
-        held.retain(|_, (_, asked_at)| view.now < *asked_at + RESERVED_FOR);
+        let new = Vec::from_iter(new);
+        let Reservations {
+            last_serial, held, ..
+        } = &mut self.reservations;
+        held.retain(|_, it| view.now < it.asked_at + RESERVED_FOR);
         if held.len() > MAX_RESERVED {
             held.clear();
         }
         *last_serial += 1;
-        for &id in &new {
-            held.entry(id).or_insert((*last_serial, view.now)).1 = view.now;
+        for &&(id, _, ref name) in &new {
+            let same = held.get(&id).filter(|it| it.name == *name);
+            let since = same.map_or(*last_serial, |it| it.since);
+            let (name, asked_at) = (name.clone(), view.now);
+            held.insert(
+                id,
+                Held {
+                    name,
+                    since,
+                    asked_at,
+                },
+            );
         }
+        let new = new.iter().map(|it| it.0).collect();
         let (term, serial) = (self.term, *last_serial);
         Ok(Reply::Reserved(Reservation { term, serial }, new))
     }
@@ -82,30 +106,46 @@ impl Leader {
     fn check_for_namesakes(
         &mut self,
         shard: ShardId,
-        sessions: &[SessionId],
+        (sessions, names): (&[SessionId], &[Name]),
         over_revoked: bool,
         is_dry_run: bool,
         view: &LeaderView<'_>,
     ) -> Result<Reply, Refusal> {
-        let mut pairs = Vec::new();
-        for &wanted in sessions {
-            let holder = SessionId::new(shard.prefix(), wanted.0);
-            if self.stage.accepts(holder) && (is_dry_run || holder != wanted) {
+        let (mut pairs, mut has_vouched) = (Vec::new(), false);
+        for (nth, &wanted) in sessions.iter().enumerate() {
+            let (same_hash, name) = (SessionId::new(shard.prefix(), wanted.0), names.get(nth));
+            if !self.stage.accepts(same_hash) {
+                continue;
+            }
+            for holder in same_hash.choices() {
+                if holder == wanted && !is_dry_run || holder != same_hash && name.is_none() {
+                    continue;
+                }
                 let session = self.session(holder, view);
                 if session.is_a_vehicles() && !(over_revoked && session.revoked) {
-                    return Err(Refusal::NameTaken { wanted, holder });
+                    let both = self.name_of(holder, view).zip(name);
+                    match both.map(|(its, ours)| its == ours.as_str()) {
+                        Some(false) | None if holder != same_hash => {}
+                        Some(false) if is_dry_run => {
+                            return Err(Refusal::HashTaken { wanted, holder });
+                        }
+                        _ => return Err(Refusal::NameTaken { wanted, holder }),
+                    }
                 }
-                pairs.push((wanted, holder));
+                let held = self.reservations.held.get(&holder);
+                if held.is_some_and(|it| holder == same_hash || Some(&it.name) == name) {
+                    pairs.push((wanted, holder));
+                }
+                has_vouched = true;
             }
         }
-        if is_dry_run || pairs.is_empty() {
+        if is_dry_run || !has_vouched {
             return Ok(Reply::Done);
         }
-        // The lower prefix goes first, or two registrations could cancel each other again and again.
+        // The lower id goes first, or two registrations could cancel each other again and again.
         let held = &mut self.reservations.held;
         let must_wait = |(wanted, holder): &(SessionId, SessionId)| {
-            let is_recent = |(_, asked_at): &(_, Duration)| view.now < *asked_at + RESERVED_FOR;
-            holder < wanted && held.get(holder).is_some_and(is_recent)
+            holder < wanted && view.now < held[holder].asked_at + RESERVED_FOR
         };
         if pairs.iter().any(must_wait) {
             return Err(Refusal::Unavailable(LogId::Shard(shard)));
@@ -124,11 +164,13 @@ impl Leader {
         reservation: Option<&Reservation>,
         view: &LeaderView<'_>,
     ) -> Result<Reply, Refusal> {
-        let is_held = |id| match (reservation, self.reservations.held.get(id)) {
-            (Some(it), Some(&(since, _))) => it.term == self.term && since <= it.serial,
-            _ => false,
+        let is_held = |(id, _, name): &Enrolment| {
+            let both = reservation.zip(self.reservations.held.get(id));
+            both.is_some_and(|(it, held)| {
+                it.term == self.term && held.since <= it.serial && held.name == *name
+            })
         };
-        let is_unchecked = |it| self.is_new(it, view) && !is_held(&it.0);
+        let is_unchecked = |it| self.is_new(it, view) && !is_held(it);
         if vehicles.iter().any(is_unchecked) {
             return Err(Refusal::Unavailable(LogId::Shard(shard)));
         }
@@ -147,7 +189,7 @@ impl Leader {
         view: &LeaderView<'_>,
     ) -> Result<(), Refusal> {
         for &(id, key, ref name) in vehicles {
-            let (its_key, its_name) = (self.session(id, view).public_key, view.index.name(id));
+            let (its_key, its_name) = (self.session(id, view).public_key, self.name_of(id, view));
             if its_name.is_some_and(|it| it != name.as_str()) && id.is_named(name.as_str()) {
                 let (wanted, holder) = (id, id);
                 return Err(Refusal::NameTaken { wanted, holder });
@@ -166,6 +208,7 @@ impl Leader {
         by_admin: bool,
         view: &LeaderView<'_>,
     ) -> Result<(), Refusal> {
+        (self.reservations.drafted).retain(|id, _| view.index.name(*id).is_none());
         self.ensure_none_is_taken(vehicles, view)?;
         let drafted = self.draft.bytes();
         for &(id, public_key, ref name) in vehicles {
@@ -212,10 +255,18 @@ impl Leader {
         Reply::Done
     }
 
-    fn name(&mut self, id: SessionId, name: &Name, view: &LeaderView<'_>) {
-        let name = name.as_str();
-        if view.index.name(id).is_none() && id.is_named(name) {
-            self.draft.push(&Record::Name { session: id, name });
+    fn name_of<'a>(&'a self, id: SessionId, view: &LeaderView<'a>) -> Option<&'a str> {
+        let drafted = || self.reservations.drafted.get(&id).map(Name::as_str);
+        view.index.name(id).or_else(drafted)
+    }
+
+    fn name(&mut self, session: SessionId, name: &Name, view: &LeaderView<'_>) {
+        if self.name_of(session, view).is_none() && session.is_named(name.as_str()) {
+            if self.stage.accepts(session) {
+                self.reservations.drafted.insert(session, name.clone());
+            }
+            let name = name.as_str();
+            self.draft.push(&Record::Name { session, name });
         }
     }
 }
