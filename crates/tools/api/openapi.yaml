@@ -5,7 +5,7 @@ info:
   description: |
     Any server answers for the whole group. Callers show a certificate from the group's root: a reader's may `GET`,
     and an admin's may do everything. A scraper's may get `/metrics` and `/v1/health`. An enroller's may look vehicles up and
-    register them. A revoked one is answered with 403. Each may keep 512 connections to a server, and one more gets 503.
+    register them. A workshop's may look them up and replace their trackers. A revoked one is answered with 403. Each may keep 512 connections to a server, and one more gets 503.
     Server N's own certificate is for the names `N.server.wrenfield` and
     `server.wrenfield`, and may get `/v1/health` and `/v1/status` from any server.
 
@@ -523,6 +523,68 @@ paths:
         content: { application/json: { schema: { type: object } } }
       responses: *command
 
+  /v1/replacements:
+    get:
+      operationId: listReplacements
+      summary: The trackers that workshops have replaced, oldest first
+      description: Each shard keeps its latest 8,192, and each for at least 90 days. The call needs every shard.
+      parameters:
+        - { name: workshop, in: query, description: "Only this workshop's.", schema: { type: string } }
+        - { name: since_ms, in: query, schema: { $ref: "#/components/schemas/Time" } }
+      responses: &replacements
+        "200":
+          description: The replacements.
+          content: { application/json: { schema: { type: array, items: { $ref: "#/components/schemas/Replacement" } } } }
+        default: { $ref: "#/components/responses/Problem" }
+    post:
+      operationId: replaceTrackers
+      summary: As a workshop, give registered vehicles new keys
+      description: |
+        Nothing changes, and the answer is 409, if a vehicle is revoked or not registered, if a workshop has given it that key
+        before, or if the call would pass the workshop's limit. After a 503, only some may have changed. A repeat finishes those,
+        and uses no more of the limit. The call waits for the store as `replaceKey` does. With `Prefer: wait=0` it gives 200
+        without that, and the caller should then call `confirm` for each session.
+      parameters:
+        - { name: dry_run, in: query, description: "Change nothing, and only refuse if the real call would.", schema: { type: boolean } }
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: array
+              minItems: 1
+              maxItems: 1024
+              items:
+                type: object
+                required: [session, public_key]
+                properties:
+                  session: { $ref: "#/components/schemas/Session" }
+                  public_key: { type: string, pattern: "^[0-9a-f]{64}$" }
+      responses: *replacements
+
+  /v1/replacements/undo:
+    post:
+      operationId: undoReplacements
+      summary: Give vehicles back the keys that these replacements ended
+      description: |
+        A vehicle that has been given another key since keeps that, and one that has been revoked stays so. It waits for the
+        store as `replaceTrackers` does.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: array
+              minItems: 1
+              maxItems: 1024
+              items:
+                type: object
+                required: [session, key]
+                properties:
+                  session: { $ref: "#/components/schemas/Session" }
+                  key: { type: string, pattern: "^[0-9a-f]{16}$", description: As the list gives it. }
+      responses: *replacements
+
   /v1/key-records:
     post:
       operationId: reinstateKeys
@@ -859,6 +921,19 @@ components:
         missing:
           description: Why `latest` was asked for and is not given, if it has any reports. Only `unavailable` is worth asking again.
           enum: [expired, erased, lost, unavailable]
+    Replacement:
+      type: object
+      required: [name, session, key, workshop, at_ms, first_seq, key_replacements, state, revoked]
+      properties:
+        name: { $ref: "#/components/schemas/Name" }
+        session: { $ref: "#/components/schemas/Session" }
+        key: { type: string, description: A fingerprint of the new key. }
+        workshop: { type: string }
+        at_ms: { $ref: "#/components/schemas/Time" }
+        first_seq: { type: integer, description: The first sequence number that the new tracker could write. }
+        key_replacements: { type: integer, description: "The session's count of replaced keys, with this one." }
+        state: { enum: [current, superseded, undone] }
+        revoked: { type: boolean, description: Whether the vehicle is revoked now. }
     Report:
       type: object
       required: [seq, received_ms, payload]

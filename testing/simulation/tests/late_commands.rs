@@ -56,6 +56,7 @@ fn a_late_copy_of_a_restores_revocation_does_not_end_the_key_that_was_given_afte
         public_key: None,
         key_serial: u8::MAX,
         revoked: true,
+        replacements: Vec::new(),
     };
     let leader = carry_out_with_a_late_copy(&mut world, log, Request::Reinstate(vec![record]));
     assert!(summary(&mut world).revoked);

@@ -165,6 +165,7 @@ fn registrations_that_come_all_at_once_make_no_huge_entry() {
             public_key: Some(key),
             name: Some(name),
             revoked: false,
+            replacements: Vec::new(),
         };
         let records = idle_vehicles(&world, nth).into_iter().map(record);
         world.command_once_at(leader, Request::Reinstate(records.collect()));

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 use wire::RootPublic;
 
-use crate::{Identity, Signed, Statement};
+use crate::{Identity, Limits, Signed, Statement, since_v2};
 
 /// An Ed25519 public key, like the root's.
 pub type VerifyingKey = RootPublic;
@@ -24,6 +24,13 @@ pub struct Credential {
     /// The number of the root that certified the key. It stops working when that root is retired.
     pub root: u8,
     pub revoked: bool,
+    /// Those in its certificate, if it has any.
+    #[serde(
+        default,
+        with = "since_v2",
+        skip_serializing_if = "since_v2::is_left_out"
+    )]
+    pub limits: Option<Box<Limits>>,
 }
 
 impl Statement for Credential {
@@ -39,7 +46,7 @@ impl Credential {
     /// Vehicles are known by their enroller's key. Two copies of the authority may each have given out its name, and
     /// neither record may displace the other.
     fn slot(&self) -> Slot {
-        let key = matches!(self.holder, Identity::Enroller(_)).then_some(self.key.0);
+        let key = self.holder.certifies_vehicles().then_some(self.key.0);
         (self.holder.clone(), key)
     }
 }
@@ -77,6 +84,12 @@ impl CredentialList {
         self.iter()
             .filter(|it| matches!(it.holder, Identity::Enroller(_)))
             .map(|it| it.key)
+    }
+
+    /// Likewise, with those of workshops.
+    pub fn certifiers_of_vehicles(&self) -> impl Iterator<Item = VerifyingKey> {
+        let records = self.iter().filter(|it| it.holder.certifies_vehicles());
+        records.map(|it| it.key)
     }
 
     pub fn insert(&mut self, record: Signed<Credential>) {

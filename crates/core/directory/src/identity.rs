@@ -27,6 +27,8 @@ pub enum Identity {
     Root(u8),
     /// May send commands to vehicles, and read no reports.
     Sender(String),
+    /// May give registered vehicles new trackers in the root's place, up to a limit.
+    Workshop(String),
 }
 
 impl Identity {
@@ -42,6 +44,7 @@ impl Identity {
             "enroller" => Some(Self::Enroller(name.into())),
             "provisioner" => Some(Self::Provisioner(name.into())),
             "sender" => Some(Self::Sender(name.into())),
+            "workshop" => Some(Self::Workshop(name.into())),
             "root" => name.parse().ok().map(Self::Root),
             _ => None,
         }
@@ -50,6 +53,11 @@ impl Identity {
     pub fn from_dns_name(dns_name: &str) -> Option<Self> {
         let (name, role) = dns_name.strip_suffix(".wrenfield")?.rsplit_once('.')?;
         Self::new(role, name)
+    }
+
+    /// Whether vehicles carry certificates that its key has signed. Its name must then never come to mean another key.
+    pub fn certifies_vehicles(&self) -> bool {
+        matches!(self, Self::Enroller(_) | Self::Workshop(_))
     }
 
     pub fn role_and_name(&self) -> (&'static str, String) {
@@ -62,6 +70,7 @@ impl Identity {
             Self::Provisioner(name) => ("provisioner", name.clone()),
             Self::Root(number) => ("root", number.to_string()),
             Self::Sender(name) => ("sender", name.clone()),
+            Self::Workshop(name) => ("workshop", name.clone()),
         }
     }
 }

@@ -15,10 +15,12 @@ mod query;
 mod raft;
 mod request;
 mod retry_budget;
+mod shard_request;
 mod status;
 mod storage;
 mod throttle;
 mod vehicles;
+mod workshop;
 
 pub use alarms::{Alarm, AlarmStatus};
 pub use counters::{Counters, Dropped};
@@ -36,6 +38,7 @@ pub use request::{
     Summary,
 };
 pub use retry_budget::RetryBudget;
+pub use shard_request::{ShardAnswer, ShardRequest};
 pub use status::{
     ArchiveProgress, ErasureStatus, Gap, GroupStatus, Health, HistoryStatus, LogStatus,
     OutstandingErasure, Rollback, ServerStatus, ShardStage, Slowness, TurnedAway,
@@ -46,3 +49,4 @@ pub use storage::{
 };
 pub use throttle::Throttle;
 pub use vehicles::{LatestReport, ListedVehicle, Missing, VehicleCursor, VehiclePage};
+pub use workshop::{ListedReplacement, Replacement, TrackerKey, WorkshopRefusal, WorkshopRequest};

@@ -215,6 +215,8 @@ pub enum Request {
     ConfirmBackup(SessionId),
     /// Names zones, or chooses a spread. The wait is for the control group, and not for the moves that follow.
     SetPlacement(directory::PlacementChange),
+    /// Answered with [`Answer::OfShard`], or with [`Answer::WaitingFor`] if the shard is silent.
+    AtShard(ShardId, Box<crate::ShardRequest>),
 }
 
 /// Who may write to a session, as a backup has it.
@@ -231,10 +233,17 @@ pub struct KeyRecord {
     pub key_serial: u8,
     /// Whether an operator has revoked that key.
     pub revoked: bool,
+    /// Those of its keys that workshops have replaced.
+    #[serde(
+        default,
+        with = "since_v2",
+        skip_serializing_if = "since_v2::is_left_out"
+    )]
+    pub replacements: Vec<crate::Replacement>,
 }
 
 impl KeyRecord {
-    /// This many make a body of under 1 MiB.
+    /// This many make a body of under 1 MiB, and each replacement adds 250 bytes.
     pub const MAX_IN_A_CALL: usize = 4096;
 }
 
@@ -261,6 +270,8 @@ pub enum Answer {
     Span(Span),
     /// For [`Query::Vehicles`].
     Vehicles(VehiclePage),
+    /// For [`Request::AtShard`].
+    OfShard(#[serde(serialize_with = "since_v2::variant")] crate::ShardAnswer),
 }
 
 /// A run of one session's reports, which [`Query::Reports`] can read.
@@ -532,6 +543,9 @@ pub enum Refusal {
         /// The one that has the hash.
         holder: SessionId,
     },
+    /// A tracker was not replaced, or not put back.
+    #[error(transparent)]
+    Workshop(#[serde(serialize_with = "since_v2::variant")] crate::WorkshopRefusal),
 }
 
 /// Why the store is not known to have a change.

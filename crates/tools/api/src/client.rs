@@ -657,7 +657,7 @@ impl Client {
         )
     }
 
-    fn request(&self, method: Method, path: &str) -> RequestBuilder {
+    pub(crate) fn request(&self, method: Method, path: &str) -> RequestBuilder {
         let url = format!("https://{}/v1/{path}", self.address);
         let (request, (name, value)) = (self.http.request(method, url), NO_WAIT_HEADER);
         match self.awaits_backups {
@@ -666,7 +666,7 @@ impl Client {
         }
     }
 
-    fn call<T: DeserializeOwned>(&self, request: RequestBuilder) -> Result<T, Error> {
+    pub(crate) fn call<T: DeserializeOwned>(&self, request: RequestBuilder) -> Result<T, Error> {
         serde_json::from_slice(&self.fetch(request)?).map_err(|cause| self.unreadable(cause))
     }
 

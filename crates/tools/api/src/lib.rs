@@ -16,9 +16,11 @@ pub mod credentials;
 pub mod feed;
 mod limiter;
 mod names;
+mod scope;
 pub mod share;
 mod trust;
 pub mod vehicles;
+pub mod workshop;
 
 pub use bodies::{
     BlockQuery, Compact, Erase, FreshRekey, NewRoot, NewServer, Page, Problem, Progress,
@@ -30,6 +32,7 @@ pub use counters::{Counters, HostCounters, PeerCounters, ProcessCounters, Socket
 pub use credentials::{Credentials, CredentialsError};
 pub use directory::Identity;
 pub use keys::{GroupTime, WallTime};
+pub use scope::Scope;
 pub use trust::{Ended, Holder, Revoked, group_name, serial_number};
 pub use types::{
     Alarm, AlarmStatus, ArchiveProbe, BackupDelay, BadName, BatchedReport, Check, Cursor, Dropped,

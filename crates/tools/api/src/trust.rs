@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, fmt, fs, io, path::Path};
 use directory::{Credential, CredentialList, Identity, VerifyingKey};
 use rustls::pki_types::CertificateDer;
 
-use crate::{CredentialsError, credentials::REVOKED_FILE};
+use crate::{CredentialsError, Scope, credentials::REVOKED_FILE};
 
 /// All of an Ed25519 public key's encoding but the key (RFC 8410, section 4).
 const ED25519_PREFIX: &[u8] = b"\x30\x2a\x30\x05\x06\x03\x2b\x65\x70\x03\x21\x00";
@@ -22,6 +22,8 @@ pub struct Holder {
     pub key: VerifyingKey,
     /// The group that it was issued in. Every group that is restored from another has the same root.
     pub group: u64,
+    /// What it is held to, beyond its role.
+    pub scope: Scope,
     /// The `serial` of the root's record of this key. A provisioner's word for it is not taken.
     serial: Option<u32>,
     /// The root that certified it, and the provisioner through which it did, if any.
@@ -38,14 +40,15 @@ impl Holder {
                 .strip_prefix(ED25519_PREFIX)?
                 .try_into()
                 .ok()?;
+            let uris = Vec::from_iter(parsed.valid_uri_names());
             Some((
-                parsed.valid_dns_names().find_map(Identity::from_dns_name)?,
+                (parsed.valid_dns_names()).find_map(|name| Scope::read(name, &uris))?,
                 wire::RootPublic(key),
                 parsed.valid_dns_names().find_map(group_named),
             ))
         };
         let certificate = chain.first()?;
-        let (identity, key, group) = read(certificate)?;
+        let ((identity, scope), key, group) = read(certificate)?;
         // OpenSSL's clients send the root too, which has no such name. A provisioner always has one.
         let provisioners = Vec::from_iter(chain[1..].iter().filter_map(read));
         // A provisioner can write any group into a certificate, but cannot change its own.
@@ -57,10 +60,11 @@ impl Holder {
             identity,
             key,
             group,
+            scope,
             serial: root_behind(certificate).and_then(|_| serial_in(certificate)),
             issuers: provisioners
                 .into_iter()
-                .map(|it| it.0)
+                .map(|((provisioner, _), ..)| provisioner)
                 .chain(chain.iter().filter_map(root_behind))
                 .collect(),
         })

@@ -93,17 +93,39 @@ impl Batch {
         public_key: Option<PublicKey>,
         tell_group: impl FnOnce(PublicKey) -> Result<u8, E>,
     ) -> Result<(), E> {
-        check_public_key(name, public_key)?;
-        let enrolled = certify(&self.enroller, name, session, public_key);
+        let enrolled = self.certify(name, session, public_key)?;
         let replacements = tell_group(enrolled.registration.public_key)?;
         self.ledger.record_key(
-            name,
+            name.as_str(),
             session,
             enrolled.registration.public_key,
             replacements,
         );
         self.hand_out(paths, name, enrolled)?;
         Ok(())
+    }
+
+    /// Certifies a new key for a vehicle's session, and records nothing.
+    pub fn certify(
+        &self,
+        name: &Name,
+        session: SessionId,
+        public_key: Option<PublicKey>,
+    ) -> Result<Enrolled, Error> {
+        check_public_key(name, public_key)?;
+        Ok(certify(&self.enroller, name, session, public_key))
+    }
+
+    /// Records the keys that the group has given these vehicles, each with the group's count of its replacements.
+    pub fn record_replaced(
+        mut self,
+        vehicles: &[Registration],
+        count_of: impl Fn(SessionId) -> u8,
+    ) -> Result<(), Error> {
+        for it in vehicles {
+            (self.ledger).record_key(&it.name, it.session, it.public_key, count_of(it.session));
+        }
+        self.ledger.commit()
     }
 
     fn hand_out(

@@ -3,14 +3,14 @@
 use std::path::Path;
 
 use api::{
-    Holder, Identity,
+    Holder, Identity, Scope,
     credentials::{CERTIFICATE_FILE, GROUP_FILE, KEY_FILE, ROOT_FILE},
 };
 use directory::VerifyingKey;
 use rcgen::{
     BasicConstraints, CertificateParams, DistinguishedName, DnType,
     ExtendedKeyUsagePurpose::{ClientAuth, ServerAuth},
-    GeneralSubtree, IsCa, Issuer, KeyPair, KeyUsagePurpose, NameConstraints, PKCS_ED25519,
+    GeneralSubtree, IsCa, Issuer, KeyPair, KeyUsagePurpose, NameConstraints, PKCS_ED25519, SanType,
     date_time_ymd,
 };
 use wire::{RootKey, Secret};
@@ -72,7 +72,7 @@ impl Certifier {
         Ok(Self {
             group: holder.group,
             issuer: Issuer::new(
-                params_for(&holder.identity, holder.group)?,
+                params_for(&holder.identity, &holder.scope, holder.group)?,
                 read_key(&folder.join(KEY_FILE))?,
             ),
             root_pem: files::read(&folder.join(ROOT_FILE))?.to_string(),
@@ -85,6 +85,7 @@ impl Certifier {
     pub fn issue(
         &self,
         identity: &Identity,
+        scope: &Scope,
         serial: Option<u32>,
         folder: &Path,
     ) -> Result<VerifyingKey, Error> {
@@ -95,7 +96,7 @@ impl Certifier {
         let key = KeyPair::from_pkcs8_der_and_sign_algo(&der[..].into(), &PKCS_ED25519)?;
         let public = RootKey::from_seed(seed.expose()).public();
 
-        let mut params = params_for(identity, self.group)?;
+        let mut params = params_for(identity, scope, self.group)?;
         params.serial_number = serial.map(|serial| api::serial_number(serial, public).into());
         let certificate = params.signed_by(&key, &self.issuer)?;
         files::write_secret(&folder.join(KEY_FILE), &Zeroizing::new(key.serialize_pem()))?;
@@ -128,12 +129,16 @@ fn read_key(file: &Path) -> Result<KeyPair, Error> {
         .map_err(|problem| Error::invalid(file, problem))
 }
 
-fn params_for(identity: &Identity, group: u64) -> Result<CertificateParams, Error> {
+fn params_for(identity: &Identity, scope: &Scope, group: u64) -> Result<CertificateParams, Error> {
     let mut params = timeless(identity.to_string());
     let shared_name = matches!(identity, Identity::Server(_)).then(|| Identity::ANY_SERVER.into());
-    let names = [identity.to_string(), api::group_name(group)];
+    let (own_name, uris) = scope.names_for(identity);
+    let names = [own_name, api::group_name(group)];
     let names = Vec::from_iter(names.into_iter().chain(shared_name));
     params.subject_alt_names = CertificateParams::new(names)?.subject_alt_names;
+    for uri in uris {
+        params.subject_alt_names.push(SanType::URI(uri.try_into()?));
+    }
     params.key_usages = vec![KeyUsagePurpose::DigitalSignature];
     params.use_authority_key_identifier_extension = true;
     match identity {
@@ -193,14 +198,17 @@ mod tests {
             signer.into_certifier(root_pem, 1),
             Identity::Provisioner("ops".into()),
         );
-        root.issue(&ops, Some(0), folder).unwrap();
+        root.issue(&ops, &Scope::default(), Some(0), folder)
+            .unwrap();
         let provisioner =
             Certifier::provisioner(folder, Credentials::load(folder).unwrap().holder()).unwrap();
 
         let server = Identity::Server(ServerId(4));
         let revoked = Revoked([(server.clone(), Ended::Before(2))].into());
         let is_refused = |certifier: &Certifier, serial| {
-            certifier.issue(&server, serial, folder).unwrap();
+            certifier
+                .issue(&server, &Scope::default(), serial, folder)
+                .unwrap();
             revoked.refuses(Credentials::load(folder).unwrap().holder())
         };
         assert!(

@@ -5,7 +5,7 @@
 
 use std::path::Path;
 
-use api::{Ended, Identity};
+use api::{Ended, Identity, Scope};
 use directory::{Credential, CredentialList, Signed};
 
 use crate::{
@@ -61,23 +61,36 @@ impl Authority {
     /// Writes a new key and certificate into `folder`. The record that is returned ends any earlier key of
     /// that name, once the group has it.
     pub fn issue(&self, holder: Identity, folder: &Path) -> Result<CredentialList, Error> {
+        self.issue_within(holder, &Scope::default(), folder)
+    }
+
+    /// Likewise, for a credential that is held to `scope`.
+    pub fn issue_within(
+        &self,
+        holder: Identity,
+        scope: &Scope,
+        folder: &Path,
+    ) -> Result<CredentialList, Error> {
         let _lock = self.lock()?;
         let earlier = self.credentials()?.get(&holder).map(|it| it.serial);
         // Vehicles and servers are known by their delegate, so its name must never come to mean another key.
-        if earlier.is_some() && matches!(holder, Identity::Enroller(_) | Identity::Provisioner(_)) {
+        if earlier.is_some()
+            && (holder.certifies_vehicles() || matches!(holder, Identity::Provisioner(_)))
+        {
             return Err(Error::DelegateExists(holder));
         }
         let serial = earlier.map_or(0, |serial| serial + 1);
         let key = self
             .servers
             .certifier
-            .issue(&holder, Some(serial), folder)?;
+            .issue(&holder, scope, Some(serial), folder)?;
         let record = CredentialList::from(vec![self.sign(Credential {
             holder: holder.clone(),
             serial,
             key,
             root: self.root.number,
             revoked: false,
+            limits: (*scope != Scope::default()).then(|| scope.limits().clone().into()),
         })]);
         self.save_credentials(&record)?;
 
@@ -89,7 +102,7 @@ impl Authority {
                 })?;
                 return Ok(record);
             }
-            Identity::Enroller(_) => {
+            _ if holder.certifies_vehicles() => {
                 let delegation = Delegation {
                     root: self.root.public(),
                     record: record.clone(),

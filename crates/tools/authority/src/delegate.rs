@@ -1,4 +1,4 @@
-//! An enroller: a key that certifies vehicles in the root's place, on a machine that can reach the group.
+//! An enroller or a workshop: a key that certifies vehicles in the root's place, on a machine that can reach the group.
 
 use std::path::{Path, PathBuf};
 
@@ -25,7 +25,7 @@ pub struct Delegate {
 }
 
 impl Delegate {
-    /// `None` if the credentials in `folder` are not an enroller's.
+    /// `None` if the credentials in `folder` are neither an enroller's nor a workshop's.
     pub fn open(folder: &Path) -> Result<Option<Self>, Error> {
         let file = folder.join(DELEGATION_FILE);
         file.exists()
@@ -40,6 +40,10 @@ impl Delegate {
 
     pub fn record(&self) -> &CredentialList {
         &self.delegation.record
+    }
+
+    pub fn is_a_workshop(&self) -> bool {
+        (self.record().iter()).any(|it| matches!(it.holder, api::Identity::Workshop(_)))
     }
 
     pub fn ledger(&self) -> PathBuf {

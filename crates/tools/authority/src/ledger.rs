@@ -173,14 +173,14 @@ impl Ledger {
             return Err(Error::SessionTaken(name.clone(), session));
         }
         self.chosen.remove(&in_any_shard(session));
-        self.record_key(name, session, key, 0);
+        self.record_key(name.as_str(), session, key, 0);
         Ok(())
     }
 
     /// Likewise, but the name may be here already.
     pub(crate) fn record_key(
         &mut self,
-        name: &Name,
+        name: &str,
         session: SessionId,
         key: PublicKey,
         replacements: u8,

@@ -221,7 +221,8 @@ impl Provisioner {
 
     pub(crate) fn write_server(&self, id: ServerId, server: &ServerPlan) -> Result<(), Error> {
         let folder = self.paths.server_folder(id);
-        self.certifier.issue(&Identity::Server(id), None, &folder)?;
+        self.certifier
+            .issue(&Identity::Server(id), &Default::default(), None, &folder)?;
         files::write_secret_json(&folder.join(FOUNDING_FILE), &self.founding)?;
 
         let config = config::server::Config {

@@ -126,7 +126,7 @@ impl Authority {
         };
         Root::load(number, key_file)?
             .into_certifier(&within, founding.group)?
-            .issue(&name, None, folder.path())?;
+            .issue(&name, &Default::default(), None, folder.path())?;
         Credentials::load(folder.path()).map_err(|problem| Error::invalid(folder.path(), problem))
     }
 
@@ -222,6 +222,7 @@ impl Authority {
             key,
             root: number,
             revoked: true,
+            limits: None,
         };
         let credentials = vec![self.sign(record)].into();
         Some(Statements {

@@ -8,7 +8,7 @@ use std::{
 
 use anyhow::{Context, ensure};
 use api::WallTime;
-use chrono::DateTime;
+use chrono::{DateTime, SecondsFormat};
 
 /// From 1973 to 5138. A present date in seconds or in microseconds is outside it, and so is a bare year.
 const PLAUSIBLE_MS: Range<u64> = 100_000_000_000..100_000_000_000_000;
@@ -30,6 +30,14 @@ pub fn moment(text: &str) -> anyhow::Result<WallTime> {
     )?;
     let now = SystemTime::UNIX_EPOCH.elapsed()?;
     Ok(WallTime::from_unix(now.saturating_sub(ago)))
+}
+
+/// In RFC 3339, to the second.
+pub fn date(time: WallTime) -> String {
+    let date = DateTime::from_timestamp_millis(time.0.try_into().unwrap_or(i64::MAX));
+    date.map_or(time.0.to_string(), |it| {
+        it.to_rfc3339_opts(SecondsFormat::Secs, true)
+    })
 }
 
 /// Like `15min` or `1h 30min`.

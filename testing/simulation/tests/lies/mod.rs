@@ -241,6 +241,7 @@ fn stir(world: &mut World, rng: &mut ChaCha8Rng) {
             public_key: (vehicle < 2).then_some(public_key),
             key_serial: 0,
             revoked: false,
+            replacements: Vec::new(),
         }]),
         30 => Request::CheckNames(vec![(session, "van".parse().unwrap())]),
         31 => Request::BlockName { within_prefix: 77 },

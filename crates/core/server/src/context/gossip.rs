@@ -344,6 +344,7 @@ mod tests {
             key: root.public(),
             root: 0,
             revoked: true,
+            limits: None,
         };
         let recoveries = directory::UnsafeRecoveries {
             servers: [ServerId(2)].into(),

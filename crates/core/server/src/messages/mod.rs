@@ -308,6 +308,7 @@ pub(crate) enum Call {
         /// Its name is blocked in the caller's directory, which may be later than the leader's.
         is_blocked: bool,
     },
+    AtShard(#[serde(serialize_with = "since_v2::variant")] Box<types::ShardRequest>),
 }
 
 /// Reports that a session had before it came to some shard. The answer is a page whose `end` means nothing, and which

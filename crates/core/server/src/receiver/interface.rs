@@ -63,13 +63,13 @@ impl Config {
             ..
         } = &*self.directory;
         let secret = self.secret.as_ref()?;
-        // Retired roots and revoked enrollers too: their vehicles that were registered in time go on working.
+        // Retired roots and revoked delegates too: their vehicles that were registered in time go on working.
         let issuers = self
             .directory
             .roots()
             .so_far()
             .map(|(_, root)| root)
-            .chain(signed.credentials.enrollers())
+            .chain(signed.credentials.certifiers_of_vehicles())
             .collect();
         Some((
             Arc::new(Keyring::new(secret, seeds, *schedule)),

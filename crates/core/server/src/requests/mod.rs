@@ -464,7 +464,7 @@ impl Call {
                 | Self::Reinstate(_)
                 | Self::ClearAlarms(_)
                 | Self::MarkHistoryLost
-        )
+        ) || matches!(self, Self::AtShard(it) if matches!(**it, types::ShardRequest::Workshop(_)))
     }
 
     fn is_for_every_prefix(&self) -> bool {

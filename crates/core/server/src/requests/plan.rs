@@ -164,6 +164,18 @@ fn plan_as_listed(
             };
             Ok((Call::Register(check), logs))
         }
+        Request::AtShard(..) if gossip.directory().group_version() < GroupVersion::V2 => {
+            Err(Refusal::NotFinalised)
+        }
+        Request::AtShard(shard, request) => match layout.shards.contains_key(&shard) {
+            true => Ok((Call::AtShard(request), [LogId::Shard(shard)].into())),
+            false => Err(Refusal::Unavailable(LogId::Shard(shard))),
+        },
+        Request::Reinstate(records)
+            if GroupVersion::needed_by(&records) > gossip.directory().group_version() =>
+        {
+            Err(Refusal::NotFinalised)
+        }
         Request::Reinstate(records) => {
             // A root that is getting a reserved prefix must have them before it serves.
             let logs = records.iter().map(|it| match it.session.prefix().root() {

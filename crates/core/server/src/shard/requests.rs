@@ -247,7 +247,7 @@ fn is_for_vehicles_or_readers(body: &RequestBody) -> bool {
         RequestBody::Verdicts(_) => true,
         RequestBody::Call { call, .. } => match call {
             Call::Query(query) => !matches!(query.kind(), QueryKind::Session | QueryKind::Admin),
-            Call::GrantNonces | Call::Inherited(_) | Call::Onward(_) => true,
+            Call::GrantNonces | Call::Inherited(_) | Call::Onward(_) | Call::AtShard(_) => true,
             _ => false,
         },
     }

@@ -20,7 +20,7 @@ use super::{
     shares::{Share, Taken},
 };
 
-/// For the whole of a request's body, which is a mebibyte at most.
+/// For the whole of a request's body, which is seldom over a mebibyte.
 const BODY_TIMEOUT: Duration = Duration::from_secs(30);
 /// An answer this short costs no more than its connection does, and a caller with no room left must be told so.
 pub const FREE_ANSWER_BYTES: u64 = 8 << 10;

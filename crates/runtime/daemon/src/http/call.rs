@@ -10,10 +10,14 @@ use tokio::{
     sync::{OwnedSemaphorePermit, oneshot},
     time,
 };
+use types::{ShardAnswer, ShardRequest};
+use wire::ShardId;
 
 use super::{
     Access,
+    access::LatestAccess,
     bodies::FREE_ANSWER_BYTES,
+    routes::Failure,
     shares::{Share, Taken},
 };
 use crate::{
@@ -162,6 +166,7 @@ fn bytes_in(answer: &Answer) -> usize {
 #[derive(Clone)]
 pub struct Caller {
     inbox: inbox::Sender,
+    access: LatestAccess,
     pub holder: Arc<Holder>,
     pub share: Share,
     /// How long it will wait for each call.
@@ -172,9 +177,10 @@ pub struct Caller {
 
 impl Caller {
     /// Each call that the loop has yet to answer counts against `share`. With none left, it is told to try again.
-    pub fn new(inbox: inbox::Sender, holder: Holder, share: Share) -> Self {
+    pub fn new(inbox: inbox::Sender, holder: Holder, share: Share, access: LatestAccess) -> Self {
         Self {
             inbox,
+            access,
             holder: Arc::new(holder),
             share,
             timeout: TIMEOUT,
@@ -184,6 +190,25 @@ impl Caller {
 
     pub fn is_admin(&self) -> bool {
         matches!(self.holder.identity, Identity::Admin(_))
+    }
+
+    /// This server's copy, with no trip to the loop.
+    pub fn directory(&self) -> Result<Arc<Directory>, Unavailable> {
+        let directory = self.access.borrow().as_ref().map(|it| it.directory.clone());
+        directory.ok_or(Unavailable::NotRunning)
+    }
+
+    /// A shard that is silent, or that has split, is worth asking again.
+    pub async fn ask_shard(
+        &self,
+        shard: ShardId,
+        request: ShardRequest,
+    ) -> Result<ShardAnswer, Failure> {
+        let request = Request::AtShard(shard, request.into());
+        match self.call(|it| Call::Ask(request, it)).await?? {
+            Answer::OfShard(answer) => Ok(answer),
+            _ => Err(Refusal::Unavailable(LogId::Shard(shard)).into()),
+        }
     }
 
     pub async fn call<T>(&self, make: impl FnOnce(Responder<T>) -> Call) -> Result<T, Unavailable> {

@@ -153,7 +153,7 @@ async fn admit(socket: TcpStream, gate: Arc<Gate>) -> Option<()> {
     };
     match place {
         Some(place) => thread.spawn(async move {
-            let caller = Caller::new(gate.inbox.clone(), holder, share.clone());
+            let caller = Caller::new(gate.inbox.clone(), holder, share.clone(), access.clone());
             let router = gate
                 .router
                 .clone()

@@ -15,6 +15,7 @@ mod stalls;
 #[cfg(test)]
 mod tests;
 mod vehicles;
+mod workshops;
 
 use std::{
     io,

@@ -41,6 +41,12 @@ fn may_call(who: &Identity, method: &Method, route: &str) -> bool {
             "/v1/health" | "/v1/directory" | "/v1/vehicles/{name}" | "/v1/sessions/{session}",
         ) => true,
         (Identity::Sender(_), true, "/v1/health" | "/v1/directory" | "/v1/vehicles/{name}") => true,
+        (Identity::Workshop(_), true, "/v1/health" | "/v1/directory" | "/v1/vehicles/{name}") => {
+            true
+        }
+        (Identity::Workshop(_), false, "/v1/replacements" | "/v1/sessions/{session}/confirm") => {
+            method == Method::POST
+        }
         _ => false,
     }
 }

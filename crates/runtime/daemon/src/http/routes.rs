@@ -25,12 +25,14 @@ use wire::{Fingerprint, SessionId};
 use super::{
     bodies,
     call::{Call, Caller, Snapshot, Unavailable},
-    confirmation, metrics, reports, roles, vehicles,
+    confirmation, metrics, reports, roles, vehicles, workshops,
 };
 
 /// The longest usual body describes one server.
 const MAX_BODY_BYTES: usize = 16 << 10;
 const MAX_BATCH_BYTES: usize = 1 << 20;
+/// With room for all the replacements that several shards can have on record.
+const MAX_KEY_RECORDS_BYTES: usize = 32 << 20;
 
 pub type Api = Extension<Caller>;
 pub type Reply = Result<Response, Failure>;
@@ -208,7 +210,17 @@ pub fn routes() -> Vec<(&'static str, MethodRouter)> {
         (
             "/v1/key-records",
             post(async |api, Json(records)| ask(api, Request::Reinstate(records)).await)
+                .layer(DefaultBodyLimit::max(MAX_KEY_RECORDS_BYTES)),
+        ),
+        (
+            "/v1/replacements",
+            get(workshops::list)
+                .post(workshops::replace)
                 .layer(DefaultBodyLimit::max(MAX_BATCH_BYTES)),
+        ),
+        (
+            "/v1/replacements/undo",
+            post(workshops::undo).layer(DefaultBodyLimit::max(MAX_BATCH_BYTES)),
         ),
         ("/v1/sessions/{session}/key", put(replace_key)),
         ("/v1/sessions/{session}/revoke", post(revoke)),
@@ -573,6 +585,7 @@ async fn ask(Extension(caller): Api, request: Request) -> Reply {
             | Answer::Found(_)
             | Answer::Roots(_)
             | Answer::Span(_)
+            | Answer::OfShard(_)
             | Answer::Vehicles(_) => {
                 unreachable!("the calls that read reports take their own answers")
             }

@@ -661,6 +661,7 @@ fn every_route_is_closed_to_ended_keys_and_to_every_role_that_is_not_listed_for_
         issue(&group, "enroller", "factory"),
         issue(&group, "scraper", "s"),
     );
+    let workshop = issue(&group, "workshop", "leeds");
     let served = Served::by(&me);
     served.follow(&group, &me);
     let address = served.address;
@@ -706,6 +707,16 @@ fn every_route_is_closed_to_ended_keys_and_to_every_role_that_is_not_listed_for_
             "GET /v1/sessions/{session}",
             "GET /v1/vehicles/{name}",
             "POST /v1/vehicles"
+        ]
+    );
+    assert_eq!(
+        open_to(&workshop),
+        [
+            "GET /v1/directory",
+            "GET /v1/health",
+            "GET /v1/vehicles/{name}",
+            "POST /v1/replacements",
+            "POST /v1/sessions/{session}/confirm"
         ]
     );
 }

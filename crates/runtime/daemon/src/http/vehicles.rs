@@ -12,9 +12,10 @@ use axum::{
 };
 use futures_util::{StreamExt, stream, stream::FuturesUnordered};
 use server::{Answer, Query};
+use wire::ShardId;
 
 use super::{
-    call::{Call, Caller},
+    call::Caller,
     reports::{MAX_WAITS, STREAM, ask, wants_a_stream},
     routes::{Api, Failure, Reply},
 };
@@ -58,23 +59,25 @@ pub async fn list(
     Ok(([(CONTENT_TYPE, STREAM)], Body::from_stream(lines)).into_response())
 }
 
+async fn first_page(caller: &Caller) -> Result<VehiclePage, Failure> {
+    let shards = open_shards(caller).await?.into_iter();
+    Ok(VehiclePage {
+        vehicles: Vec::new(),
+        next: shards.map(|it| VehicleCursorText(it.into())).collect(),
+    })
+}
+
 /// This server's directory may be stale. A shard that has split since leads to its children, but nothing would lead
 /// to a new site's root, so the group is asked for those.
-async fn first_page(caller: &Caller) -> Result<VehiclePage, Failure> {
+pub async fn open_shards(caller: &Caller) -> Result<Vec<ShardId>, Failure> {
     let Answer::Roots(roots) = ask(caller, Query::Roots, 0).await? else {
         unreachable!("the roots were asked for")
     };
-    let directory = caller.call(Call::Look).await?.directory;
+    let directory = caller.directory()?;
     let mut shards = Vec::from_iter(directory.layout.open_shards());
     let known = BTreeSet::from_iter(shards.iter().map(|it| it.prefix().root()));
     shards.extend(roots.into_iter().filter(|it| !known.contains(it)));
-    Ok(VehiclePage {
-        vehicles: Vec::new(),
-        next: shards
-            .into_iter()
-            .map(|it| VehicleCursorText(it.into()))
-            .collect(),
-    })
+    Ok(shards)
 }
 
 async fn page(

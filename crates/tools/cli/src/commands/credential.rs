@@ -14,6 +14,7 @@ use api::{Health, Identity, PublicDirectory};
 use authority::{Authority, Paths, read_credential_list};
 use directory::{CredentialList, GroupVersion, Member, ServerId};
 
+use super::limits::{self, LimitFlags};
 use crate::{
     consent::Consent,
     group::{Group, PROBE_TIMEOUT, Target, find_server, local_members},
@@ -56,6 +57,8 @@ struct Issue {
     #[arg(long)]
     replace: bool,
     #[command(flatten)]
+    limits: LimitFlags,
+    #[command(flatten)]
     consent: Consent,
     #[command(flatten)]
     target: Target,
@@ -71,6 +74,8 @@ enum Role {
     Scraper,
     /// May enrol vehicles without the root key
     Enroller,
+    /// May replace vehicles' trackers without the root key, up to a limit
+    Workshop,
     /// May certify new servers without the root key
     Provisioner,
     /// May send commands to vehicles, and read no reports
@@ -170,10 +175,12 @@ impl Issue {
             }
         }
         let holder = self.holder(&authority)?;
+        let scope = self.limits.scope_for(&holder)?;
         // The record would be in every list that this folder gives the group, which would refuse them all.
         let version = seen.map_or(authority.directory().group_version(), |it| it.group_version);
         ensure!(
-            GroupVersion::needed_by(&holder) <= version,
+            version >= GroupVersion::V2
+                || GroupVersion::needed_by(&holder) <= version && scope == Default::default(),
             api::Refusal::NotFinalised
         );
         let is_server = matches!(holder, Identity::Server(_));
@@ -213,7 +220,7 @@ impl Issue {
         }
 
         authority.note_credentials(&theirs)?;
-        let record = authority.issue(holder.clone(), &folder)?;
+        let record = authority.issue_within(holder.clone(), &scope, &folder)?;
         println!("issued {holder} in {}", folder.display());
         if is_server {
             println!(
@@ -246,6 +253,7 @@ impl Issue {
             Role::Enroller => Identity::Enroller,
             Role::Provisioner => Identity::Provisioner,
             Role::Sender => Identity::Sender,
+            Role::Workshop => Identity::Workshop,
         };
         // It becomes one label of a DNS name.
         let is_allowed =
@@ -317,12 +325,19 @@ impl List {
             } else {
                 state.into()
             };
-            [name, role.into(), hex::encode(&it.key.0[..8]), state]
+            let limits = it.limits.as_deref().map_or("-".into(), limits::describe);
+            [
+                name,
+                role.into(),
+                hex::encode(&it.key.0[..8]),
+                limits,
+                state,
+            ]
         };
         println!(
             "{}",
             text::table(
-                ["NAME", "ROLE", "KEY", "STATE"],
+                ["NAME", "ROLE", "KEY", "LIMITS", "STATE"],
                 &Vec::from_iter(all.iter().map(row))
             )
             .trim_end()
@@ -375,6 +390,11 @@ impl Revoke {
         );
         println!("revoked {holder}");
 
+        if let Identity::Workshop(name) = &holder {
+            println!(
+                "the trackers that it fitted still work; `wrenfield replacements --workshop {name}` lists them, and can undo them"
+            );
+        }
         if matches!(holder, Identity::Provisioner(_)) {
             paths.distrust_provisioner(&holder)?;
             println!(

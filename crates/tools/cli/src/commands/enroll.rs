@@ -18,6 +18,7 @@ use super::register::{
     TAKEN_MEANWHILE, check_names_are_free, ensure_none, register_all_that_may_be,
     register_if_reachable,
 };
+use super::workshop::Workshop;
 use crate::{
     atomic_file::AtomicFile,
     group::{Target, unknown_vehicle},
@@ -45,14 +46,14 @@ pub struct Enroll {
     /// Certify this X25519 key, so that the private one never leaves the vehicle
     #[arg(long, value_name = "HEX", value_parser = public_key)]
     public_key: Option<PublicKey>,
-    /// Give an enrolled vehicle's session and history to a new device. The old key stops at once, and any
-    /// revocation ends. This needs the root key and the group
+    /// Give an enrolled vehicle's session and history to a new device. The old key stops at once, and the
+    /// group must be reachable. This needs a workshop's credentials, or the root key, which also ends any revocation
     // It keeps a vehicle's history across a change of device. The gain was not measured. Off by default, since a
     // repeated name would otherwise silence a working device. Turn it on when the device is replaced or its key is
     // lost. See journal/bug-077-replace-left-a-vehicle-revoked.md.
-    #[arg(long, conflicts_with_all = ["csv", "home"])]
+    #[arg(long, conflicts_with = "home")]
     replace: bool,
-    /// Enrol every vehicle in this file, or none. Its header is `name`, and if you like `home` and `public_key`
+    /// Enrol every vehicle in this file, or none, or with --replace give each a new device. Its header is `name`, and if you like `home` and `public_key`
     #[arg(long, value_name = "FILE", requires = "out", conflicts_with_all = ["name", "public_key"])]
     csv: Option<PathBuf>,
     /// The new file for the fleet's credentials: a line of JSON for each, {name, session, credentials}
@@ -74,6 +75,10 @@ impl Enroll {
             return self.replace_key(paths);
         }
         if let Some(delegate) = Delegate::open(&self.target.credentials(paths))? {
+            ensure!(
+                !delegate.is_a_workshop(),
+                "a workshop may only replace trackers; give --replace, or use an enroller's credentials"
+            );
             let mut group = self.target.connect(paths)?;
             group.avoid_the_removed()?;
             let directory = group.ask(api::Client::directory)?;
@@ -162,12 +167,12 @@ impl Enroll {
     }
 
     fn replace_key(&self, paths: &Paths) -> anyhow::Result<()> {
-        let word = self.name.as_ref().expect("it is required without --csv");
-        ensure!(
-            Delegate::open(&self.target.credentials(paths))?.is_none(),
-            "an enroller cannot replace a key, or it could take over any vehicle. That needs the root key: run \
-             `wrenfield enroll {word} --replace` where the group's authority folder is, with an admin's credentials"
-        );
+        if let Some(delegate) = Delegate::open(&self.target.credentials(paths))? {
+            return self.replace_as_a_workshop(&delegate, paths);
+        }
+        let word = self.name.as_ref().context(
+            "only a workshop replaces trackers from a file; `wrenfield credential issue workshop NAME` makes one",
+        )?;
         let mut authority = Authority::open(paths.dir())?;
         let mut group = self.target.connect(paths)?;
         Survey::take(&authority, &mut group)?.agree_to_enroll(&mut authority, &mut group)?;
@@ -217,6 +222,27 @@ impl Enroll {
         println!(
             "replaced the key of {name}; session {session} and its history stay, and {stopped} key has stopped"
         );
+        self.say_where_credentials_are(paths, name);
+        Ok(())
+    }
+
+    fn replace_as_a_workshop(&self, delegate: &Delegate, paths: &Paths) -> anyhow::Result<()> {
+        ensure!(
+            delegate.is_a_workshop(),
+            "an enroller cannot replace a key, or it could take over any vehicle. That needs the root key, or a \
+             workshop's credentials, which `wrenfield credential issue workshop NAME` makes"
+        );
+        let connect = || Workshop::connect(delegate, &self.target, paths);
+        if let (Some(csv), Some(out)) = (&self.csv, &self.out) {
+            let rows = spreadsheet::read(csv, ["name", "public_key"], |[name, key]| {
+                let name = name.context("it has no name")?.parse()?;
+                Ok((name, key.map(public_key).transpose()?))
+            });
+            let rows = rows.context("no tracker was replaced")?;
+            return connect()?.replace_all(&rows, out);
+        }
+        let name = self.name.as_ref().expect("it is required without --csv");
+        connect()?.replace_one(paths, name, self.public_key)?;
         self.say_where_credentials_are(paths, name);
         Ok(())
     }

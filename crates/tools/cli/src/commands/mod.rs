@@ -19,6 +19,7 @@ mod health;
 mod init;
 mod inspect;
 mod keys;
+mod limits;
 mod membership;
 mod page;
 mod placement;
@@ -42,6 +43,7 @@ mod up;
 mod upgrade;
 mod vehicle;
 mod vehicles;
+mod workshop;
 
 use std::process::ExitCode;
 
@@ -70,6 +72,7 @@ pub enum Command {
     DeclareWiped(declare_wiped::DeclareWiped),
     Confirm(confirm::Confirm),
     Credential(credential::Credential),
+    Replacements(workshop::Replacements),
     Retain(retain::Retain),
     Redundancy(redundancy::Redundancy),
     Compact(compact::Compact),
@@ -138,6 +141,7 @@ impl Command {
             Self::DeclareWiped(command) => command.run(paths),
             Self::Confirm(command) => command.run(paths),
             Self::Credential(command) => command.run(paths),
+            Self::Replacements(command) => command.run(paths),
             Self::Recover(command) => command.run(paths),
             Self::Restore(command) => command.run(paths),
             Self::Root(command) => command.run(paths),

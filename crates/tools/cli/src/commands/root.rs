@@ -77,7 +77,7 @@ struct Roll {
 /// registers every vehicle in the authority's list, and afterwards names each that is in no list or has another key.
 #[derive(clap::Args)]
 struct Retire {
-    /// An enroller's vehicles.csv. Give one for each enroller that there has been
+    /// An enroller's or a workshop's vehicles.csv. Give one for each that there has been
     #[arg(long = "vehicles", value_name = "FILE")]
     lists: Vec<PathBuf>,
     /// The old root was stolen, so revoke the vehicles that are in no list, or whose keys were replaced off the record. It names them, and asks first
@@ -174,9 +174,11 @@ impl Roll {
         println!(
             "  wrenfield credential issue ROLE NAME --replace, for each admin, reader and scraper"
         );
-        println!("  issue enrollers and provisioners under new names, and revoke the old ones");
         println!(
-            "  wrenfield root retire, with --stolen if it was, and --vehicles for each enroller's list"
+            "  issue enrollers, workshops and provisioners under new names, and revoke the old ones"
+        );
+        println!(
+            "  wrenfield root retire, with --stolen if it was, and --vehicles for each enroller's and workshop's list"
         );
         println!(
             "Any copy of {} must be made again.",
@@ -364,16 +366,18 @@ impl Retire {
 
         crate::archiving::ask_if_gone_back(&mut group, &self.consent)?;
 
-        // The authority's comes last, since only it has the keys that have been replaced.
+        // Of two lists that have a vehicle, the one that has counted more replacements has its key.
         let own_list = Some(paths.ledger()).filter(|it| it.exists());
         let (mut ours, mut replacements) = (BTreeMap::new(), BTreeMap::new());
         for list in self.lists.iter().chain(&own_list) {
-            replacements.extend(authority::read_key_replacements(list)?);
-            ours.extend(
-                authority::read_ledger(list)?
-                    .into_iter()
-                    .map(|it| (it.session, it)),
-            );
+            let counts = authority::read_key_replacements(list)?;
+            for vehicle in authority::read_ledger(list)? {
+                let (session, count) = (vehicle.session, counts[&vehicle.session]);
+                if replacements.get(&session) <= Some(&count) {
+                    replacements.insert(session, count);
+                    ours.insert(session, vehicle);
+                }
+            }
         }
         let pinned = ours.len() - pin_keys(&mut group, &ours)?.len();
         println!("registered the keys of {}", text::count(pinned, "vehicle"));

@@ -46,4 +46,5 @@ mod stale_folders;
 mod theft;
 mod unsafe_recovery;
 mod vehicles;
+mod workshops;
 mod zones;

@@ -1,14 +1,18 @@
 //! A shard's replicated metadata: its key step, its nonce grants, its target voters and the operator's commands
 //! that it has seen. Only a [`Command`] changes it.
 
-use std::collections::VecDeque;
+use std::{collections::VecDeque, sync::Arc};
 
 use directory::{Child, GroupVersion, ManifestChange, REPLICAS, ServerId, since_v2};
 use keys::{GroupTime, SeriesRank};
 use serde::{Deserialize, Serialize};
 use wire::{MAX_STEPS_PER_TICKET, SessionId, SignedHandshakeKey};
 
-use super::{retirement::Retirement, stage::Handover};
+use super::{
+    retirement::Retirement,
+    stage::Handover,
+    workshops::{WorkshopChange, Workshops},
+};
 use crate::time::Era;
 
 /// More than a period may have. A rekey is repeated to every shard for as long as any is down,
@@ -67,6 +71,8 @@ pub(crate) struct Ledger {
     /// The shard's gate. It follows the directory's by a command, so that every replica switches at the same entry.
     #[serde(with = "since_v2")]
     pub version: GroupVersion,
+    #[serde(with = "since_v2")]
+    pub workshops: Arc<Workshops>,
 }
 
 /// The copy of the disks that a log went on from. A rehearsal that is restored again is still on the same one.
@@ -177,6 +183,7 @@ pub(crate) enum Command {
     ),
     /// `None` stands for every session.
     ClearAlarms(#[serde(serialize_with = "since_v2::variant")] Option<SessionId>),
+    Workshop(#[serde(serialize_with = "since_v2::variant")] WorkshopChange),
 }
 
 impl Ledger {
@@ -277,7 +284,11 @@ impl Ledger {
     pub fn apply(&mut self, command: &Command) {
         match *command {
             Command::NameLog(number) => _ = self.log_number.get_or_insert(number),
-            Command::Open(ref handover) => self.inherit(&handover.ledger),
+            Command::Open(ref handover) => {
+                self.inherit(&handover.ledger);
+                self.workshops = handover.ledger.workshops.for_child(handover.bucket).into();
+            }
+            Command::Workshop(ref change) => Arc::make_mut(&mut self.workshops).apply(change),
             Command::EndTickets {
                 series,
                 ref rollovers,

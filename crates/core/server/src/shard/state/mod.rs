@@ -28,6 +28,7 @@ pub mod stage;
 mod table;
 pub mod timeline;
 mod unknown;
+pub mod workshops;
 
 use std::{ops::Range, sync::Arc};
 

@@ -239,7 +239,9 @@ impl Restored {
         state.unknown = state.lost_spans().collect();
         // With no era, its first leader ends every ticket and takes up the new group's series.
         let expire_before = state.ledger.expire_before;
+        let workshops = state.ledger.workshops;
         state.ledger = Ledger::default();
+        state.ledger.workshops = workshops;
         (state.ledger.expire_before, state.ledger.log_number) = (expire_before, log_number);
         if let Some(children) = children {
             // Only an import that is under way looks at the id.
@@ -333,6 +335,7 @@ fn revoked(&(mut row): &session_snapshot::Row) -> session_snapshot::Row {
 
 /// Who may write to each session at a shard's checkpoint, for those that are revoked or have a key on record.
 pub fn key_records_at(checkpoint: &Checkpoint) -> impl Iterator<Item = KeyRecord> {
+    let workshops = State::at(checkpoint).ledger.workshops;
     let record = move |row| {
         let (id, session): (SessionId, _) =
             (session_snapshot::id_in(row), session_snapshot::decode(row));
@@ -342,6 +345,7 @@ pub fn key_records_at(checkpoint: &Checkpoint) -> impl Iterator<Item = KeyRecord
             public_key: session.public_key,
             key_serial: session.generation.key_replacements(),
             revoked: session.revoked,
+            replacements: workshops.of(id).to_vec(),
         }
     };
     checkpoint

@@ -3,12 +3,13 @@
 
 use std::mem;
 
-use directory::{Asked, Erasure, ErasureScope};
+use directory::{Asked, Erasure, ErasureScope, GroupVersion};
+use types::{ShardAnswer, ShardRequest};
 use wire::{Fingerprint, Prefix, SessionId};
 
 use super::leader::{Leader, LeaderView};
 use crate::{
-    KeyRecord, Refusal,
+    Answer, KeyRecord, Refusal,
     context::{Context, LEASE},
     messages::{Call, Reply},
     shard::state::{Command, Stage, entry::Record},
@@ -42,6 +43,21 @@ impl Leader {
                 }
             }
             Call::ClearAlarms(session) => return self.clear_alarms(session, view),
+            // The caller's directory is on version 2, so this log soon will be, and the call is repeated.
+            Call::AtShard(ref request) if self.ledger.version >= GroupVersion::V2 => {
+                let answer = match &**request {
+                    ShardRequest::Workshop(request) => (self.serve_workshop(request, view))
+                        .map(|it| it.map(ShardAnswer::Replacements)),
+                };
+                return Some(
+                    answer.map_or(Reply::Done, |it| Reply::Answer(it.map(Answer::OfShard))),
+                );
+            }
+            Call::Reinstate(ref records)
+                if GroupVersion::needed_by(records) > self.ledger.version =>
+            {
+                return None;
+            }
             Call::Reinstate(ref records) => records.iter().for_each(|it| self.reinstate(it, view)),
             Call::Erase {
                 session,
@@ -79,6 +95,11 @@ impl Leader {
         let id = record.session;
         if !self.stage.accepts(id) {
             return;
+        }
+        for replacement in record.replacements.iter().filter(|it| it.session == id) {
+            if self.ledger.version >= GroupVersion::V2 {
+                self.restate_replacement(replacement, view);
+            }
         }
         let ours = self.session(id, view);
         let Some(keys_ahead) = ours.generation.keys_behind(record.key_serial) else {
@@ -120,7 +141,12 @@ impl Leader {
         Ok(())
     }
 
-    fn give_key(&mut self, id: SessionId, public_key: Fingerprint, view: &LeaderView<'_>) {
+    pub(super) fn give_key(
+        &mut self,
+        id: SessionId,
+        public_key: Fingerprint,
+        view: &LeaderView<'_>,
+    ) {
         let mut session = self.session(id, view);
         self.meter.forgive(id);
         let record = Record::ReplaceKey {
@@ -237,7 +263,7 @@ impl Leader {
         }
     }
 
-    fn revoke(&mut self, id: SessionId, view: &LeaderView<'_>) {
+    pub(super) fn revoke(&mut self, id: SessionId, view: &LeaderView<'_>) {
         let mut session = self.session(id, view);
         if !mem::replace(&mut session.revoked, true) {
             self.draft.push(&Record::Revoke { session: id });

@@ -18,6 +18,7 @@ mod refusals;
 mod registration;
 mod reorder;
 mod traffic;
+mod workshops;
 
 use wire::SessionId;
 

@@ -90,6 +90,7 @@ impl LostSites {
                     public_key: None,
                     key_serial,
                     revoked: true,
+                    replacements: Vec::new(),
                 });
             }
         }

@@ -24,6 +24,7 @@ pub struct Van {
     /// Every report that it has made, in order.
     pub reports: Vec<String>,
     pub hellos_answered: usize,
+    pub is_told_it_is_revoked: bool,
     pub acks: Vec<Acked>,
     socket: UdpSocket,
     started: Instant,
@@ -50,6 +51,7 @@ impl Van {
             vehicle,
             reports: vec![],
             hellos_answered: 0,
+            is_told_it_is_revoked: false,
             acks: vec![],
             socket,
             started: Instant::now(),
@@ -111,6 +113,7 @@ impl Van {
             .unwrap()
         {
             Event::Welcomed { .. } => self.hellos_answered += 1,
+            Event::Revoked => self.is_told_it_is_revoked = true,
             Event::Acked(acked) => self.acks.push(acked),
             _ => {}
         }

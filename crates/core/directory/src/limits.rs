@@ -1,0 +1,12 @@
+//! What a credential is held to, beyond its role.
+
+use serde::{Deserialize, Serialize};
+
+/// Servers go by the copy in the certificate, so a limit holds before any record has reached them. A certificate with a
+/// limit that a server does not know is refused.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Limits {
+    /// How many trackers a workshop may replace in any 24 hours.
+    pub replacements_a_day: Option<u32>,
+}

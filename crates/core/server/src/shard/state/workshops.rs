@@ -1,0 +1,182 @@
+//! The trackers that workshops have replaced in this shard, and in one shard of the group, how many each has replaced lately.
+
+use std::{collections::BTreeMap, ops::Range, time::Duration};
+
+use directory::Bucket;
+use keys::WallTime;
+use serde::{Deserialize, Serialize};
+use types::Replacement;
+use wire::{Fingerprint, SessionId};
+
+/// Twice the sessions of a shard of the full fleet, in about 400 KB of each checkpoint. One more displaces the oldest.
+const MAX_RECORDED: usize = 8192;
+/// A leader makes no replacement that would displace a younger one, so a thief cannot hide its own.
+const KEPT_AT_LEAST: Duration = Duration::from_secs(90 * 24 * 3600);
+const DAY: Duration = Duration::from_secs(24 * 3600);
+
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Workshops {
+    /// By session, and then in the order in which they were made.
+    replacements: Vec<Replacement>,
+    /// The keys that count against each workshop's limit, and since when.
+    counted: BTreeMap<String, BTreeMap<u64, WallTime>>,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) enum WorkshopChange {
+    /// One that is on record already can only become undone.
+    Record(Replacement),
+    Count {
+        workshop: String,
+        keys: Vec<Fingerprint>,
+        at: WallTime,
+    },
+}
+
+impl Workshops {
+    pub fn apply(&mut self, change: &WorkshopChange) {
+        match change {
+            WorkshopChange::Record(record) => self.record(record),
+            WorkshopChange::Count { workshop, keys, at } => {
+                self.counted.retain(|_, keys| {
+                    keys.retain(|_, since| at.since(*since) < DAY);
+                    !keys.is_empty()
+                });
+                let counted = self.counted.entry(workshop.clone()).or_default();
+                counted.extend(keys.iter().map(|key| (key.0.get(), *at)));
+            }
+        }
+    }
+
+    fn record(&mut self, record: &Replacement) {
+        let places = self.places_of(record.session);
+        let its = &mut self.replacements[places.clone()];
+        if let Some(known) = its.iter_mut().find(|it| it.key == record.key) {
+            return known.undone |= record.undone;
+        }
+        // A restore may bring back one that is older than some that are here.
+        let earlier = its.partition_point(|it| it.at <= record.at);
+        self.replacements
+            .insert(places.start + earlier, record.clone());
+        if self.replacements.len() > MAX_RECORDED {
+            let oldest = (0..self.replacements.len()).min_by_key(|&it| self.replacements[it].at);
+            self.replacements.remove(oldest.expect("there are many"));
+        }
+    }
+
+    fn places_of(&self, session: SessionId) -> Range<usize> {
+        let all = &self.replacements;
+        let start = all.partition_point(|it| it.session < session);
+        start..start + all[start..].partition_point(|it| it.session == session)
+    }
+
+    pub fn all(&self) -> &[Replacement] {
+        &self.replacements
+    }
+
+    /// Oldest first.
+    pub fn of(&self, session: SessionId) -> &[Replacement] {
+        &self.replacements[self.places_of(session)]
+    }
+
+    pub fn find(&self, session: SessionId, key: Fingerprint) -> Option<&Replacement> {
+        self.of(session).iter().find(|it| it.key == key)
+    }
+
+    /// The key that a session should have in place of `current`, once every undone replacement is taken back.
+    pub fn key_before_undone(&self, session: SessionId, current: Fingerprint) -> Fingerprint {
+        let undone = self.of(session).iter().rev().filter(|it| it.undone);
+        undone.fold(current, |key, it| match it.key == key {
+            true => it.previous,
+            false => key,
+        })
+    }
+
+    pub fn has_room_for(&self, count: usize, now: WallTime) -> bool {
+        let is_recent = |it: &&Replacement| now.since(it.at) < KEPT_AT_LEAST;
+        self.replacements.iter().filter(is_recent).count() + count <= MAX_RECORDED
+    }
+
+    /// The keys that count against a workshop's limit now.
+    pub fn counted_for(&self, workshop: &str, now: WallTime) -> impl Iterator<Item = u64> {
+        let keys = self.counted.get(workshop).into_iter().flatten();
+        keys.filter(move |(_, since)| now.since(**since) < DAY)
+            .map(|(key, _)| *key)
+    }
+
+    /// Those of the child that takes `bucket`. A root goes on counting after it has split.
+    pub fn for_child(&self, bucket: Bucket) -> Self {
+        let its = self.all().iter().filter(|it| bucket.contains(it.session));
+        Self {
+            replacements: its.cloned().collect(),
+            counted: BTreeMap::new(),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const VAN: SessionId = SessionId(7);
+
+    fn key(number: u64) -> Fingerprint {
+        Fingerprint(number.try_into().unwrap())
+    }
+
+    fn record(workshops: &mut Workshops, session: SessionId, previous: u64, undone: bool) {
+        workshops.apply(&WorkshopChange::Record(Replacement {
+            session,
+            workshop: "leeds".into(),
+            at: WallTime(previous),
+            first_seq: 0,
+            key_replacements: previous as u8,
+            key: key(previous + 1),
+            previous: key(previous),
+            undone,
+        }));
+    }
+
+    #[test]
+    fn undoing_a_later_replacement_never_brings_back_a_key_that_was_undone() {
+        let mut workshops = Workshops::default();
+        for previous in [3, 1, 2] {
+            record(&mut workshops, VAN, previous, false);
+        }
+        record(&mut workshops, VAN, 2, true);
+        assert_eq!(workshops.key_before_undone(VAN, key(4)), key(4));
+
+        record(&mut workshops, VAN, 3, true);
+        // As a restore would, from an older backup.
+        record(&mut workshops, VAN, 2, false);
+        assert_eq!(workshops.key_before_undone(VAN, key(4)), key(2));
+    }
+
+    #[test]
+    fn a_full_record_has_room_only_once_its_oldest_have_been_kept_long_enough() {
+        let mut workshops = Workshops::default();
+        (1..=MAX_RECORDED as u64).for_each(|it| record(&mut workshops, SessionId(it), it, false));
+        let later = |ms| WallTime(KEPT_AT_LEAST.as_millis() as u64 + ms);
+
+        assert!(!workshops.has_room_for(1, later(0)));
+        assert!(workshops.has_room_for(1, later(1)) && !workshops.has_room_for(2, later(1)));
+        record(&mut workshops, SessionId(0), later(1).0, false);
+        assert_eq!(workshops.all().len(), MAX_RECORDED);
+        assert!(workshops.of(SessionId(1)).is_empty());
+    }
+
+    #[test]
+    fn a_key_counts_against_its_workshop_for_24_hours() {
+        let mut workshops = Workshops::default();
+        workshops.apply(&WorkshopChange::Count {
+            workshop: "leeds".into(),
+            keys: vec![key(1), key(2), key(2)],
+            at: WallTime(1),
+        });
+        let counted = |name, ms| workshops.counted_for(name, WallTime(ms)).count();
+        let day = DAY.as_millis() as u64;
+
+        assert_eq!([0, day, day + 1].map(|it| counted("leeds", it)), [2, 2, 0]);
+        assert_eq!(counted("york", 1), 0);
+    }
+}
