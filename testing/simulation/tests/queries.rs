@@ -290,12 +290,18 @@ fn answers_to_a_burst(count: usize) -> Vec<u64> {
     world.run_for(5 * SECOND);
     world.take_queries();
 
-    (0..count).for_each(|_| world.query(world.session_of(0), server::Start::From(0)));
-    let each_ms = (0..1000).map(|_| {
-        world.run_for(Duration::from_millis(1));
-        world.take_queries().answered
-    });
-    each_ms.collect()
+    let mut burst = |_| {
+        (0..count).for_each(|_| world.query(world.session_of(0), server::Start::From(0)));
+        let each_ms = (0..1000).map(|_| {
+            world.run_for(Duration::from_millis(1));
+            world.take_queries().answered
+        });
+        Vec::from_iter(each_ms)
+    };
+    // The first waits while the leader's credit finds out how wide the links are.
+    let [first, second] = [(); 2].map(&mut burst);
+    assert_eq!(first[..300].iter().sum::<u64>(), count as u64);
+    second
 }
 
 #[test]
@@ -321,8 +327,7 @@ fn a_reader_that_asks_for_many_pages_of_the_feed_at_once_does_not_hold_up_report
 }
 
 #[test]
-#[should_panic(expected = "reports waited")]
-fn known_issue_389_large_reads_do_not_hold_up_reports_on_narrow_links() {
+fn large_reads_do_not_hold_up_reports_on_narrow_links() {
     flood_the_feed_on_links_of(3_000_000);
 }
 

@@ -27,6 +27,8 @@ const REST_ROUNDS: u8 = 2;
 pub struct Credit {
     target: Duration,
     message: usize,
+    /// See [`Self::doubling`].
+    may_double: bool,
     limit: usize,
     spent: usize,
     /// The last message's length, and when it was sent.
@@ -67,6 +69,7 @@ impl Credit {
         Self {
             target,
             message,
+            may_double: false,
             limit: FIRST_MESSAGES * message,
             spent: 0,
             last_spent: Default::default(),
@@ -77,6 +80,16 @@ impl Credit {
             round: Round::with(0),
             last: Default::default(),
             rest: None,
+        }
+    }
+
+    /// For a flow that has each burst answered as a whole. The least delay of a round is otherwise that of the head of
+    /// its burst, and to double on that would overshoot.
+    #[must_use]
+    pub fn doubling(self) -> Self {
+        Self {
+            may_double: true,
+            ..self
         }
     }
 
@@ -181,7 +194,11 @@ impl Credit {
         } else {
             // By Little's law this ratio would meet the target exactly. Its effect is seen a round late, hence the root.
             let ratio = (self.base + target).div_duration_f64(self.base + lag);
-            let scaled = self.limit as f64 * ratio.sqrt().clamp(0.5, 1.4);
+            let factor = match self.may_double && ratio > 1.0 {
+                true => ratio.min(2.0),
+                false => ratio.sqrt().clamp(0.5, 1.4),
+            };
+            let scaled = self.limit as f64 * factor;
             // Credit that has not been used has not been shown to be harmless.
             let shown = (2 * round.most_spent).max(FIRST_MESSAGES * self.message);
             let growth = GROWTH * (self.limit as f64 * self.message as f64).sqrt();

@@ -97,7 +97,7 @@ pub enum QueryKind {
 }
 
 impl QueryKind {
-    /// How many queries it counts for against the rate of queries that reports leave a server time for. Readers must not be
+    /// How many queries it counts for at a server that has no time to spare. Readers must not be
     /// able to hold up the feed or an operator, and the callers of those wait for each answer.
     pub fn cost(self) -> u32 {
         match self {

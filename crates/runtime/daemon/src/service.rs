@@ -180,8 +180,7 @@ impl<'p> Service<'p> {
         let takes_readings = now >= self.cpu_read_at + READ_CPU_EVERY;
         if takes_readings {
             self.cpu_read_at = now;
-            self.server
-                .on_cpu_time(now, clock::thread_cpu(), clock::thread_wait());
+            self.server.on_cpu_time(now, clock::thread_cpu());
         }
         let due = self.server.end_turn(now, clock::wall(), &mut self.out);
         self.process.proofs.keep(self.out.proofs.take(), now)?;

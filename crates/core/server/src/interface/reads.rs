@@ -62,4 +62,6 @@ pub enum ReadReply {
     Pieces(Vec<(Piece, Description)>),
     Range(Description, Bytes),
     Nothing,
+    /// The reply is waiting for its turn on a link, and follows.
+    Delayed(#[serde(serialize_with = "directory::since_v2::variant")] ()),
 }

@@ -49,6 +49,7 @@ pub(crate) enum Message {
     Request(PeerRequest),
     Response(PeerResponse),
 
+    /// With any other `run` than its sender's, it asks for the receipt for a page.
     WhatTime {
         run: u64,
         asked_at: Duration,
@@ -96,6 +97,16 @@ pub(crate) enum Message {
     },
     /// The answer, if that worked.
     ReachedStore(ShardId),
+    Part(#[serde(serialize_with = "since_v2::variant")] Part),
+}
+
+/// A run of the bytes of a message that has a page in it.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Part {
+    pub page: u64,
+    pub offset: u32,
+    pub is_last: bool,
+    pub bytes: Bytes,
 }
 
 /// A Raft message on its way round a broken link.
@@ -422,7 +433,7 @@ pub(crate) enum Reply {
         parent: ShardId,
         onward: Onward,
     },
-    /// The read is waiting for a disk or for the archive, so no page of it is on a link. Another reply follows.
+    /// The page is waiting for its turn on a link. Another reply follows.
     Delayed,
     /// The read is refused, but the shard would take others that do not need the archive.
     ArchiveOverloaded,

@@ -1,33 +1,33 @@
-//! Refuses a query at the server that was called, if its shard would refuse it or its page would crowd a link.
+//! Refuses a query at the server that was called, if its shard would refuse it or reports are waiting for this loop.
+//!
+//! A backlog keeps a loop busy, but gives way at [`BULK_LAG`]. So queries go ahead of it, and give way only if input
+//! still waits far longer than that. They then keep a share of the loop's work, which is a floor that suits any machine.
 
 use std::{collections::BTreeMap, mem, time::Duration};
 
 use directory::LogId;
-use types::{Answer, QueryKind, Refusal, Throttle};
+use types::{Answer, BULK_LAG, QueryKind, Refusal, Throttle};
 
-use super::{BYTES_A_REPORT, BYTES_A_VEHICLE};
+use super::QueueDelay;
 
-/// Of the pages that one shard owes this server, for one kind of query. They share a link with the log, and this
-/// is about the most that they put ahead of an entry: 17 ms at 1 Gbit/s. At 45 ms a round trip it allows 46 MB/s.
-const WINDOW_BYTES: usize = 2 << 20;
-/// A page of the feed that is much larger has crossed no link, and so must not keep other readers out.
-const MAX_FEED_PAGE_BYTES: usize = 256 << 10;
+/// Input may wait for longer than twice [`BULK_LAG`] for this long, as it does behind a flush, and nothing is refused.
+const BURST: Duration = Duration::from_millis(750);
+/// Then each query must wait for this many reports to be applied here, which take the loop several times as long as it does.
+const REPORTS_A_QUERY: i64 = 32;
+/// Enough for the queries that come during one long turn.
+const MAX_SAVED: i64 = 1024 * REPORTS_A_QUERY;
 /// A run of refusals is over after this long without one.
 const REFUSALS_LINGER: Duration = Duration::from_secs(1);
 
-#[derive(Default)]
 pub(crate) struct QueryGate {
-    lanes: BTreeMap<(LogId, QueryKind), Lane>,
+    throttles: BTreeMap<(LogId, QueryKind), Throttle>,
+    input: QueueDelay,
+    /// In reports. A query that counts for several may overdraw its share. So those have their own, or the ordinary ones
+    /// would wait for that to be made up.
+    earned: [i64; 2],
+    reports_applied: u64,
     /// The first and the last of the latest run of refusals.
     refusing: Option<(Duration, Duration)>,
-}
-
-#[derive(Default)]
-struct Lane {
-    throttle: Throttle,
-    open: usize,
-    /// A moving average, since a page's size is not known until it comes.
-    page_bytes: usize,
 }
 
 /// A query that has been let through.
@@ -35,54 +35,58 @@ struct Lane {
 pub(crate) struct Pass {
     pub log: LogId,
     kind: QueryKind,
-    is_in_window: bool,
     /// If so, its refusal does not count against the shard.
     pub was_refused_by_archive: bool,
+    /// Its page was waiting for a link, so if it is late, that is an overload and no outage.
+    pub was_delayed: bool,
+}
+
+impl Default for QueryGate {
+    fn default() -> Self {
+        Self {
+            throttles: BTreeMap::new(),
+            input: QueueDelay::new(2 * BULK_LAG, BURST),
+            earned: [0; 2],
+            reports_applied: 0,
+            refusing: None,
+        }
+    }
 }
 
 impl QueryGate {
+    /// Takes how long input has waited for the loop, and the reports applied so far. Call it once a turn.
+    pub fn on_turn(&mut self, waited: Duration, reports_applied: u64, now: Duration) {
+        self.input.observe(waited, now);
+        let reports = reports_applied - mem::replace(&mut self.reports_applied, reports_applied);
+        let [small, large] = self.earned.map(|it| it + reports as i64);
+        // However few the reports, each turn has room for one ordinary query, and earns a little for the others.
+        self.earned = [small.max(REPORTS_A_QUERY), large + 1].map(|it| it.min(MAX_SAVED));
+    }
+
     /// If it does, [`close`](Self::close) must follow.
     pub fn open(&mut self, log: LogId, kind: QueryKind, now: Duration) -> Option<Pass> {
-        let lane = self.lanes.entry((log, kind)).or_default();
-        let opens = lane.open * lane.page_bytes < WINDOW_BYTES && lane.throttle.admits(now);
-        lane.open += usize::from(opens);
-        opens.then_some(Pass {
+        if kind.cost() > 0 && self.input.is_standing(now) {
+            let earned = &mut self.earned[usize::from(kind.cost() > 1)];
+            *earned -=
+                (*earned >= REPORTS_A_QUERY).then(|| REPORTS_A_QUERY * i64::from(kind.cost()))?;
+        }
+        let throttle = self.throttles.entry((log, kind)).or_default();
+        throttle.admits(now).then_some(Pass {
             log,
             kind,
-            is_in_window: true,
             was_refused_by_archive: false,
+            was_delayed: false,
         })
     }
 
-    /// For a query that its shard says is delayed. That word comes behind the pages on the link, so a link that is
-    /// crowded still keeps the window shut.
-    pub fn leave_window(&mut self, pass: &mut Pass) {
-        let lane = self.lanes.entry((pass.log, pass.kind)).or_default();
-        lane.open -= usize::from(mem::take(&mut pass.is_in_window));
-    }
-
-    pub fn close(&mut self, mut pass: Pass, answer: &Result<Answer, Refusal>) {
-        self.leave_window(&mut pass);
-        let lane = self.lanes.entry((pass.log, pass.kind)).or_default();
-        let bytes = match answer {
-            Err(_) if pass.was_refused_by_archive => return,
-            Err(Refusal::Overloaded { .. }) => return lane.throttle.on_refused(),
-            Err(Refusal::Unavailable(_)) => return,
-            Ok(Answer::Reports(page)) => page
-                .reports
-                .iter()
-                .map(|it| BYTES_A_REPORT + it.payload.len())
-                .sum(),
-            Ok(Answer::Feed(page)) => page.reports.0.len().min(MAX_FEED_PAGE_BYTES),
-            Ok(Answer::Vehicles(page)) => page
-                .vehicles
-                .iter()
-                .map(|it| BYTES_A_VEHICLE + it.payload_bytes())
-                .sum(),
-            _ => 0,
-        };
-        lane.throttle.on_accepted();
-        lane.page_bytes = (7 * lane.page_bytes + bytes) / 8;
+    pub fn close(&mut self, pass: Pass, answer: &Result<Answer, Refusal>) {
+        let throttle = self.throttles.entry((pass.log, pass.kind)).or_default();
+        match answer {
+            Err(_) if pass.was_refused_by_archive => {}
+            Err(Refusal::Overloaded { .. }) => throttle.on_refused(),
+            Err(Refusal::Unavailable(_)) => {}
+            _ => throttle.on_accepted(),
+        }
     }
 
     /// For each query that a caller is told to retry, whoever refused it.
@@ -103,36 +107,19 @@ impl QueryGate {
 
 #[cfg(test)]
 mod tests {
-    use types::{Page, Report};
-
     use super::*;
 
     #[test]
-    fn the_larger_the_pages_the_fewer_are_asked_for_at_once() {
-        let open_at_once = |(reports, bytes)| {
-            let (mut gate, log, kind) = (QueryGate::default(), LogId::Control, QueryKind::Older);
-            let report = Report {
-                seq: 0,
-                position: Default::default(),
-                received: Default::default(),
-                payload: vec![0; bytes].into(),
-            };
-            let page = Ok(Answer::Reports(Page {
-                reports: vec![report; reports],
-                end: 1,
-                kept_from: None,
-                erased: false,
-                perhaps_incomplete: false,
-            }));
-            for _ in 0..100 {
-                let pass = gate.open(log, kind, Duration::ZERO).unwrap();
-                gate.close(pass, &page);
-            }
-            (0..1000)
-                .filter_map(|_| gate.open(log, kind, Duration::ZERO))
-                .count()
+    fn queries_go_ahead_of_a_backlog_and_through_a_stall_and_keep_a_share_while_reports_wait() {
+        let admitted_in_the_last_turn = |(waited_ms, turns, reports): (u64, u64, u64)| {
+            let (mut gate, at) = (QueryGate::default(), |it| Duration::from_millis(10 * it));
+            let waited = Duration::from_millis(waited_ms);
+            (1..=turns)
+                .for_each(|it| gate.on_turn(waited, reports * u64::from(it == turns), at(it)));
+            let open = |_| gate.open(LogId::Control, QueryKind::Latest, at(turns));
+            (0..100).filter_map(open).count()
         };
-        let pages = [(1, 1 << 10), (256, 1 << 10), (4096, 1)];
-        assert_eq!(pages.map(open_at_once), [1000, 8, 8]);
+        let loops = [(60, 1000, 0), (900, 70, 0), (90, 100, 0), (90, 100, 640)];
+        assert_eq!(loops.map(admitted_in_the_last_turn), [100, 100, 1, 21]);
     }
 }

@@ -31,7 +31,7 @@ use crate::{
     context::Context,
     control,
     messages::{Call, Once, Permit, RegistrationStep, Reply, RequestBody},
-    overload::{Pass, QueryGate, QueryLimits, RetryBudget},
+    overload::{Pass, QueryGate, RetryBudget},
     rpc::Rpc,
 };
 
@@ -55,11 +55,10 @@ pub(crate) struct Requests {
     last_call: u64,
     /// For reads. Each log has its own, so that one that is down leaves the others theirs.
     retries: BTreeMap<LogId, RetryBudget>,
-    gate: QueryGate,
+    pub gate: QueryGate,
     /// Those that no round has begun for. They cannot join one that has, whose replies may be older than their calls.
     awaiting_status: Vec<RequestId>,
     status_rounds: usize,
-    pub limits: QueryLimits,
     /// Since the counters last took them.
     queries: u64,
     refused: u64,
@@ -167,7 +166,7 @@ impl Requests {
         } else {
             MAX_OPEN / 2
         };
-        if self.open.len() >= max_open || !self.limits.from_callers.admits_for(kind.cost(), now) {
+        if self.open.len() >= max_open {
             return Err(Refusal::OVERLOADED);
         }
         let pass = self.gate.open(log, kind, now).ok_or(Refusal::OVERLOADED)?;
@@ -220,7 +219,7 @@ impl Requests {
             return;
         };
         let reply = match (reply, &mut open.pass) {
-            (Reply::Delayed, Some(pass)) => return self.gate.leave_window(pass),
+            (Reply::Delayed, Some(pass)) => return pass.was_delayed = true,
             (Reply::ArchiveOverloaded, Some(pass)) => {
                 pass.was_refused_by_archive = true;
                 Reply::Answer(Err(Refusal::OVERLOADED))
@@ -569,10 +568,13 @@ impl Open {
             {
                 Ok(Answer::Found(self.namesakes))
             }
-            (Call::Query(_) | Call::Inherited(_) | Call::Onward(_), Some(&log)) => self
-                .trail
-                .and_then(|trail| trail.page_so_far())
-                .ok_or(Refusal::Unavailable(log)),
+            (Call::Query(_) | Call::Inherited(_) | Call::Onward(_), Some(&log)) => {
+                let refusal = match self.pass.is_some_and(|it| it.was_delayed) {
+                    true => Refusal::OVERLOADED,
+                    false => Refusal::Unavailable(log),
+                };
+                self.trail.and_then(|it| it.page_so_far()).ok_or(refusal)
+            }
             (Call::Query(Query::Roots), None) => {
                 Ok(Answer::Roots(directory.layout.roots().collect()))
             }

@@ -12,7 +12,7 @@ impl Server {
     pub fn on_done(&mut self, now: Duration, done: Done) {
         self.cx.now = now;
         let log = match done {
-            Done::Send { to, message } => return self.rpc.send(to, Message::Read(message)),
+            Done::Send { to, message } => return self.rpc.send_page(to, Message::Read(message)),
             Done::Synced(batch) => {
                 self.discarding.retain(|(_, number)| *number > batch);
                 self.slow

@@ -34,7 +34,6 @@ use crate::{
     health::HealthMonitor,
     ingress::Ingress,
     load::Load,
-    overload::LoopReading,
     raft_group::RaftGroup,
     requests::Requests,
     rpc::Rpc,
@@ -216,22 +215,17 @@ impl Server {
         }
     }
 
-    /// Takes a fresh reading of all the CPU time that the calling thread has used, and of all that it has spent
-    /// waiting for a core. Ten a second are enough.
-    pub fn on_cpu_time(&mut self, now: Duration, cpu: Duration, waiting: Duration) {
-        let reading = LoopReading {
-            at: now,
-            running: cpu,
-            waiting,
-            reports: self.load.counters.reports_saved + self.load.reports_applied,
-        };
-        self.requests.limits.observe(reading);
+    /// Takes a fresh reading of all the CPU time that the calling thread has used. Ten a second are enough.
+    pub fn on_cpu_time(&mut self, now: Duration, cpu: Duration) {
         self.slow.checks.used_cpu(cpu, now);
     }
 
     /// Takes the longest that input may lately have waited to be read. Call it once a turn.
     pub fn on_input_delay(&mut self, now: Duration, waited: Duration) {
         self.load.shedder.observe(waited, now);
+        self.requests
+            .gate
+            .on_turn(waited, self.load.reports_applied, now);
     }
 
     /// Begins a graceful stop: declares itself unhealthy, and transfers its leaderships.

@@ -14,10 +14,6 @@ use crate::raft_group::{RaftGroup, Readiness};
 pub(super) struct ReadySet(BTreeMap<LogId, (Readiness, Box<RaftGroup>)>);
 
 impl ReadySet {
-    pub fn get(&self, log: &LogId) -> Option<&RaftGroup> {
-        self.0.get(log).map(|(_, it)| &**it)
-    }
-
     pub fn iter(&self) -> impl Iterator<Item = (&LogId, &RaftGroup)> + Clone {
         self.0.iter().map(|(log, (_, it))| (log, &**it))
     }
@@ -90,7 +86,7 @@ impl ReadySet {
         for (&log, (readiness, it)) in &mut self.0 {
             let was = mem::replace(readiness, Readiness::Nothing);
             end_turn(log, it, was);
-            if was > Readiness::Nothing && it.stays_ready() {
+            if was > Readiness::Nothing && it.needs_another_turn() {
                 *readiness = Readiness::Replication;
             }
         }

@@ -127,6 +127,15 @@ impl Dispatcher {
                 }) => self.on_request((from, call), request, came),
                 Some(Input::Message {
                     from,
+                    message:
+                        ReadMessage::Reply {
+                            call,
+                            reply: ReadReply::Delayed(()),
+                        },
+                    ..
+                }) => self.calls.on_delayed(from, call),
+                Some(Input::Message {
+                    from,
                     message: ReadMessage::Reply { call, reply },
                     ..
                 }) => {
@@ -145,17 +154,12 @@ impl Dispatcher {
                 }
                 None => {}
             }
-            while let Some((peer, purposes)) = self.calls.take_overdue() {
-                purposes
-                    .into_iter()
-                    .for_each(|purpose| self.on_reply(peer, purpose, None));
+            while let Some((peer, purpose)) = self.calls.take_overdue() {
+                self.on_reply(peer, purpose, None);
             }
             self.hand_back_the_slow();
             self.give_out_work();
             (0..self.slots.len()).for_each(|kind| self.give_out_slots(kind));
-            for (to, message) in self.calls.take_sendable() {
-                self.shared.done(Done::Send { to, message });
-            }
         }
     }
 
@@ -237,12 +241,18 @@ impl Dispatcher {
             silent: pending.silent.clone(),
             time_left: (pending.deadline - Instant::now()).min(CALL_TIMEOUT),
         };
-        self.calls.make(
+        self.call(
             peer,
             pending.id,
             ReadRequest::Lookup(read),
             Purpose::Lookup(pending),
         );
+    }
+
+    fn call(&mut self, to: ServerId, read: u64, request: ReadRequest, purpose: Purpose) {
+        let call = self.calls.open(to, read, purpose);
+        let message = ReadMessage::Request { call, request };
+        self.shared.done(Done::Send { to, message });
     }
 
     fn reply(&self, (to, call): (ServerId, CallId), reply: ReadReply) {
@@ -305,6 +315,10 @@ impl Dispatcher {
                     true => self.route_to_copies(pending),
                     false => self.route(pending),
                 }
+            }
+            // Likewise.
+            (Purpose::Fetch { key, .. }, Some(ReadReply::Found(Found::Overloaded))) => {
+                self.on_fetched(key, |pending| pending.is_refused = true)
             }
             (Purpose::Fetch { key, .. }, None) => {
                 self.on_fetched(key, |pending| pending.silent.push(peer))
@@ -443,7 +457,7 @@ impl Dispatcher {
                         key,
                         want: want.clone(),
                     };
-                    self.calls.make(
+                    self.call(
                         peer,
                         pending.id,
                         ReadRequest::Describe { shard, segment },
@@ -459,8 +473,7 @@ impl Dispatcher {
                     offset: start,
                     len: (end - start) as u32,
                 };
-                self.calls
-                    .make(peer, pending.id, request, Purpose::Fetch { key, want });
+                self.call(peer, pending.id, request, Purpose::Fetch { key, want });
             }
             Want::Range(File::Decoded(_), _) => unreachable!("it is never fetched"),
             Want::Range(file @ File::Archived(object), range) => {
@@ -482,6 +495,10 @@ impl Dispatcher {
             .expect("it waits for every answer");
         take(&mut pending);
         match awaited - 1 {
+            0 if pending.is_refused => {
+                let found = pending.gathered.take().unwrap_or(Found::Overloaded);
+                self.finish(pending, Some(found))
+            }
             0 => self.nearly_done.push_back(Work::Lookup(pending)),
             awaited => drop(self.fetching.insert(key, (pending, awaited))),
         }

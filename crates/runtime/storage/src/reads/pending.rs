@@ -47,6 +47,8 @@ pub struct PendingLookup {
     pub connection: Option<Arc<Connection>>,
     /// Whether it holds one of the dispatcher's slots for lookups that fetch.
     pub has_slot: bool,
+    /// A peer has had no room on its link for bytes that it needs.
+    pub is_refused: bool,
     pub remote: Remote,
     pub gathered: Gathered,
     /// `None` until its first run.
@@ -95,6 +97,7 @@ impl PendingLookup {
             is_beyond_request: false,
             connection: None,
             has_slot: false,
+            is_refused: false,
             remote: Remote::default(),
             gathered: Gathered::default(),
             findings: None,

@@ -23,13 +23,14 @@ const PAGE_TIMEOUT: Duration = Duration::from_millis(700);
 
 /// A full page takes the loop about a millisecond. A small one takes a simulated group, whose flushes are small too,
 /// down the same paths as a large shard.
-fn vehicles_a_page(cx: &Context) -> usize {
-    (cx.directory().flush_bytes / 2048).clamp(1, 1024)
+fn vehicles_a_page(page_bytes: usize, cx: &Context) -> usize {
+    (cx.directory().flush_bytes / 2048).clamp(1, 1024 * page_bytes / PAGE_BYTES)
 }
 
 /// The vehicles after `cursor`, without their latest reports.
 pub(super) fn page_after(
     cursor: VehicleCursor,
+    page_bytes: usize,
     index: &Index,
     feed: &Feed,
     cx: &Context,
@@ -44,7 +45,8 @@ pub(super) fn page_after(
             next: next.into(),
         };
     }
-    let ids = Vec::from_iter(index.ids_after(cursor.after).take(vehicles_a_page(cx)));
+    let count = vehicles_a_page(page_bytes, cx);
+    let ids = Vec::from_iter(index.ids_after(cursor.after).take(count));
     ids.iter().for_each(|&id| index.prefetch(id));
     let describe = |&id: &SessionId| {
         let session = index.session(id).filter(|it| it.is_a_vehicles())?;
@@ -55,7 +57,7 @@ pub(super) fn page_after(
         })
     };
     let after = ids.last().copied();
-    let next = (ids.len() == vehicles_a_page(cx)).then_some(VehicleCursor { shard, after });
+    let next = (ids.len() == count).then_some(VehicleCursor { shard, after });
     VehiclePage {
         shard,
         vehicles: ids.iter().filter_map(describe).collect(),

@@ -26,16 +26,14 @@ use self::{
 };
 use crate::{
     Answer, Batch, Cursor, FeedPage, Found, HistoryRead, Job, Kept, Lookup, Outbox, Page, Query,
-    Refusal, Refused, Scan, Span, Start, Summary, VehiclePage,
+    QueryKind, Refusal, Refused, Scan, Span, Start, Summary, VehiclePage,
     context::Context,
     messages::{Inherited, Onward, Origin, Reply, Requester, Seek},
     overload::{BYTES_A_REPORT, Queue},
-    rpc::Rpc,
+    rpc::{PAGE_BYTES, Rpc},
     shard::state::{Stage, State, index::Index},
 };
 
-/// Small enough that a page does not hold up the heartbeats behind it on a link.
-const PAGE_BYTES: usize = 256 << 10;
 /// A feed page that crosses no link may be larger. A reader gets one a turn, and a busy turn is long.
 const LOCAL_FEED_PAGE_BYTES: usize = 1 << 20;
 /// Bounds on memory, beyond which reads are refused. It is delay that usually refuses them, well before.
@@ -51,12 +49,6 @@ const BYTES_A_LISTING: usize = 1 << 10;
 /// How long a read that has its index may wait for its turn during an overload, and during a burst.
 const TARGET_DELAY: Duration = Duration::from_millis(50);
 const MAX_DELAY: Duration = Duration::from_millis(500);
-/// The caller of a read that has been at the disk for this long is told so. It is about what a working archive takes,
-/// so one that hangs holds no more of a caller's window than that does.
-const DELAYED_AFTER: Duration = Duration::from_millis(100);
-/// A read of so few reports can crowd no link, yet holds as much of that window as any. So it is let go sooner.
-const FEW_REPORTS: u32 = 16;
-const FEW_DELAYED_AFTER: Duration = Duration::from_millis(20);
 /// A feed's reader that is further behind needs no ReadIndex, and so need not wait for the batch interval.
 /// What has committed is right whoever leads.
 const FAR_BEHIND: Duration = Duration::from_millis(100);
@@ -125,8 +117,6 @@ pub(crate) struct Reads {
     on_disk: BTreeMap<u64, (Read, OnDisk)>,
     /// The calls that those are for.
     calls_on_disk: BTreeSet<(Origin, u64)>,
-    /// The ids of those that have lately gone there, each with when it would count as delayed.
-    lately_on_disk: VecDeque<(Duration, u64)>,
     rng: ChaCha12Rng,
 }
 
@@ -147,7 +137,6 @@ impl Reads {
             read_index: (0, 0),
             on_disk: BTreeMap::new(),
             calls_on_disk: BTreeSet::new(),
-            lately_on_disk: VecDeque::new(),
             rng: ChaCha12Rng::from_rng(rng),
         }
     }
@@ -155,9 +144,7 @@ impl Reads {
     pub fn admit(&mut self, read: Read, state: &State, rpc: &mut Rpc) {
         match read.wanted {
             // A caller repeats its call while it waits, and a slow read would only be slower for being done twice.
-            _ if self
-                .calls_on_disk
-                .contains(&(read.requester.origin, read.call)) => {}
+            _ if self.is_under_way(read, rpc) => {}
             _ if self.waiting.len() + self.ready.len() + self.on_disk.len() >= MAX_WAITING => {
                 self.answer(read, Err(Refusal::OVERLOADED), rpc)
             }
@@ -177,15 +164,27 @@ impl Reads {
 
     /// Only a shard that has closed is asked for this, so it needs no ReadIndex.
     pub fn admit_unfinished(&mut self, read: Read, page: VehiclePage, rpc: &mut Rpc) {
-        if self
-            .calls_on_disk
-            .contains(&(read.requester.origin, read.call))
-        {
+        if self.is_under_way(read, rpc) {
         } else if self.has_room_for_a_search() {
             self.unfinished.push_back((read, page));
         } else {
             self.answer(read, Err(Refusal::OVERLOADED), rpc);
         }
+    }
+
+    fn is_under_way(
+        &self,
+        Read {
+            requester, call, ..
+        }: Read,
+        rpc: &mut Rpc,
+    ) -> bool {
+        let log = LogId::Shard(self.shard);
+        let is_answering = rpc.pages.is_answering((log, requester.origin, call));
+        if is_answering {
+            rpc.reply(log, requester, call, Reply::Delayed);
+        }
+        is_answering || self.calls_on_disk.contains(&(requester.origin, call))
     }
 
     /// Each holds a page, of up to twice [`PAGE_BYTES`].
@@ -261,12 +260,6 @@ impl Reads {
         // Only a leader serves the queues to which their answers would add.
         self.on_disk.clear();
         self.calls_on_disk.clear();
-        self.lately_on_disk.clear();
-    }
-
-    /// Its caller must be told, and well before the next tick, if the disk turns out to be slow with it.
-    pub fn has_a_read_lately_on_disk(&self) -> bool {
-        !self.lately_on_disk.is_empty()
     }
 
     pub fn serve(
@@ -287,11 +280,6 @@ impl Reads {
         }
         while let Some(read) = self.ready.shed(cx.now) {
             self.answer(read, Err(Refusal::OVERLOADED), rpc);
-        }
-        while let Some((_, id)) = self.lately_on_disk.pop_front_if(|(at, _)| cx.now >= *at) {
-            if let Some(&(read, _)) = self.on_disk.get(&id) {
-                self.reply(read, Reply::Delayed, rpc);
-            }
         }
         self.bytes_given = 0;
         // One a turn, so that they neither starve nor hold up the reads that are new.
@@ -363,7 +351,13 @@ impl Reads {
             return;
         }
         let log = directory::LogId::Shard(self.shard);
+        let to = read.requester.through;
         match query {
+            Query::Feed { .. } | Query::Vehicles { .. }
+                if rpc.pages.refuses(to, query.kind(), 0..u64::MAX, cx.now) =>
+            {
+                self.answer(read, Err(Refusal::OVERLOADED), rpc)
+            }
             Query::Summary { session, .. }
                 if cx.layout().has_given_up(log) && index.session(session).is_none() =>
             {
@@ -414,7 +408,7 @@ impl Reads {
                 self.answer(read, Err(Refusal::OVERLOADED), rpc)
             }
             Query::Vehicles { cursor, latest } => {
-                let page = listing::page_after(cursor, index, feed, cx);
+                let page = listing::page_after(cursor, rpc.pages.page_bytes(to), index, feed, cx);
                 if latest {
                     let search = Search::begin(page, index, feed, cx.now);
                     self.go_on_with(read, search, feed.state, cx, rpc, out);
@@ -471,7 +465,7 @@ impl Reads {
                 let page_bytes = if is_local {
                     LOCAL_FEED_PAGE_BYTES
                 } else {
-                    PAGE_BYTES
+                    rpc.pages.page_bytes(to)
                 };
                 match feed.after(cursor, until, (max_bytes as usize).clamp(1, page_bytes)) {
                     Ok(Next::Page(page)) => {
@@ -605,7 +599,10 @@ impl Reads {
             let gap = lineage::lost_with_the_log(id, &session, state);
             return self.answer(read, Err(Refusal::Lost { gap, resume: None }), rpc);
         }
-        let (from, to) = (seqs.start, seqs.end.min(end));
+        let (from, to, reader) = (seqs.start, seqs.end.min(end), read.requester.through);
+        if (rpc.pages).refuses(reader, QueryKind::Older, from..to, cx.now) {
+            return self.answer(read, Err(Refusal::OVERLOADED), rpc);
+        }
         let (reports, first_in_memory) = index.read(id, from..to, memtable);
         self.bytes_given += reports.len() * BYTES_A_REPORT;
         let (rest, first_in_memory) = (
@@ -639,7 +636,7 @@ impl Reads {
             session: id,
             seqs,
             kept,
-            max_bytes: PAGE_BYTES,
+            max_bytes: rpc.pages.page_bytes(reader),
         };
         self.look_up(lookup, read, on_disk, cx, out);
     }
@@ -662,18 +659,6 @@ impl Reads {
             };
             let (id, time_left) = (rand::Rng::random(&mut self.rng), due - cx.now);
             self.on_disk.insert(id, (read, on_disk));
-            let delayed_at = cx.now
-                + match read.wanted {
-                    Wanted::Query(Query::Reports {
-                        limit: ..=FEW_REPORTS,
-                        ..
-                    }) => FEW_DELAYED_AFTER,
-                    _ => DELAYED_AFTER,
-                };
-            let place = self
-                .lately_on_disk
-                .partition_point(|(at, _)| *at <= delayed_at);
-            self.lately_on_disk.insert(place, (delayed_at, id));
             let read = HistoryRead {
                 shard: self.shard,
                 lookup,
@@ -824,10 +809,10 @@ impl Reads {
     }
 
     fn answer_page(&mut self, read: Read, mut page: Page, rpc: &mut Rpc) {
-        let mut bytes = 0;
+        let (mut bytes, max_bytes) = (0, rpc.pages.page_bytes(read.requester.through));
         page.reports.retain(|report| {
             bytes += report.payload.len();
-            bytes <= PAGE_BYTES
+            bytes <= max_bytes
         });
         self.answer(read, Ok(Answer::Reports(page)), rpc);
     }
@@ -860,7 +845,7 @@ impl Reads {
     }
 
     fn reply(&self, read: Read, reply: Reply, rpc: &mut Rpc) {
-        rpc.reply(LogId::Shard(self.shard), read.requester, read.call, reply);
+        rpc.reply_to_a_read(LogId::Shard(self.shard), read.requester, read.call, reply);
     }
 }
 

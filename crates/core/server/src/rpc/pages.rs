@@ -1,0 +1,446 @@
+//! Sends the large answers of reads on [credit](Credit), so that they fill only what reports leave of a link.
+//!
+//! Only its sender knows a page's size before it is on the link, so that is where it waits. It goes in parts, each as
+//! long as the credit that is left, and its reader is told meanwhile that it is coming. A page that has been begun is
+//! finished. One that cannot be begun in time becomes a refusal, and while pages wait, no more like them are made.
+//!
+//! The receipt for a part is the answer to a [`Message::WhatTime`] that follows it, since every release echoes those.
+//! See `journal/reads-on-credit.md`.
+
+use std::{
+    collections::{BTreeMap, BTreeSet, VecDeque},
+    ops::Range,
+    time::Duration,
+};
+
+use bytes::Bytes;
+use directory::{GroupVersion, LogId, ServerId};
+use types::{BULK_LAG, Credit};
+
+use super::frame::FORMATS;
+use crate::{
+    Answer, Found, HistoryRead, QueryKind, ReadMessage, ReadReply, Refusal, Report, VehiclePage,
+    context::Context,
+    encoding,
+    messages::{Message, Onward, Origin, Part, PeerResponse, Reply, ResponseBody},
+};
+
+/// The usual length of a page.
+pub(crate) const PAGE_BYTES: usize = 256 << 10;
+/// On a narrow path pages are shorter, so that each takes at most this many round trips.
+const ROUNDS_A_PAGE: usize = 8;
+/// The shortest that they get. It is also the unit of a flow's credit.
+const STEP_BYTES: usize = PAGE_BYTES / ROUNDS_A_PAGE / 2;
+/// An answer up to this long goes at once, since someone is waiting for it and it holds nothing up. No part is shorter.
+const SMALL_BYTES: usize = 4 << 10;
+/// What a report or a vehicle takes in a message, besides a payload.
+const BYTES_AN_ITEM: usize = 24;
+/// While a page has waited this long, reads that would make another of its kind are refused.
+const BACKED_UP_AFTER: Duration = Duration::from_millis(250);
+/// A page may wait this long at its holder and again at its leader, and still reach its reader in time.
+const MAX_WAIT: Duration = HistoryRead::MAX_TIME_LEFT.checked_div(3).unwrap();
+/// For all peers. More pages are refused.
+const MAX_WAITING_BYTES: usize = 128 << 20;
+/// A longer message goes whole, so that a peer can make us hold no more.
+const MAX_BYTES_IN_PARTS: usize = 8 * PAGE_BYTES;
+
+/// A call to a leader. Its caller repeats it while it waits.
+type Call = (LogId, Origin, u64);
+
+pub(crate) struct Pages {
+    flows: BTreeMap<ServerId, Flow>,
+    /// The flows that have anything to send, or await a receipt.
+    active: BTreeSet<ServerId>,
+    /// Those whose answers are waiting here, or are on their way.
+    calls: BTreeSet<Call>,
+    waiting_bytes: usize,
+    /// Numbers pages and receipts. It starts at random, so that another process's are never taken for ours.
+    serial: u64,
+    /// The page that each peer is sending us: its number, what has come of it, and when the last of that came.
+    arriving: BTreeMap<ServerId, (u64, Vec<u8>, Duration)>,
+}
+
+struct Flow {
+    credit: Credit,
+    waiting: VecDeque<Waiting>,
+    begun: Option<Begun>,
+    unreceipted: VecDeque<Sent>,
+}
+
+struct Waiting {
+    message: Message,
+    kind: QueryKind,
+    bytes: usize,
+    /// `None` until the end of the turn in which it came. If it is still here then, its reader is told.
+    since: Option<Duration>,
+}
+
+struct Begun {
+    number: u64,
+    encoded: Bytes,
+    sent: usize,
+    call: Option<Call>,
+}
+
+/// What one turn sent.
+struct Sent {
+    receipt: u64,
+    at: Duration,
+    bytes: usize,
+    finished: Vec<Call>,
+}
+
+impl Pages {
+    pub fn new(first_serial: u64) -> Self {
+        Self {
+            flows: BTreeMap::new(),
+            active: BTreeSet::new(),
+            calls: BTreeSet::new(),
+            waiting_bytes: 0,
+            serial: first_serial >> 1,
+            arriving: BTreeMap::new(),
+        }
+    }
+
+    /// Keeps `message` if it must wait for credit. Otherwise returns what to send now.
+    pub(super) fn offer(&mut self, to: ServerId, message: Message) -> Option<Message> {
+        let Some((kind, bytes)) = page_in(&message).filter(|(_, bytes)| *bytes > SMALL_BYTES)
+        else {
+            return Some(message);
+        };
+        if self.waiting_bytes >= MAX_WAITING_BYTES {
+            return in_place_of(&message, StandIn::Refusal);
+        } else if call_of(&message).is_some_and(|call| !self.calls.insert(call)) {
+            return None;
+        }
+        self.waiting_bytes += bytes;
+        self.active.insert(to);
+        let flow = self.flows.entry(to).or_insert_with(|| Flow {
+            credit: Credit::new(BULK_LAG, STEP_BYTES).doubling(),
+            waiting: VecDeque::new(),
+            begun: None,
+            unreceipted: VecDeque::new(),
+        });
+        flow.waiting.push_back(Waiting {
+            message,
+            kind,
+            bytes,
+            since: None,
+        });
+        None
+    }
+
+    pub fn is_answering(&self, call: Call) -> bool {
+        self.calls.contains(&call)
+    }
+
+    /// Whether to refuse a read of up to so many `reports` before any work is done for it. Each kind of page goes by
+    /// its own, so that a crowd of one kind of reader cannot keep another out.
+    pub fn refuses(
+        &self,
+        to: ServerId,
+        kind: QueryKind,
+        reports: Range<u64>,
+        now: Duration,
+    ) -> bool {
+        let is_few = reports.end.saturating_sub(reports.start) <= (SMALL_BYTES / 256) as u64;
+        let waiting = self
+            .flows
+            .get(&to)
+            .filter(|_| !is_few)
+            .map(|it| &it.waiting);
+        let late = waiting.into_iter().flatten();
+        late.take_while(|it| it.has_waited(BACKED_UP_AFTER, now))
+            .any(|it| it.kind == kind)
+    }
+
+    /// How long to make a page for `to`.
+    pub fn page_bytes(&self, to: ServerId) -> usize {
+        self.flows.get(&to).map_or(PAGE_BYTES, |flow| {
+            (flow.credit.limit() * ROUNDS_A_PAGE).clamp(STEP_BYTES, PAGE_BYTES)
+        })
+    }
+
+    /// Sends all that there is credit for, and returns how many bytes that was. Call it at the end of every turn.
+    pub(super) fn send(&mut self, cx: &Context, mut send: impl FnMut(ServerId, Message)) -> usize {
+        let (now, mut total) = (cx.now, 0);
+        self.arriving
+            .retain(|_, (.., at)| now < *at + HistoryRead::MAX_TIME_LEFT);
+        for to in std::mem::take(&mut self.active) {
+            let mut flow = self.flows.remove(&to).expect("it is active");
+            total += self.send_for(&mut flow, cx, &mut |message| send(to, message));
+            let oldest = flow.unreceipted.front().map(|it| it.at);
+            // Its reader has given up, and whatever answers at that address next may be on another path.
+            if oldest.is_some_and(|at| now >= at + HistoryRead::MAX_TIME_LEFT) {
+                self.forget(flow);
+                continue;
+            } else if oldest.is_some() || flow.begun.is_some() || !flow.waiting.is_empty() {
+                self.active.insert(to);
+            }
+            self.flows.insert(to, flow);
+        }
+        total
+    }
+
+    fn send_for(&mut self, flow: &mut Flow, cx: &Context, send: &mut impl FnMut(Message)) -> usize {
+        let (now, is_finalised) = (cx.now, cx.directory().group_version() >= GroupVersion::V2);
+        while let Some(late) = flow.waiting.pop_front_if(|it| it.has_waited(MAX_WAIT, now)) {
+            in_place_of(&late.message, StandIn::Refusal).map(&mut *send);
+            self.drop_waiting(&late);
+        }
+        if let Some(stamp) = cx.stamp() {
+            flow.credit.align(stamp.since_1970(), now);
+        }
+        let (mut bytes, mut finished) = (0, Vec::new());
+        while let left @ 1.. = flow.credit.left(now) {
+            let room = left.max(SMALL_BYTES);
+            let spent = if let Some(begun) = &mut flow.begun {
+                let part = begun.next_part(room);
+                let spent = part.bytes.len();
+                let ended = flow.begun.take_if(|_| part.is_last);
+                finished.extend(ended.and_then(|it| it.call));
+                send(Message::Part(part));
+                spent
+            } else if let Some(page) = flow.waiting.pop_front() {
+                self.waiting_bytes -= page.bytes;
+                let call = call_of(&page.message);
+                if is_finalised
+                    && (room + SMALL_BYTES..MAX_BYTES_IN_PARTS / 2).contains(&page.bytes)
+                {
+                    if page.since.is_none() {
+                        in_place_of(&page.message, StandIn::Notice).map(&mut *send);
+                    }
+                    flow.begun = Some(Begun {
+                        number: self.next_serial(),
+                        encoded: encoding::to_versioned(FORMATS, &page.message),
+                        sent: 0,
+                        call,
+                    });
+                    continue;
+                }
+                finished.extend(call);
+                send(page.message);
+                page.bytes
+            } else {
+                break;
+            };
+            flow.credit.spend(spent, now);
+            bytes += spent;
+        }
+        for page in (flow.waiting.iter_mut().rev()).take_while(|it| it.since.is_none()) {
+            page.since = Some(now);
+            if is_finalised || call_of(&page.message).is_some() {
+                in_place_of(&page.message, StandIn::Notice).map(&mut *send);
+            }
+        }
+        // A receipt covers all that went before it, so one that was lost is made good by asking for another.
+        let last_asked = flow.unreceipted.back().map(|it| it.at);
+        if bytes > 0 || last_asked.is_some_and(|at| now >= at + BACKED_UP_AFTER) {
+            let receipt = self.next_serial();
+            send(Message::WhatTime {
+                run: receipt,
+                asked_at: now,
+            });
+            flow.unreceipted.push_back(Sent {
+                receipt,
+                at: now,
+                bytes,
+                finished,
+            });
+        }
+        bytes
+    }
+
+    fn next_serial(&mut self) -> u64 {
+        self.serial += 1;
+        self.serial
+    }
+
+    fn drop_waiting(&mut self, page: &Waiting) {
+        self.waiting_bytes -= page.bytes;
+        call_of(&page.message).inspect(|call| _ = self.calls.remove(call));
+    }
+
+    fn forget(&mut self, flow: Flow) {
+        flow.waiting.iter().for_each(|it| self.drop_waiting(it));
+        let finished = flow.unreceipted.into_iter().flat_map(|it| it.finished);
+        for call in finished.chain(flow.begun.and_then(|it| it.call)) {
+            self.calls.remove(&call);
+        }
+    }
+
+    /// Any other number is ignored.
+    pub fn on_receipt(&mut self, from: ServerId, receipt: u64, now: Duration) {
+        let Some(flow) = self.flows.get_mut(&from) else {
+            return;
+        };
+        let Ok(place) = (flow.unreceipted).binary_search_by_key(&receipt, |it| it.receipt) else {
+            return;
+        };
+        let sent_at = flow.unreceipted[place].at;
+        for sent in flow.unreceipted.drain(..=place) {
+            flow.credit.refund(sent.bytes);
+            sent.finished
+                .iter()
+                .for_each(|it| _ = self.calls.remove(it));
+        }
+        flow.credit.on_answer(sent_at, Duration::ZERO, now);
+    }
+
+    /// Returns the page that `part` completes. One that has lost a part is dropped, and its reader asks again.
+    pub fn on_part(&mut self, from: ServerId, part: Part, now: Duration) -> Option<Message> {
+        if part.offset == 0 {
+            self.arriving.insert(from, (part.page, Vec::new(), now));
+        }
+        let (page, bytes, at) = self.arriving.get_mut(&from)?;
+        if (*page, bytes.len()) != (part.page, part.offset as usize)
+            || bytes.len() + part.bytes.len() > MAX_BYTES_IN_PARTS
+        {
+            return None;
+        }
+        bytes.extend_from_slice(&part.bytes);
+        *at = now;
+        let (_, bytes, _) = part.is_last.then(|| self.arriving.remove(&from))??;
+        encoding::take_versioned(FORMATS, &mut bytes.into()).filter(|it| page_in(it).is_some())
+    }
+}
+
+impl Waiting {
+    fn has_waited(&self, span: Duration, now: Duration) -> bool {
+        self.since.is_some_and(|since| now >= since + span)
+    }
+}
+
+impl Begun {
+    fn next_part(&mut self, max_bytes: usize) -> Part {
+        let offset = self.sent;
+        self.sent = self.encoded.len().min(offset + max_bytes);
+        Part {
+            page: self.number,
+            offset: offset as u32,
+            is_last: self.sent == self.encoded.len(),
+            bytes: self.encoded.slice(offset..self.sent),
+        }
+    }
+}
+
+/// The kind of page that `message` has, if any, and about how long it is.
+fn page_in(message: &Message) -> Option<(QueryKind, usize)> {
+    let reports = |reports: &[Report]| {
+        let bytes = reports.iter().map(|it| BYTES_AN_ITEM + it.payload.len());
+        (QueryKind::Older, bytes.sum())
+    };
+    let vehicles = |page: &VehiclePage| {
+        let bytes = (page.vehicles.iter()).map(|it| 2 * BYTES_AN_ITEM + it.payload_bytes());
+        (QueryKind::Vehicles, bytes.sum())
+    };
+    Some(match message {
+        Message::Response(PeerResponse {
+            body: ResponseBody::Reply { reply, .. },
+            ..
+        }) => match reply {
+            Reply::Answer(Ok(Answer::Reports(page))) => reports(&page.reports),
+            Reply::Answer(Ok(Answer::Feed(page))) => (QueryKind::Feed, page.reports.0.len()),
+            Reply::Answer(Ok(Answer::Vehicles(page))) => vehicles(page),
+            Reply::Onward {
+                onward: Onward::Vehicles(page),
+                ..
+            } => vehicles(page),
+            _ => return None,
+        },
+        Message::Read(ReadMessage::Reply { reply, .. }) => match reply {
+            ReadReply::Found(Found::Reports(found)) => reports(found),
+            ReadReply::Found(Found::Scanned { reports, .. }) => (QueryKind::Feed, reports.0.len()),
+            ReadReply::Range(_, bytes) => (QueryKind::Older, bytes.len()),
+            _ => return None,
+        },
+        _ => return None,
+    })
+}
+
+fn call_of(message: &Message) -> Option<Call> {
+    match *message {
+        Message::Response(PeerResponse {
+            log,
+            origin,
+            body: ResponseBody::Reply { id, .. },
+            ..
+        }) => Some((log, origin, id)),
+        _ => None,
+    }
+}
+
+enum StandIn {
+    /// The page is coming, so its sender is not to be taken for silent.
+    Notice,
+    Refusal,
+}
+
+fn in_place_of(page: &Message, stand_in: StandIn) -> Option<Message> {
+    match *page {
+        Message::Response(PeerResponse {
+            log,
+            origin,
+            leader,
+            body: ResponseBody::Reply { id, .. },
+        }) => {
+            let reply = match stand_in {
+                StandIn::Notice => Reply::Delayed,
+                StandIn::Refusal => Reply::Answer(Err(Refusal::OVERLOADED)),
+            };
+            let body = ResponseBody::Reply { id, reply };
+            Some(Message::Response(PeerResponse {
+                log,
+                origin,
+                leader,
+                body,
+            }))
+        }
+        Message::Read(ReadMessage::Reply { call, .. }) => {
+            let reply = match stand_in {
+                StandIn::Notice => ReadReply::Delayed(()),
+                StandIn::Refusal => ReadReply::Found(Found::Overloaded),
+            };
+            Some(Message::Read(ReadMessage::Reply { call, reply }))
+        }
+        _ => None,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Batch, CallId};
+
+    #[test]
+    fn a_page_is_taken_only_if_all_its_own_parts_came_in_order() {
+        let parts_of = |number: u64| {
+            let reply = ReadReply::Found(Found::Scanned {
+                reports: Batch(vec![number as u8; 250].into()),
+                stopped_after: None,
+            });
+            let call = CallId { read: 1, number };
+            let mut begun = Begun {
+                number,
+                encoded: encoding::to_versioned(
+                    FORMATS,
+                    &Message::Read(ReadMessage::Reply { call, reply }),
+                ),
+                sent: 0,
+                call: None,
+            };
+            [(); 3].map(|()| begun.next_part(100))
+        };
+        let parts = [parts_of(1), parts_of(2)].concat();
+        let taken = |order: &[usize]| {
+            let mut pages = Pages::new(0);
+            let take =
+                |&nth: &usize| pages.on_part(ServerId(2), parts[nth].clone(), Duration::ZERO);
+            order.iter().filter_map(take).count()
+        };
+
+        assert_eq!(taken(&[0, 1, 2, 3, 4, 5]), 2);
+        assert_eq!(taken(&[0, 1, 1, 2, 2]), 1);
+        assert_eq!([taken(&[0, 2]), taken(&[0, 4, 2]), taken(&[1, 2])], [0; 3]);
+    }
+}
