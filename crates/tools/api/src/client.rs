@@ -39,7 +39,7 @@ pub const NO_WAIT_HEADER: (&str, &str) = ("prefer", "wait=0");
 ///
 /// A read that is refused for overload is made again after the time that the refusal gives, while its timeout
 /// allows. Clones share a budget for that, of about one retry for every ten reads. They also refuse a read
-/// themselves if they already have 200 under way at that server, and in proportion as it refuses such reads.
+/// themselves if they already have 1,800 under way at that server, and in proportion as it refuses such reads.
 #[derive(Clone)]
 pub struct Client {
     http: reqwest::Client,
@@ -174,7 +174,8 @@ impl Client {
     }
 
     /// Waits out refusals for overload until the timeout, with no budget. This is for a caller that makes a fixed
-    /// number of calls at a time, such as an export, whose load can only fall while it waits.
+    /// number of calls at a time, such as an export, whose load can only fall while it waits. While over 10 s are left,
+    /// it also asks again for a shard that did not answer.
     #[must_use]
     pub fn patient(&self) -> Self {
         Self {

@@ -11,9 +11,13 @@ use wire::{SessionId, ShardId};
 
 use crate::Error;
 
-/// Each has a connection. A server allows an identity 512, and it takes a TLS handshake to be told so, which
+/// Each has a connection. A server allows an identity 2,048, and it takes a TLS handshake to be told so, which
 /// costs both ends more than most reads do.
-const MAX_READS_TO_A_SERVER: usize = 450;
+const MAX_READS_TO_A_SERVER: usize = 1800;
+
+/// A patient caller that has longer left than this asks again for a shard that did not answer. With less, its time is
+/// better spent at another server.
+const OUTAGE_NEEDS: Duration = Duration::from_secs(10);
 
 const POISONED: &str = "no holder of the lock panics";
 
@@ -79,7 +83,15 @@ impl Limiter {
                 Some(_) => return Err(Error::Refused(Refusal::OVERLOADED)),
                 None => Err(Error::Refused(Refusal::OVERLOADED)),
             };
-            let Some(wait) = outcome.as_ref().err().and_then(Error::retry_after) else {
+            let wait = match &outcome {
+                Err(Error::Refused(Refusal::Unavailable(_)))
+                    if is_patient && time_left() > OUTAGE_NEEDS =>
+                {
+                    Refusal::OVERLOADED.retry_after()
+                }
+                outcome => outcome.as_ref().err().and_then(Error::retry_after),
+            };
+            let Some(wait) = wait else {
                 return outcome;
             };
             // Up to twice as long, or callers that were refused together would come back together.
@@ -156,9 +168,21 @@ mod tests {
     }
 
     #[tokio::test]
+    async fn only_a_patient_caller_with_time_to_spare_asks_again_for_a_silent_shard() {
+        for (is_patient, timeout) in [(true, MINUTE), (true, OUTAGE_NEEDS), (false, MINUTE)] {
+            let mut refusal = Some(Refusal::Unavailable(directory::LogId::Control));
+            let read = |_| ready(refusal.take().map_or(Ok(()), |it| Err(Error::Refused(it))));
+            let outcome = Limiter::new()
+                .read("a", LANE, timeout, is_patient, read)
+                .await;
+            assert_eq!(outcome.is_ok(), (is_patient, timeout) == (true, MINUTE));
+        }
+    }
+
+    #[tokio::test]
     async fn a_read_that_would_need_one_connection_too_many_is_refused_without_being_sent() {
         let limiter = Limiter::new();
-        let mut places = Vec::from_iter(std::iter::from_fn(|| limiter.take_place("a")).take(1000));
+        let mut places = Vec::from_iter(std::iter::from_fn(|| limiter.take_place("a")).take(4000));
         let is_sent = async |address| {
             limiter
                 .read(address, LANE, Duration::ZERO, false, |_| ready(Ok(())))

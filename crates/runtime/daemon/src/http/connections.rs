@@ -10,9 +10,13 @@ use std::{
 };
 
 use api::{Credentials, Holder, Identity, Revoked};
-use axum::{Extension, Router, http::StatusCode};
+use axum::{Router, body::Body, http::StatusCode};
 use futures_util::future;
-use hyper::server::conn::http1;
+use hyper::{
+    body::Incoming,
+    server::conn::http1,
+    service::{HttpService, service_fn},
+};
 use hyper_util::{
     rt::{TokioIo, TokioTimer},
     service::TowerToHyperService,
@@ -65,7 +69,7 @@ pub struct Gate {
     access: LatestAccess,
     shares: Shares,
     turned_away: Arc<Semaphore>,
-    router: Router,
+    router: TowerToHyperService<Router>,
     inbox: inbox::Sender,
     /// Pages of reports take milliseconds to encode, so health checks do not share a thread with them.
     for_data: runtime::Handle,
@@ -86,7 +90,7 @@ impl Gate {
             access,
             shares: Shares::new(credentials.holder().clone()),
             turned_away: Arc::new(Semaphore::new(MAX_TURNED_AWAY)),
-            router: routes::router(),
+            router: TowerToHyperService::new(routes::router()),
             inbox,
             for_data,
             for_admins,
@@ -154,11 +158,10 @@ async fn admit(socket: TcpStream, gate: Arc<Gate>) -> Option<()> {
     match place {
         Some(place) => thread.spawn(async move {
             let caller = Caller::new(gate.inbox.clone(), holder, share.clone(), access.clone());
-            let router = gate
-                .router
-                .clone()
-                .layer(Extension(caller))
-                .layer(Extension(access.clone()));
+            let latest = access.clone();
+            let service = service_fn(|request| {
+                routes::answer(&gate.router, caller.clone(), latest.clone(), request)
+            });
             let ending = async {
                 access.wait_for(has_ended).await.ok();
                 // A key that ends gives its place back at once.
@@ -167,7 +170,7 @@ async fn admit(socket: TcpStream, gate: Arc<Gate>) -> Option<()> {
             };
             if let Ok(stream) = move_here(stream, kept) {
                 let stream = Evictable::new(stream, share, IDLE_TIMEOUT);
-                future::select(pin!(serve(stream, router, is_current)), pin!(ending)).await;
+                future::select(pin!(serve(stream, service, is_current)), pin!(ending)).await;
             }
         }),
         None if !is_current || !descriptors::can_spare_briefly(stream.get_ref().0) => return None,
@@ -180,9 +183,12 @@ async fn admit(socket: TcpStream, gate: Arc<Gate>) -> Option<()> {
             let refusal =
                 Router::new().fallback(async || Failure::new(StatusCode::SERVICE_UNAVAILABLE, why));
             gate.for_data.spawn(async move {
-                time::timeout(TURN_AWAY_TIMEOUT, serve(stream, refusal, false))
-                    .await
-                    .ok();
+                time::timeout(
+                    TURN_AWAY_TIMEOUT,
+                    serve(stream, TowerToHyperService::new(refusal), false),
+                )
+                .await
+                .ok();
                 drop(permit);
             })
         }
@@ -197,7 +203,11 @@ fn move_here(mut stream: TlsStream<TcpStream>, copy: OwnedFd) -> io::Result<TlsS
     Ok(stream)
 }
 
-async fn serve(stream: impl AsyncRead + AsyncWrite + Unpin, router: Router, keep_alive: bool) {
+async fn serve(
+    stream: impl AsyncRead + AsyncWrite + Unpin,
+    service: impl HttpService<Incoming, ResBody = Body>,
+    keep_alive: bool,
+) {
     let connection = http1::Builder::new()
         .timer(TokioTimer::new())
         .header_read_timeout(IDLE_TIMEOUT)
@@ -205,6 +215,6 @@ async fn serve(stream: impl AsyncRead + AsyncWrite + Unpin, router: Router, keep
         // Or it would copy each answer, and the copy would count against nobody's share.
         .writev(true)
         .keep_alive(keep_alive)
-        .serve_connection(TokioIo::new(stream), TowerToHyperService::new(router));
+        .serve_connection(TokioIo::new(stream), service);
     connection.await.ok();
 }

@@ -1,5 +1,7 @@
 //! The calls that the `api` crate's `openapi.yaml` describes.
 
+use std::{convert::Infallible, time::Duration};
+
 use api::{
     Compact, Erase, FreshRekey, Identity, InitialVoters, NewServer, Problem, Progress,
     PublicDirectory, Recover, RegisterQuery, Registration, Rekey, ReplaceKeyQuery, Retain,
@@ -10,7 +12,7 @@ use axum::{
     extract::{DefaultBodyLimit, FromRequestParts, Path, Query as Parameters},
     http::{
         HeaderValue, StatusCode,
-        header::{CONNECTION, CONTENT_TYPE, RETRY_AFTER},
+        header::{ALLOW, CONNECTION, CONTENT_TYPE, RETRY_AFTER},
         request::Parts,
     },
     middleware,
@@ -18,11 +20,14 @@ use axum::{
     routing::{MethodRouter, delete, get, post, put},
 };
 use directory::{CredentialList, ServerId};
+use hyper::{body::Incoming, service::Service};
+use hyper_util::service::TowerToHyperService;
 use server::{Answer, Namesake, Query, Refusal, Request};
 use tracing::info;
 use wire::{Fingerprint, SessionId};
 
 use super::{
+    access::LatestAccess,
     bodies,
     call::{Call, Caller, Snapshot, Unavailable},
     confirmation, metrics, reports, roles, vehicles, workshops,
@@ -53,22 +58,28 @@ pub fn router() -> Router {
         .layer(DefaultBodyLimit::max(MAX_BODY_BYTES))
         .layer(middleware::from_fn(bodies::bound))
         .layer(middleware::from_fn(roles::authorise))
-        .layer(middleware::map_request(note_timeout))
-        .layer(middleware::map_response(as_problem))
+        // Or each handler would be wrapped in its layers anew for every call.
+        .with_state(())
 }
 
-async fn note_timeout(mut request: axum::extract::Request) -> axum::extract::Request {
+/// Every call goes through here. As layers, these steps would be boxed and cloned for each.
+pub async fn answer(
+    router: &TowerToHyperService<Router>,
+    mut caller: Caller,
+    access: LatestAccess,
+    mut request: hyper::Request<Incoming>,
+) -> Result<Response, Infallible> {
     let timeout_ms = request
         .headers()
         .get(api::TIMEOUT_HEADER)
         .and_then(|ms| ms.to_str().ok()?.parse().ok());
     let (name, value) = api::NO_WAIT_HEADER;
     let awaits_backups = request.headers().get(name).is_none_or(|it| it != value);
-    if let Some(caller) = request.extensions_mut().get_mut::<Caller>() {
-        caller.timeout = timeout_ms.map_or(caller.timeout, std::time::Duration::from_millis);
-        caller.awaits_backups = awaits_backups;
-    }
-    request
+    caller.timeout = timeout_ms.map_or(caller.timeout, Duration::from_millis);
+    caller.awaits_backups = awaits_backups;
+    request.extensions_mut().insert(caller);
+    request.extensions_mut().insert(access);
+    Ok(as_problem(router.call(request).await?).await)
 }
 
 /// `axum` refuses a bad parameter, body or method in plain text, and `openapi.yaml` promises a [`Problem`].
@@ -81,11 +92,15 @@ async fn as_problem(response: Response) -> Response {
     if is_json || response.status().is_success() {
         return response;
     }
+    let allowed = response
+        .headers()
+        .get(ALLOW)
+        .map(|it| [(ALLOW, it.clone())]);
     let (status, body) = (response.status(), response.into_body());
     let text = body::to_bytes(body, MAX_BODY_BYTES)
         .await
         .unwrap_or_default();
-    match String::from_utf8_lossy(&text) {
+    let failure = match String::from_utf8_lossy(&text) {
         // `axum` takes any failure to read a body for the caller's mistake.
         text if text.ends_with(&Unavailable::NoRoom.to_string()) => Unavailable::NoRoom.into(),
         text if text.is_empty() => Failure::new(
@@ -93,8 +108,8 @@ async fn as_problem(response: Response) -> Response {
             format!("{status}; /v1/openapi.yaml lists the calls"),
         ),
         text => Failure::new(status, text),
-    }
-    .into_response()
+    };
+    (allowed, failure).into_response()
 }
 
 /// A test holds this list to `openapi.yaml`.

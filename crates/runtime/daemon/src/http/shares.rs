@@ -16,9 +16,10 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 const RESERVED_CONNECTIONS: usize = 16;
 /// Connections, and also calls, which outlive a caller that hangs up. A read that crosses sites three times
-/// takes about 100 ms, so this allows one caller 5,000 a second.
-pub const MAX_FOR_ONE_IDENTITY: usize = 512;
-const POOL_CONNECTIONS: usize = 2048;
+/// takes about 100 ms, and one that waits for a failover takes a second, so this allows one caller 2,000 a second even then.
+pub const MAX_FOR_ONE_IDENTITY: usize = 2048;
+const POOL_CONNECTIONS: usize = 2 * MAX_FOR_ONE_IDENTITY;
+const ENDED_CONNECTIONS: usize = 256;
 /// Memory is for bodies that are on their way in or out. This much holds any page in binary.
 const RESERVED_KIB: usize = 2 << 10;
 /// A full page of the feed is some 4 MiB in JSON.
@@ -43,13 +44,12 @@ struct Pool {
 
 #[derive(Clone)]
 pub struct Share {
-    connections: Room,
-    kib: Room,
+    connections: Arc<Room>,
+    kib: Arc<Room>,
     pub calls: Arc<Semaphore>,
 }
 
 /// Some that is reserved, and some more for as long as the pool has it.
-#[derive(Clone)]
 struct Room {
     reserved: Stock,
     more: Stock,
@@ -92,7 +92,7 @@ impl Shares {
             connections: permits(connections),
             kib: permits(kib),
         };
-        let for_ended = pool(MAX_FOR_ONE_IDENTITY / 2, 0);
+        let for_ended = pool(ENDED_CONNECTIONS, 0);
         Self {
             me,
             readers: pool(POOL_CONNECTIONS, POOL_KIB),
@@ -120,10 +120,12 @@ impl Shares {
 
 impl Share {
     fn new(connections: Stock, kib: Stock) -> Self {
-        let room = |reserved, max: usize, pool| Room {
-            reserved: permits(reserved),
-            more: permits(max - reserved),
-            pool,
+        let room = |reserved, max: usize, pool| {
+            Arc::new(Room {
+                reserved: permits(reserved),
+                more: permits(max - reserved),
+                pool,
+            })
         };
         Self {
             connections: room(RESERVED_CONNECTIONS, MAX_FOR_ONE_IDENTITY, connections),
@@ -138,7 +140,7 @@ impl Share {
 
     /// For when the server is short of descriptors.
     pub fn take_reserved_connection(&self) -> Option<Taken> {
-        let Room { reserved, pool, .. } = &self.connections;
+        let Room { reserved, pool, .. } = &*self.connections;
         let _permits = (reserved.take(1).or_else(|| pool.fall_short())?, None);
         Some(Taken { _permits })
     }

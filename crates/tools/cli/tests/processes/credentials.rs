@@ -310,7 +310,7 @@ fn a_reader_with_over_two_thousand_connections_leaves_room_for_health_admins_and
     let calls = Vec::from_iter((0..2100).filter_map(|_| get(&group, &greedy, "/v1/health")));
 
     let count = |wanted| calls.iter().filter(|(status, _)| *status == wanted).count();
-    assert_eq!(count(200), 512);
+    assert_eq!(count(200), 2048);
     assert!(count(503) > 0);
     group.run("health --config wrenfield-group/servers/1/server.toml");
     group.run("rekey --server 1");
