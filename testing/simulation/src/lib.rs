@@ -21,6 +21,7 @@ mod frozen;
 mod growth;
 mod holdings;
 mod machine;
+mod mail;
 mod network;
 mod new_sites;
 mod operator;

@@ -6,6 +6,7 @@ mod backups;
 mod blackouts;
 mod clocks;
 mod cold_starts;
+mod commands;
 mod confirmations;
 mod congestion;
 mod cost;

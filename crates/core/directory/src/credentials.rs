@@ -65,6 +65,11 @@ impl CredentialList {
         records.max_by_key(|it| it.rank())
     }
 
+    /// The record of a name that has only ever one in force, as any but an enroller's has.
+    pub fn signed(&self, holder: &Identity) -> Option<&Signed<Credential>> {
+        self.0.get(&(holder.clone(), None))
+    }
+
     /// The record that either displaces `credential` or is displaced by it.
     pub fn rival_of(&self, credential: &Credential) -> Option<&Credential> {
         self.0.get(&credential.slot()).map(|record| &record.value)

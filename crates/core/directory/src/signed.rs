@@ -36,6 +36,11 @@ impl<T: Statement> Signed<T> {
         root.verify_statement(&encode(&self.value, group), &self.signature)
             .is_ok()
     }
+
+    /// The bytes that the root has signed, and its signature, for a vehicle to check.
+    pub fn as_signed(&self, group: u64) -> (Vec<u8>, Signature) {
+        (encode(&self.value, group), self.signature)
+    }
 }
 
 /// The same bytes could mean another value in another version, so a later one is named. No kind has a length of 0.

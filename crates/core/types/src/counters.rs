@@ -30,6 +30,9 @@ pub struct Counters {
     /// Only the metrics give these.
     #[serde(skip)]
     pub latencies: crate::Latencies,
+    /// Likewise: how many commands have entered each state in shards led from here.
+    #[serde(skip)]
+    pub commands: BTreeMap<crate::mail::State, u64>,
 }
 
 /// Why a datagram or a frame saved nothing.

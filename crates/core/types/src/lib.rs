@@ -10,6 +10,7 @@ mod credit;
 mod evidence;
 mod feed;
 mod latencies;
+pub mod mail;
 mod name;
 mod query;
 mod raft;

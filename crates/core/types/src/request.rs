@@ -217,6 +217,8 @@ pub enum Request {
     SetPlacement(directory::PlacementChange),
     /// Answered with [`Answer::OfShard`], or with [`Answer::WaitingFor`] if the shard is silent.
     AtShard(ShardId, Box<crate::ShardRequest>),
+    /// Sends commands to vehicles, or acts on those in their mailboxes. It is answered with [`Answer::Mail`].
+    Mail(crate::mail::Request),
 }
 
 /// Who may write to a session, as a backup has it.
@@ -272,6 +274,8 @@ pub enum Answer {
     Vehicles(VehiclePage),
     /// For [`Request::AtShard`].
     OfShard(#[serde(serialize_with = "since_v2::variant")] crate::ShardAnswer),
+    /// For [`Request::Mail`].
+    Mail(#[serde(serialize_with = "since_v2::variant")] crate::mail::Answer),
 }
 
 /// A run of one session's reports, which [`Query::Reports`] can read.

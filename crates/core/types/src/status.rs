@@ -175,6 +175,9 @@ pub struct LogStatus {
     /// What its vehicles say that it has lost. They may lie, so this has no part in any verdict.
     #[serde(default, with = "directory::since_v2::hint")]
     pub alarms: crate::AlarmStatus,
+    /// What is in its vehicles' mailboxes, while it is open.
+    #[serde(default, with = "directory::since_v2::hint")]
+    pub commands: crate::mail::Totals,
 }
 
 /// A vehicle that is sending although it is revoked or over its quota.

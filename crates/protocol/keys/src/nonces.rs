@@ -8,7 +8,7 @@ use std::ops::Range;
 
 use rand::{CryptoRng, Rng};
 use serde::{Deserialize, Serialize};
-use wire::{Ack, AckNonce, Prefix, Reply, Secret};
+use wire::{Ack, AckNonce, Extras, Prefix, Reply, SealedMail, Secret};
 
 /// 2²⁴ nonces. Each root shard numbers its own grants in its log, so no two ranges are equal.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -63,18 +63,37 @@ impl AckSealer {
         ack: &Ack,
         reports: u8,
     ) -> Result<UnsealedAck, NoncesSpent> {
-        let NonceRange { prefix, grant } = self.range;
-        let counter = self.unused.next().ok_or(NoncesSpent)?;
         Ok(UnsealedAck {
             key: key.clone(),
             ack: *ack,
             reports,
-            nonce: AckNonce {
-                prefix,
-                grant,
-                counter: counter % AckNonce::COUNTERS,
-                salt: self.salt,
-            },
+            nonce: self.next_nonce()?,
+        })
+    }
+
+    /// Seals the body of a [`wire::MailReply`], which takes the place of that packet's ack.
+    pub fn seal_mail(
+        &mut self,
+        key: &Secret,
+        packet_number: u16,
+        body: &[u8],
+    ) -> Result<Vec<u8>, NoncesSpent> {
+        Ok(SealedMail::seal(
+            packet_number,
+            body,
+            key,
+            self.next_nonce()?,
+        ))
+    }
+
+    fn next_nonce(&mut self) -> Result<AckNonce, NoncesSpent> {
+        let NonceRange { prefix, grant } = self.range;
+        let counter = self.unused.next().ok_or(NoncesSpent)?;
+        Ok(AckNonce {
+            prefix,
+            grant,
+            counter: counter % AckNonce::COUNTERS,
+            salt: self.salt,
         })
     }
 
@@ -97,6 +116,11 @@ impl UnsealedAck {
     /// The datagram for the vehicle.
     pub fn seal(self) -> Reply {
         self.ack.seal(self.reports, &self.key, self.nonce)
+    }
+
+    /// Likewise, with `extras` after its clock.
+    pub fn seal_with(self, extras: &Extras<'_>) -> Reply {
+        (self.ack).seal_with(extras, self.reports, &self.key, self.nonce)
     }
 }
 

@@ -8,12 +8,15 @@ use std::{
 
 use wire::{BadCredentials, Credentials, MAX_DATAGRAM_BYTES, PrivateKey, Secret};
 
-use crate::{Acked, Event, Outbox, Outcome, PushError, Renumbered, Vehicle, uplink::Uplink};
+use crate::{
+    Acked, Event, FileStore, Inbox, Outbox, Outcome, PushError, Renumbered, Vehicle, uplink::Uplink,
+};
 
 /// Sends a vehicle's reports to the group's address. It has no thread: it works only while one of
 /// [`step`](Self::step), [`run_for`](Self::run_for) and [`flush`](Self::flush) is running.
 pub struct Client<O, K = Secret> {
     vehicle: Vehicle<O, K>,
+    inbox: Option<Box<Inbox<FileStore>>>,
     uplink: Uplink,
     started: Instant,
 }
@@ -66,6 +69,9 @@ pub enum ClientError {
     /// The outbox's storage failed.
     #[error("the outbox failed: {0}")]
     Outbox(io::Error),
+    /// The inbox's storage failed. The command is fetched again later.
+    #[error("the inbox failed: {0}")]
+    Inbox(io::Error),
 }
 
 impl<O: Outbox<Error = io::Error>, K: PrivateKey> Client<O, K> {
@@ -91,6 +97,7 @@ impl<O: Outbox<Error = io::Error>, K: PrivateKey> Client<O, K> {
             .and_then(|it| Uplink::new(it.collect()));
         Ok(Self {
             vehicle: Vehicle::new(credentials, outbox),
+            inbox: None,
             uplink: uplink.map_err(ClientError::Socket)?,
             started: Instant::now(),
         })
@@ -104,6 +111,16 @@ impl<O: Outbox<Error = io::Error>, K: PrivateKey> Client<O, K> {
     /// For [`Vehicle::declare`] and [`Vehicle::set_extras`]. An ack's extras come back from [`step`](Self::step).
     pub fn vehicle_mut(&mut self) -> &mut Vehicle<O, K> {
         &mut self.vehicle
+    }
+
+    /// Has it fetch commands. [`run_for`](Self::run_for) then returns as soon as one is ready.
+    pub fn take_commands(&mut self, inbox: Inbox<FileStore>) {
+        self.inbox = Some(Box::new(inbox));
+    }
+
+    /// The one that [`take_commands`](Self::take_commands) was given.
+    pub fn inbox(&mut self) -> Option<&mut Inbox<FileStore>> {
+        self.inbox.as_deref_mut()
     }
 
     /// Puts a report in the outbox. Reports pushed together share packets.
@@ -138,10 +155,14 @@ impl<O: Outbox<Error = io::Error>, K: PrivateKey> Client<O, K> {
         Ok(())
     }
 
-    /// Works for `span`: call it in place of sleeping between reports.
+    /// Works for `span`, or until a new command is ready: call it in place of sleeping between reports.
     pub fn run_for(&mut self, span: Duration) -> Result<(), ClientError> {
         let began = Instant::now();
-        while let Some(left) = span.checked_sub(began.elapsed()) {
+        let has_command = |it: &Self| it.inbox.as_ref().is_some_and(|it| it.command().is_some());
+        let had_command = has_command(self);
+        while let Some(left) = span.checked_sub(began.elapsed())
+            && had_command == has_command(self)
+        {
             self.step(left)?;
         }
         Ok(())
@@ -150,18 +171,19 @@ impl<O: Outbox<Error = io::Error>, K: PrivateKey> Client<O, K> {
     /// Sends what is due, then waits at most `wait` for one datagram, and says what that meant.
     pub fn step(&mut self, wait: Duration) -> Result<Option<Event>, ClientError> {
         let (rng, mut buffer) = (&mut rand::rng(), [0; MAX_DATAGRAM_BYTES]);
-        while let Some(transmit) =
-            self.vehicle
-                .poll_transmit(self.started.elapsed(), rng, &mut buffer)
-        {
+        while let Some(transmit) = match (&mut self.inbox, self.started.elapsed()) {
+            (Some(inbox), now) => inbox.poll_transmit(&mut self.vehicle, now, rng, &mut buffer),
+            (None, now) => self.vehicle.poll_transmit(now, rng, &mut buffer),
+        } {
             self.uplink
                 .send(&buffer[..transmit.len], self.started.elapsed());
         }
 
-        let until_due = self
-            .vehicle
-            .next_deadline()
-            .map(|at| at.saturating_sub(self.started.elapsed()));
+        let deadline = match &self.inbox {
+            Some(inbox) => inbox.next_deadline(&self.vehicle),
+            None => self.vehicle.next_deadline(),
+        };
+        let until_due = deadline.map(|at| at.saturating_sub(self.started.elapsed()));
         // A timeout of zero is an error to the socket.
         let wait = until_due
             .map_or(wait, |due| due.min(wait))
@@ -172,9 +194,18 @@ impl<O: Outbox<Error = io::Error>, K: PrivateKey> Client<O, K> {
             .map_err(ClientError::Socket)?;
         match self.uplink.socket.recv(&mut buffer) {
             Ok(len) => {
-                let event =
-                    self.vehicle
-                        .handle_datagram(self.started.elapsed(), rng, &buffer[..len]);
+                let (now, datagram) = (self.started.elapsed(), &buffer[..len]);
+                if let Some(inbox) = &mut self.inbox
+                    && (inbox.handle_datagram(&mut self.vehicle, now, rng, datagram))
+                        .map_err(ClientError::Inbox)?
+                {
+                    self.uplink.note_answer();
+                    return Ok(None);
+                }
+                let event = self.vehicle.handle_datagram(now, rng, datagram);
+                if let (Some(inbox), Ok(event)) = (&mut self.inbox, &event) {
+                    inbox.handle_event(event);
+                }
                 if !matches!(event, Ok(Event::Ignored(_))) {
                     self.uplink.note_answer();
                 }

@@ -252,7 +252,7 @@ impl Flash for FileFlash {
 }
 
 /// Like `create_dir_all`, but what it makes survives a power cut.
-fn create_directory(path: &Path) -> io::Result<()> {
+pub(crate) fn create_directory(path: &Path) -> io::Result<()> {
     let Some(parent) = path.parent().filter(|_| !path.is_dir()) else {
         return Ok(());
     };

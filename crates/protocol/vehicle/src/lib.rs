@@ -3,6 +3,7 @@
 //! [`Client`] is a blocking UDP client. It is a thin loop around [`Vehicle`], which holds all the
 //! logic and touches no socket or clock, so that it also fits an async runtime or a simulation.
 //! Either keeps reports in an [`Outbox`] until an ack proves that the group has those very bytes.
+//! A vehicle that takes commands also has an [`Inbox`].
 //! With the `portable` feature in place of `std`, [`Vehicle`] needs neither an operating system nor a heap,
 //! and nor does [`FlashOutbox`]. The repository's `firmware` folder puts both behind a C header.
 //!
@@ -47,6 +48,7 @@ mod event;
 mod flash;
 mod flight;
 mod handshake;
+mod inbox;
 mod keys;
 #[cfg(feature = "std")]
 mod memory;
@@ -65,10 +67,14 @@ pub use disk::{DiskOutbox, OpenError};
 pub use event::{Acked, Event, Ignored, Renumbered, Sent, Transmit};
 pub use flash::{Damage, Flash, FlashError, FlashOutbox, Geometry};
 #[cfg(feature = "std")]
+pub use inbox::FileStore;
+pub use inbox::{FinishError, FlashStore, Inbox, InboxRecord, InboxStore, Received};
+#[cfg(feature = "std")]
 pub use memory::MemoryOutbox;
 pub use outbox::{Outbox, PushError};
 pub use vehicle::Vehicle;
 pub use wire::{
-    BadCredentials, BadExtras, BusyReason, Credentials, Extra, Extras, MAX_EXTRAS_BYTES,
-    MAX_REPORT_BYTES, Outcome, Position, PrivateKey, PublicKey, Secret, VehicleCertificate,
+    BadCredentials, BadExtras, BusyReason, Command, CommandId, Credentials, Extra, Extras,
+    MAX_COMMAND_BYTES, MAX_EXTRAS_BYTES, MAX_REPORT_BYTES, MAX_RESULT_BYTES, Outcome, Position,
+    PrivateKey, PublicKey, Secret, VehicleCertificate,
 };

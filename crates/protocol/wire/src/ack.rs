@@ -154,7 +154,7 @@ impl AckNonce {
         nonce
     }
 
-    fn read(fields: &mut Reader<'_>) -> Result<Self, Malformed> {
+    pub(crate) fn read(fields: &mut Reader<'_>) -> Result<Self, Malformed> {
         Ok(Self {
             prefix: Prefix(fields.u16()?),
             grant: fields.u32()?,

@@ -1,12 +1,12 @@
-//! The seven kinds of datagram, as anyone on the path sees them.
+//! The kinds of datagram, as anyone on the path sees them.
 
 use core::ops::Deref;
 
 use arrayvec::ArrayVec;
 
 use crate::{
-    HELLO_BYTES, Hello, KeyId, MAX_DATAGRAM_BYTES, SealedAck, SealedPacket, SealedWelcome,
-    SignedHandshakeKey, reader::Reader,
+    HELLO_BYTES, Hello, KeyId, MAX_DATAGRAM_BYTES, SealedAck, SealedMail, SealedPacket,
+    SealedWelcome, SignedHandshakeKey, reader::Reader,
 };
 
 /// The protocol's version. Packets and short acks leave it out, since a handshake has settled it.
@@ -52,6 +52,8 @@ pub enum Datagram<'a> {
         /// The vehicle must verify it before use.
         key: SignedHandshakeKey,
     },
+    /// A server's answer to a packet that asks something of the vehicle's mailbox.
+    Mail(SealedMail<'a>),
 }
 
 impl<'a> Datagram<'a> {
@@ -65,6 +67,7 @@ impl<'a> Datagram<'a> {
         let datagram = match kind {
             Kind::Packet => return SealedPacket::parse(bytes).map(Self::Packet),
             Kind::Ack => return SealedAck::parse(bytes).map(Self::Ack),
+            Kind::Mail => return SealedMail::parse(bytes).map(Self::Mail),
             Kind::Expired => Self::Expired {
                 echo: fields.u64()?,
                 key: KeyId::read(&mut fields)?,
@@ -101,6 +104,8 @@ pub enum Kind {
     Cookie = 6,
     /// [`Datagram::NewKey`].
     NewKey = 7,
+    /// [`Datagram::Mail`].
+    Mail = 8,
 }
 
 impl Kind {
@@ -118,6 +123,7 @@ impl Kind {
                 Self::Welcome,
                 Self::Cookie,
                 Self::NewKey,
+                Self::Mail,
             ]
             .into_iter()
             .find(|kind| kind.byte() == first)

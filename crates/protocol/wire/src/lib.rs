@@ -9,6 +9,7 @@
 #![cfg_attr(not(feature = "std"), no_std)]
 
 mod ack;
+mod command;
 mod crypto;
 mod datagram;
 mod epoch;
@@ -18,6 +19,7 @@ mod handshake_key;
 #[cfg(feature = "std")]
 mod hex_bytes;
 mod identity;
+mod mail;
 mod noise;
 mod packet;
 mod pass;
@@ -34,6 +36,10 @@ pub use ack::{
     ACK_BYTES, Ack, AckNonce, BusyReason, Expected, LONG_ACK_BYTES, MIN_PACKET_BYTES, Outcome,
     SealedAck, Span,
 };
+pub use command::{
+    BadCommand, BadCommandId, Command, CommandDigest, CommandId, CommandSignature, Envelope,
+    MAX_COMMAND_BYTES, MAX_ENVELOPE_BYTES, MAX_SETTING_BYTES,
+};
 pub use datagram::{Buffer, Cookie, Datagram, Kind, Malformed, Reply, Tag, VERSION};
 pub use epoch::{Clock, Epoch};
 pub use extras::{Age, BadExtras, Extra, Extras, ExtrasBuf, MAX_EXTRAS_BYTES};
@@ -42,6 +48,10 @@ pub use handshake_key::{KeyId, SignedHandshakeKey};
 pub use identity::{
     BadCredentials, Credentials, CredentialsVersion, Fingerprint, Issuer, PublicKey, RootPublic,
     Untrusted, VehicleCertificate,
+};
+pub use mail::{
+    Handled, MAX_RESULT_BYTES, MailReply, MailRequest, PIECE_OVERHEAD_BYTES, Piece, Receipt,
+    SealedMail, Waiting,
 };
 pub use packet::{
     Body, Header, PACKET_OVERHEAD_BYTES, PacketWriter, Reports, SHORT_PACKET_BYTES, SealedPacket,

@@ -3,8 +3,9 @@
 use aws_lc_rs::signature::{Ed25519KeyPair, KeyPair};
 
 use crate::{
-    Credentials, CredentialsVersion, KeyId, PublicKey, RootPublic, Secret, SessionId,
-    SignedHandshakeKey, Untrusted, VehicleCertificate, crypto, identity::vehicle_claim,
+    CommandDigest, CommandSignature, Credentials, CredentialsVersion, KeyId, PublicKey, RootPublic,
+    Secret, SessionId, SignedHandshakeKey, Untrusted, VehicleCertificate, command::STATEMENT_LABEL,
+    crypto, identity::vehicle_claim,
 };
 
 /// The group's Ed25519 root. No server holds it.
@@ -85,7 +86,12 @@ impl RootKey {
         }
     }
 
-    /// For what only servers read.
+    /// With a sender's key in place of the root's: signs a command for one vehicle.
+    pub fn sign_command(&self, command: &CommandDigest, session: SessionId) -> CommandSignature {
+        CommandSignature(self.sign(&command.claim(session)))
+    }
+
+    /// For what servers read. Of these, vehicles read only the record of a command's sender.
     pub fn sign_statement(&self, statement: &[u8]) -> Signature {
         Signature(self.sign(&[STATEMENT_LABEL, statement].concat()))
     }
@@ -121,13 +127,10 @@ impl SignedHandshakeKey {
     }
 }
 
-/// Keeps a statement from passing for anything that vehicles read.
-const STATEMENT_LABEL: &[u8] = b"wrenfield statement";
-
 /// The root's Ed25519 signature on a statement to servers.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 #[serde(transparent)]
-pub struct Signature(#[serde(with = "crate::hex_bytes")] [u8; 64]);
+pub struct Signature(#[serde(with = "crate::hex_bytes")] pub [u8; 64]);
 
 impl RootPublic {
     /// Checks a signature that [`RootKey`] made on a statement. No other kind of signature passes.

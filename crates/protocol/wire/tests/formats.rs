@@ -311,7 +311,7 @@ fn a_datagram_of_the_wrong_length_version_or_kind_is_refused_by_name() {
             Some(Malformed::UnknownVersion)
         );
         assert_eq!(
-            refusal(&[&[0x48], &datagram[1..]].concat()),
+            refusal(&[&[0x4f], &datagram[1..]].concat()),
             Some(Malformed::UnknownKind)
         );
     }
@@ -321,7 +321,7 @@ fn a_datagram_of_the_wrong_length_version_or_kind_is_refused_by_name() {
 fn no_reply_is_longer_than_the_shortest_datagram_that_can_draw_it() {
     for datagram in one_of_each_kind() {
         let limit = match Kind::of(&datagram).unwrap() {
-            Kind::Packet | Kind::Ack | Kind::Expired => MIN_PACKET_BYTES,
+            Kind::Packet | Kind::Ack | Kind::Expired | Kind::Mail => MIN_PACKET_BYTES,
             Kind::Hello | Kind::Welcome | Kind::Cookie | Kind::NewKey => HELLO_BYTES,
         };
         assert!(datagram.len() <= limit);

@@ -15,7 +15,7 @@ use crate::{
     Counters, Entropy, OpenedBatch, Opener, Outbox, WorkedHandshake,
     context::Context,
     load::Load,
-    messages::{Call, RequestBody, Verdict},
+    messages::{Call, Mail, RequestBody, Verdict},
     receiver::{Config, Destinations, Now, Output, Receiver},
     rpc::{self, Resend, Rpc},
     shard::state::KeyStep,
@@ -89,6 +89,11 @@ impl Ingress {
         let output = &mut Output::new(&mut out.replies, &mut load.counters);
         self.receiver
             .on_verdicts(now(cx), verdicts, key_step, lag, output);
+    }
+
+    /// Call before [`Self::on_verdicts`].
+    pub fn on_mail(&mut self, mail: Vec<(u64, Mail)>) {
+        self.receiver.on_mail(mail);
     }
 
     pub fn on_returned(&mut self, verdicts: &[(u64, Verdict)]) {

@@ -26,7 +26,7 @@ pub(crate) use self::inventory::{Inventory, InventoryReply, ReplicaProgress, Unp
 pub(crate) use self::registration::{Enrolment, RegistrationStep, Reservation};
 pub(crate) use self::slowness::{DiskLag, LatencyProbe, Suspicion, Symptom};
 pub(crate) use self::split::{PageRequest, SessionPage, SplitProgress};
-pub(crate) use self::verdict::{Forwarded, Packet, Uncommitted, Verdict};
+pub(crate) use self::verdict::{Forwarded, Mail, Packet, Uncommitted, Verdict};
 use crate::{
     Answer, LogStatus, Query, Refusal, ServerStatus,
     shard::state::KeyStep,
@@ -221,6 +221,9 @@ pub(crate) enum ResponseBody<Proof = Committed> {
         /// The longest of the leader's queues that these verdicts did not wait in. It limits the receiver's credit.
         #[serde(default, with = "directory::since_v2::hint")]
         lag_ms: u16,
+        /// For those of the packets whose vehicles have any.
+        #[serde(with = "directory::since_v2")]
+        mail: Vec<(u64, Mail)>,
     },
     Reply {
         id: u64,
@@ -320,6 +323,8 @@ pub(crate) enum Call {
         is_blocked: bool,
     },
     AtShard(#[serde(serialize_with = "since_v2::variant")] Box<types::ShardRequest>),
+    /// Each shard takes the vehicles that are its own.
+    Mail(#[serde(serialize_with = "since_v2::variant")] types::mail::Request),
 }
 
 /// Reports that a session had before it came to some shard. The answer is a page whose `end` means nothing, and which
@@ -448,6 +453,7 @@ impl ResponseBody {
             key_step: KeyStep::default(),
             verdicts: ids.map(|id| (id, Verdict::NO_LEADER)).collect(),
             lag_ms: 0,
+            mail: Vec::new(),
         }
     }
 }
@@ -459,6 +465,7 @@ impl ResponseBody<Uncommitted> {
                 key_step,
                 verdicts,
                 lag_ms,
+                mail,
             } => {
                 let verdicts = verdicts
                     .into_iter()
@@ -467,16 +474,20 @@ impl ResponseBody<Uncommitted> {
                     key_step,
                     verdicts: verdicts.collect(),
                     lag_ms,
+                    mail,
                 }
             }
             Self::Reply { id, reply } => ResponseBody::Reply { id, reply },
         }
     }
 
-    /// How many questions it answers.
+    /// How many questions it answers. A reply with a piece of a command takes as much memory as many verdicts.
     pub fn count(&self) -> usize {
         match self {
-            Self::Verdicts { verdicts, .. } => verdicts.len(),
+            Self::Verdicts { verdicts, mail, .. } => {
+                let replies = mail.iter().filter(|it| matches!(it.1, Mail::Reply(_)));
+                verdicts.len() + 8 * replies.count()
+            }
             Self::Reply { .. } => 1,
         }
     }

@@ -6,7 +6,10 @@ use replication::Incarnation;
 use serde::{Deserialize, Serialize};
 use wire::ShardId;
 
-use crate::{Names, shard::state::stage::Handover};
+use crate::{
+    Names,
+    shard::state::{mail::Part, stage::Handover},
+};
 
 /// How far a shard has got. It is repeated to the control group until the directory shows it.
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -46,6 +49,9 @@ pub(crate) struct SessionPage {
     pub names: Names,
     /// With the first page.
     pub handover: Option<Handover>,
+    /// These sessions' mailboxes.
+    #[serde(with = "directory::since_v2")]
+    pub mail: Part,
 }
 
 impl SessionPage {

@@ -33,6 +33,16 @@ pub(crate) enum Forwarded<'a> {
         packet: Packet<'a>,
         acknowledged: Position,
     },
+    /// An empty packet that asks something of its vehicle's mailbox. Likewise.
+    Mail {
+        id: u64,
+        #[serde(borrow)]
+        packet: Packet<'a>,
+        /// A [`wire::MailRequest`].
+        request: &'a [u8],
+        /// The packet's length, which its reply must not exceed.
+        bytes: u16,
+    },
 }
 
 /// A packet whose tag has verified.
@@ -59,7 +69,7 @@ impl<'a> Forwarded<'a> {
             (forwarded, bytes) = postcard::take_from_bytes(bytes).ok()?;
             Some(forwarded)
         })
-        .filter(|it| !matches!(it, Self::Packet { packet, .. } | Self::Opening { packet, .. } if packet.reports.0.len() > MAX_RUN_BYTES))
+        .filter(|it| !matches!(it, Self::Packet { packet, .. } | Self::Opening { packet, .. } | Self::Mail { packet, .. } if packet.reports.0.len() > MAX_RUN_BYTES))
     }
 
     pub fn bulk_bytes(&self) -> usize {
@@ -70,13 +80,18 @@ impl<'a> Forwarded<'a> {
     }
 
     pub fn id(&self) -> u64 {
-        let (Self::Packet { id, .. } | Self::Opening { id, .. } | Self::Hello { id, .. }) = self;
+        let (Self::Packet { id, .. }
+        | Self::Opening { id, .. }
+        | Self::Mail { id, .. }
+        | Self::Hello { id, .. }) = self;
         *id
     }
 
     pub fn session(&self) -> SessionId {
         match self {
-            Self::Packet { packet, .. } | Self::Opening { packet, .. } => packet.session,
+            Self::Packet { packet, .. }
+            | Self::Opening { packet, .. }
+            | Self::Mail { packet, .. } => packet.session,
             Self::Hello { session, .. } => *session,
         }
     }
@@ -87,6 +102,15 @@ impl<'a> Forwarded<'a> {
             _ => None,
         }
     }
+}
+
+/// What a shard has for a vehicle, beside a verdict of [`Verdict::Saved`].
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub(crate) enum Mail {
+    /// It goes in the ack, if there is room.
+    Waiting(wire::Waiting),
+    /// A [`wire::MailReply`], which goes in place of the ack.
+    Reply(bytes::Bytes),
 }
 
 /// Stands where the proof will go, in a verdict that its leader must still withhold. It cannot be encoded.

@@ -84,6 +84,7 @@ impl RaftGroup {
         let mut log = LogStatus {
             turned_away: Vec::new(),
             alarms: Default::default(),
+            commands: Default::default(),
             seen_by,
             replica,
             stage: None,

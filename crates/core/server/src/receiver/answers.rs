@@ -77,7 +77,11 @@ pub(super) fn to_packet(
         outcome,
         clock: tells_time.then_some(clock),
     };
-    if let Ok(ack) = sealer.prepare(&packet.ack_key, &ack, packet.reports) {
+    if packet.mail.is_some()
+        && let Some(reply) = super::mail::seal(packet, ack, clock, sealer)
+    {
+        out.replies.push(path, &reply);
+    } else if let Ok(ack) = sealer.prepare(&packet.ack_key, &ack, packet.reports) {
         out.replies.push_ack(path, ack, packet.bytes);
     }
 }

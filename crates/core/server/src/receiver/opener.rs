@@ -45,6 +45,8 @@ pub(super) struct OpenedPacket {
     pub is_falling_behind: bool,
     /// Boxed, since few packets have it.
     pub acknowledged: Option<Box<Position>>,
+    /// A [`wire::MailRequest`].
+    pub mail: Option<Box<wire::ExtrasBuf>>,
     /// Where its reports are in the batch's `runs`.
     pub run: Range<usize>,
 }
@@ -122,10 +124,12 @@ fn open_packet(
         tag: sealed.tag,
         reports: body.reports.len() as u8,
         bytes: sealed.bytes.len() as u16,
+        mail: None,
     };
     let (age, supports) = (body.extras.age(), body.extras.supports());
     let is_falling_behind = body.extras.is_falling_behind();
     let acknowledged = body.extras.acknowledged().map(Box::new);
+    let mail = super::mail::request_in(&body);
     let start = batch.runs.len();
     Run::append(body.reports, &mut batch.runs);
     Arrival::Packet(OpenedPacket {
@@ -134,6 +138,7 @@ fn open_packet(
         supports,
         is_falling_behind,
         acknowledged,
+        mail,
         run: start..batch.runs.len(),
     })
 }

@@ -75,6 +75,8 @@ pub(super) struct ToAnswer {
     pub tag: Tag,
     pub reports: u8,
     pub bytes: u16,
+    /// It comes with the verdict.
+    pub mail: Option<Box<crate::messages::Mail>>,
 }
 
 impl ToAnswer {

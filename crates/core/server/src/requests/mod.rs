@@ -5,6 +5,7 @@
 //!
 //! This is where a read enters the group, so it is where excess is cheapest to refuse, and where retries are limited.
 
+mod mail;
 mod plan;
 mod registration;
 mod trail;
@@ -82,6 +83,8 @@ struct Open {
     registration: Option<Box<Registration>>,
     /// For a look-up by name: what the shards have found so far.
     namesakes: Vec<Namesake>,
+    /// For a call to mailboxes: what the shards have said of each vehicle so far.
+    mail: mail::Gathered,
     retry_at: Duration,
     give_up_at: Duration,
     /// For status: the other callers that share the answer, and what has been gathered.
@@ -136,6 +139,7 @@ impl Requests {
             trail: None,
             registration,
             namesakes: Vec::new(),
+            mail: Default::default(),
             retry_at,
             give_up_at,
             sharers: Vec::new(),
@@ -311,6 +315,10 @@ impl Requests {
                 open.namesakes.extend(found);
                 None
             }
+            Reply::Answer(Ok(Answer::Mail(answer))) if matches!(open.call, Call::Mail(_)) => {
+                open.mail.add(answer);
+                None
+            }
             Reply::Answer(answer) if let Some(trail) = &mut open.trail => {
                 let step = trail.on_answer(answer);
                 return self.take_step(id, step, cx, rpc, out);
@@ -464,6 +472,7 @@ impl Call {
                 | Self::ClearAlarms(_)
                 | Self::MarkHistoryLost
         ) || matches!(self, Self::AtShard(it) if matches!(**it, types::ShardRequest::Workshop(_)))
+            || matches!(self, Self::Mail(request) if request.is_a_release())
     }
 
     fn is_for_every_prefix(&self) -> bool {
@@ -524,7 +533,7 @@ impl Open {
                 log,
                 RequestBody::Call {
                     id,
-                    call: self.call.clone(),
+                    call: mail::part_for(&self.call, log, cx),
                     time_left,
                     roots: self.roots,
                     once: self.call.can_undo_another().then(|| Once {
@@ -556,6 +565,7 @@ impl Open {
                     .map(|(log, _)| (log, self.witnesses.logs.remove(&log)))
                     .collect(),
             }))),
+            (Call::Mail(request), silent) => self.mail.conclude(request, silent, cx),
             (&Call::Query(Query::Find { within_shard, .. }), None)
                 if self.namesakes.is_empty()
                     && let Some(log) =

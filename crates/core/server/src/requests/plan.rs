@@ -208,6 +208,13 @@ fn plan_as_listed(
                 renew: Some(key_serial),
             },
         ),
+        Request::Mail(_) if gossip.directory().group_version() < GroupVersion::V2 => {
+            Err(Refusal::NotFinalised)
+        }
+        Request::Mail(request) => {
+            let logs = super::mail::logs_for(&request, gossip.directory(), log_of)?;
+            Ok((Call::Mail(request), logs))
+        }
         Request::Revoke { session } => to_shard(session, Call::Revoke { session }),
         // No shard has an alarm yet, and not every server could read the call.
         Request::ClearAlarms(_)

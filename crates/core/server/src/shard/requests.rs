@@ -3,6 +3,7 @@
 use std::mem;
 
 use replication::Replica;
+use types::mail::Request;
 
 use super::{
     Shard,
@@ -111,7 +112,9 @@ impl Shard {
                 return Ok(());
             }
             // These bring thousands of sessions each, so they are bounded as reports are. The caller calls again.
-            Call::Register(_) | Call::Reinstate(_) if !leader.has_room(&view) => return Ok(()),
+            Call::Register(_) | Call::Reinstate(_) | Call::Mail(_) if !leader.has_room(&view) => {
+                return Ok(());
+            }
             Call::Register(step) => {
                 let reply = leader.take_registration_step(shard, step, &view);
                 leader.withhold(requester, ResponseBody::Reply { id, reply });
@@ -247,7 +250,11 @@ fn is_for_vehicles_or_readers(body: &RequestBody) -> bool {
         RequestBody::Verdicts(_) => true,
         RequestBody::Call { call, .. } => match call {
             Call::Query(query) => !matches!(query.kind(), QueryKind::Session | QueryKind::Admin),
-            Call::GrantNonces | Call::Inherited(_) | Call::Onward(_) | Call::AtShard(_) => true,
+            Call::GrantNonces
+            | Call::Inherited(_)
+            | Call::Onward(_)
+            | Call::AtShard(_)
+            | Call::Mail(_) => true,
             _ => false,
         },
     }
@@ -271,6 +278,7 @@ fn id_to_redirect(body: &RequestBody) -> Option<u64> {
                 | Call::ReplaceKey { .. }
                 | Call::Revoke { .. }
                 | Call::ClearAlarms(_)
+                | Call::Mail(Request::Send(_) | Request::Act { .. })
         )
         .then_some(*id),
     }

@@ -50,6 +50,7 @@ impl Shard {
                 .as_ref()
                 .map_or(as_of_last_flush, Index::sessions) as u64;
             status.alarms = self.state.alarm_status(|it| self.name_of(it));
+            status.commands = self.state.mail.totals();
         }
         status.out_of_space = self.low_disk.refuses_reports;
         status.reports = self.state.reports;

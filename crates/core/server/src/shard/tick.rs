@@ -74,6 +74,7 @@ impl Shard {
         }
         leader.judge_overdue(&view, cx);
         leader.retire_tickets(&view);
+        leader.sweep_mail(&view, cx);
         if extra_eighths != leader.ledger.flush_extra_eighths {
             leader.command(Command::ResizeFlushes { extra_eighths }, &view);
         }

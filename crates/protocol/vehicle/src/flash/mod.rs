@@ -17,7 +17,7 @@
 //! Nothing is ever written twice between erasures, so it suits flash with ECC too.
 
 mod checkpoint;
-mod checksum;
+pub(crate) mod checksum;
 mod record;
 mod scan;
 

@@ -601,6 +601,7 @@ async fn ask(Extension(caller): Api, request: Request) -> Reply {
             | Answer::Roots(_)
             | Answer::Span(_)
             | Answer::OfShard(_)
+            | Answer::Mail(_)
             | Answer::Vehicles(_) => {
                 unreachable!("the calls that read reports take their own answers")
             }

@@ -101,17 +101,13 @@ impl Shard {
         counters: &mut Counters,
     ) {
         let listed = cx.layout().shards.get(&self.id).and_then(|it| it.children);
-        let reply = match self.page(request, cx) {
-            Some(page) => Reply::Sessions(Box::new(page)),
-            None => {
-                let waiting = &mut self.split.export.waiting;
-                waiting.insert(request.child, (requester, request, cx.now));
-                waiting.retain(|id, _| listed.is_some_and(|it| it.contains(id)));
-                // Silence would make the child's server look for another leader.
-                Reply::Done
-            }
-        };
-        rpc.reply(self.log(), requester, 0, reply);
+        if !self.send_pages(requester, request, cx, rpc) {
+            let waiting = &mut self.split.export.waiting;
+            waiting.insert(request.child, (requester, request, cx.now));
+            waiting.retain(|id, _| listed.is_some_and(|it| it.contains(id)));
+            // Silence would make the child's server look for another leader.
+            rpc.reply(self.log(), requester, 0, Reply::Done);
+        }
         // Reports wait from the moment that `Close` is drafted, so it does not wait for the batch interval.
         if let Some((leader, view)) = self.as_leader(replica, cx)
             && leader.stage != view.state.stage
@@ -125,10 +121,28 @@ impl Shard {
         while self.state.stage.closed_to().is_some()
             && let Some((_, (requester, request, _))) = self.split.export.waiting.pop_first()
         {
-            if let Some(page) = self.page(request, cx) {
-                rpc.reply(self.log(), requester, 0, Reply::Sessions(Box::new(page)));
+            self.send_pages(requester, request, cx, rpc);
+        }
+    }
+
+    /// It takes several pages if the sessions have much mail. Returns whether there was any to send.
+    fn send_pages(
+        &mut self,
+        requester: Requester,
+        mut request: PageRequest,
+        cx: &Context,
+        rpc: &mut Rpc,
+    ) -> bool {
+        request.count = request.count.min(max_sessions_a_page(cx));
+        while let Some(page) = self.page(request, cx) {
+            (request.from, request.count) = (page.until(), request.count - page.count);
+            let is_last = request.count == 0 || page.until() >= page.total;
+            rpc.reply(self.log(), requester, 0, Reply::Sessions(Box::new(page)));
+            if is_last {
+                return true;
             }
         }
+        false
     }
 
     /// `None` unless `Close` has committed, and names the very log that asks.
@@ -161,12 +175,14 @@ impl Shard {
         *used = cx.now;
         let total = ids[half].len() as u32;
         let ids = ids[half].get(from as usize..).unwrap_or_default();
-        let ids = &ids[..ids.len().min(count.min(max_sessions_a_page(cx)) as usize)];
+        let ids = &ids[..ids.len().min(count as usize)];
+        let (mail, ids) = state.mail.part_for(ids, state.ledger.history);
         Some(SessionPage {
             child,
             close_id,
             from,
             count: ids.len() as u32,
+            mail,
             total,
             rows: index.rows(ids),
             names: index.names(ids.iter().copied()),

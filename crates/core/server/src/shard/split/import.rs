@@ -162,6 +162,7 @@ impl Shard {
         let complete = import.under_way.take_if(|it| it.drafted >= it.total);
 
         let (leader, view) = self.as_leader(replica, cx).expect("it was fit just now");
+        leader.import_mail(page.mail, in_log == 0, &view);
         leader.command(progress, &view);
         leader.import(&page.rows, &page.names, &view);
         if let Some(UnderWay { handover, .. }) = complete {

@@ -184,6 +184,8 @@ pub(crate) enum Command {
     /// `None` stands for every session.
     ClearAlarms(#[serde(serialize_with = "since_v2::variant")] Option<SessionId>),
     Workshop(#[serde(serialize_with = "since_v2::variant")] WorkshopChange),
+    /// Changes vehicles' mailboxes.
+    Mail(#[serde(serialize_with = "since_v2::variant")] Box<super::mail::Dated>),
 }
 
 impl Ledger {
@@ -342,6 +344,7 @@ impl Ledger {
             | Command::Purge
             | Command::RaiseAlarm(..)
             | Command::ClearAlarms(_)
+            | Command::Mail(_)
             | Command::Checkpoint
             | Command::Close { .. } => {}
             Command::ResizeFlushes { extra_eighths } => {

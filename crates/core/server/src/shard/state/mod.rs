@@ -15,6 +15,7 @@ pub mod index;
 mod layers;
 pub mod ledger;
 mod losses;
+pub mod mail;
 pub mod memtable;
 mod names_encoding;
 mod numbering;
@@ -90,6 +91,8 @@ pub(crate) struct State {
     pub unknown: Vec<Unknown>,
     #[serde(with = "directory::since_v2")]
     pub alarms: Arc<alarms::Alarms>,
+    #[serde(with = "directory::since_v2")]
+    pub mail: Arc<mail::Mailboxes>,
 }
 
 #[derive(Default)]
@@ -120,6 +123,7 @@ impl State {
             calendar: Calendar::default(),
             unknown: Vec::new(),
             alarms: Arc::default(),
+            mail: Arc::default(),
         }
     }
 
@@ -180,6 +184,7 @@ impl State {
                     Arc::make_mut(&mut self.alarms).raise(session, raised)
                 }
                 Command::ClearAlarms(session) => Arc::make_mut(&mut self.alarms).clear(session),
+                Command::Mail(ref change) => Arc::make_mut(&mut self.mail).apply(change, |_| {}),
                 Command::Probe => effects.probe = true,
                 Command::BackUp => effects.backups += 1,
                 Command::Manifest(change) => {

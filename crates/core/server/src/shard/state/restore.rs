@@ -13,7 +13,9 @@ use replication::Checkpointed;
 use types::KeyRecord;
 use wire::{SessionId, ShardId};
 
-use super::{Checkpoint, Ledger, SessionSnapshot, Stage, State, Unknown, session_snapshot};
+use super::{
+    Checkpoint, Ledger, SessionSnapshot, Stage, State, Unknown, mail::Change, session_snapshot,
+};
 
 /// A shard that is being restored.
 pub(crate) struct Restored {
@@ -69,6 +71,7 @@ impl Restored {
                 calendar: self.state.calendar.clone(),
                 unknown: self.state.spans_for_a_child(),
                 alarms: self.state.alarms_for(bucket).into(),
+                mail: self.state.mail.within(bucket).into(),
                 ..State::new(child)
             },
             checkpoint: Checkpoint {
@@ -101,11 +104,13 @@ impl Restored {
     /// Takes on those of `erased` that are of its sessions, and has any that were new to it purged at once.
     pub fn erase(&mut self, erased: &BTreeMap<SessionId, u64>) {
         let known = self.state.manifest.erasures.count();
+        self.state.change_mail(Change::HoldAll);
         for (session, position) in session_snapshot::positions_at(&self.checkpoint) {
             if let Some(below) = erased.get(&session).map(|it| position.next.min(*it))
                 && below > self.state.manifest.erasures.below(session)
             {
                 self.state.erase(session, below, Default::default());
+                self.state.change_mail(Change::Erase(session));
             }
         }
         if self.state.manifest.erasures.count() > known {
@@ -225,6 +230,7 @@ impl Restored {
             term: last.term + 1,
             index: last.index + 1,
         };
+        state.change_mail(Change::HoldAll);
         // A backup counts the reports that were still in the memtable, and those are in no segment.
         if state.timeline.end > state.timeline.last_flush_end() {
             state.flush(at);
@@ -310,6 +316,7 @@ pub(crate) fn begin_again(
         Arc::make_mut(&mut state.manifest).keep_only_the_archive(voters, &[], &[]);
     }
     state.ledger.configuration = None;
+    state.change_mail(Change::HoldAll);
     if !given_up.trusts_earlier_backups {
         // The store is read once more, for what an unsafe recovery repeats.
         state.ledger.backed_up_since = directory.cure();

@@ -58,6 +58,7 @@ impl Leader {
             {
                 return None;
             }
+            Call::Mail(ref request) => return self.serve_mail(request, view, cx),
             Call::Reinstate(ref records) => records.iter().for_each(|it| self.reinstate(it, view)),
             Call::Erase {
                 session,
@@ -156,6 +157,7 @@ impl Leader {
         session.apply_judged(&record, view.time, None);
         self.draft.push(&record);
         self.change(id, session);
+        self.hold_mail(id, view);
         self.back_up_for(id);
     }
 
@@ -204,6 +206,7 @@ impl Leader {
         view: &LeaderView<'_>,
         cx: &Context,
     ) -> bool {
+        self.erase_mail(session, view);
         let last_cut = view.state.manifest.cuts.last().map(|it| it.at);
         let known = self.session(session, view);
         let saved = known.position.next;
@@ -249,6 +252,13 @@ impl Leader {
     /// The lost entries may have said that the bytes were gone, so it is purged at once.
     pub fn repeat_erasure(&mut self, erasure: &Erasure, view: &LeaderView<'_>) {
         let (session, asked) = (erasure.session, erasure.asked);
+        if view
+            .state
+            .manifest
+            .would_erase(session, erasure.below, &asked)
+        {
+            self.erase_mail(session, view);
+        }
         let below = erasure.below.min(self.session(session, view).position.next);
         if view.state.manifest.would_erase(session, below, &asked) {
             self.command(
@@ -268,6 +278,7 @@ impl Leader {
         if !mem::replace(&mut session.revoked, true) {
             self.draft.push(&Record::Revoke { session: id });
             self.change(id, session);
+            self.hold_mail(id, view);
             self.back_up_for(id);
         }
     }

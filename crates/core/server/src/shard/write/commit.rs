@@ -65,6 +65,7 @@ impl Leader {
             };
             withheld.proposed_at = Some(cx.now);
             counters.entries_proposed += u64::from(is_work);
+            self.mail.count_in(counters);
             self.lone_probe_bytes = None;
             self.draft.clear();
         } else if !self.withheld.next.responses.is_empty() {

@@ -48,6 +48,9 @@ impl Leader {
                 until: stamp.time(),
             });
             self.draft_command(Command::Restored { history, copy });
+            if !self.mail.was_imported_in(history) {
+                self.hold_all_mail(stamp.time(), date);
+            }
         }
         let key = cx.directory().seeds.handshake_key();
         let has_begun = self.ledger.era != Era::default();
@@ -108,6 +111,7 @@ impl Leader {
             self.end_tickets(cx.directory().latest_key(), self.ledger.era, cx);
             let history = cx.directory().history();
             self.command(Command::UnsafeRecovery { count, history }, view);
+            self.hold_all_mail(view.time, view.date);
         }
     }
 

@@ -24,6 +24,7 @@ use super::{
     changes::Changes,
     commit::Withheld,
     epochs::{Epochs, Grace},
+    mail::Postbag,
     meter::Meter,
     probes::Probes,
     refusals::Refusals,
@@ -57,6 +58,7 @@ pub(crate) struct Leader {
     /// As it will be once all that has been accepted commits.
     pub ledger: Ledger,
     pub stage: Stage,
+    pub(super) mail: Postbag,
     /// Likewise, for the sessions that are about to change.
     pub(super) changes: Changes,
     pub(super) grace: Grace,
@@ -105,6 +107,7 @@ impl Leader {
             since: cx.now,
             ledger: state.ledger.clone(),
             stage: state.stage,
+            mail: Postbag::new(state),
             changes: Changes::new(),
             grace: Grace::default(),
             reorder: Reorder::default(),
@@ -170,6 +173,10 @@ impl Leader {
             .continue_from(handover.time, handover.calendar.offset());
         self.traffic = Traffic::new(view.now);
         self.command(Command::Open(Box::new(handover)), view);
+        // The recovery may have lost an earlier `Open`, and all that became of the parent's commands after that.
+        if self.ledger.unsafe_recoveries() > 0 {
+            self.hold_all_mail(view.time, view.date);
+        }
     }
 
     /// No session changes after this, so the packets that are held are answered first.
@@ -224,6 +231,7 @@ impl Leader {
             self.changes.prefetch(id);
         }
         let (mut verdicts, mut refusals) = (Vec::with_capacity(batch.len()), Vec::new());
+        let mut mail = Vec::new();
         for forwarded in batch {
             load.bulk_bytes += (forwarded.bulk_bytes() * (directory::REPLICAS - 1)) as u64;
             let decided = match forwarded {
@@ -237,7 +245,9 @@ impl Leader {
                     by_root,
                     ..
                 } => Ok(self.judge_hello(session, public_key, by_root, view)),
-                Forwarded::Packet { id, packet } | Forwarded::Opening { id, packet, .. } => {
+                Forwarded::Packet { id, packet }
+                | Forwarded::Opening { id, packet, .. }
+                | Forwarded::Mail { id, packet, .. } => {
                     match self.judge_packet(requester, packet, forwarded.acknowledged(), view) {
                         Verdict::Gap { next }
                             if self.reorder.hold(requester, id, packet, next, cx.now) =>
@@ -257,6 +267,7 @@ impl Leader {
             match decided {
                 Ok(verdict) => {
                     verdicts.push((forwarded.id(), verdict));
+                    mail.extend(self.mail_for(&forwarded, verdict, view, cx));
                     self.drain_reorder_buffer(forwarded.session(), verdict, view);
                 }
                 Err(refusal) => refusals.push((forwarded.id(), refusal)),
@@ -276,6 +287,7 @@ impl Leader {
                     key_step,
                     verdicts,
                     lag_ms,
+                    mail,
                 },
             );
         }
@@ -284,6 +296,7 @@ impl Leader {
             key_step,
             verdicts: refusals,
             lag_ms,
+            mail: Vec::new(),
         })
     }
 
@@ -292,7 +305,9 @@ impl Leader {
         let fits = match forwarded {
             // It writes nothing, and a refusal would throw away its curve work, at both ends.
             Forwarded::Hello { .. } => true,
-            Forwarded::Packet { packet, .. } | Forwarded::Opening { packet, .. } => {
+            Forwarded::Packet { packet, .. }
+            | Forwarded::Opening { packet, .. }
+            | Forwarded::Mail { packet, .. } => {
                 view.headroom.fits(packet.class, self.draft.bytes())
             }
         };
@@ -478,6 +493,7 @@ impl Leader {
                 key_step: view.epochs.key_step,
                 verdicts: vec![(held.id, verdict)],
                 lag_ms: 0,
+                mail: Vec::new(),
             },
         );
         verdict

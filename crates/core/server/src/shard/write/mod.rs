@@ -12,6 +12,7 @@ mod commit;
 pub mod epochs;
 mod key_changes;
 pub mod leader;
+mod mail;
 mod meter;
 mod probes;
 mod refusals;

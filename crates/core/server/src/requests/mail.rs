@@ -1,0 +1,79 @@
+//! Takes a call about mailboxes to each shard that has some of its vehicles, and gathers what they say.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use directory::{Directory, LogId};
+use types::mail::{Answer, Cursor, Outcome, Request};
+use wire::SessionId;
+
+use crate::{Refusal, context::Context, messages::Call};
+
+pub(super) fn logs_for(
+    request: &Request,
+    directory: &Directory,
+    log_of: impl Fn(SessionId) -> Result<LogId, Refusal>,
+) -> Result<BTreeSet<LogId>, Refusal> {
+    let Request::Follow { cursor, .. } = request else {
+        return request.vehicles().into_iter().map(log_of).collect();
+    };
+    let (layout, log) = (&directory.layout, LogId::Shard(cursor.shard));
+    if layout.shards.contains_key(&cursor.shard) {
+        Ok([log].into())
+    } else if layout.may_yet_list(cursor.shard, directory.seeds.series()) {
+        Err(Refusal::Unavailable(log))
+    } else {
+        Err(Refusal::ForeignCursor)
+    }
+}
+
+/// `call`, without the vehicles that are not in that log's bucket.
+pub(super) fn part_for(call: &Call, log: LogId, cx: &Context) -> Call {
+    let mut call = call.clone();
+    if let (Call::Mail(request), LogId::Shard(shard)) = (&mut call, log)
+        && let Some(bucket) = cx.layout().shards.get(&shard).map(|it| it.bucket)
+    {
+        match request {
+            Request::Send(sending) => sending.vehicles.retain(|it| bucket.contains(it.0)),
+            Request::Act { vehicles, .. } => vehicles.retain(|it| bucket.contains(*it)),
+            Request::Follow { .. } => {}
+        }
+    }
+    call
+}
+
+#[derive(Default)]
+pub(super) struct Gathered {
+    outcomes: Vec<Outcome>,
+    next: Vec<Cursor>,
+}
+
+impl Gathered {
+    pub fn add(&mut self, answer: Answer) {
+        self.outcomes.extend(answer.outcomes);
+        self.next.extend(answer.next);
+    }
+
+    /// Every call is safe to repeat, so unless all its vehicles have an answer its caller is told to try again.
+    pub fn conclude(
+        self,
+        request: &Request,
+        silent: Option<&LogId>,
+        cx: &Context,
+    ) -> Result<crate::Answer, Refusal> {
+        let Self { mut outcomes, next } = self;
+        if let Some(&log) = silent {
+            return Err(Refusal::Unavailable(log));
+        } else if !matches!(request, Request::Follow { .. }) {
+            let mut answered = BTreeMap::from_iter(outcomes.into_iter().map(|it| (it.session, it)));
+            let take = |session: SessionId| {
+                answered.remove(&session).ok_or_else(|| {
+                    let shard = cx.layout().shard_of(session);
+                    Refusal::Unavailable(shard.map_or(LogId::Control, LogId::Shard))
+                })
+            };
+            let vehicles = BTreeSet::from_iter(request.vehicles());
+            outcomes = vehicles.into_iter().map(take).collect::<Result<_, _>>()?;
+        }
+        Ok(crate::Answer::Mail(Answer { outcomes, next }))
+    }
+}

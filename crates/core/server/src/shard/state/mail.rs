@@ -1,0 +1,471 @@
+//! The mailboxes of a shard's vehicles. See journal/commands.md.
+//!
+//! A *letter* is one command in one mailbox, since "command" here means a record in the log. The letters of one call
+//! share a *batch*, so a command for many vehicles keeps its payload once. The leader decides everything, expiry
+//! included, and a replica only applies [`Change`]s.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use bytes::Bytes;
+use directory::Bucket;
+use keys::{GroupTime, WallTime};
+use serde::{Deserialize, Serialize};
+use types::mail::{Heading, Progress, Sending, State, Status, Totals};
+use wire::{CommandSignature, Handled, MAX_RESULT_BYTES, SessionId};
+
+/// The most that each takes in a checkpoint, apart from the names, payload, signature and result that it has.
+const MAILBOX_BYTES: u64 = 32;
+const LETTER_BYTES: u64 = 36;
+const BATCH_BYTES: u64 = 100;
+/// A pending letter counts for its longest result, which takes the place of its signature. So none is ever refused.
+pub const PENDING_LETTER_BYTES: u64 = LETTER_BYTES + MAX_RESULT_BYTES as u64;
+/// A page of a split stops after the session that takes its mail beyond this.
+const PAGE_BYTES: u64 = 128 << 10;
+/// A change's number is its group time and then this many bits. So a child's follow its parent's, as do a restored
+/// shard's those of the history that was lost, and a cursor needs nothing else.
+const CHANGE_BITS: u32 = 20;
+
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+#[serde(from = "Part")]
+pub(crate) struct Mailboxes {
+    /// By the number of the change that accepted each.
+    batches: BTreeMap<u64, Batch>,
+    mailboxes: BTreeMap<SessionId, Arc<Mailbox>>,
+    last_change: u64,
+    /// The history that the parent's log was in as it gave all of these, or 0.
+    imported_in: u64,
+    #[serde(skip)]
+    totals: Totals,
+}
+
+/// Some mailboxes, as [`Mailboxes`] encodes them. Its counts are not to be believed.
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Part {
+    batches: BTreeMap<u64, Batch>,
+    mailboxes: BTreeMap<SessionId, Arc<Mailbox>>,
+    last_change: u64,
+    history: u64,
+}
+
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Batch {
+    pub heading: Arc<Heading>,
+    /// Emptied once no letter is pending.
+    pub payload: Bytes,
+    #[serde(skip)]
+    letters: u32,
+    #[serde(skip)]
+    pending: u32,
+}
+
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Mailbox {
+    /// In the order that they were accepted.
+    pub letters: Vec<Letter>,
+    /// The latest dates of issue and of expiry among the letters that it has forgotten.
+    pub forgotten: (WallTime, WallTime),
+}
+
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Letter {
+    pub batch: u64,
+    /// The number of its last change.
+    pub change: u64,
+    /// It is *pending*, and may yet be offered, for as long as it has this.
+    pub signature: Option<Box<CommandSignature>>,
+    pub progress: Progress,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Dated {
+    pub time: GroupTime,
+    pub date: WallTime,
+    pub change: Change,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) enum Change {
+    Accept(Sending),
+    /// Of the letter from this batch.
+    Step(SessionId, u64, Step),
+    /// Holds the pending letters of a vehicle that has been revoked, or has a new key.
+    Hold(SessionId),
+    /// The log has lost entries, in which any pending letter may have been offered or cancelled.
+    HoldAll,
+    /// Destroys the results, and ends the letters that are held.
+    Erase(SessionId),
+    /// Drops a mailbox that has no letters.
+    Drop(SessionId),
+    /// From the shard's parent.
+    Import(Part),
+    /// The import begins again.
+    Clear,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) enum Step {
+    Offer,
+    Receipt(Handled, Bytes),
+    /// With the state that it takes if it has never been offered.
+    End(State),
+    Hold {
+        may_have_arrived: bool,
+    },
+    Release,
+    EraseResult,
+    Forget,
+}
+
+/// A letter that has just changed, for the leader's feed and counters.
+pub(crate) struct Changed {
+    pub number: u64,
+    pub session: SessionId,
+    /// `None` if it is in the state that it was.
+    pub entered: Option<State>,
+}
+
+impl Letter {
+    pub fn is_pending(&self) -> bool {
+        self.signature.is_some()
+    }
+
+    pub fn changed_at(&self) -> GroupTime {
+        GroupTime(self.change >> CHANGE_BITS)
+    }
+
+    /// What `step` makes of it, if that is a change. Every step may come late or twice.
+    pub fn after(&self, step: &Step) -> Option<Self> {
+        let mut next = self.clone();
+        let Self {
+            signature,
+            progress: it,
+            ..
+        } = &mut next;
+        match (step, it.state) {
+            (Step::Offer, State::Queued) => {
+                (it.state, it.may_have_arrived) = (State::Offered, true)
+            }
+            (Step::Receipt(handled, result), state)
+                if it.may_have_arrived && (state.is_pending() || state == State::Abandoned) =>
+            {
+                it.handled = Some(*handled);
+                it.result = (*handled == Handled::Done).then(|| result.clone());
+                it.state = match handled {
+                    Handled::Received => State::Received,
+                    Handled::Done => State::Done,
+                    _ => State::Rejected,
+                };
+                signature.take_if(|_| it.state != State::Received);
+            }
+            // The application has it, and goes on with it.
+            (Step::End(_), State::Received) => *signature = None,
+            (Step::End(unoffered), _) if signature.take().is_some() => {
+                it.state = match it.may_have_arrived {
+                    true => State::Abandoned,
+                    false => *unoffered,
+                }
+            }
+            (Step::Hold { may_have_arrived }, _) if signature.is_some() => {
+                it.may_have_arrived |= may_have_arrived;
+                it.state = State::Held;
+            }
+            (Step::Release, State::Held) => it.state = State::Queued,
+            (Step::EraseResult, _) => it.result = None,
+            _ => {}
+        }
+        Some(next).filter(|it| it != self)
+    }
+
+    fn bytes(&self) -> u64 {
+        match (self.progress.state, &self.progress.result) {
+            (state, _) if state.is_pending() || state == State::Abandoned => PENDING_LETTER_BYTES,
+            (_, result) => LETTER_BYTES + result.as_ref().map_or(0, Bytes::len) as u64,
+        }
+    }
+}
+
+impl Batch {
+    pub fn bytes_of(heading: &Heading, payload: &[u8]) -> u64 {
+        BATCH_BYTES + (heading.sender.name.len() + heading.setting.len() + payload.len()) as u64
+    }
+
+    fn bytes(&self) -> u64 {
+        Self::bytes_of(&self.heading, &self.payload)
+    }
+}
+
+impl From<Part> for Mailboxes {
+    fn from(part: Part) -> Self {
+        let mut all = Self::default();
+        all.import(&part);
+        all
+    }
+}
+
+impl Mailboxes {
+    pub fn is_empty(&self) -> bool {
+        self.mailboxes.is_empty()
+    }
+
+    pub fn totals(&self) -> Totals {
+        self.totals
+    }
+
+    pub fn was_imported_in(&self, history: u64) -> bool {
+        self.imported_in == history
+    }
+
+    pub fn of(&self, session: SessionId) -> Option<&Mailbox> {
+        self.mailboxes.get(&session).map(|it| &**it)
+    }
+
+    /// Oldest first, each with its batch.
+    pub fn letters(
+        &self,
+        session: SessionId,
+    ) -> impl DoubleEndedIterator<Item = (&Letter, &Batch)> + Clone {
+        let letters = self.of(session).map_or(&[][..], |it| &it.letters);
+        letters.iter().map(|it| (it, &self.batches[&it.batch]))
+    }
+
+    pub fn sessions_from(&self, first: SessionId) -> impl Iterator<Item = SessionId> {
+        self.mailboxes.range(first..).map(|(session, _)| *session)
+    }
+
+    pub fn status((letter, batch): (&Letter, &Batch)) -> Status {
+        Status {
+            heading: Heading::clone(&batch.heading),
+            progress: letter.progress.clone(),
+        }
+    }
+
+    pub fn apply(&mut self, dated: &Dated, mut tell: impl FnMut(Changed)) {
+        let earliest = dated.time.0.saturating_mul(1 << CHANGE_BITS);
+        self.last_change = self.last_change.max(earliest);
+        let date = dated.date;
+        let mut each = |this: &mut Self, session, step_for: &dyn Fn(&Letter) -> Step| {
+            let steps =
+                Vec::from_iter(this.letters(session).map(|it| (it.0.batch, step_for(it.0))));
+            for (batch, step) in steps {
+                this.step(session, batch, &step, date).map(&mut tell);
+            }
+        };
+        match dated.change {
+            Change::Accept(ref sending) => self.accept(sending, date, tell),
+            Change::Step(session, batch, ref step) => {
+                self.step(session, batch, step, date).map(tell);
+            }
+            Change::Hold(session) => each(self, session, &|_| Step::Hold {
+                may_have_arrived: false,
+            }),
+            Change::HoldAll => {
+                for session in Vec::from_iter(self.sessions_from(SessionId(0))) {
+                    each(self, session, &|_| Step::Hold {
+                        may_have_arrived: true,
+                    });
+                }
+            }
+            Change::Erase(session) => each(self, session, &|it| match it.progress.state {
+                State::Held => Step::End(State::Cancelled),
+                _ => Step::EraseResult,
+            }),
+            Change::Drop(session) if self.of(session).is_some_and(|it| it.letters.is_empty()) => {
+                self.mailboxes.remove(&session);
+                self.totals.bytes -= MAILBOX_BYTES;
+            }
+            Change::Drop(_) => {}
+            Change::Import(ref part) => self.import(part),
+            Change::Clear => *self = Self::default(),
+        }
+    }
+
+    fn next_change(&mut self) -> u64 {
+        self.last_change = self.last_change.saturating_add(1);
+        self.last_change
+    }
+
+    fn accept(&mut self, sending: &Sending, date: WallTime, mut tell: impl FnMut(Changed)) {
+        let number = self.next_change();
+        let batch = Batch {
+            heading: Arc::new(sending.heading.clone()),
+            payload: sending.payload.clone(),
+            letters: 0,
+            pending: 0,
+        };
+        for &(session, signature) in &sending.vehicles {
+            let letter = Letter {
+                batch: number,
+                change: self.next_change(),
+                signature: Some(Box::new(signature)),
+                progress: Progress {
+                    state: State::Queued,
+                    may_have_arrived: false,
+                    changed: date,
+                    handled: None,
+                    result: None,
+                },
+            };
+            tell(Changed {
+                number: letter.change,
+                session,
+                entered: Some(State::Queued),
+            });
+            self.add(session, letter, &batch);
+        }
+    }
+
+    fn step(
+        &mut self,
+        session: SessionId,
+        batch: u64,
+        step: &Step,
+        date: WallTime,
+    ) -> Option<Changed> {
+        let letters = &self.of(session)?.letters;
+        let place = letters.iter().position(|it| it.batch == batch)?;
+        if let Step::Forget = step {
+            let heading = self.batches[&batch].heading.clone();
+            let mailbox = self.mailbox_mut(session);
+            let (issued, expires) = mailbox.forgotten;
+            mailbox.forgotten = (issued.max(heading.issued), expires.max(heading.expires));
+            let letter = mailbox.letters.remove(place);
+            self.uncount(&letter);
+            return None;
+        }
+        let mut next = letters[place].after(step)?;
+        (next.change, next.progress.changed) = (self.next_change(), date);
+        let (number, state) = (next.change, next.progress.state);
+        self.count(&next);
+        let last = std::mem::replace(&mut self.mailbox_mut(session).letters[place], next);
+        self.uncount(&last);
+        Some(Changed {
+            number,
+            session,
+            entered: Some(state).filter(|it| *it != last.progress.state),
+        })
+    }
+
+    fn mailbox_mut(&mut self, session: SessionId) -> &mut Mailbox {
+        Arc::make_mut(self.mailboxes.entry(session).or_insert_with(|| {
+            self.totals.bytes += MAILBOX_BYTES;
+            Arc::default()
+        }))
+    }
+
+    /// `from` is its batch, which an earlier letter may have brought already.
+    fn add(&mut self, session: SessionId, letter: Letter, from: &Batch) {
+        let batch = self.batches.entry(letter.batch).or_insert_with(|| {
+            self.totals.bytes += Batch::bytes_of(&from.heading, &[]);
+            Batch {
+                heading: from.heading.clone(),
+                payload: Bytes::new(),
+                letters: 0,
+                pending: 0,
+            }
+        });
+        if letter.is_pending() && batch.pending == 0 {
+            batch.payload = from.payload.clone();
+            self.totals.bytes += batch.payload.len() as u64;
+        }
+        self.count(&letter);
+        let letters = &mut self.mailbox_mut(session).letters;
+        letters.reserve_exact(1);
+        letters.push(letter);
+    }
+
+    fn count(&mut self, letter: &Letter) {
+        let batch = self.batches.get_mut(&letter.batch).expect("it has one");
+        batch.letters += 1;
+        batch.pending += u32::from(letter.is_pending());
+        self.totals.pending += u64::from(letter.is_pending());
+        self.totals.held += u64::from(letter.progress.state == State::Held);
+        self.totals.bytes += letter.bytes();
+    }
+
+    fn uncount(&mut self, letter: &Letter) {
+        let batch = self.batches.get_mut(&letter.batch).expect("it has one");
+        batch.letters -= 1;
+        batch.pending -= u32::from(letter.is_pending());
+        self.totals.pending -= u64::from(letter.is_pending());
+        self.totals.held -= u64::from(letter.progress.state == State::Held);
+        self.totals.bytes -= letter.bytes();
+        if batch.pending == 0 {
+            self.totals.bytes -= std::mem::take(&mut batch.payload).len() as u64;
+        }
+        if batch.letters == 0 {
+            self.totals.bytes -= batch.bytes();
+            self.batches.remove(&letter.batch);
+        }
+    }
+
+    /// A page may come twice. One that a peer has made up may have letters without a batch, which are left out.
+    fn import(&mut self, part: &Part) {
+        let is_alike = self.is_empty() || self.imported_in == part.history;
+        self.imported_in = if is_alike { part.history } else { 0 };
+        self.last_change = self.last_change.max(part.last_change);
+        for (&session, mailbox) in &part.mailboxes {
+            if self.of(session).is_none() {
+                self.mailbox_mut(session).forgotten = mailbox.forgotten;
+                for letter in &mailbox.letters {
+                    if let Some(batch) = part.batches.get(&letter.batch) {
+                        self.add(session, letter.clone(), batch);
+                    }
+                }
+            }
+        }
+    }
+
+    /// Adds a session's mailbox to `part`, and says how many bytes that takes.
+    fn copy_to(&self, part: &mut Part, session: SessionId) -> u64 {
+        let Some(mailbox) = self.mailboxes.get(&session) else {
+            return 0;
+        };
+        part.mailboxes.insert(session, mailbox.clone());
+        part.last_change = self.last_change;
+        let bytes = self.letters(session).map(|(letter, batch)| {
+            let is_new = part.batches.insert(letter.batch, batch.clone()).is_none();
+            letter.bytes() + if is_new { batch.bytes() } else { 0 }
+        });
+        MAILBOX_BYTES + bytes.sum::<u64>()
+    }
+
+    /// The mailboxes of as many of `sessions` as fit a page of a split, and those sessions. The log is in `history`.
+    pub fn part_for<'a>(&self, sessions: &'a [SessionId], history: u64) -> (Part, &'a [SessionId]) {
+        let (mut part, mut bytes) = (Part::default(), 0);
+        let fits = |session: &&SessionId| {
+            let had_room = bytes < PAGE_BYTES;
+            if had_room {
+                bytes += self.copy_to(&mut part, **session);
+            }
+            had_room
+        };
+        let count = sessions.iter().take_while(fits).count();
+        if !part.is_empty() {
+            part.history = history;
+        }
+        (part, &sessions[..count])
+    }
+
+    pub fn within(&self, bucket: Bucket) -> Self {
+        let mut part = Part::default();
+        let sessions = self.sessions_from(SessionId(0));
+        (sessions.filter(|it| bucket.contains(*it))).for_each(|it| _ = self.copy_to(&mut part, it));
+        part.into()
+    }
+}
+
+impl Part {
+    pub fn is_empty(&self) -> bool {
+        self.mailboxes.is_empty()
+    }
+}
+
+impl super::State {
+    /// For a state that is being restored, and so has no log to put the change in.
+    pub fn change_mail(&mut self, change: Change) {
+        if !self.mail.is_empty() {
+            let (time, date) = (self.time, self.calendar.date_of(self.time));
+            Arc::make_mut(&mut self.mail).apply(&Dated { time, date, change }, |_| {});
+        }
+    }
+}

@@ -1,0 +1,283 @@
+//! What a leader does with mailboxes for senders, readers and operators.
+
+use directory::GroupVersion;
+use types::mail::{
+    Action, Answer, Cursor, MAX_CLOCK_LEAD, MAX_LIFE, MAX_PENDING, MAX_VEHICLES_IN_A_CALL, Outcome,
+    Refused, Request, Sending, State,
+};
+use wire::{CommandId, SessionId};
+
+use super::{Leader, LeaderView, MAX_BYTES, Standing, standing};
+use crate::{
+    context::Context,
+    messages::Reply,
+    shard::state::{
+        Command,
+        mail::{Batch, Change, Letter, Mailboxes, PENDING_LETTER_BYTES, Step},
+    },
+};
+
+/// Of the feed. With the longest results, that is about 200 kB.
+const CHANGES_A_PAGE: usize = 500;
+
+/// Which of a mailbox's letters a call concerns.
+#[derive(Clone, Copy)]
+struct Wanted<'a> {
+    id: Option<CommandId>,
+    only_from: Option<&'a str>,
+}
+
+impl Wanted<'_> {
+    fn includes(self, Batch { heading, .. }: &Batch) -> bool {
+        self.id.is_none_or(|it| it == heading.id)
+            && self.only_from.is_none_or(|it| it == heading.sender.name)
+    }
+}
+
+/// What to do with a command for one vehicle.
+enum Admission {
+    /// The mailbox has it already.
+    Repeat,
+    New,
+}
+
+impl Leader {
+    /// The reply must be withheld. With none, the caller calls again.
+    pub(in crate::shard::write) fn serve_mail(
+        &mut self,
+        request: &Request,
+        view: &LeaderView<'_>,
+        cx: &Context,
+    ) -> Option<Reply> {
+        let is_ready = self.ledger.version >= GroupVersion::V2;
+        let mut own = request.vehicles();
+        if !is_ready || own.len() > MAX_VEHICLES_IN_A_CALL {
+            return None;
+        }
+        own.retain(|it| self.stage.accepts(*it));
+        own.iter().for_each(|it| self.tidy_mailbox(*it, view, cx));
+        let outcomes = match request {
+            Request::Send(sending) => self.send(sending, view, cx)?,
+            Request::Act {
+                action,
+                id,
+                only_from,
+                ..
+            } => {
+                let (id, only_from) = (*id, only_from.as_deref());
+                let act = |it| self.act(it, *action, Wanted { id, only_from }, view);
+                own.into_iter().map(act).collect()
+            }
+            Request::Follow { cursor, only_from } => {
+                let (id, only_from) = (None, only_from.as_deref());
+                let page = self.follow(*cursor, Wanted { id, only_from });
+                return Some(Reply::Answer(Ok(crate::Answer::Mail(page))));
+            }
+        };
+        // A leader that had been deposed would know nothing of what its successor had done.
+        if self.draft.is_empty() {
+            self.command(Command::NoOp, view);
+        }
+        let next = Vec::new();
+        Some(Reply::Answer(Ok(crate::Answer::Mail(Answer {
+            outcomes,
+            next,
+        }))))
+    }
+
+    fn send(
+        &mut self,
+        sending: &Sending,
+        view: &LeaderView<'_>,
+        cx: &Context,
+    ) -> Option<Vec<Outcome>> {
+        let Sending {
+            heading, payload, ..
+        } = sending;
+        heading.with(payload).check().ok()?;
+        let for_all = match standing(&heading.sender, cx.directory()) {
+            Standing::Unknown => return None,
+            Standing::Ended => Some(Refused::SenderRevoked),
+            _ if heading.expires <= view.date => Some(Refused::Expired),
+            _ if heading.issued.since(view.date) > MAX_CLOCK_LEAD
+                || heading.expires.since(view.date) > MAX_LIFE + MAX_CLOCK_LEAD =>
+            {
+                Some(Refused::TooFarAhead)
+            }
+            _ if view.out_of_space => Some(Refused::NoRoom),
+            _ => None,
+        };
+        let mut bytes = self.mail.boxes.totals().bytes + Batch::bytes_of(heading, payload);
+        let (mut new, mut refusals) = (Vec::new(), Vec::new());
+        for &(session, signature) in &sending.vehicles {
+            if !self.stage.accepts(session) {
+                continue;
+            }
+            let refused = match self.admit_letter(session, sending, view) {
+                Ok(Admission::Repeat) => None,
+                Err(refused) => Some(refused),
+                Ok(Admission::New) if for_all.is_some() => for_all,
+                Ok(Admission::New) if bytes > MAX_BYTES => Some(Refused::NoRoom),
+                Ok(Admission::New) => {
+                    bytes += PENDING_LETTER_BYTES;
+                    new.push((session, signature));
+                    None
+                }
+            };
+            refusals.push((session, refused));
+        }
+        if !new.is_empty() {
+            let sessions = Vec::from_iter(new.iter().map(|it| it.0));
+            let accepted = Sending {
+                heading: heading.clone(),
+                payload: payload.clone(),
+                vehicles: new,
+            };
+            self.change_mail(Change::Accept(accepted), view);
+            (sessions.into_iter()).for_each(|it| self.replace_settings(it, &heading.setting, view));
+        }
+        let wanted = Wanted {
+            id: Some(heading.id),
+            only_from: Some(&heading.sender.name),
+        };
+        let outcome = |(session, refused)| self.outcome(session, wanted, refused);
+        Some(refusals.into_iter().map(outcome).collect())
+    }
+
+    fn admit_letter(
+        &self,
+        id: SessionId,
+        Sending { heading, .. }: &Sending,
+        view: &LeaderView<'_>,
+    ) -> Result<Admission, Refused> {
+        let (letters, session) = (self.mail.boxes.letters(id), self.session(id, view));
+        let stays = |(letter, batch): &(&Letter, &Batch)| {
+            letter.is_pending() && !is_replaceable(letter, batch, &heading.setting)
+        };
+        if let Some((_, it)) = letters.clone().find(|(_, it)| it.heading.id == heading.id) {
+            let is_same = it.heading.fingerprint == heading.fingerprint
+                && it.heading.sender.name == heading.sender.name;
+            is_same.then_some(Admission::Repeat).ok_or(Refused::IdTaken)
+        } else if !session.is_a_vehicles() {
+            Err(Refused::UnknownVehicle)
+        } else if session.revoked {
+            Err(Refused::VehicleRevoked)
+        } else if (self.mail.boxes.of(id)).is_some_and(|it| heading.issued <= it.forgotten.0) {
+            Err(Refused::TooOld)
+        } else if letters.filter(stays).count() >= MAX_PENDING {
+            Err(Refused::MailboxFull)
+        } else {
+            Ok(Admission::New)
+        }
+    }
+
+    /// The value that was signed last stands, so that a call which comes late cannot undo a later one.
+    fn replace_settings(&mut self, session: SessionId, name: &str, view: &LeaderView<'_>) {
+        if name.is_empty() {
+            return;
+        }
+        let letters = self.mail.boxes.letters(session);
+        let counts = letters.clone().filter(|(letter, batch)| {
+            batch.heading.setting == name
+                && (letter.is_pending() || letter.progress.may_have_arrived)
+        });
+        let latest = counts
+            .max_by_key(|(_, it)| it.heading.issued)
+            .map(|it| it.0.batch);
+        let replaced = letters.filter(|(letter, batch)| {
+            Some(letter.batch) != latest && is_replaceable(letter, batch, name)
+        });
+        for batch in Vec::from_iter(replaced.map(|it| it.0.batch)) {
+            self.take_step(session, batch, Step::End(State::Replaced), view);
+        }
+    }
+
+    fn act(
+        &mut self,
+        session: SessionId,
+        action: Action,
+        wanted: Wanted<'_>,
+        view: &LeaderView<'_>,
+    ) -> Outcome {
+        let letters = self.mail.boxes.letters(session);
+        let letters = letters.filter(|(letter, batch)| {
+            wanted.includes(batch) && (wanted.id.is_some() || letter.is_pending())
+        });
+        let letters =
+            Vec::from_iter(letters.map(|(it, _)| (it.batch, it.progress.may_have_arrived)));
+        let known = self.session(session, view);
+        let refused = match action {
+            _ if !known.is_a_vehicles() => Some(Refused::UnknownVehicle),
+            _ if letters.is_empty() && wanted.id.is_some() => Some(Refused::NoSuchCommand),
+            Action::Cancel if letters.iter().any(|it| it.1) => Some(Refused::MayHaveArrived),
+            _ => None,
+        };
+        for &(batch, may_have_arrived) in &letters {
+            let step = match action {
+                Action::Look => break,
+                Action::Cancel if may_have_arrived => continue,
+                Action::Cancel | Action::Abandon => Step::End(State::Cancelled),
+                Action::Release => Step::Release,
+            };
+            self.take_step(session, batch, step, view);
+        }
+        let mut outcome = self.outcome(session, wanted, refused);
+        // Or a call for many vehicles would be answered with all their histories.
+        if action != Action::Look {
+            let boxes = self.mail.boxes.letters(session);
+            let concerned =
+                boxes.filter(|(it, _)| letters.iter().any(|(batch, _)| *batch == it.batch));
+            outcome.commands = concerned.map(Mailboxes::status).collect();
+        }
+        outcome
+    }
+
+    fn outcome(&self, session: SessionId, wanted: Wanted<'_>, refused: Option<Refused>) -> Outcome {
+        let letters = self.mail.boxes.letters(session);
+        let letters = letters.filter(|(_, it)| wanted.includes(it));
+        Outcome {
+            session,
+            commands: letters.map(Mailboxes::status).collect(),
+            refused,
+        }
+    }
+
+    /// A child has its parent's letters under their old numbers, so a cursor goes on in both from where it was.
+    fn follow(&mut self, mut cursor: Cursor, wanted: Wanted<'_>) -> Answer {
+        if let Some(children) = self.stage.children() {
+            let next = children.map(|shard| Cursor { shard, ..cursor }).into();
+            let outcomes = Vec::new();
+            return Answer { outcomes, next };
+        }
+        let (boxes, limit) = (&self.mail.boxes, &mut self.mail.feed_limit);
+        let feed = self.mail.feed.get_or_insert_with(|| {
+            let changes = |session| boxes.letters(session).map(move |it| (it.0.change, session));
+            let mut feed = Vec::from_iter(boxes.sessions_from(SessionId(0)).flat_map(changes));
+            feed.sort_unstable();
+            *limit = 4 * (feed.len() + CHANGES_A_PAGE);
+            feed
+        });
+        let unread = &feed[feed.partition_point(|it| it.0 <= cursor.after)..];
+        let mut outcomes = Vec::new();
+        for &(number, session) in unread.iter().take(8 * CHANGES_A_PAGE) {
+            cursor.after = number;
+            let letter = boxes.letters(session).find(|(it, _)| it.change == number);
+            outcomes.extend(letter.filter(|it| wanted.includes(it.1)).map(|it| Outcome {
+                session,
+                commands: vec![Mailboxes::status(it)],
+                refused: None,
+            }));
+            if outcomes.len() == CHANGES_A_PAGE {
+                break;
+            }
+        }
+        let next = vec![cursor];
+        Answer { outcomes, next }
+    }
+}
+
+/// Whether a later setting called `name` would take its place.
+fn is_replaceable(letter: &Letter, batch: &Batch, name: &str) -> bool {
+    let is_unoffered = letter.is_pending() && !letter.progress.may_have_arrived;
+    is_unoffered && !name.is_empty() && batch.heading.setting == name
+}

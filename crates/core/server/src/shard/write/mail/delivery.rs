@@ -1,0 +1,106 @@
+//! What a leader has for a vehicle: word that a command waits, or the answer to its request for one.
+
+use bytes::Bytes;
+use keys::WallTime;
+use types::mail::State;
+use wire::{Envelope, MailReply, MailRequest, Piece, Receipt, SessionId, Waiting};
+
+use super::{Leader, LeaderView, Standing, standing};
+use crate::{
+    context::Context,
+    messages::{Forwarded, Mail, Uncommitted, Verdict},
+    shard::state::mail::{Batch, Letter, Step},
+};
+
+impl Leader {
+    /// Call with each verdict. It must be withheld with that.
+    #[inline]
+    pub(in crate::shard::write) fn mail_for(
+        &mut self,
+        forwarded: &Forwarded<'_>,
+        verdict: Verdict<Uncommitted>,
+        view: &LeaderView<'_>,
+        cx: &Context,
+    ) -> Option<(u64, Mail)> {
+        let mail = match *forwarded {
+            _ if !matches!(verdict, Verdict::Saved { .. }) => return None,
+            Forwarded::Mail { request, bytes, .. } => {
+                let request = MailRequest::parse(request)?;
+                Mail::Reply(self.reply_to(forwarded.session(), request, bytes, view, cx))
+            }
+            _ if self.mail.boxes.totals().pending == 0 => return None,
+            _ => Mail::Waiting(waiting(self.next_letter(forwarded.session(), view.date)?.1)),
+        };
+        Some((forwarded.id(), mail))
+    }
+
+    /// One at a time, so that none overtakes another. One that the vehicle has is still offered, in case it has lost
+    /// its flash.
+    fn next_letter(&self, session: SessionId, date: WallTime) -> Option<(&Letter, &Batch)> {
+        let mut letters = self.mail.boxes.letters(session);
+        let next = letters.find(|(it, batch)| it.is_pending() && date < batch.heading.expires);
+        next.filter(|(it, _)| it.progress.state != State::Held)
+    }
+
+    #[cold]
+    fn reply_to(
+        &mut self,
+        session: SessionId,
+        request: MailRequest<'_>,
+        packet_bytes: u16,
+        view: &LeaderView<'_>,
+        cx: &Context,
+    ) -> Bytes {
+        if let Some(Receipt {
+            id,
+            handled,
+            result,
+        }) = request.receipt
+            && let Some(batch) = self.batch_with(session, id)
+        {
+            let step = Step::Receipt(handled, Bytes::copy_from_slice(result));
+            self.take_step(session, batch, step, view);
+        }
+        self.tidy_mailbox(session, view, cx);
+        let mut reply = MailReply {
+            waiting: Waiting::default(),
+            piece: None,
+        };
+        let Some((letter, batch)) = self.next_letter(session, view.date) else {
+            return reply.to_bytes().into();
+        };
+        reply.waiting = waiting(batch);
+        let (Some(offset), Some(signature), Standing::Good(record)) = (
+            request.fetch,
+            &letter.signature,
+            standing(&batch.heading.sender, cx.directory()),
+        ) else {
+            return reply.to_bytes().into();
+        };
+        let (record, root_signature) = record.as_signed(cx.directory().group);
+        let envelope = Envelope {
+            command: batch.heading.with(&batch.payload),
+            signature: **signature,
+            root_signature: root_signature.0,
+            record: &record,
+        };
+        let (envelope, batch) = (envelope.to_bytes(), letter.batch);
+        self.take_step(session, batch, Step::Offer, view);
+        reply.piece = Some(Piece::of(&envelope, offset, packet_bytes.into()));
+        reply.to_bytes().into()
+    }
+
+    pub(super) fn batch_with(&self, session: SessionId, id: wire::CommandId) -> Option<u64> {
+        let mut letters = self.mail.boxes.letters(session);
+        Some(letters.find(|(_, it)| it.heading.id == id)?.0.batch)
+    }
+}
+
+fn waiting(
+    Batch {
+        heading, payload, ..
+    }: &Batch,
+) -> Waiting {
+    let (setting, sender) = (heading.setting.len(), heading.sender.name.len());
+    Waiting::of(Envelope::most_bytes(setting, payload.len(), sender))
+}

@@ -1,0 +1,208 @@
+//! A leader's part in commands to vehicles. It keeps the [mailboxes](Mailboxes) as they will be once its entries
+//! commit, and judges against those. So a command is offered, or said to be cancelled, only once the log says so.
+//!
+//! This file holds and ends letters as time passes. `calls` serves senders and operators, and `delivery` vehicles.
+
+mod calls;
+mod delivery;
+
+use std::{collections::BTreeMap, time::Duration};
+
+use directory::{Credential, Directory, Identity, Signed};
+use keys::{GroupTime, WallTime};
+use types::mail::{Sender, State};
+use wire::SessionId;
+
+use super::leader::{Leader, LeaderView};
+use crate::{
+    Counters,
+    context::Context,
+    shard::state::{
+        self, Command,
+        mail::{Change, Changed, Dated, Mailboxes, Part, Step},
+    },
+};
+
+/// All of them are in each checkpoint, and a peer takes none whose state is over 48 MiB. It is room for a pending
+/// command to each of 120,000 vehicles, or for a full mailbox of short ones for each of 5,000.
+const MAX_BYTES: u64 = 32 << 20;
+/// A mailbox remembers this many letters that have ended, for this long and until they expire.
+const ENDED_KEPT: usize = 32;
+const ENDED_KEPT_FOR: Duration = Duration::from_secs(7 * 24 * 3600);
+/// Or only for this long, in a shard whose mailboxes take over half of [`MAX_BYTES`].
+const ENDED_KEPT_AT_LEAST: Duration = Duration::from_secs(3600);
+/// Each tick looks at this many mailboxes, in about 30 µs. Any that is used is looked at then too.
+const SWEPT_A_TICK: usize = 128;
+
+pub(super) struct Postbag {
+    boxes: Mailboxes,
+    /// Where the sweep goes on.
+    next_swept: SessionId,
+    /// Each change's number and session, in order, with some that later ones have outdated. The first reader builds it.
+    feed: Option<Vec<(u64, SessionId)>>,
+    /// It is built again once it is this long.
+    feed_limit: usize,
+    entered: BTreeMap<State, u64>,
+}
+
+impl Postbag {
+    pub fn new(state: &state::State) -> Self {
+        Self {
+            boxes: Mailboxes::clone(&state.mail),
+            next_swept: SessionId(0),
+            feed: None,
+            feed_limit: 0,
+            entered: BTreeMap::new(),
+        }
+    }
+
+    /// A child's log begins by repeating its parent's last restore, and loses nothing by that.
+    pub fn was_imported_in(&self, history: u64) -> bool {
+        self.boxes.was_imported_in(history)
+    }
+
+    pub fn count_in(&mut self, counters: &mut Counters) {
+        while let Some((state, count)) = self.entered.pop_first() {
+            *counters.commands.entry(state).or_default() += count;
+        }
+    }
+}
+
+/// What this server's directory says of a sender's key.
+enum Standing<'a> {
+    Good(&'a Signed<Credential>),
+    Ended,
+    /// The directory has yet to hear of it.
+    Unknown,
+}
+
+fn standing<'a>(sender: &Sender, directory: &'a Directory) -> Standing<'a> {
+    let holder = Identity::Sender(sender.name.clone());
+    let record = directory.signed.credentials.signed(&holder);
+    let Some(record) = record.filter(|it| it.value.serial >= sender.serial) else {
+        return Standing::Unknown;
+    };
+    let Credential {
+        key, revoked, root, ..
+    } = record.value;
+    match key == sender.key && !revoked && !directory.signed.is_retired(root) {
+        true => Standing::Good(record),
+        false => Standing::Ended,
+    }
+}
+
+impl Leader {
+    fn draft_mail(&mut self, change: Change, time: GroupTime, date: WallTime) {
+        let dated = Dated { time, date, change };
+        let Postbag {
+            boxes,
+            feed,
+            feed_limit,
+            entered,
+            ..
+        } = &mut self.mail;
+        boxes.apply(&dated, |changed: Changed| {
+            (feed.iter_mut()).for_each(|it| it.push((changed.number, changed.session)));
+            (changed.entered.into_iter()).for_each(|it| *entered.entry(it).or_default() += 1);
+        });
+        feed.take_if(|it| it.len() > *feed_limit);
+        self.draft_command(Command::Mail(Box::new(dated)));
+    }
+
+    fn change_mail(&mut self, change: Change, view: &LeaderView<'_>) {
+        self.draft_mail(change, view.time.max(view.state.time), view.date);
+    }
+
+    /// Drafts the step only if it changes the letter, so that no replay reaches the log.
+    fn take_step(&mut self, session: SessionId, batch: u64, step: Step, view: &LeaderView<'_>) {
+        let mut letters = self.mail.boxes.letters(session);
+        let is_a_change = letters.any(|(it, _)| it.batch == batch && it.after(&step).is_some());
+        drop(letters);
+        if is_a_change || matches!(step, Step::Forget) {
+            self.change_mail(Change::Step(session, batch, step), view);
+        }
+    }
+
+    pub(super) fn hold_all_mail(&mut self, time: GroupTime, date: WallTime) {
+        if self.mail.boxes.totals().pending > 0 {
+            self.draft_mail(Change::HoldAll, time, date);
+        }
+    }
+
+    pub(super) fn hold_mail(&mut self, session: SessionId, view: &LeaderView<'_>) {
+        if (self.mail.boxes.letters(session)).any(|(it, _)| it.is_pending()) {
+            self.change_mail(Change::Hold(session), view);
+        }
+    }
+
+    pub(super) fn erase_mail(&mut self, session: SessionId, view: &LeaderView<'_>) {
+        let is_erased = |it: &types::mail::Progress| it.result.is_some() || it.state == State::Held;
+        let is_closed = self.stage.children().is_some();
+        // A closed shard's letters are stale copies, which would otherwise keep their payloads until they expired.
+        if is_closed {
+            self.hold_mail(session, view);
+        }
+        if (self.mail.boxes.letters(session)).any(|(it, _)| is_erased(&it.progress)) {
+            self.change_mail(Change::Erase(session), view);
+            self.back_up_for(session);
+        }
+    }
+
+    /// Drafts the mail in a page from the parent. If that `is_first`, any from an earlier `Close` goes.
+    pub fn import_mail(&mut self, part: Part, is_first: bool, view: &LeaderView<'_>) {
+        if is_first && !self.mail.boxes.is_empty() {
+            self.change_mail(Change::Clear, view);
+        }
+        if !part.is_empty() {
+            self.change_mail(Change::Import(part), view);
+        }
+    }
+
+    /// Call on each tick.
+    pub fn sweep_mail(&mut self, view: &LeaderView<'_>, cx: &Context) {
+        if self.mail.boxes.is_empty() || view.state.stage == state::Stage::Importing {
+            return;
+        }
+        let sessions = self.mail.boxes.sessions_from(self.mail.next_swept);
+        let mut sessions = Vec::from_iter(sessions.take(SWEPT_A_TICK + 1));
+        let rest = sessions.split_off(sessions.len().min(SWEPT_A_TICK));
+        self.mail.next_swept = rest.first().copied().unwrap_or(SessionId(0));
+        (sessions.into_iter()).for_each(|it| self.tidy_mailbox(it, view, cx));
+    }
+
+    /// Ends the letters that may no longer be offered, and forgets old ones.
+    fn tidy_mailbox(&mut self, session: SessionId, view: &LeaderView<'_>, cx: &Context) {
+        let boxes = &self.mail.boxes;
+        let Some(mailbox) = boxes.of(session) else {
+            return;
+        };
+        if mailbox.letters.is_empty() && mailbox.forgotten.1 <= view.date {
+            return self.change_mail(Change::Drop(session), view);
+        }
+        let is_short_of_room = boxes.totals().bytes > MAX_BYTES / 2;
+        let (mut steps, mut ended) = (Vec::new(), 0);
+        for (letter, batch) in boxes.letters(session).rev() {
+            let has_expired = batch.heading.expires <= view.date;
+            let is_older_than = |age| letter.changed_at() + age < view.time;
+            ended += usize::from(!letter.is_pending());
+            let step = match letter.is_pending() {
+                true if has_expired => Step::End(State::Expired),
+                true if let Standing::Ended = standing(&batch.heading.sender, cx.directory()) => {
+                    Step::End(State::Revoked)
+                }
+                false
+                    if ended > ENDED_KEPT
+                        || has_expired && is_older_than(ENDED_KEPT_FOR)
+                        || is_short_of_room && is_older_than(ENDED_KEPT_AT_LEAST) =>
+                {
+                    Step::Forget
+                }
+                _ => continue,
+            };
+            steps.push((letter.batch, step));
+        }
+        for (batch, step) in steps.into_iter().rev() {
+            self.take_step(session, batch, step, view);
+        }
+    }
+}

@@ -1,0 +1,343 @@
+//! Commands to vehicles, and the mailboxes in which they wait. `docs/commands.md` is the guide.
+
+use std::{fmt, str::FromStr, time::Duration};
+
+use bytes::Bytes;
+use keys::WallTime;
+use serde::{Deserialize, Serialize};
+use wire::{CommandId, CommandSignature, Handled, RootPublic, SessionId, ShardId};
+
+/// How many commands may wait for one vehicle.
+pub const MAX_PENDING: usize = 16;
+/// How many vehicles one call may name.
+pub const MAX_VEHICLES_IN_A_CALL: usize = 1000;
+/// The furthest that an expiry may be from the group's date.
+pub const MAX_LIFE: Duration = Duration::from_secs(30 * 24 * 3600);
+/// How far a sender's clock may be ahead of the group's. A vehicle refuses what is signed before the commands that it
+/// has forgotten, so one from far in the future would in the end shut out all others.
+pub const MAX_CLOCK_LEAD: Duration = Duration::from_secs(300);
+
+/// Every one is safe to repeat.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Request {
+    /// Puts a command in each of these vehicles' mailboxes. Their signatures have been checked.
+    Send(Box<Sending>),
+    /// Looks at commands, or changes those that are pending.
+    Act {
+        /// What to do with each.
+        action: Action,
+        /// `None` stands for every command in the mailbox.
+        id: Option<CommandId>,
+        /// No two are the same.
+        vehicles: Vec<SessionId>,
+        /// Passes over other senders' commands.
+        only_from: Option<String>,
+    },
+    /// The commands that have changed since the cursor, each as it is now.
+    Follow {
+        /// Where the last page ended.
+        cursor: Cursor,
+        /// As above.
+        only_from: Option<String>,
+    },
+}
+
+impl Request {
+    /// Those that it names.
+    pub fn vehicles(&self) -> Vec<SessionId> {
+        match self {
+            Self::Send(sending) => sending.vehicles.iter().map(|it| it.0).collect(),
+            Self::Act { vehicles, .. } => vehicles.clone(),
+            Self::Follow { .. } => Vec::new(),
+        }
+    }
+
+    /// A late copy of one could undo a later hold.
+    pub fn is_a_release(&self) -> bool {
+        matches!(self, Self::Act { action, .. } if *action == Action::Release)
+    }
+}
+
+/// One command for some vehicles.
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub struct Sending {
+    /// All but its payload.
+    pub heading: Heading,
+    /// The application's bytes.
+    pub payload: Bytes,
+    /// No two are the same.
+    pub vehicles: Vec<(SessionId, CommandSignature)>,
+}
+
+impl Sending {
+    /// A command from the sender with this name, serial and key, as yet for no vehicle.
+    pub fn new(command: &wire::Command<'_>, sender: Sender) -> Self {
+        let heading = Heading {
+            id: command.id,
+            sender,
+            issued: WallTime(command.issued_ms),
+            expires: WallTime(command.expires_ms),
+            setting: command.setting.into(),
+            fingerprint: command.fingerprint(),
+        };
+        Self {
+            heading,
+            payload: Bytes::copy_from_slice(command.payload),
+            vehicles: Vec::new(),
+        }
+    }
+}
+
+/// The payload may be as private as a report.
+impl fmt::Debug for Sending {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let (id, count) = (self.heading.id, self.vehicles.len());
+        write!(f, "Sending({id} to {count})")
+    }
+}
+
+/// What a shard keeps of a command after its payload has gone.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Heading {
+    /// See [`wire::Command`], for these too.
+    pub id: CommandId,
+    /// Who signed it.
+    pub sender: Sender,
+    /// By its sender's clock.
+    pub issued: WallTime,
+    /// By the group's.
+    pub expires: WallTime,
+    /// Empty for a job.
+    pub setting: String,
+    /// Tells a repeated call from another command under the same id.
+    pub fingerprint: u64,
+}
+
+impl Heading {
+    /// The command as it was signed.
+    pub fn with<'a>(&'a self, payload: &'a [u8]) -> wire::Command<'a> {
+        wire::Command {
+            id: self.id,
+            issued_ms: self.issued.0,
+            expires_ms: self.expires.0,
+            setting: &self.setting,
+            payload,
+        }
+    }
+}
+
+/// One key of a sender's credential.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Sender {
+    /// Without its role.
+    pub name: String,
+    /// Counts the keys that this name has been given.
+    pub serial: u32,
+    /// It has signed the command.
+    pub key: RootPublic,
+}
+
+/// What a [`Request::Act`] does.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Action {
+    /// Nothing.
+    Look,
+    /// Ends it, if it has never been offered.
+    Cancel,
+    /// Ends it even if it has been. The vehicle may carry it out all the same.
+    Abandon,
+    /// Lets a held one be offered.
+    Release,
+}
+
+/// How far a command has got with one vehicle.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum State {
+    /// It waits for the vehicle.
+    Queued,
+    /// It waits for an operator, after a restore, a revocation or a new key.
+    Held,
+    /// A server has sent it to the vehicle, which has yet to say that it has it.
+    Offered,
+    /// The vehicle has stored it.
+    Received,
+    /// The application has finished it.
+    Done,
+    /// The vehicle would not take it.
+    Rejected,
+    /// It was never offered, and never will be. Nor will the next three.
+    Cancelled,
+    /// A later setting of the same name took its place.
+    Replaced,
+    /// Its date passed.
+    Expired,
+    /// Its sender's key was revoked or replaced.
+    Revoked,
+    /// It is no longer offered, but it has been, so the vehicle may yet say that it is done.
+    Abandoned,
+}
+
+impl State {
+    /// In order.
+    pub const ALL: [Self; 11] = [
+        Self::Queued,
+        Self::Held,
+        Self::Offered,
+        Self::Received,
+        Self::Done,
+        Self::Rejected,
+        Self::Cancelled,
+        Self::Replaced,
+        Self::Expired,
+        Self::Revoked,
+        Self::Abandoned,
+    ];
+
+    /// Whether more is expected to become of the command.
+    pub fn is_pending(self) -> bool {
+        self < Self::Done
+    }
+}
+
+/// As in JSON.
+impl fmt::Display for State {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.pad(&format!("{self:?}").to_lowercase())
+    }
+}
+
+/// One command in one mailbox.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Status {
+    /// What was sent.
+    pub heading: Heading,
+    /// What has become of it.
+    pub progress: Progress,
+}
+
+/// What has become of a command.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Progress {
+    /// How far it has got.
+    pub state: State,
+    /// Whether it has been offered, or may have been in a history that is lost.
+    pub may_have_arrived: bool,
+    /// When it last changed.
+    pub changed: WallTime,
+    /// The vehicle's last word.
+    pub handled: Option<Handled>,
+    /// The application's bytes, once it is done. `None` after an erasure.
+    pub result: Option<Bytes>,
+}
+
+/// Why a call did not do what it asked for one vehicle.
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, thiserror::Error,
+)]
+#[serde(rename_all = "snake_case")]
+pub enum Refused {
+    /// It has neither connected nor been registered.
+    #[error("the group knows no such vehicle")]
+    UnknownVehicle,
+    /// It can fetch nothing.
+    #[error("the vehicle has been revoked")]
+    VehicleRevoked,
+    /// See [`MAX_PENDING`].
+    #[error(
+        "its mailbox is full, with {MAX_PENDING} commands; cancel some, or wait for the vehicle"
+    )]
+    MailboxFull,
+    /// The shard's mailboxes, or its disks, are full.
+    #[error("its shard has no room for more commands; wait for some to finish, or split the shard")]
+    NoRoom,
+    /// The id is in use for another payload, setting or sender.
+    #[error("its mailbox has another command with that id; use a new key for each command")]
+    IdTaken,
+    /// By the group's date.
+    #[error("the command has expired already; check this machine's clock")]
+    Expired,
+    /// See [`MAX_LIFE`] and [`MAX_CLOCK_LEAD`].
+    #[error(
+        "the command is dated in the future, or expires over 30 days from now; check this machine's clock"
+    )]
+    TooFarAhead,
+    /// It may be a repeat of one that the mailbox has forgotten.
+    #[error(
+        "the command was signed before one that its mailbox has forgotten, so it may be a repeat"
+    )]
+    TooOld,
+    /// The sender's key does not count.
+    #[error("the sender's credential has been revoked or replaced")]
+    SenderRevoked,
+    /// The mailbox has never had that id, or has forgotten it.
+    #[error("its mailbox has no such command")]
+    NoSuchCommand,
+    /// So it cannot be cancelled.
+    #[error("the command may have reached the vehicle already")]
+    MayHaveArrived,
+}
+
+/// What a call found or did in one mailbox.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Outcome {
+    /// Whose it is.
+    pub session: SessionId,
+    /// Those that the call concerns, oldest first, as it has left them.
+    pub commands: Vec<Status>,
+    /// Set if the call failed for this vehicle.
+    pub refused: Option<Refused>,
+}
+
+/// The answer to a [`Request`].
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Answer {
+    /// One for each vehicle that was named, in order of session. Or one for each change, in order.
+    pub outcomes: Vec<Outcome>,
+    /// For [`Request::Follow`]: where to go on. There are two if the shard has split.
+    pub next: Vec<Cursor>,
+}
+
+/// A place among the changes to one shard's mailboxes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Cursor {
+    /// Whose changes they are.
+    pub shard: ShardId,
+    /// The number of the last change that has been read, or 0.
+    pub after: u64,
+}
+
+impl fmt::Display for Cursor {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}-{:x}", self.shard, self.after)
+    }
+}
+
+/// Text that is not a [`Cursor`].
+#[derive(Clone, Copy, Debug, thiserror::Error)]
+#[error("that is not a cursor of the feed of commands; use one exactly as it was given")]
+pub struct BadCursor;
+
+impl FromStr for Cursor {
+    type Err = BadCursor;
+
+    fn from_str(text: &str) -> Result<Self, BadCursor> {
+        let (shard, after) = text.split_once('-').ok_or(BadCursor)?;
+        Ok(Self {
+            shard: ShardId(shard.parse().map_err(|_| BadCursor)?),
+            after: u64::from_str_radix(after, 16).map_err(|_| BadCursor)?,
+        })
+    }
+}
+
+/// How many commands are in one shard's mailboxes.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Totals {
+    /// Those that may yet be offered, held ones included.
+    pub pending: u64,
+    /// Those that wait for an operator.
+    pub held: u64,
+    /// What they count for against the shard's limit, with those that have ended.
+    pub bytes: u64,
+}

@@ -1,0 +1,371 @@
+//! Commands from the group: fetches each, checks it, stores it, hands it over, and says what became of it.
+
+mod exchange;
+mod record;
+mod store;
+
+use core::time::Duration;
+
+use exchange::Exchange;
+use rand::CryptoRng;
+pub use record::InboxRecord;
+use record::Stage;
+#[cfg(feature = "std")]
+pub use store::FileStore;
+pub use store::{FlashStore, InboxStore};
+use wire::{
+    Buffer, Command, CommandId, Datagram, Envelope, Expected, Handled, MAX_ENVELOPE_BYTES,
+    MAX_RESULT_BYTES, MailRequest, Outcome, PIECE_OVERHEAD_BYTES, PrivateKey, Receipt, SealedMail,
+    SessionId, Waiting,
+};
+
+use crate::{Event, Outbox, Transmit, Vehicle};
+
+/// Storage that has failed is not tried again for this long.
+const STORAGE_RETRY: Duration = Duration::from_secs(5);
+
+/// One vehicle's commands, one at a time and in order. It sends nothing while none waits.
+///
+/// [`command`](Self::command) gives the same command, through any reboots, until [`finish`](Self::finish) has returned,
+/// and never after. The power may fail between the work and that call, so do work that is safe to repeat, or store the
+/// command's id with its effect.
+///
+/// A [`Client`](crate::Client) drives it by itself:
+///
+/// ```no_run
+/// # use std::time::Duration;
+/// # use wrenfield_vehicle::{Client, DiskOutbox, FileStore, Inbox};
+/// # fn carry_out(_: &[u8]) -> Vec<u8> { Vec::new() }
+/// # fn run(mut client: Client<DiskOutbox>) -> Result<(), Box<dyn std::error::Error>> {
+/// let store = FileStore::open("/var/lib/wrenfield/outbox")?;
+/// client.take_commands(Inbox::open(store, client.vehicle().session())?);
+/// loop {
+///     client.run_for(Duration::from_secs(5))?;
+///     if let Some(inbox) = client.inbox()
+///         && let Some(received) = inbox.command()
+///     {
+///         let result = carry_out(received.command.payload);
+///         inbox.finish(&result)?;
+///     }
+/// }
+/// # }
+/// ```
+///
+/// With a bare [`Vehicle`], call [`poll_transmit`](Self::poll_transmit) and [`next_deadline`](Self::next_deadline) in
+/// place of the vehicle's own. Give each datagram to [`handle_datagram`](Self::handle_datagram) first.
+pub struct Inbox<S> {
+    store: S,
+    record: InboxRecord,
+    exchange: Exchange,
+    waiting: Waiting,
+    wants_to_check: bool,
+    /// The group has saved that the open command is here.
+    has_told: bool,
+    /// It need not outlive a reboot, since the command would be fetched and rejected again.
+    rejected: Option<(CommandId, Handled)>,
+    /// The date at time 0, in milliseconds.
+    booted_ms: Option<u64>,
+}
+
+/// A command that a sender has signed for this vehicle.
+#[derive(Clone, Copy, Debug)]
+pub struct Received<'a> {
+    /// What the application is to do.
+    pub command: Command<'a>,
+    /// The name of the credential that signed it, as the root vouches.
+    pub sender: &'a str,
+}
+
+/// Why a command is not finished. It is still the one that [`Inbox::command`] gives.
+#[derive(Debug, thiserror::Error)]
+pub enum FinishError<E> {
+    /// There is none.
+    #[error("there is no command to finish")]
+    NoCommand,
+    /// The result has this many bytes.
+    #[error("a result is at most {MAX_RESULT_BYTES} bytes, but this one is {0}")]
+    Length(usize),
+    /// The inbox's storage failed.
+    #[error("the inbox could not store the result: {0}")]
+    Storage(E),
+}
+
+impl<S: InboxStore> Inbox<S> {
+    /// Takes up whatever `store` has of this session's.
+    pub fn open(store: S, session: SessionId) -> Result<Self, S::Error> {
+        let mut inbox = Self {
+            store,
+            record: InboxRecord([0; _]),
+            exchange: Exchange::new(Duration::ZERO),
+            waiting: Waiting::default(),
+            wants_to_check: false,
+            has_told: false,
+            rejected: None,
+            booted_ms: None,
+        };
+        inbox.store.load(&mut inbox.record)?;
+        inbox.record.give_to(session);
+        Ok(inbox)
+    }
+
+    /// All that a reboot keeps.
+    pub fn into_store(self) -> S {
+        self.store
+    }
+
+    /// The one that the application has yet to finish.
+    pub fn command(&self) -> Option<Received<'_>> {
+        let bytes = (self.record.stage() == Stage::Open).then(|| self.record.envelope())?;
+        let envelope = Envelope::parse(bytes).ok()?;
+        Some(Received {
+            command: envelope.command,
+            sender: envelope.sender()?.0,
+        })
+    }
+
+    /// Says that the command is done, whether it succeeded or not. The group saves `result`, of up to 192 bytes.
+    pub fn finish(&mut self, result: &[u8]) -> Result<(), FinishError<S::Error>> {
+        if self.record.stage() != Stage::Open {
+            return Err(FinishError::NoCommand);
+        } else if result.len() > MAX_RESULT_BYTES {
+            return Err(FinishError::Length(result.len()));
+        }
+        self.record.finish(result);
+        self.enter(Stage::Done).map_err(FinishError::Storage)
+    }
+
+    /// Asks whether a command waits. A vehicle that is reporting need not, since its acks say so. It costs 86 bytes.
+    pub fn check(&mut self) {
+        self.wants_to_check = true;
+    }
+
+    /// Whether it has nothing to send or to wait for, so that the vehicle may sleep.
+    pub fn is_idle(&self) -> bool {
+        self.next_request().is_none()
+    }
+
+    /// Gives it the true date, in milliseconds since 1970. It then rejects a command that has expired, even from a
+    /// server that has been stolen. Without this it takes the group's word.
+    pub fn set_date(&mut self, date_ms: u64, now: Duration) {
+        self.booted_ms = Some(date_ms.saturating_sub(now.as_millis() as u64));
+    }
+
+    /// As [`Vehicle::next_deadline`], for the two together.
+    pub fn next_deadline<O: Outbox, K: PrivateKey>(
+        &self,
+        vehicle: &Vehicle<O, K>,
+    ) -> Option<Duration> {
+        let its = vehicle.next_deadline();
+        let awaits_a_ticket = !vehicle.is_connected() && its.is_some();
+        let ours = (!self.is_idle() && !awaits_a_ticket).then(|| self.exchange.due_at());
+        its.into_iter().chain(ours).min()
+    }
+
+    /// As [`Vehicle::poll_transmit`], for the two together. Reports go first.
+    pub fn poll_transmit<O: Outbox, K: PrivateKey>(
+        &mut self,
+        vehicle: &mut Vehicle<O, K>,
+        now: Duration,
+        rng: &mut impl CryptoRng,
+        out: &mut Buffer,
+    ) -> Option<Transmit> {
+        if !self.is_idle() {
+            vehicle.connect();
+        }
+        (vehicle.poll_transmit(now, rng, out)).or_else(|| self.poll_request(vehicle, now, rng, out))
+    }
+
+    /// Returns whether the datagram was for the inbox. If not, give it to the vehicle, and give what that makes of it
+    /// to [`handle_event`](Self::handle_event). Fails only if the store does, and then as if the datagram had been lost.
+    pub fn handle_datagram<O: Outbox, K: PrivateKey>(
+        &mut self,
+        vehicle: &mut Vehicle<O, K>,
+        now: Duration,
+        rng: &mut impl CryptoRng,
+        datagram: &[u8],
+    ) -> Result<bool, S::Error> {
+        match Datagram::parse(datagram) {
+            Ok(Datagram::Mail(sealed)) => {
+                let taken =
+                    self.on_reply(vehicle, &sealed, now)
+                        .and_then(|is_whole| match is_whole {
+                            Some(true) => self.on_envelope(vehicle, now).map(|()| true),
+                            _ => Ok(is_whole.is_some()),
+                        });
+                taken.inspect_err(|_| self.exchange = Exchange::new(now + STORAGE_RETRY))
+            }
+            Ok(Datagram::Ack(sealed)) => {
+                let answered = self.exchange.asked(now).find_map(|asked| {
+                    let (header, packet_number) = (asked.header, asked.header.packet_number);
+                    let key = (sealed.may_answer(packet_number)).then(|| vehicle.ack_key(&header));
+                    let expected = Expected {
+                        packet_number,
+                        reports: 0,
+                        end: Default::default(),
+                    };
+                    Some((header, sealed.open(&key??, &expected).ok()?))
+                });
+                if let Some((header, ack)) = answered {
+                    self.exchange.forget(&header);
+                    if let Outcome::Busy { retry_ms, .. } = ack.outcome {
+                        self.exchange.pause(retry_ms, now, rng);
+                    } else if vehicle.on_mail_refused(&header, ack, now, rng) {
+                        self.exchange.go_again();
+                    }
+                }
+                Ok(answered.is_some())
+            }
+            Ok(Datagram::Expired { echo, key }) => {
+                let asked = self.exchange.asked(now).find(|it| it.echo == echo);
+                asked.inspect(|it| vehicle.on_mail_expired(&it.header, key, now, rng));
+                Ok(asked.is_some())
+            }
+            _ => Ok(false),
+        }
+    }
+
+    /// Learns from the vehicle's acks that a command waits.
+    pub fn handle_event(&mut self, event: &Event) {
+        match event {
+            Event::Acked(acked) => {
+                let told = Waiting::in_extras(acked.extras());
+                if told != Waiting::default() && self.record.stage() == Stage::Idle {
+                    self.waiting = told;
+                }
+                self.exchange.on_coverage();
+            }
+            Event::Welcomed { .. } => self.exchange.go_again(),
+            _ => {}
+        }
+    }
+
+    /// Its offset is left for the exchange to choose.
+    fn next_request(&self) -> Option<MailRequest<'_>> {
+        let receipt = |id, handled, result| MailRequest {
+            receipt: Some(Receipt {
+                id,
+                handled,
+                result,
+            }),
+            fetch: None,
+        };
+        match (self.rejected, self.record.stage()) {
+            (Some((id, why)), _) => Some(receipt(id, why, &[])),
+            (_, Stage::Open) if self.has_told => None,
+            (_, Stage::Open) => Some(receipt(self.command()?.command.id, Handled::Received, &[])),
+            (_, Stage::Done) => {
+                let (id, result) = self.record.last();
+                Some(receipt(id, Handled::Done, result))
+            }
+            (_, Stage::Idle) => {
+                let (receipt, fetch) = (None, (self.waiting.bytes() > 0).then_some(0));
+                (fetch.is_some() || self.wants_to_check).then_some(MailRequest { receipt, fetch })
+            }
+        }
+    }
+
+    #[inline(never)] // Firmware's stack is deepest while the caller checks a signature.
+    fn poll_request<O: Outbox, K: PrivateKey>(
+        &mut self,
+        vehicle: &mut Vehicle<O, K>,
+        now: Duration,
+        rng: &mut impl CryptoRng,
+        out: &mut Buffer,
+    ) -> Option<Transmit> {
+        let is_due = vehicle.is_connected() && self.exchange.due_at() <= now;
+        let is_a_fetch = self.next_request().filter(|_| is_due)?.fetch.is_some();
+        let length = if is_a_fetch { self.waiting.bytes() } else { 0 };
+        let range = (self.exchange).next_range(length, vehicle.timeout(), now, rng);
+        let request = MailRequest {
+            fetch: is_a_fetch.then_some(range.start as u16),
+            ..self.next_request()?
+        };
+        let min_bytes = PIECE_OVERHEAD_BYTES + range.len();
+        let (transmit, header, echo) = vehicle.seal_request(&request, min_bytes, now, out)?;
+        self.exchange.sent(header, echo, now);
+        Some(transmit)
+    }
+
+    /// `None` if it answers nothing. Otherwise, whether it completes an envelope.
+    #[inline(never)] // As for `poll_request`.
+    fn on_reply<O: Outbox, K: PrivateKey>(
+        &mut self,
+        vehicle: &mut Vehicle<O, K>,
+        sealed: &SealedMail<'_>,
+        now: Duration,
+    ) -> Result<Option<bool>, S::Error> {
+        let asked = (self.exchange.asked(now).map(|it| it.header))
+            .filter(|it| it.packet_number == sealed.packet_number)
+            .find_map(|it| Some((it, vehicle.ack_key(&it)?)));
+        let scratch = &mut [0; _];
+        let opened = asked.and_then(|(it, key)| Some((it, sealed.open(&key, scratch).ok()?)));
+        let Some((header, reply)) = opened else {
+            return Ok(None);
+        };
+        self.exchange.forget(&header);
+        vehicle.on_mail_reply(&header);
+        let was_a_fetch = self.next_request().is_some_and(|it| it.fetch.is_some());
+        (self.waiting, self.wants_to_check) = (reply.waiting, false);
+        // The exchange begins anew whenever the request changes, so this answers a copy of the present one.
+        match (self.rejected.take(), self.record.stage(), reply.piece) {
+            (Some(_), ..) => {}
+            (_, Stage::Open, _) => self.has_told = true,
+            (_, Stage::Done, _) => {
+                self.record.envelope_mut(MAX_ENVELOPE_BYTES).fill(0);
+                self.enter(Stage::Idle)?;
+            }
+            (_, Stage::Idle, Some(piece))
+                if (16..=MAX_ENVELOPE_BYTES).contains(&piece.total.into()) =>
+            {
+                let envelope = self.record.envelope_mut(piece.total.into());
+                return Ok(Some(self.exchange.take(&piece, envelope)));
+            }
+            // One waits that the server cannot give yet, so it goes on backing off.
+            _ if was_a_fetch && reply.waiting.bytes() > 0 => return Ok(Some(false)),
+            _ => {}
+        }
+        self.begin_anew();
+        Ok(Some(false))
+    }
+
+    #[inline(never)] // As for `poll_request`.
+    fn on_envelope<O: Outbox, K: PrivateKey>(
+        &mut self,
+        vehicle: &Vehicle<O, K>,
+        now: Duration,
+    ) -> Result<(), S::Error> {
+        let (bytes, trusted) = (self.record.envelope(), vehicle.trusted_key());
+        let id = CommandId(*bytes.first_chunk().expect("its length was checked"));
+        let is_genuine = |it: &Envelope<'_>| it.verify(vehicle.session(), &trusted).is_ok();
+        let date_ms = (self.booted_ms).map(|it| it.saturating_add(now.as_millis() as u64));
+        let handled = match Envelope::parse(bytes).ok().filter(is_genuine) {
+            Some(Envelope { command, .. }) => (self.record.recall(&command))
+                .or((date_ms >= Some(command.expires_ms)).then_some(Handled::Expired)),
+            None => Some(Handled::Untrusted),
+        };
+        self.waiting = Waiting::default();
+        match handled {
+            None => return self.enter(Stage::Open),
+            // The group has lost the result.
+            Some(Handled::Done) => self.record.set_stage(Stage::Done),
+            Some(why) => self.rejected = Some((id, why)),
+        }
+        self.begin_anew();
+        Ok(())
+    }
+
+    /// If the store fails, it stays in the stage that it was.
+    fn enter(&mut self, stage: Stage) -> Result<(), S::Error> {
+        let before = self.record.stage();
+        self.record.set_stage(stage);
+        self.record.seal();
+        (self.store.save(&self.record)).inspect_err(|_| self.record.set_stage(before))?;
+        self.has_told = false;
+        self.begin_anew();
+        Ok(())
+    }
+
+    fn begin_anew(&mut self) {
+        self.exchange = Exchange::new(self.exchange.retry_at);
+    }
+}

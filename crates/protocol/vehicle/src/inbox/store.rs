@@ -1,0 +1,187 @@
+//! Where an inbox keeps its record: in raw flash, or in a file.
+
+use super::InboxRecord;
+use crate::{Flash, FlashError, Geometry};
+
+/// Keeps one [`InboxRecord`].
+pub trait InboxStore {
+    /// How its storage fails.
+    type Error;
+
+    /// Fills `record` with the last that was saved, or with zeros if none has been.
+    fn load(&mut self, record: &mut InboxRecord) -> Result<(), Self::Error>;
+
+    /// It must be durable before this returns. If this fails, or the power does, either it or the last must load.
+    fn save(&mut self, record: &InboxRecord) -> Result<(), Self::Error>;
+}
+
+/// A misread costs nothing unless it lasts for this many.
+const READS: usize = 3;
+/// It divides every sector.
+const CHUNK_BYTES: usize = 256;
+
+/// An [`InboxStore`] on a range of raw [`Flash`] of its own, with room for at least two records: 8 KiB, and two sectors.
+///
+/// Each save erases the next slot in a ring, and a command takes three saves. So two slots of 100,000 cycles last for
+/// 66,000 commands, and more slots for longer.
+pub struct FlashStore<F> {
+    flash: F,
+    slot_bytes: u32,
+    slots: u32,
+    /// The slot of the last record, which no save may touch.
+    current: Option<u32>,
+}
+
+impl<F: Flash> FlashStore<F> {
+    /// Fails with [`FlashError::Geometry`] if the range is too small.
+    pub fn new(flash: F) -> Result<Self, FlashError> {
+        let Geometry {
+            sector_bytes,
+            sectors,
+            write_bytes,
+        } = flash.geometry();
+        let is_usable = sector_bytes.is_power_of_two()
+            && sector_bytes >= 2048
+            && write_bytes.is_power_of_two()
+            && write_bytes <= 32;
+        let bytes = sectors.checked_mul(sector_bytes).filter(|_| is_usable);
+        let bytes = bytes.ok_or(FlashError::Geometry)?;
+        let slot_bytes = (InboxRecord::BYTES as u32).next_multiple_of(sector_bytes);
+        match bytes / slot_bytes {
+            ..2 => Err(FlashError::Geometry),
+            slots => Ok(Self {
+                flash,
+                slot_bytes,
+                slots,
+                current: None,
+            }),
+        }
+    }
+
+    /// Gives the flash back.
+    pub fn into_flash(self) -> F {
+        self.flash
+    }
+
+    /// Says whether the slot has a record, which is then in `record`.
+    fn read(&self, slot: u32, record: &mut InboxRecord) -> bool {
+        (0..READS).any(|_| {
+            for (address, chunk) in self.addresses(slot).zip(record.0.chunks_mut(CHUNK_BYTES)) {
+                self.flash.read(address, chunk);
+            }
+            record.is_sound()
+        })
+    }
+
+    fn write(&mut self, slot: u32, record: &InboxRecord) -> bool {
+        let (start, sector_bytes) = (slot * self.slot_bytes, self.flash.geometry().sector_bytes);
+        let sectors = (start..start + self.slot_bytes).step_by(sector_bytes as usize);
+        sectors.for_each(|it| self.flash.erase(it));
+        let mut chunks = self.addresses(slot).zip(record.0.chunks(CHUNK_BYTES));
+        let is_kept = chunks.all(|(address, chunk)| {
+            self.flash.write(address, chunk);
+            let read_back = &mut [0; CHUNK_BYTES][..chunk.len()];
+            self.flash.read(address, read_back);
+            read_back == chunk
+        });
+        is_kept && self.flash.sync()
+    }
+
+    fn addresses(&self, slot: u32) -> impl Iterator<Item = u32> + use<F> {
+        let start = slot * self.slot_bytes;
+        (start..start + self.slot_bytes).step_by(CHUNK_BYTES)
+    }
+}
+
+impl<F: Flash> InboxStore for FlashStore<F> {
+    type Error = FlashError;
+
+    fn load(&mut self, record: &mut InboxRecord) -> Result<(), FlashError> {
+        let serial_in = |slot| self.read(slot, record).then(|| (record.serial(), slot));
+        self.current = (0..self.slots).filter_map(serial_in).max().map(|it| it.1);
+        match self.current {
+            Some(slot) if !self.read(slot, record) => return Err(FlashError::Unsteady),
+            Some(_) => {}
+            None => record.0.fill(0),
+        }
+        Ok(())
+    }
+
+    fn save(&mut self, record: &InboxRecord) -> Result<(), FlashError> {
+        let (slots, current) = (self.slots, self.current);
+        let ring = (1..=slots).map(|ahead| (current.unwrap_or(slots - 1) + ahead) % slots);
+        let mut others = ring.filter(|it| Some(*it) != current);
+        let written = others.find(|slot| self.write(*slot, record));
+        self.current = Some(written.ok_or(FlashError::NotWritten)?);
+        Ok(())
+    }
+}
+
+#[cfg(feature = "std")]
+pub use file::FileStore;
+
+#[cfg(feature = "std")]
+mod file {
+    use std::{
+        fs::{self, File},
+        io::{self, ErrorKind, Write},
+        path::{Path, PathBuf},
+    };
+
+    use super::{InboxRecord, InboxStore};
+
+    /// An [`InboxStore`] in a file called `inbox`, which is replaced whole.
+    pub struct FileStore {
+        directory: PathBuf,
+        /// Two processes would each hand a command over.
+        _lock: File,
+    }
+
+    impl FileStore {
+        /// Makes `directory` if need be. It may be the outbox's.
+        pub fn open(directory: impl AsRef<Path>) -> io::Result<Self> {
+            let directory = std::path::absolute(directory)?;
+            crate::disk::create_directory(&directory)?;
+            let lock = File::create(directory.join("inbox.lock"))?;
+            lock.try_lock().map_err(|error| {
+                let place = directory.display();
+                io::Error::other(format!("another process has the inbox in {place}: {error}"))
+            })?;
+            Ok(Self {
+                directory,
+                _lock: lock,
+            })
+        }
+    }
+
+    impl InboxStore for FileStore {
+        type Error = io::Error;
+
+        fn load(&mut self, record: &mut InboxRecord) -> io::Result<()> {
+            let file = self.directory.join("inbox");
+            // The last process may have died between its rename and its sync.
+            File::open(&self.directory)?.sync_all()?;
+            *record = match fs::read(&file) {
+                Err(error) if error.kind() == ErrorKind::NotFound => InboxRecord([0; _]),
+                read => (read?.try_into().ok().map(InboxRecord))
+                    .filter(InboxRecord::is_sound)
+                    .ok_or_else(|| {
+                        io::Error::other(format!(
+                            "{} is damaged. Delete it to go on, but its last command may then be handed over again",
+                            file.display()
+                        ))
+                    })?,
+            };
+            Ok(())
+        }
+
+        fn save(&mut self, record: &InboxRecord) -> io::Result<()> {
+            let next = self.directory.join("inbox.next");
+            let mut file = File::create(&next)?;
+            file.write_all(&record.0)?;
+            file.sync_all()?;
+            fs::rename(next, self.directory.join("inbox"))?;
+            File::open(&self.directory)?.sync_all()
+        }
+    }
+}

@@ -1,0 +1,98 @@
+//! What an [`Inbox`](crate::Inbox) borrows from its vehicle: a ticket to send under, and what to do when that fails.
+//!
+//! Its packets have no reports, so they stay out of the flight, and their answers never move the outbox.
+
+use core::time::Duration;
+
+use rand::CryptoRng;
+use wire::{
+    Ack, Buffer, Expected, Extra, ExtrasBuf, Header, KeyId, MAX_EXTRAS_BYTES, MailRequest, Outcome,
+    PacketWriter, PrivateKey, SignedHandshakeKey,
+};
+
+use super::{HANDSHAKE_SPREAD, Stage, Vehicle};
+use crate::{Outbox, Sent, Transmit, timing::up_to};
+
+impl<O: Outbox, K: PrivateKey> Vehicle<O, K> {
+    pub(crate) fn trusted_key(&self) -> SignedHandshakeKey {
+        Self::handshake_key(&self.credentials, &self.outbox)
+    }
+
+    pub(crate) fn timeout(&self) -> Duration {
+        self.flight.round_trip().timeout()
+    }
+
+    /// An empty packet of at least `min_bytes`, and the end of its tag. `None` if a handshake must come first.
+    pub(crate) fn seal_request(
+        &mut self,
+        request: &MailRequest<'_>,
+        min_bytes: usize,
+        now: Duration,
+        out: &mut Buffer,
+    ) -> Option<(Transmit, Header, u64)> {
+        let keys = self.keys.as_mut().filter(|_| self.stage == Stage::Open)?;
+        let Some(header) = keys.next_header(now) else {
+            self.close(now);
+            return None;
+        };
+        let end = self.outbox.position().unwrap_or_default();
+        let mut writer = PacketWriter::new(out, end.next);
+        writer.attach(&request.to_extras().iter());
+        while let missing @ 1.. = min_bytes.saturating_sub(writer.bytes()) {
+            let value = &[0; MAX_EXTRAS_BYTES][..missing.clamp(2, MAX_EXTRAS_BYTES) - 2];
+            writer.attach(&ExtrasBuf::new([Extra { kind: 0, value }]).ok()?.iter());
+        }
+        let (len, tag) = writer.seal(header, false, &keys.packet_key(header.epoch));
+        if keys.wants_renewal(self.sent_end, now) {
+            self.handshakes.request(now);
+        }
+        let expected = Expected {
+            packet_number: header.packet_number,
+            reports: 0,
+            end,
+        };
+        let sent = Sent::Packet { header, expected };
+        Some((Transmit { len, sent }, header, tag.short()))
+    }
+
+    pub(crate) fn on_mail_reply(&mut self, packet: &Header) {
+        self.handshakes.key_worked(packet.packet_number);
+        self.handshakes.reports_saved();
+    }
+
+    /// Returns whether the packet may be sent again at once.
+    pub(crate) fn on_mail_refused(
+        &mut self,
+        packet: &Header,
+        ack: Ack,
+        now: Duration,
+        rng: &mut impl CryptoRng,
+    ) -> bool {
+        let Some(keys) = &mut self.keys else {
+            return false;
+        };
+        ack.clock.into_iter().for_each(|it| keys.advance(it, now));
+        let was_early = ack.clock.is_some_and(|it| it.is_before(packet.epoch));
+        match ack.outcome {
+            Outcome::Revoked => self.revoke(now, rng),
+            Outcome::Superseded => self.close(now + up_to(HANDSHAKE_SPREAD, rng)),
+            Outcome::Stale if was_early => self.close(now),
+            _ => return keys.epoch(now) != packet.epoch,
+        }
+        true
+    }
+
+    /// As for any other packet's hint.
+    pub(crate) fn on_mail_expired(
+        &mut self,
+        packet: &Header,
+        key: KeyId,
+        now: Duration,
+        rng: &mut impl CryptoRng,
+    ) {
+        if (self.keys.as_ref()).is_some_and(|it| !it.handshake_key().is_after(key)) {
+            let at = now + self.flight.round_trip().mean() + up_to(HANDSHAKE_SPREAD, rng);
+            self.handshakes.request_on_hint(at, packet.packet_number);
+        }
+    }
+}

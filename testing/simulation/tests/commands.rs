@@ -1,0 +1,400 @@
+//! Commands to vehicles. The world judges each answer and each hand-over, so these tests tell only the rest.
+
+use std::time::Duration;
+
+use directory::{Archive, LogId, ServerId, SiteId};
+use server::{
+    Request,
+    mail::{self, Action, MAX_PENDING, Refused, Sending, State},
+};
+use wire::{CommandId, Handled};
+use wrenfield_simulation::{Fault, OnDisk, Shape, SplitStep, World};
+
+const TIMEOUT: Duration = Duration::from_secs(60);
+const HOUR: Duration = Duration::from_secs(3600);
+const SECOND: Duration = Duration::from_secs(1);
+
+fn running(seed: u64, shape: Shape) -> World {
+    let vehicles = shape.vehicles;
+    let mut world = World::new(seed, shape);
+    world.take_commands();
+    world.run_until_whole(TIMEOUT);
+    report(&mut world, 0..vehicles);
+    world
+}
+
+fn small(seed: u64) -> World {
+    running(seed, Shape::calm(3, 2, 6))
+}
+
+fn report(world: &mut World, vehicles: impl IntoIterator<Item = usize>) {
+    vehicles
+        .into_iter()
+        .for_each(|it| world.push_reports(it, 1));
+    world.run_until_acked(TIMEOUT);
+}
+
+fn carry_out(world: &mut World, request: Request) {
+    world.command(request);
+    world.run_until_whole(TIMEOUT);
+}
+
+fn submit(world: &mut World, sending: &Sending) -> Vec<Option<Refused>> {
+    let answer = world.call_mailboxes(mail::Request::Send(sending.clone().into()));
+    answer.outcomes.iter().map(|it| it.refused).collect()
+}
+
+fn send(world: &mut World, vehicle: usize, setting: &str, payload: &[u8]) -> CommandId {
+    let sending = world.sign_command([vehicle], setting, payload, HOUR);
+    assert_eq!(submit(world, &sending), [None]);
+    sending.heading.id
+}
+
+fn states(world: &mut World, vehicle: usize) -> Vec<State> {
+    let commands = world.act_on(vehicle, Action::Look, None).commands;
+    commands.iter().map(|it| it.progress.state).collect()
+}
+
+/// Gives the vehicle every chance to fetch and finish what it can.
+fn drive(world: &mut World, vehicle: usize) {
+    report(world, [vehicle]);
+    world.check_mailbox(vehicle);
+    world.run_for(15 * SECOND);
+}
+
+fn split_shard_of(world: &mut World, vehicle: usize) {
+    let parent = world.shard_of(vehicle);
+    world.split(parent);
+    assert!(world.run_until_step(parent, SplitStep::Done, TIMEOUT));
+    world.run_until_whole(TIMEOUT);
+}
+
+#[test]
+fn the_longest_command_arrives_one_round_trip_after_an_ack() {
+    let mut world = small(1);
+    world.finish_commands(false);
+    let id = send(&mut world, 0, &"s".repeat(64), &[7; 1024]);
+    world.run_for(SECOND);
+    let before = world.count(|it| it.datagrams);
+
+    world.push_reports(0, 1);
+    world.run_for(2 * SECOND);
+
+    assert_eq!(world.commands_handed_to(0), [id]);
+    assert_eq!(states(&mut world, 0), [State::Received]);
+    // The report, the two halves of one round, and the receipt.
+    assert_eq!(world.count(|it| it.datagrams) - before, 4);
+}
+
+#[test]
+fn a_vehicle_with_an_empty_mailbox_sends_nothing_more() {
+    let mut world = small(2);
+    send(&mut world, 1, "", b"for another");
+    let before = world.count(|it| it.datagrams);
+
+    report(&mut world, [0]);
+    world.run_for(30 * SECOND);
+
+    assert_eq!(world.count(|it| it.datagrams) - before, 1);
+}
+
+#[test]
+fn a_parked_vehicle_gets_its_commands_in_order_by_asking_whatever_became_of_its_keys() {
+    let mut world = small(3);
+    let faults = [
+        Fault::Flap,
+        Fault::Rekey,
+        Fault::FreshRekey,
+        Fault::Reboot(0),
+    ];
+    let mut sent = Vec::new();
+    for fault in faults {
+        sent.extend([b"a", b"b", b"c"].map(|it| send(&mut world, 0, "", it)));
+        world.inflict(fault);
+        world.run_for(15 * SECOND);
+
+        world.check_mailbox(0);
+        world.run_for(15 * SECOND);
+
+        assert_eq!(world.commands_handed_to(0), sent);
+    }
+    assert_eq!(world.audit_commands(false), 12);
+}
+
+#[test]
+fn a_command_is_handed_over_through_reboots_until_it_is_done_and_never_after() {
+    let mut world = small(4);
+    world.finish_commands(false);
+    let sending = world.sign_command([0], "", b"open the door", HOUR);
+    submit(&mut world, &sending);
+    drive(&mut world, 0);
+    world.inflict(Fault::Reboot(0));
+    world.finish_commands(true);
+    world.run_for(5 * SECOND);
+    assert_eq!(states(&mut world, 0), [State::Done]);
+
+    assert_eq!(submit(&mut world, &sending), [None]);
+    world.inflict(Fault::Reboot(0));
+    for back in 0..40 {
+        world.inflict(Fault::Spray(back));
+        world.run_for(SECOND / 10);
+    }
+    drive(&mut world, 0);
+
+    assert_eq!(states(&mut world, 0), [State::Done]);
+    assert_eq!(world.commands_handed_to(0), [sending.heading.id]);
+}
+
+#[test]
+fn a_cancel_that_races_a_delivery_and_a_failover_succeeds_only_if_the_vehicle_never_gets_it() {
+    let mut world = small(5);
+    let mut ends = Vec::new();
+    for after_ms in (0..280).step_by(20) {
+        let id = send(&mut world, 0, "", b"go");
+        let leader = world.leader_of(LogId::Shard(world.shard_of(0))).unwrap();
+        world.push_reports(0, 1);
+        world.run_for(Duration::from_millis(after_ms));
+        if after_ms % 40 == 0 {
+            world.inflict_after(Duration::from_millis(5), Fault::CutPower(leader));
+            world.inflict_after(3 * SECOND, Fault::Restart(leader, OnDisk::Kept));
+            world.keep_commands_from(Some(leader));
+        }
+
+        let refused = world.act_on(0, Action::Cancel, Some(id)).refused;
+        drive(&mut world, 0);
+        world.run_until_whole(TIMEOUT);
+
+        assert_eq!(world.commands_handed_to(0).contains(&id), refused.is_some());
+        ends.push(refused);
+    }
+    assert!(ends.contains(&None) && ends.contains(&Some(Refused::MayHaveArrived)));
+}
+
+#[test]
+fn the_setting_that_was_signed_last_stands_even_if_an_earlier_call_comes_late() {
+    let mut world = small(6);
+    send(&mut world, 0, "interval", b"1");
+    let late = world.sign_command([0], "interval", b"2", HOUR);
+    let job = send(&mut world, 0, "", b"job");
+    let last = send(&mut world, 0, "interval", b"3");
+    submit(&mut world, &late);
+
+    drive(&mut world, 0);
+
+    assert_eq!(world.commands_handed_to(0), [job, last]);
+    let expected = [State::Replaced, State::Done, State::Done, State::Replaced];
+    assert_eq!(states(&mut world, 0), expected);
+}
+
+#[test]
+fn each_refusal_says_why_and_spoils_nothing_for_other_vehicles() {
+    let mut world = small(7);
+    (1..MAX_PENDING).for_each(|_| _ = send(&mut world, 0, "", b"job"));
+    let id = send(&mut world, 0, "interval", b"1");
+    send(&mut world, 0, "interval", b"it takes the last one's place");
+    world.inflict(Fault::Revoke(2));
+    world.run_until_whole(TIMEOUT);
+
+    let mut sending = world.sign_command(0..3, "", b"one more", HOUR);
+    let stranger = wire::SessionId(world.session_of(0).0 + 999);
+    sending.vehicles.push((stranger, sending.vehicles[0].1));
+    let mut refusals = submit(&mut world, &sending);
+    refusals.sort();
+    let expected = [
+        Refused::UnknownVehicle,
+        Refused::VehicleRevoked,
+        Refused::MailboxFull,
+    ];
+    assert_eq!(
+        (refusals[0], &refusals[1..]),
+        (None, &expected.map(Some)[..])
+    );
+
+    let mut other = world.sign_command([0], "", b"another", HOUR);
+    other.heading.id = id;
+    assert_eq!(submit(&mut world, &other), [Some(Refused::IdTaken)]);
+    for (life, why) in [
+        (Duration::ZERO, Refused::Expired),
+        (800 * HOUR, Refused::TooFarAhead),
+    ] {
+        let sending = world.sign_command([1], "", b"", life);
+        world.run_for(SECOND);
+        assert_eq!(submit(&mut world, &sending), [Some(why)]);
+    }
+}
+
+#[test]
+fn a_repeat_that_its_mailbox_has_forgotten_is_refused() {
+    let mut world = small(8);
+    let first = world.sign_command([0], "", b"cancelled", HOUR);
+    submit(&mut world, &first);
+    world.act_on(0, Action::Cancel, Some(first.heading.id));
+    (0..34).for_each(|_| _ = send(&mut world, 0, "interval", b"1"));
+
+    assert_eq!(submit(&mut world, &first), [Some(Refused::TooOld)]);
+}
+
+#[test]
+fn neither_an_expired_command_nor_a_revoked_senders_is_offered() {
+    let mut world = small(9);
+    let brief = world.sign_command([0], "", b"brief", 2 * SECOND);
+    submit(&mut world, &brief);
+    send(&mut world, 0, "", b"from a thief");
+    world.run_for(3 * SECOND);
+    world.publish_sender(true);
+    world.run_until_whole(TIMEOUT);
+
+    drive(&mut world, 0);
+
+    assert_eq!(states(&mut world, 0), [State::Expired, State::Revoked]);
+    let again = world.sign_command([0], "", b"again", HOUR);
+    assert_eq!(submit(&mut world, &again), [Some(Refused::SenderRevoked)]);
+}
+
+/// The API checks signatures, and a shard does not. So this is all that a stolen server could put in a mailbox.
+#[test]
+fn a_vehicle_rejects_a_command_that_a_server_has_altered_or_redirected_and_takes_the_next() {
+    let mut world = small(10);
+    world.expect_forgeries();
+    let forgeries: [fn(&mut Sending); 5] = [
+        |it| it.payload = "unlock".into(),
+        |it| it.heading.expires.0 += 1,
+        |it| it.heading.issued.0 += 1,
+        |it| it.heading.setting = "pin".into(),
+        |it| it.vehicles[0].1 = it.vehicles[1].1,
+    ];
+    for forge in forgeries {
+        let mut sending = world.sign_command([0, 1], "", b"lock", HOUR);
+        forge(&mut sending);
+        sending.vehicles.truncate(1);
+        submit(&mut world, &sending);
+    }
+    let genuine = send(&mut world, 0, "", b"lock");
+
+    drive(&mut world, 0);
+
+    assert_eq!(world.commands_handed_to(0), [genuine]);
+    let commands = world.act_on(0, Action::Look, None).commands;
+    let handled = Vec::from_iter(commands[..5].iter().map(|it| it.progress.handled));
+    assert_eq!(handled, [Some(Handled::Untrusted); 5]);
+}
+
+#[test]
+fn mailboxes_outlast_a_checkpoint_a_wiped_disk_a_blackout_a_move_and_two_splits() {
+    // So many sessions go in a page that their mail does not fit one.
+    let mut world = running(11, Shape::calm(3, 2, 90));
+    world.is_reading = false;
+    send(&mut world, 0, "", b"done before");
+    drive(&mut world, 0);
+    assert_eq!(world.audit_commands(false), 1);
+    for vehicle in 0..90 {
+        if world.shard_of(vehicle) == world.shard_of(0) {
+            (0..15).for_each(|nth| _ = send(&mut world, vehicle, "", &[nth; 1024]));
+        }
+    }
+    let for_all = world.sign_command(0..90, "", b"for all", HOUR);
+    assert_eq!(submit(&mut world, &for_all), [None; 90]);
+    let neighbours = (0..90).filter(|it| world.shard_of(*it) == world.shard_of(0));
+    let expected = 1 + 90 + 15 * neighbours.count() as u64;
+
+    carry_out(&mut world, Request::Flush);
+    let leader = world.leader_of(LogId::Shard(world.shard_of(0))).unwrap();
+    world.inflict(Fault::CutPower(leader));
+    world.inflict(Fault::Restart(leader, OnDisk::Empty));
+    world.run_until_whole(TIMEOUT);
+    world.take_cold_copy();
+    world.run_until_whole(TIMEOUT);
+    world.inflict(Fault::Add(SiteId(1)));
+    world.inflict(Fault::Retire(ServerId(1)));
+    world.run_until_whole(2 * TIMEOUT);
+    (0..2).for_each(|_| split_shard_of(&mut world, 0));
+    report(&mut world, 0..90);
+
+    assert_eq!(world.audit_commands(false), expected);
+}
+
+#[test]
+fn a_new_key_holds_commands_and_an_erasure_destroys_them_and_the_results() {
+    let mut world = small(12);
+    send(&mut world, 0, "", b"secret");
+    drive(&mut world, 0);
+    send(&mut world, 0, "", b"for the old tracker");
+    send(&mut world, 1, "", b"for the old tracker");
+    for vehicle in 0..2 {
+        let Request::Register { vehicles, .. } = world.registration([vehicle], true) else {
+            panic!()
+        };
+        let (session, public_key, _) = vehicles[0];
+        carry_out(
+            &mut world,
+            Request::ReplaceKey {
+                session,
+                public_key,
+            },
+        );
+    }
+    send(&mut world, 1, "", b"it waits its turn");
+    (0..2).for_each(|it| drive(&mut world, it));
+    assert_eq!(states(&mut world, 0), [State::Done, State::Held]);
+    assert_eq!(states(&mut world, 1), [State::Held, State::Queued]);
+
+    world.erase(0);
+    world.run_until_whole(TIMEOUT);
+
+    let commands = world.act_on(0, Action::Look, None).commands;
+    assert!(commands.iter().all(|it| it.progress.result.is_none()));
+    assert_eq!(states(&mut world, 0), [State::Done, State::Cancelled]);
+    assert_eq!(world.audit_commands(true), 3);
+}
+
+#[test]
+fn after_a_restore_commands_wait_for_an_operator_and_none_is_done_twice() {
+    let mut world = small(13);
+    world.set_archive(Archive::new("lake".into(), 3));
+    let ids = [b"a", b"b"].map(|it| send(&mut world, 0, "", it));
+    let unseen = send(&mut world, 1, "", b"c");
+    world.run_for(2 * TIMEOUT);
+    let backups = world.backups();
+    world.check_mailbox(0);
+    world.run_for(10 * SECOND);
+    assert_eq!(states(&mut world, 0), [State::Done; 2]);
+
+    let new = world.restore_from(backups);
+    world.start_new_group(new);
+    world.publish_sender(false);
+    world.run_until_whole(TIMEOUT);
+    split_shard_of(&mut world, 1);
+    drive(&mut world, 1);
+
+    assert_eq!(states(&mut world, 0), [State::Held; 2]);
+    assert_eq!(states(&mut world, 1), [State::Held]);
+    let refused = world.act_on(1, Action::Cancel, Some(unseen)).refused;
+    assert_eq!(refused, Some(Refused::MayHaveArrived));
+    world.audit_commands(true);
+    assert_eq!(states(&mut world, 0), [State::Rejected, State::Done]);
+    assert_eq!(world.commands_handed_to(0), ids);
+    assert_eq!(world.commands_handed_to(1), [unseen]);
+
+    // A later split loses nothing, and so holds nothing.
+    send(&mut world, 1, "", b"d");
+    split_shard_of(&mut world, 1);
+    assert_eq!(states(&mut world, 1), [State::Done, State::Queued]);
+}
+
+#[test]
+fn an_unsafe_recovery_holds_commands() {
+    let mut world = running(14, Shape::calm(5, 1, 4));
+    send(&mut world, 0, "", b"job");
+    world.run_for(SECOND);
+    let lost = [1, 2, 3].map(ServerId);
+    lost.iter()
+        .for_each(|id| world.inflict(Fault::CutPower(*id)));
+    world.run_for(10 * SECOND);
+
+    world.inflict(Fault::UnsafeRecovery(lost.into()));
+    (1..=3).for_each(|site| world.inflict(Fault::Add(SiteId(site))));
+    world.run_until_whole(2 * TIMEOUT);
+
+    assert_eq!(states(&mut world, 0), [State::Held]);
+    assert_eq!(world.audit_commands(true), 1);
+}
