@@ -138,21 +138,25 @@ impl<O: Outbox<Error = io::Error>, K: PrivateKey> Client<O, K> {
         let mut progressed = Instant::now();
         while !self.vehicle.outbox().is_empty() {
             let Some(left) = patience.checked_sub(progressed.elapsed()) else {
-                if self.vehicle.is_revoked() {
-                    return Err(ClientError::Revoked);
-                }
-                let unacknowledged = self.vehicle.outbox().len();
-                return Err(ClientError::Stalled {
-                    group: self.uplink.address(),
-                    unacknowledged,
-                    patience,
-                });
+                return Err(self.stalled(patience));
             };
             if matches!(self.step(left)?, Some(Event::Acked(acked)) if !acked.released.is_empty()) {
                 progressed = Instant::now();
             }
         }
         Ok(())
+    }
+
+    /// What [`flush`](Self::flush) says when its patience ends, for a caller that has its own loop.
+    pub fn stalled(&self, patience: Duration) -> ClientError {
+        if self.vehicle.is_revoked() {
+            return ClientError::Revoked;
+        }
+        ClientError::Stalled {
+            group: self.uplink.address(),
+            unacknowledged: self.vehicle.outbox().len(),
+            patience,
+        }
     }
 
     /// Works for `span`, or until a new command is ready: call it in place of sleeping between reports.

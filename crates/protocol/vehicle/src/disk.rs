@@ -1,11 +1,12 @@
 //! An outbox in a file: a [`FlashOutbox`] whose flash is that file, so it survives the same faults.
 //!
-//! Each report costs one synced write. A release is not synced: if power fails first, the next ack releases
+//! Each report, or batch of them, costs one sync. A release is not synced: if power fails first, the next ack releases
 //! the same reports again.
 //!
 //! A read that fails says nothing of what the file holds. So nothing is written after one, until the outbox is opened again.
 
 use std::{
+    cell::RefCell,
     fs::{self, File, TryLockError},
     io,
     os::unix::fs::FileExt,
@@ -101,8 +102,10 @@ impl DiskOutbox {
         let unreadable = Arc::clone(&flash.unreadable);
         let outbox = FlashOutbox::open(flash, owner);
         check_read(&unreadable).map_err(failed)?;
+        let mut outbox = outbox.map_err(refused)?;
+        outbox.flash().scanned = None;
         Ok(Self {
-            outbox: outbox.map_err(refused)?,
+            outbox,
             capacity,
             unreadable,
         })
@@ -145,6 +148,17 @@ impl Outbox for DiskOutbox {
             Err(PushError::Full) => Ok(Err(PushError::Full)),
             Err(PushError::Storage(error)) => Err(error),
         })?
+    }
+
+    fn together<T>(&mut self, pushes: impl FnOnce(&mut Self) -> T) -> io::Result<T> {
+        self.outbox.flash().puts_off_syncs = true;
+        let pushed = pushes(self);
+        let flash = self.outbox.flash();
+        flash.puts_off_syncs = false;
+        match flash.sync() {
+            true => Ok(pushed),
+            false => Err(self.explain(FlashError::NotWritten)),
+        }
     }
 
     fn len(&self) -> usize {
@@ -190,6 +204,9 @@ struct FileFlash {
     sectors: u32,
     last_error: Option<io::Error>,
     unreadable: Unreadable,
+    puts_off_syncs: bool,
+    /// While the outbox opens, the sector last read and its bytes. A scan makes millions of short reads.
+    scanned: Option<RefCell<(u32, Vec<u8>)>>,
 }
 
 impl FileFlash {
@@ -206,7 +223,19 @@ impl FileFlash {
             sectors,
             last_error: None,
             unreadable: Unreadable::default(),
+            puts_off_syncs: false,
+            scanned: Some(RefCell::new((u32::MAX, vec![0; SECTOR_BYTES as usize]))),
         })
+    }
+
+    fn read_file(&self, address: u32, bytes: &mut [u8]) {
+        match self.file.read_exact_at(bytes, address.into()) {
+            Ok(()) => bytes.iter_mut().for_each(|byte| *byte = !*byte),
+            Err(error) => {
+                self.unreadable.get_or_init(|| error);
+                bytes.fill(0);
+            }
+        }
     }
 }
 
@@ -220,13 +249,14 @@ impl Flash for FileFlash {
     }
 
     fn read(&self, address: u32, bytes: &mut [u8]) {
-        match self.file.read_exact_at(bytes, address.into()) {
-            Ok(()) => bytes.iter_mut().for_each(|byte| *byte = !*byte),
-            Err(error) => {
-                self.unreadable.get_or_init(|| error);
-                bytes.fill(0);
-            }
+        let Some(scanned) = &self.scanned else {
+            return self.read_file(address, bytes);
+        };
+        let ((start, sector), offset) = (&mut *scanned.borrow_mut(), address % SECTOR_BYTES);
+        if std::mem::replace(start, address - offset) != address - offset {
+            self.read_file(*start, sector);
         }
+        bytes.copy_from_slice(&sector[offset as usize..][..bytes.len()]);
     }
 
     fn write(&mut self, address: u32, bytes: &[u8]) {
@@ -248,6 +278,10 @@ impl Flash for FileFlash {
             .sync_data()
             .map_err(|error| self.last_error = Some(error))
             .is_ok()
+    }
+
+    fn sync_report(&mut self) -> bool {
+        self.puts_off_syncs || self.sync()
     }
 }
 

@@ -2,27 +2,27 @@
 //!
 //! A shard saves only the next report in sequence, and soon drops what arrives beyond a gap. So after
 //! any loss the vehicle goes back, and sends again from the first report that is not acknowledged.
-//! With a backlog that wastes a whole window, so for a while afterwards each packet gets a twin with
-//! the same reports: on a lossy link that is several times quicker, for about as many bytes.
+//! With a backlog that wastes a whole window. If that is more than got through, then for a while each packet gets a twin
+//! with the same reports: on a fast, lossy link that is several times quicker, for about as many bytes.
 
 use core::{mem, ops::RangeInclusive, time::Duration};
 
 use rand::Rng;
-use wire::{BusyReason, Epoch, Expected, MAX_DATAGRAM_BYTES, Outcome, Position};
+use wire::{BusyReason, Epoch, Expected, Outcome, Position};
 
 use crate::{
     collections::{List, MAX_IN_FLIGHT, MAX_REMEMBERED, append},
     path::Path,
     timing::{Backoff, PATIENT_WAIT, RoundTrip, up_to},
+    window::{Load, Window},
 };
 
-/// Counted in bytes, so that a vehicle with many small reports need not wait between them while one
-/// with a backlog starts gently: 600,000 may come back into coverage together.
-const MIN_WINDOW_BYTES: u32 = 2 * MAX_DATAGRAM_BYTES as u32;
 /// A gap among fewer packets than this wasted too little to be worth insuring against.
 const TWINS_FROM_IN_FLIGHT: usize = 4;
 /// Twins pay only at losses above 1%, so they stop after this many and must be earned again.
 const TWINS_AFTER_GAP: u8 = 200;
+/// On a full link a twin takes another packet's place, so each sign of that ends this many.
+const TWINS_ENDED_BY_A_QUEUE: u8 = 16;
 /// A packet's ack key ends this long after it was sent. So one that has leaked is of no use 10 s after a rekey, even
 /// to someone who keeps that rekey from the vehicle. Servers give up on a packet then too.
 const ACK_KEY_LIFE: Duration = Duration::from_secs(10);
@@ -32,8 +32,10 @@ pub(crate) struct Flight {
     /// late answer still opens.
     packets: List<Packet>,
     abandoned: usize,
-    window_bytes: u32,
+    window: Window,
     twins_left: u8,
+    /// Packets that were saved without a twin, in the last two runs between gaps. The latest is last.
+    runs: [u8; 2],
     /// The next packet is to repeat the last one's reports. Twins count against the window.
     twin_is_due: bool,
     pub path: Path,
@@ -60,6 +62,7 @@ pub(crate) struct Packet {
     pub leads: bool,
     /// A Busy for it has been obeyed, so copies of that ack cannot keep the vehicle quiet.
     pub was_refused: bool,
+    pub load: Load,
 }
 
 /// A packet that has been answered.
@@ -75,8 +78,9 @@ impl Flight {
         Self {
             packets: List::new(),
             abandoned: 0,
-            window_bytes: MIN_WINDOW_BYTES,
+            window: Window::NEW,
             twins_left: 0,
+            runs: [u8::MAX, 0],
             twin_is_due: false,
             path: Path::default(),
             round_trip: RoundTrip::default(),
@@ -98,7 +102,7 @@ impl Flight {
             || self.refusals != Backoff::NONE
             || self.gaps > 1
             || self.path.is_testing();
-        let full = self.in_flight().len() >= MAX_IN_FLIGHT || self.bytes() >= self.window_bytes;
+        let full = self.in_flight().len() >= MAX_IN_FLIGHT || self.bytes() >= self.window.bytes();
         (!probing && !full).then_some(self.retry_at)
     }
 
@@ -140,7 +144,15 @@ impl Flight {
         self.round_trip
     }
 
-    pub fn sent(&mut self, packet: Packet, has_backlog: bool, rng: &mut impl Rng) {
+    pub fn sent(&mut self, mut packet: Packet, has_backlog: bool, rng: &mut impl Rng) {
+        // The vehicle may since have moved to a slower radio.
+        if self.packets.is_empty() && self.round_trip.age(packet.sent_at) > ACK_KEY_LIFE {
+            self.window = Window::NEW;
+        }
+        packet.load = Load {
+            in_flight: u32::from(has_backlog) * (self.bytes() + u32::from(packet.bytes)),
+            was_alone: self.packets.is_empty() || self.window.is_resting(),
+        };
         let is_twin = self.twin_is_due && !self.is_empty();
         self.twin_is_due = !is_twin && has_backlog && self.twins_left > 0;
         self.twins_left -= u8::from(self.twin_is_due);
@@ -197,7 +209,7 @@ impl Flight {
             was_in_flight: index >= self.abandoned,
         };
         self.round_trip
-            .sample(now.saturating_sub(answered.packet.sent_at));
+            .sample(now.saturating_sub(answered.packet.sent_at), now);
         self.silence = Backoff::NONE;
         Some((ack, answered))
     }
@@ -222,7 +234,15 @@ impl Flight {
                 self.path.overloaded(now);
             }
         }
-        self.path.passed(answered.packet.bytes, now);
+        let packet = &answered.packet;
+        if let Outcome::Saved { .. } = outcome {
+            let took = now.saturating_sub(packet.sent_at);
+            if self.window.on_saved(packet.bytes, packet.load, took) {
+                self.twins_left = self.twins_left.saturating_sub(TWINS_ENDED_BY_A_QUEUE);
+            }
+            self.runs[1] = self.runs[1].saturating_add((self.twins_left == 0).into());
+        }
+        self.path.passed(packet.bytes, now);
     }
 
     /// The number of the packet in flight that ended in `echo`.
@@ -248,10 +268,6 @@ impl Flight {
             return;
         }
         (self.silence, self.refusals) = (Backoff::NONE, Backoff::NONE);
-        // Doubles each round trip, but only while it is what holds the vehicle back.
-        if 2 * bytes_before >= self.window_bytes {
-            self.window_bytes += bytes_before - self.bytes();
-        }
         if !self.is_empty() {
             self.timer = now + self.silence.wait(self.round_trip.timeout(), rng);
         } else if self.path.too_long().is_some() {
@@ -266,9 +282,11 @@ impl Flight {
 
     pub fn gap(&mut self, now: Duration) {
         self.gaps = self.gaps.saturating_add(1);
-        if self.in_flight().len() >= TWINS_FROM_IN_FLIGHT {
+        let (wasted, [before, last]) = (self.in_flight().len(), self.runs);
+        if wasted >= TWINS_FROM_IN_FLIGHT && 2 * wasted >= usize::from(before) + usize::from(last) {
             self.twins_left = TWINS_AFTER_GAP;
         }
+        self.runs = [last, 0];
         self.oldest_was_lost(now);
         self.lost();
     }
@@ -280,7 +298,7 @@ impl Flight {
     }
 
     fn lost(&mut self) {
-        self.window_bytes = (self.window_bytes / 2).max(MIN_WINDOW_BYTES);
+        self.window.on_loss();
         self.go_back();
     }
 
@@ -302,7 +320,7 @@ impl Flight {
             round_trip: self.round_trip,
             path: self.path,
             retry_at: self.retry_at,
-            window_bytes: self.window_bytes,
+            window: self.window,
             ..Self::new()
         };
     }

@@ -59,6 +59,7 @@ mod trend;
 #[cfg(feature = "std")]
 mod uplink;
 mod vehicle;
+mod window;
 
 #[cfg(feature = "std")]
 pub use client::{Client, ClientError};

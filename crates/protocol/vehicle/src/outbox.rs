@@ -13,6 +13,11 @@ pub trait Outbox {
     /// returns, since it may then be sent.
     fn push(&mut self, report: &[u8]) -> Result<(), PushError<Self::Error>>;
 
+    /// Runs `pushes`, whose reports need be durable only once this returns. Storage that is slow to sync does so once.
+    fn together<T>(&mut self, pushes: impl FnOnce(&mut Self) -> T) -> Result<T, Self::Error> {
+        Ok(pushes(self))
+    }
+
     /// How many reports await their acks.
     fn len(&self) -> usize;
 

@@ -19,6 +19,9 @@ const OUT_OF_COVERAGE_AFTER: u8 = PATIENT_AFTER + 80;
 /// Five minutes with jitter, which is some 300 transmissions a day.
 const OUT_OF_COVERAGE_WAIT: Duration = Duration::from_secs(240);
 
+/// A slow spell is forgotten within this long, however few packets follow it.
+const FORGOTTEN_AFTER_S: u16 = 20;
+
 /// The time from a packet to its ack, smoothed as in RFC 6298. Every transmission has its own packet
 /// number, so retries give samples too.
 #[derive(Clone, Copy, Debug, Default)]
@@ -26,21 +29,39 @@ pub(crate) struct RoundTrip {
     /// Zero until the first sample.
     mean_us: u32,
     deviation_us: u32,
+    /// It wraps after 18 hours, which at worst has one sample count for too little.
+    sampled_at_s: u16,
 }
 
 impl RoundTrip {
-    pub fn sample(&mut self, took: Duration) {
+    pub fn sample(&mut self, took: Duration, now: Duration) {
         // One ack that sat out a failover must not slow a vehicle's retries for minutes afterwards.
         let took_us = took.min(2 * self.timeout()).as_micros().max(1) as u32;
+        let (first_mean_us, first_deviation_us) = (took_us, took_us / 2);
         if self.mean_us == 0 {
-            *self = Self {
-                mean_us: took_us,
-                deviation_us: took_us / 2,
-            };
+            (self.mean_us, self.deviation_us) = (first_mean_us, first_deviation_us);
         } else {
             self.deviation_us = (3 * self.deviation_us + self.mean_us.abs_diff(took_us)) / 4;
             self.mean_us = (7 * self.mean_us + took_us) / 8;
         }
+        // Samples may be minutes apart. So time too moves it, towards what this sample alone would say, if that is quicker.
+        if self.mean_us + 4 * self.deviation_us > first_mean_us + 4 * first_deviation_us {
+            let whole = u32::from(FORGOTTEN_AFTER_S);
+            let part = (self.age(now).as_secs() as u32).min(whole);
+            let towards = |from: u32, to: u32| (from * (whole - part) + to * part) / whole;
+            self.mean_us = towards(self.mean_us, first_mean_us);
+            self.deviation_us = towards(self.deviation_us, first_deviation_us);
+        }
+        self.sampled_at_s = now.as_secs() as u16;
+    }
+
+    /// The time since the last sample.
+    pub fn age(self, now: Duration) -> Duration {
+        Duration::from_secs(
+            (now.as_secs() as u16)
+                .wrapping_sub(self.sampled_at_s)
+                .into(),
+        )
     }
 
     pub fn mean(self) -> Duration {

@@ -249,3 +249,15 @@ fn an_outbox_that_is_opened_with_more_capacity_keeps_its_reports_wherever_they_l
         assert!(contents(&open(&directory, 160).unwrap()) == expected);
     }
 }
+
+#[test]
+fn reports_that_share_a_sync_are_all_kept_up_to_the_one_that_is_refused() {
+    let directory = tempdir().unwrap();
+    let credentials = RootKey::from_seed(&[1; 32]).enroll(SessionId(7), Secret::new([3; _]), key());
+    let mut vehicle = wrenfield_vehicle::Vehicle::new(credentials, open(&directory, 3).unwrap());
+
+    let pushed = vehicle.push_all([1, 2, 3, 4].map(report));
+    assert!(matches!(pushed, (3, Err(PushError::Full))));
+    let outbox = boot(&file_in(directory.path())).unwrap();
+    assert_eq!(contents(&outbox), reports([1, 2, 3]));
+}

@@ -54,6 +54,11 @@ pub trait Flash {
     fn sync(&mut self) -> bool {
         true
     }
+
+    /// The same, after a report. It may put that off for as long as [`Outbox::together`] runs.
+    fn sync_report(&mut self) -> bool {
+        self.sync()
+    }
 }
 
 /// It must stay the same for as long as the contents are wanted, except that sectors may be added.

@@ -208,7 +208,11 @@ impl<F: Flash> Records<F> {
         self.flash
             .write(address, &buffer[..(end.offset - place.offset) as usize]);
 
-        let is_durable = matches!(kind, Kind::Mark | Kind::Start) || self.flash.sync();
+        let is_durable = match kind {
+            Kind::Mark | Kind::Start => true,
+            Kind::Report => self.flash.sync_report(),
+            Kind::Checkpoint => self.flash.sync(),
+        };
         let pieces = buffer[..body.len() + OVERHEAD_BYTES]
             .chunks(PIECE_BYTES)
             .zip((address..).step_by(PIECE_BYTES));
@@ -249,6 +253,9 @@ impl<F: Flash> Records<F> {
                     self.address(Place { sector, offset }),
                     &mut buffer[..length],
                 );
+                if buffer[..length] == [ERASED; PIECE_BYTES + HEADER_BYTES - 1][..length] {
+                    return None;
+                }
                 let mut headers = buffer[..length]
                     .windows(HEADER_BYTES)
                     .zip(offset..)

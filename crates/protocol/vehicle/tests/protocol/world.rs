@@ -36,7 +36,12 @@ pub struct Link {
     pub mtu: Option<usize>,
     /// The first of each so many that the vehicle sends is dropped.
     pub loses_every: Option<usize>,
+    /// The uplink's rate in kbit/s, and how long its queue may be.
+    pub radio: Option<(u64, Duration)>,
 }
+
+/// IPv4's and UDP's.
+pub const HEADERS_BYTES: usize = 28;
 
 impl Link {
     pub const AWFUL: Self = Self {
@@ -48,6 +53,7 @@ impl Link {
         loses_all_replies: false,
         mtu: None,
         loses_every: None,
+        radio: None,
     };
     pub const DOWN: Self = Self {
         loss: 1.0,
@@ -80,6 +86,7 @@ pub struct World {
     pub waits: Vec<Duration>,
     pub rng: ChaCha8Rng,
     seed: u64,
+    radio_is_free_at: Duration,
     waiting: VecDeque<(Duration, Vec<u8>)>,
     travelling: BTreeMap<(Duration, u64), (Towards, Vec<u8>)>,
     nonces: HashSet<(Ticket, u16)>,
@@ -100,6 +107,7 @@ impl World {
             waits: Vec::new(),
             rng: ChaCha8Rng::seed_from_u64(seed),
             seed,
+            radio_is_free_at: Duration::ZERO,
             waiting: VecDeque::new(),
             travelling: BTreeMap::new(),
             nonces: HashSet::new(),
@@ -307,6 +315,16 @@ impl World {
             mtu,
             ..
         } = self.link;
+        let mut leaves_at = self.now;
+        if let (Towards::Group, Some((kbit_s, queue))) = (towards, self.link.radio) {
+            if self.radio_is_free_at > self.now + queue {
+                return;
+            }
+            let bits = 8 * (bytes.len() + HEADERS_BYTES) as u64;
+            leaves_at =
+                self.radio_is_free_at.max(self.now) + Duration::from_micros(1000 * bits / kbit_s);
+            self.radio_is_free_at = leaves_at;
+        }
         if self.rng.random_bool(loss) || mtu.is_some_and(|mtu| bytes.len() > mtu) {
             return;
         }
@@ -316,7 +334,7 @@ impl World {
             } else {
                 ms(0)
             };
-            let at = self.now + ms(50) + extra + jitter.mul_f64(self.rng.random()) + held;
+            let at = leaves_at + ms(50) + extra + jitter.mul_f64(self.rng.random()) + held;
             let order = self
                 .travelling
                 .range((at, 0)..=(at, u64::MAX))

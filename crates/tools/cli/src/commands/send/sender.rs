@@ -1,0 +1,219 @@
+//! Moves lines from standard input into the outbox, and sees them delivered.
+
+use std::{
+    collections::VecDeque,
+    fmt::Display,
+    io::{self, BufRead},
+    sync::mpsc::{self, Receiver, RecvTimeoutError},
+    thread,
+    time::{Duration, Instant},
+};
+
+use anyhow::{anyhow, ensure};
+use vehicle::{Client, ClientError, DiskOutbox, Event, MAX_REPORT_BYTES, Outbox, PushError};
+
+use crate::text::count;
+
+/// Over a day of reports, at one every 5 s. The outbox's file takes up to 23 MB.
+pub const OUTBOX_LINES: usize = 20_000;
+/// So many lines share a sync. Fewer have one each, so that a failing disk leaves only one in doubt.
+const BATCH_LINES: usize = 128;
+/// While the input is quiet the vehicle still looks after its keys this often.
+const IDLE_STEP: Duration = Duration::from_millis(200);
+/// While it waits for the group, it looks at the input this often.
+const BUSY_STEP: Duration = Duration::from_millis(20);
+
+pub struct Sender {
+    pub client: Client<DiskOutbox>,
+    patience: Duration,
+    /// `None` once it has ended.
+    input: Option<Receiver<anyhow::Result<Vec<u8>>>>,
+    ready: VecDeque<Vec<u8>>,
+    /// Why the line after `ready` can never go into the outbox. None after it is taken.
+    untaken: Option<anyhow::Error>,
+    /// How many lines the outbox may have taken, although it failed.
+    in_doubt: usize,
+    /// Lines of this run's input that have gone into the outbox.
+    pub taken: u64,
+    /// Reports that the outbox has lost during this run, which may be an earlier run's.
+    pub lost: usize,
+}
+
+impl Sender {
+    pub fn new(client: Client<DiskOutbox>, patience: Duration) -> Self {
+        Self {
+            client,
+            patience,
+            input: Some(read_lines()),
+            ready: VecDeque::new(),
+            untaken: None,
+            in_doubt: 0,
+            taken: 0,
+            lost: 0,
+        }
+    }
+
+    /// The lines before a bad one are good reports, so they are delivered too.
+    pub fn send_all(&mut self) -> anyhow::Result<()> {
+        let delivered = self.deliver();
+        let untaken = self.untaken.take();
+        if let Some(error) = untaken.as_ref().filter(|_| self.in_doubt > 0) {
+            return Err(self.say_roughly_where(error));
+        }
+        delivered.map_err(|error| self.say_where(error))?;
+        let rest = match self.lost {
+            0 => ", with all before it saved",
+            _ => "",
+        };
+        untaken.map_or(Ok(()), |error| {
+            Err(error.context(format!("stopped at line {}{rest}", self.taken + 1)))
+        })
+    }
+
+    fn deliver(&mut self) -> Result<(), ClientError> {
+        let mut progressed = Instant::now();
+        while self.input.is_some() || !self.ready.is_empty() || self.held() > 0 {
+            let is_idle = self.held() == 0;
+            self.read(if is_idle { IDLE_STEP } else { Duration::ZERO });
+            // It keeps room for a whole batch, unless this is the last chance for lines that would be lost with the pipe.
+            let is_stalled = !is_idle && progressed.elapsed() >= self.patience;
+            let has_room = self.held() + self.ready.len() <= OUTBOX_LINES;
+            let took = (has_room || is_stalled) && self.take();
+            if is_stalled && !took {
+                return Err(self.client.stalled(self.patience));
+            }
+            let wait = if is_idle || took {
+                Duration::ZERO
+            } else {
+                BUSY_STEP
+            };
+            if self.step(wait)? || is_idle {
+                progressed = Instant::now();
+            }
+        }
+        Ok(())
+    }
+
+    fn held(&self) -> usize {
+        self.client.vehicle().outbox().len()
+    }
+
+    /// Makes up to a batch of lines ready, waiting only for the first.
+    fn read(&mut self, wait: Duration) {
+        while let Some(input) = self
+            .input
+            .as_ref()
+            .filter(|_| self.ready.len() < BATCH_LINES)
+        {
+            match input.recv_timeout(wait * u32::from(self.ready.is_empty())) {
+                Ok(Ok(line)) => self.ready.push_back(line),
+                Ok(Err(error)) => (self.input, self.untaken) = (None, Some(error)),
+                Err(RecvTimeoutError::Disconnected) => self.input = None,
+                Err(RecvTimeoutError::Timeout) => break,
+            }
+        }
+    }
+
+    /// Says whether it took any line.
+    fn take(&mut self) -> bool {
+        let lines = match self.ready.len() {
+            0 => return false,
+            BATCH_LINES => BATCH_LINES,
+            _ => 1,
+        };
+        let before = self.held();
+        let (taken, pushed) = self
+            .client
+            .vehicle_mut()
+            .push_all(self.ready.range(..lines));
+        self.ready.drain(..taken);
+        self.taken += taken as u64;
+        match pushed {
+            Ok(()) => {}
+            Err(PushError::Full) if self.held() > 0 => {}
+            Err(error) => {
+                if let PushError::Storage(_) = error {
+                    self.in_doubt = (self.held() - before - taken).max(1);
+                }
+                (self.input, self.untaken) = (None, Some(error.into()));
+                self.ready.clear();
+            }
+        }
+        taken > 0
+    }
+
+    /// Says whether a report was saved. Neither a renumbering nor a lost report is a reason to stop.
+    fn step(&mut self, wait: Duration) -> Result<bool, ClientError> {
+        match self.client.step(wait) {
+            Ok(event) => Ok(matches!(event, Some(Event::Acked(it)) if !it.released.is_empty())),
+            Err(warning @ (ClientError::Renumbered(_) | ClientError::Lost(_))) => {
+                if let ClientError::Lost(count) = warning {
+                    self.lost += count;
+                }
+                eprintln!("warning: {warning}");
+                Ok(true)
+            }
+            Err(error) => Err(error),
+        }
+    }
+
+    /// Whatever has failed, the lines that were taken would be saved twice if they were sent again.
+    fn say_where(&self, error: ClientError) -> anyhow::Error {
+        let full = match error {
+            ClientError::Outbox(_) => return self.say_roughly_where(error),
+            ClientError::Stalled { .. } if !self.ready.is_empty() => {
+                ". The outbox is full, so it took none after those"
+            }
+            _ => "",
+        };
+        anyhow!(
+            "{error}. The next `send` first delivers what is left in the outbox, so do not repeat the {} that this one took{full}",
+            count(self.taken, "line")
+        )
+    }
+
+    /// A push that failed may have been written all the same.
+    fn say_roughly_where(&self, error: impl Display) -> anyhow::Error {
+        let many = match self.in_doubt {
+            ..=1 => String::new(),
+            lines => format!(" {lines}"),
+        };
+        anyhow!(
+            "{error}. This run took {}, which you must not repeat, and may have taken the next{many}",
+            count(self.taken, "line")
+        )
+    }
+}
+
+/// Reads on a thread of its own, so that a line is sent when it is typed and not when the input ends.
+fn read_lines() -> Receiver<anyhow::Result<Vec<u8>>> {
+    let (lines, receiver) = mpsc::sync_channel(OUTBOX_LINES);
+    thread::spawn(move || {
+        let mut input = io::stdin().lock();
+        std::iter::from_fn(|| read_line(&mut input).transpose())
+            .try_for_each(|line| lines.send(line))
+    });
+    receiver
+}
+
+/// Reads no more of a long line than it takes to refuse it.
+fn read_line(input: impl BufRead) -> anyhow::Result<Option<Vec<u8>>> {
+    let mut line = Vec::new();
+    if input
+        .take(MAX_REPORT_BYTES as u64 + 1)
+        .read_until(b'\n', &mut line)?
+        == 0
+    {
+        return Ok(None);
+    }
+    line.pop_if(|last| *last == b'\n');
+    ensure!(
+        !line.is_empty(),
+        "it is empty, and a report is 1 to {MAX_REPORT_BYTES} bytes"
+    );
+    ensure!(
+        line.len() <= MAX_REPORT_BYTES,
+        "it is too long, as a report is 1 to {MAX_REPORT_BYTES} bytes"
+    );
+    Ok(Some(line))
+}
