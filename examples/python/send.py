@@ -22,10 +22,11 @@ def main():
     parser.add_argument("credentials", type=argparse.FileType(), help="as `wrenfield enroll` wrote them")
     parser.add_argument("address", help="the group's HOST:PORT")
     parser.add_argument("--declare", type=int, help="16 bits that say what this vehicle supports")
+    parser.add_argument("--hold", type=float, default=0, help="seconds that a line may wait for others")
     arguments = parser.parse_args()
 
     credentials = Credentials.from_json(json.load(arguments.credentials))
-    vehicle = Vehicle(credentials, declaration=arguments.declare)
+    vehicle = Vehicle(credentials, declaration=arguments.declare, hold_s=arguments.hold)
     host, _, port = arguments.address.rpartition(":")
     deliver(vehicle, Uplink(host.strip("[]"), port))
 
@@ -36,7 +37,7 @@ def deliver(vehicle, link):
     mismatches = vehicle.mismatches
     while vehicle.held or sys.stdin in sources:
         now, held = time.monotonic(), len(vehicle.held)
-        if not held or vehicle.position != position:
+        if not vehicle.due() or vehicle.position != position:
             position, progressed = vehicle.position, now
         if vehicle.revoked:
             sys.exit(f"this vehicle is revoked; {held} reports are not acknowledged")
@@ -58,6 +59,8 @@ def deliver(vehicle, link):
             *lines, unfinished_line = (unfinished_line + (chunk or b"\n")).split(b"\n")
             for line in filter(None, lines):
                 vehicle.push(line)
+            if not chunk:
+                vehicle.send_now()
 
 
 if __name__ == "__main__":

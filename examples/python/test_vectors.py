@@ -4,8 +4,11 @@ import re
 import unittest
 from pathlib import Path
 
+import lz4.block
+from cryptography.hazmat.primitives.ciphers.aead import AESGCMSIV
+
 from handshake import Credentials, Handshake, HandshakeKey
-from wire import DECLARATION, Epoch, Extra, Grant, KeyId, Outcome, Position, number
+from wire import DECLARATION, PACKED, PACKING, Epoch, Extra, Grant, KeyId, Outcome, Position, number
 
 DOCUMENT = Path(__file__).parents[2] / "docs" / "protocol.md"
 
@@ -68,6 +71,18 @@ class Vectors(unittest.TestCase):
             self.assertEqual(packet.datagram, self.vectors[f"packet {n}"])
         for n in (1, 3, 5, 6):
             self.assertEqual(packets[n].end.hash, self.vectors[f"hash after {n}"])
+
+    def test_a_packed_packet_unpacks_to_what_the_documents_does(self):
+        grant = Grant.parse(self.handshake.open_welcome(self.vectors["later welcome"])[1:], now=0)
+        self.assertEqual((self.grant.features & PACKING, grant.features & PACKING), (0, PACKING))
+        reports = [f"stopped at door {door} of the depot".encode() for door in (1, 2, 3)]
+        ours = grant.seal_packet(7, Epoch(258, 18), Position(5), reports, False).datagram
+        for packet in (ours, self.vectors["packet 7"]):
+            cipher = AESGCMSIV(grant.packet_key(Epoch(258, 18)))
+            body = cipher.decrypt(bytes(10) + packet[18:20], packet[20:], packet[:20])
+            self.assertEqual(body[:3], b"\x00\x05" + PACKED)
+            plain = b"".join(b"\x00\x1e" + report for report in reports)
+            self.assertEqual(lz4.block.decompress(body[3:], uncompressed_size=len(plain)), plain)
 
     def test_acks_say_what_the_document_says(self):
         packets = self.packets()

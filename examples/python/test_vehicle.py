@@ -78,6 +78,15 @@ class Rules(unittest.TestCase):
         self.answer(packet, saved(Position()), 1)
         self.assertTrue(self.vehicle.group_was_behind)
 
+    def test_held_reports_share_a_packet(self):
+        ticket, self.vehicle = self.vehicle.ticket, Vehicle(self.vehicle.credentials, [], START, hold_s=30)
+        self.vehicle.ticket = ticket
+        self.vehicle._end_handshake(0)
+        for now in range(0, 30, 5):
+            self.vehicle.push(b"moving")
+            self.assertIsNone(self.vehicle.poll(now))
+        self.assertEqual(self.send(30).end.next, 6)
+
     def test_reports_cross_a_narrow_path(self):
         for now in range(0, 3000, 3):
             if self.vehicle.held and len((packet := self.send(now)).datagram) <= 400:

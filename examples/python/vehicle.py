@@ -62,8 +62,11 @@ class Ticket:
 
 
 class Vehicle:
-    def __init__(self, credentials, held=(), position=None, declaration=None):
-        """After a reboot, pass the `held` and `position` that were stored. A declaration is 16 bits."""
+    def __init__(self, credentials, held=(), position=None, declaration=None, hold_s=0):
+        """After a reboot, pass the `held` and `position` that were stored. A declaration is 16 bits.
+
+        A report may wait `hold_s` for others to share its packet.
+        """
         self.credentials = credentials
         self.held = deque(held)  # not yet acknowledged, oldest first
         self.position = position  # before the oldest report held
@@ -75,6 +78,9 @@ class Vehicle:
         self._declares = (
             [] if declaration is None else [Extra(wire.DECLARATION, declaration.to_bytes(2, "big"))]
         )
+        self._hold_s, self._hold_ends = hold_s, inf
+        self._kept_back = 0  # how many of the newest reports wait for that
+        self._first_retry_s = FIRST_RETRY_S
         self._path = Path()
         self._in_flight = None  # the latest packet, until there is news of it
         self._quiet_until = 0.0  # as Busy asked. Nothing cuts it short
@@ -91,6 +97,14 @@ class Vehicle:
         if not 1 <= len(report) <= wire.MAX_REPORT_BYTES:
             raise ValueError(f"a report is 1 to 1,024 bytes, not {len(report)}")
         self.held.append(report)
+        self._kept_back += self._hold_s > 0
+
+    def send_now(self):
+        self._kept_back, self._hold_ends = 0, inf
+
+    def due(self):
+        """How many reports wait only for the group."""
+        return len(self.held) - self._kept_back
 
     def oldest_is_too_long(self):
         """Whether the path seems too narrow for the oldest report, which the application should hear of."""
@@ -98,6 +112,10 @@ class Vehicle:
 
     def poll(self, now):
         """The next datagram to send, or None."""
+        if self._kept_back:
+            self._hold_ends = min(self._hold_ends, now + self._hold_s)
+        if now >= self._hold_ends:
+            self.send_now()
         if self.ticket and self.ticket.is_spent(now, self.position):
             self._drop_ticket()
         if now >= max(self._handshake_due, self._hellos.due):
@@ -105,7 +123,7 @@ class Vehicle:
             self._hellos.sent(now)
             self._may_answer_cookie = self._may_heed_busy = True
             return self._handshake.hello()
-        has_work = self.ticket and (self.ticket.opened_at is None or self.held)
+        has_work = self.ticket and (self.ticket.opened_at is None or self.due())
         if has_work and now >= max(self._packets.due, self._quiet_until):
             return self._next_packet(now)
         return None
@@ -159,7 +177,7 @@ class Vehicle:
     def _reports(self, now):
         if self._path.is_testing and wire.PACKET_OVERHEAD_BYTES + len(self.held[0]) > SHORT_BYTES:
             return []
-        return wire.one_packet_of(self.held, self._path.max_bytes(now))
+        return self.ticket.grant.one_packet_of(islice(self.held, self.due()), self._path.max_bytes(now))
 
     def _on_welcome(self, body, now):
         if body[0] == Outcome.GRANT:
@@ -182,6 +200,8 @@ class Vehicle:
         is_latest = packet is self._in_flight  # news of one that was sent again calls for no retry
         if is_latest:
             self._in_flight = None
+        round_trip_s = now - (packet.ack_key_ends - ACK_KEY_LIFE_S)
+        self._first_retry_s = min(max(FIRST_RETRY_S, 2 * round_trip_s), LONGEST_RETRY_S)  # on a slow radio
         self._path.on_answer(len(packet.datagram), ack.says_overloaded(), now)
         self.extras.extend(extra for extra in ack.extras if extra.type >= wire.FIRST_APPLICATION_EXTRA)
         if ack.clock:
@@ -220,7 +240,7 @@ class Vehicle:
         if opening:
             self.ticket.opened_at = theirs.next
         if saved or opening:
-            self._packets, self._in_flight = Backoff(), None
+            self._packets, self._in_flight = Backoff(wait_s=self._first_retry_s), None
         if saved:
             self._between_handshakes_s = BETWEEN_HANDSHAKES_S
 

@@ -6,13 +6,16 @@ Whatever reads a datagram gives None for one that is malformed or forged.
 import hashlib
 from dataclasses import dataclass, field
 from enum import IntEnum
+from itertools import islice
 from typing import NamedTuple
 
+import lz4.block
 from cryptography.exceptions import InvalidTag
 from cryptography.hazmat.primitives.ciphers.aead import AESGCMSIV
 
 MAX_REPORT_BYTES = 1024
 MAX_DATAGRAM_BYTES = 1200
+MAX_UNPACKED_BYTES = 2048
 MAX_ACK_BYTES = 256
 MAX_REPORTS_A_PACKET = 255
 PACKET_OVERHEAD_BYTES = 38
@@ -22,7 +25,9 @@ CLOCK_BYTES = 10
 POSITION_BYTES = 21
 FRAMED = 0x20
 EXTRA = 0x80
-DECLARATION, ACKNOWLEDGED = 1, 3
+PACKED = b"\x7f"
+PACKING = 0x01  # a feature
+FILLER, DECLARATION, ACKNOWLEDGED = 0, 1, 3
 FIRST_APPLICATION_EXTRA = 64
 OVER_QUOTA, DISKS_FULL = 1, 2
 UNKNOWN_OUTCOME_RETRY_S = 1.0
@@ -191,12 +196,14 @@ class Grant:
     period_s: float
     clock: Clock
     position: Position
+    features: int = 0
 
     @classmethod
     def parse(cls, data, now):
         expires_in_s, period_s = number(data[49:53]) / 1000, number(data[53:57]) / 1000
         clock, position = Clock.parse(data[57:67], now), Position.parse(data[67:88])
-        return cls(data[0], data[1:17], data[17:49], now + expires_in_s, period_s, clock, position)
+        expires, features = now + expires_in_s, number(data[88:89])
+        return cls(data[0], data[1:17], data[17:49], expires, period_s, clock, position, features)
 
     def packet_key(self, epoch):
         return self._key(b"wrenfield 3 packet", epoch)
@@ -213,14 +220,31 @@ class Grant:
         room = (PADDED_PACKET_BYTES if padded or not reports else MIN_PACKET_BYTES) - PACKET_OVERHEAD_BYTES
         framed = bool(extras) or len(reports) != 1 or len(reports[0]) < room
         if framed:
-            frames = (len(report).to_bytes(2, "big") + report for report in reports)
-            rest = b"".join([*map(bytes, extras), *frames]).ljust(room, b"\0")
+            head, frames = b"".join(map(bytes, extras)), self._frames(reports)
+            while frames.startswith(PACKED) and len(head + frames) < room:  # nothing may follow a block
+                head += bytes(Extra(FILLER, b""))
+            rest = (head + frames).ljust(room, b"\0")
         else:
             rest = reports[0]
         datagram = self.seal_body(
             packet_number, epoch, framed, (start.next % 65536).to_bytes(2, "big") + rest
         )
         return Packet(packet_number, epoch, start.next, start.after(*reports) if reports else None, datagram)
+
+    def _frames(self, reports):
+        plain = b"".join(len(report).to_bytes(2, "big") + report for report in reports)
+        if self.features & PACKING and 1 < len(reports) and len(plain) <= MAX_UNPACKED_BYTES:
+            return min(plain, PACKED + lz4.block.compress(plain, store_size=False), key=len)
+        return plain
+
+    def one_packet_of(self, reports, max_bytes):
+        """As many of the leading reports as a packet of that length holds, but at least one."""
+        room, taken = max_bytes - PACKET_OVERHEAD_BYTES, []
+        for report in islice(reports, MAX_REPORTS_A_PACKET):
+            if taken and len(self._frames([*taken, report])) > room:
+                break
+            taken.append(report)
+        return taken
 
     def seal_body(self, packet_number, epoch, framed, body):
         first_byte = Kind.PACKET + FRAMED * framed + self.seed_number
@@ -286,14 +310,3 @@ def clock_and_extras(tail, now):
         extras.append(Extra(rest[0] - EXTRA, rest[2:end]))
         rest = rest[end:]
     return {"clock": Clock.parse(tail, now), "extras": tuple(extras)}
-
-
-def one_packet_of(reports, max_bytes):
-    """As many of the leading reports as a packet of that length holds, but at least one."""
-    room, taken = max_bytes - PACKET_OVERHEAD_BYTES, []
-    for report in reports:
-        room -= 2 + len(report)
-        if taken and (room < 0 or len(taken) == MAX_REPORTS_A_PACKET):
-            break
-        taken.append(report)
-    return taken

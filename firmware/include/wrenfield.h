@@ -22,7 +22,7 @@ extern "C" {
 
 /* All of one vehicle's memory. It holds keys, and must not be copied. */
 typedef struct {
-    uint64_t opaque[448];
+    uint64_t opaque[512];
 } wrenfield_vehicle;
 
 /* The fields of the file that `wrenfield enroll` writes. firmware/credentials.py converts it. */
@@ -102,6 +102,11 @@ wrenfield_status wrenfield_init(wrenfield_vehicle *vehicle, const wrenfield_cred
 
 /* On WRENFIELD_OK the report is in flash, and stays there until the group has proved that it has it. */
 wrenfield_status wrenfield_push(wrenfield_vehicle *vehicle, const uint8_t *report, size_t length);
+
+/* Lets each report wait in flash for up to `span_ms`, so that several share a packet and an ack, which saves data.
+ * At first none waits. wrenfield_send_now ends the wait of those that are held, as before the power goes off. */
+void wrenfield_hold_for(wrenfield_vehicle *vehicle, uint32_t span_ms);
+void wrenfield_send_now(wrenfield_vehicle *vehicle);
 
 /* Tells the group what the application supports, in bits whose meaning is the application's own. Call it after
  * wrenfield_init. A change later on costs a handshake. */

@@ -26,7 +26,7 @@ pub struct Vehicle {
 }
 
 const _: () = assert!(
-    size_of::<Vehicle>() <= size_of::<[u64; 448]>() && align_of::<Vehicle>() <= align_of::<u64>()
+    size_of::<Vehicle>() <= size_of::<[u64; 512]>() && align_of::<Vehicle>() <= align_of::<u64>()
 );
 
 /// `wrenfield_status`: what a datagram meant or, if negative, why a call failed.
@@ -103,6 +103,20 @@ pub unsafe extern "C" fn wrenfield_push(
         Err(PushError::Full) => Status::Full,
         Err(PushError::Storage(_)) => Status::FlashFailed,
     }
+}
+
+/// Lets reports wait for others to share their packet.
+#[unsafe(no_mangle)]
+pub extern "C" fn wrenfield_hold_for(vehicle: &mut Vehicle, span_ms: u32) {
+    vehicle
+        .logic
+        .hold_for(Duration::from_millis(span_ms.into()));
+}
+
+/// Ends that wait for the reports that are in it.
+#[unsafe(no_mangle)]
+pub extern "C" fn wrenfield_send_now(vehicle: &mut Vehicle) {
+    vehicle.logic.send_now();
 }
 
 /// Writes the next datagram to send, and returns its length, or 0 if none is due.

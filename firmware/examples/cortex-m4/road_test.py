@@ -16,7 +16,7 @@ import time
 
 wrenfield, address, image, vehicle, credentials, *element_key = sys.argv[1:]
 TIMEOUT_S = 120
-RAM_BYTES = 16 * 1024
+RAM_BYTES = 24 * 1024
 X25519_DER_PREFIX = bytes.fromhex("302a300506032b656e032100")
 
 
@@ -51,7 +51,7 @@ class Tracker:
         host, port = address.rsplit(":", 1)
         self.radio = socket.socket(socket.AF_INET, socket.SOCK_DGRAM)
         self.radio.connect((host, int(port)))
-        self.agreements, self.has_coverage = 0, True
+        self.agreements, self.bytes_sent, self.has_coverage = 0, 0, True
         for part in (self.uplink, self.downlink, self.secure_element):
             threading.Thread(target=part, daemon=True).start()
 
@@ -80,6 +80,7 @@ class Tracker:
         while more := self.modem.recv(4096):
             *frames, unfinished = (unfinished + more).split(b"\xc0")
             for frame in frames if self.has_coverage else []:
+                self.bytes_sent += len(frame)
                 self.radio.send(frame.replace(b"\xdb\xdc", b"\xc0").replace(b"\xdb\xdd", b"\xdb"))
 
     def downlink(self):
@@ -129,6 +130,7 @@ command("rekey")
 # Enough to go round the outbox's ring.
 for _ in range(8):
     tracker.report(50)
+assert tracker.bytes_sent < sum(map(len, tracker.reports)), "its reports were not packed"
 assert tracker.handshakes == 1, "a flap or a rekey cost a handshake"
 
 tracker.has_coverage = False

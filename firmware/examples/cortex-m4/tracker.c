@@ -7,6 +7,9 @@
 
 enum { SLIP_END = 0xc0, SLIP_ESC = 0xdb, SLIP_ESC_END = 0xdc, SLIP_ESC_ESC = 0xdd };
 
+/* A fleet that pays for its data would hold reports for far longer. */
+enum { HOLD_MS = 200 };
+
 static wrenfield_vehicle vehicle;
 
 void wrenfield_panic(void) {
@@ -76,6 +79,7 @@ static void on_console_byte(uint8_t byte) {
 int main(void) {
     const wrenfield_platform platform = board_platform();
     if (wrenfield_init(&vehicle, board_credentials, &platform) != WRENFIELD_OK) wrenfield_panic();
+    wrenfield_hold_for(&vehicle, HOLD_MS);
     console_say("booted", wrenfield_pending(&vehicle));
     for (uint8_t byte;;) {
         if (board_now_ms() >= wrenfield_next_deadline(&vehicle)) transmit();

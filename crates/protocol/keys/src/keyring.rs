@@ -14,8 +14,8 @@ use aws_lc_rs::cipher::{
     AES_256, DecryptingKey, DecryptionContext, EncryptingKey, UnboundCipherKey,
 };
 use wire::{
-    Body, Buffer, Epoch, Generation, Grant, KeyId, Malformed, Position, SealedPacket, Secret,
-    SessionId, Ticket, Unreadable,
+    Body, Epoch, Features, Generation, Grant, KeyId, Malformed, Plaintext, Position, SealedPacket,
+    Secret, SessionId, Ticket, Unreadable,
 };
 
 use crate::{GroupSecret, GroupTime, Schedule, Seeds};
@@ -101,7 +101,7 @@ impl Keyring {
         &self,
         packet: &SealedPacket<'_>,
         now: GroupTime,
-        scratch: &'b mut Buffer,
+        scratch: &'b mut Plaintext,
     ) -> Result<Opened<'b>, Unopened> {
         let period = latest_up_to(
             self.schedule.period_at(now) + PERIODS_AHEAD,
@@ -167,6 +167,7 @@ impl Keyring {
             period_ms: schedule.period_ms.try_into().unwrap_or(u32::MAX),
             clock: schedule.clock(step, now),
             position,
+            features: Features::default(),
         })
     }
 

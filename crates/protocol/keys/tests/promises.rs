@@ -118,7 +118,7 @@ fn open(keyring: &Keyring, bytes: &[u8], now: GroupTime) -> Result<(Epoch, Secre
     let Ok(Datagram::Packet(packet)) = Datagram::parse(bytes) else {
         return Err(Unopened::Forged);
     };
-    let mut scratch = [0; MAX_DATAGRAM_BYTES];
+    let mut scratch = [0; _];
     let opened = keyring.open(&packet, now, &mut scratch)?;
     assert_eq!((opened.session, opened.generation), (SESSION, GENERATION));
     Ok((opened.epoch, opened.ack_key))

@@ -199,6 +199,31 @@ fn the_documents_vectors_are_what_the_code_makes() {
         }
     }
 
+    let later = Welcome::Granted(Grant {
+        features: Features::PACKING,
+        ..grant.clone()
+    });
+    let greeted = responder.greet(&hello, Secret::new([7; 32])).unwrap();
+    rows.push(row("later welcome", &greeted.welcome(&later)));
+    let epoch = Epoch {
+        series: 2,
+        step: 18,
+        period: 258,
+    };
+    let header = |packet_number| Header {
+        epoch,
+        ticket: grant.ticket,
+        packet_number,
+    };
+    let mut writer = PacketWriter::new(&mut buffer, 5);
+    let mut packer = Packer::new(&mut writer);
+    for door in 1..=3 {
+        assert!(packer.push(format!("stopped at door {door} of the depot").as_bytes()));
+    }
+    packer.finish();
+    let (length, _) = writer.seal(header(7), false, &epoch.packet_key(&grant.secret));
+    rows.push(row("packet 7", &buffer[..length]));
+
     let vectors = rows.concat();
     assert!(
         DOCUMENT.contains(&vectors),

@@ -108,7 +108,7 @@ impl<O: Outbox<Error = io::Error>, K: PrivateKey> Client<O, K> {
         &self.vehicle
     }
 
-    /// For [`Vehicle::declare`] and [`Vehicle::set_extras`]. An ack's extras come back from [`step`](Self::step).
+    /// For such calls as [`Vehicle::hold_for`] and [`Vehicle::set_extras`]. An ack's extras come back from [`step`](Self::step).
     pub fn vehicle_mut(&mut self) -> &mut Vehicle<O, K> {
         &mut self.vehicle
     }
@@ -133,8 +133,9 @@ impl<O: Outbox<Error = io::Error>, K: PrivateKey> Client<O, K> {
         self.vehicle.link_is_back();
     }
 
-    /// Works until every report is acknowledged, or none has been for `patience`.
+    /// Sends any reports that are held, and works until all are acknowledged, or none has been for `patience`.
     pub fn flush(&mut self, patience: Duration) -> Result<(), ClientError> {
+        self.vehicle.send_now();
         let mut progressed = Instant::now();
         while !self.vehicle.outbox().is_empty() {
             let Some(left) = patience.checked_sub(progressed.elapsed()) else {

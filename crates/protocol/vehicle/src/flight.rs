@@ -23,6 +23,7 @@ const TWINS_FROM_IN_FLIGHT: usize = 4;
 const TWINS_AFTER_GAP: u8 = 200;
 /// On a full link a twin takes another packet's place, so each sign of that ends this many.
 const TWINS_ENDED_BY_A_QUEUE: u8 = 16;
+const SPARING_AFTER_BUSY: Duration = Duration::from_secs(2);
 /// A packet's ack key ends this long after it was sent. So one that has leaked is of no use 10 s after a rekey, even
 /// to someone who keeps that rekey from the vehicle. Servers give up on a packet then too.
 const ACK_KEY_LIFE: Duration = Duration::from_secs(10);
@@ -57,6 +58,8 @@ pub(crate) struct Packet {
     /// The end of its tag, which a hint repeats.
     pub echo: u64,
     pub bytes: u16,
+    /// What it would have taken unpacked. The window counts these, since they are what it costs the group.
+    pub plain_bytes: u16,
     pub sent_at: Duration,
     /// Every report before its first had been acknowledged, so the shard can have no gap before it.
     pub leads: bool,
@@ -101,9 +104,18 @@ impl Flight {
         let probing = self.silence != Backoff::NONE
             || self.refusals != Backoff::NONE
             || self.gaps > 1
+            || self.is_sparing()
             || self.path.is_testing();
         let full = self.in_flight().len() >= MAX_IN_FLIGHT || self.bytes() >= self.window.bytes();
         (!probing && !full).then_some(self.retry_at)
+    }
+
+    /// A group that has lately been busy pays for each packet, so one that was not full is answered before the next goes.
+    fn is_sparing(&self) -> bool {
+        let spares = |last: &Packet| {
+            last.load.in_flight == 0 && last.sent_at < self.retry_at + SPARING_AFTER_BUSY
+        };
+        !self.retry_at.is_zero() && self.packets.last().is_some_and(spares)
     }
 
     pub fn timeout_at(&self) -> Option<Duration> {
@@ -150,7 +162,7 @@ impl Flight {
             self.window = Window::NEW;
         }
         packet.load = Load {
-            in_flight: u32::from(has_backlog) * (self.bytes() + u32::from(packet.bytes)),
+            in_flight: u32::from(has_backlog) * (self.bytes() + u32::from(packet.plain_bytes)),
             was_alone: self.packets.is_empty() || self.window.is_resting(),
         };
         let is_twin = self.twin_is_due && !self.is_empty();
@@ -171,6 +183,16 @@ impl Flight {
             self.silence.fail();
             self.oldest_was_lost(now);
             self.lost();
+        }
+    }
+
+    /// A new report would have had a packet of its own. So early in a silence, which may be a failover that has just
+    /// ended, it waits for one timeout and not for the back-off.
+    pub fn on_new_report(&mut self) {
+        if let Some(last) = self.packets.last()
+            && self.silence.may_be_a_failover()
+        {
+            self.timer = self.timer.min(last.sent_at + self.round_trip.timeout());
         }
     }
 
@@ -237,7 +259,7 @@ impl Flight {
         let packet = &answered.packet;
         if let Outcome::Saved { .. } = outcome {
             let took = now.saturating_sub(packet.sent_at);
-            if self.window.on_saved(packet.bytes, packet.load, took) {
+            if self.window.on_saved(packet.plain_bytes, packet.load, took) {
                 self.twins_left = self.twins_left.saturating_sub(TWINS_ENDED_BY_A_QUEUE);
             }
             self.runs[1] = self.runs[1].saturating_add((self.twins_left == 0).into());
@@ -330,7 +352,9 @@ impl Flight {
     }
 
     fn bytes(&self) -> u32 {
-        self.in_flight().map(|packet| u32::from(packet.bytes)).sum()
+        self.in_flight()
+            .map(|packet| u32::from(packet.plain_bytes))
+            .sum()
     }
 
     fn remove(&mut self, index: usize) {

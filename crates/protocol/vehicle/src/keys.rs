@@ -4,8 +4,8 @@ use core::{cmp::Ordering, time::Duration};
 
 use rand::Rng;
 use wire::{
-    Clock, Epoch, Grant, Header, KeyId, MAX_REPORTS_PER_TICKET, MAX_STEPS_PER_TICKET, Secret,
-    Ticket,
+    Clock, Epoch, Features, Grant, Header, KeyId, MAX_REPORTS_PER_TICKET, MAX_STEPS_PER_TICKET,
+    Secret, Ticket,
 };
 
 use crate::timing::up_to;
@@ -20,6 +20,7 @@ pub(crate) struct Keys {
     ticket: Ticket,
     secret: Secret,
     handshake_key: KeyId,
+    pub features: Features,
     period_ms: u32,
     /// The time since period 0 began, as a server last told it, and when that was.
     time_ms: u64,
@@ -59,12 +60,14 @@ impl Keys {
             period_ms,
             clock,
             position,
+            features,
         } = grant;
         let life = Duration::from_millis(expires_in_ms.into());
         Self {
             ticket,
             secret,
             handshake_key,
+            features,
             period_ms,
             time_ms: time_ms(clock, period_ms),
             time_at_ms: ms(now),

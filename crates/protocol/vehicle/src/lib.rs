@@ -48,6 +48,7 @@ mod event;
 mod flash;
 mod flight;
 mod handshake;
+mod hold;
 mod inbox;
 mod keys;
 #[cfg(feature = "std")]

@@ -1,6 +1,6 @@
 //! How long to wait before trying again. Every wait has jitter, or a fault would line the fleet up.
 
-use core::time::Duration;
+use core::{ops::RangeInclusive, time::Duration};
 
 use rand::Rng;
 
@@ -9,6 +9,8 @@ const FIRST_TIMEOUT: Duration = Duration::from_millis(400);
 const MIN_TIMEOUT: Duration = Duration::from_millis(250);
 /// Two seconds with jitter, so that acks resume soon after a failover or a heal.
 const LONGEST_WAIT: Duration = Duration::from_millis(1600);
+/// The retries after which a failover and a move of routes usually end. Earlier ones come soon enough anyway.
+const FAILOVER_TAKES: RangeInclusive<u8> = 3..=5;
 /// After about a minute of failures the vehicle is probably out of coverage, and retries cost money.
 const PATIENT_AFTER: u8 = 36;
 /// Eight seconds with jitter: acks must still resume within ten of a blackout's end.
@@ -91,6 +93,10 @@ impl Backoff {
 
     pub fn add(&mut self, more: Self) {
         self.0 = self.0.saturating_add(more.0);
+    }
+
+    pub fn may_be_a_failover(self) -> bool {
+        FAILOVER_TAKES.contains(&self.0)
     }
 
     pub fn is_out_of_coverage(self) -> bool {

@@ -59,6 +59,9 @@ impl<'a> Extras<'a> {
     /// Says that the vehicle makes reports faster than the group saves them.
     pub const FALLING_BEHIND: Self = Self(&[EXTRA + Extra::FALLING_BEHIND, 0]);
 
+    /// Two bytes that say nothing.
+    pub(crate) const FILLER: Self = Self(&[EXTRA, 0]);
+
     /// Takes as many whole extras as `fields` starts with.
     pub(crate) fn read(fields: &mut Reader<'a>) -> Self {
         let mut rest = Self(fields.0);

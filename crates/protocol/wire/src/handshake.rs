@@ -150,9 +150,10 @@ impl Greeted {
         let mut reply = Reply::of(Kind::Welcome).and(&self.message);
         let body_at = reply.len();
         welcome.write(&mut reply);
-        reply.put(&[0; WELCOME_BODY_BYTES + Tag::BYTES][reply.len() - body_at..]);
+        let written = reply.len() - body_at;
+        reply.put(&[0; WELCOME_BODY_BYTES + Tag::BYTES][written.min(WELCOME_BODY_BYTES)..]);
         self.transport
-            .encrypt_in_place(&mut reply.0[body_at..], WELCOME_BODY_BYTES);
+            .encrypt_in_place(&mut reply.0[body_at..], written.max(WELCOME_BODY_BYTES));
         reply
     }
 }

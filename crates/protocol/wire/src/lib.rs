@@ -54,8 +54,8 @@ pub use mail::{
     SealedMail, Waiting,
 };
 pub use packet::{
-    Body, Header, PACKET_OVERHEAD_BYTES, PacketWriter, Reports, SHORT_PACKET_BYTES, SealedPacket,
-    ShortSeq,
+    Body, Header, PACKET_OVERHEAD_BYTES, Packer, PacketWriter, Plaintext, Reports,
+    SHORT_PACKET_BYTES, SealedPacket, ShortSeq,
 };
 pub use pass::Pass;
 pub use private_key::PrivateKey;
@@ -64,13 +64,16 @@ pub use root_key::{RootKey, Signature};
 pub use secret::{Secret, Unreadable};
 pub use session::{BadSessionId, Generation, Position, SessionId};
 pub use shard::{Prefix, ShardId};
-pub use ticket::{Grant, Ticket};
+pub use ticket::{Features, Grant, Ticket};
 
 /// The longest report. The shortest is one byte.
 pub const MAX_REPORT_BYTES: usize = 1024;
 
 /// The longest datagram: it fits IPv6's minimum MTU of 1,280, so it is never fragmented.
 pub const MAX_DATAGRAM_BYTES: usize = 1200;
+
+/// The most that a packet's reports, with their lengths, may unpack to. Servers ration backlogs a packet at a time.
+pub const MAX_UNPACKED_BYTES: usize = 2048;
 
 /// The narrowest path that the protocol works on. Only a packet can be longer than this.
 pub const MIN_PATH_BYTES: usize = 256;

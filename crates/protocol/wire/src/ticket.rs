@@ -16,6 +16,22 @@ impl Ticket {
     pub const SEED_NUMBERS: u8 = 32;
 }
 
+/// What every server of the group reads, beyond what the first release did. It holds for as long as the ticket does.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Features(pub u8);
+
+impl Features {
+    /// A packet's reports may be [packed](crate::Packer).
+    pub const PACKING: Self = Self(0x01);
+    /// All that this library knows.
+    pub const ALL: Self = Self(Self::PACKING.0);
+
+    /// Whether it includes all of `others`.
+    pub fn has(self, others: Self) -> bool {
+        self.0 & others.0 == others.0
+    }
+}
+
 /// The body of a welcome. Times count from its arrival.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Grant {
@@ -31,6 +47,8 @@ pub struct Grant {
     pub clock: Clock,
     /// Committed, but packets under the previous ticket may yet move it on.
     pub position: Position,
+    /// They are left out if there are none.
+    pub features: Features,
 }
 
 impl Grant {
@@ -44,6 +62,9 @@ impl Grant {
         out.put(&self.period_ms.to_be_bytes());
         self.clock.write(out);
         out.put(&self.position.to_bytes());
+        if self.features != Features::default() {
+            out.put(&[self.features.0]);
+        }
     }
 
     pub(crate) fn read(fields: &mut Reader<'_>) -> Result<Self, Malformed> {
@@ -57,6 +78,7 @@ impl Grant {
             period_ms: fields.u32()?,
             clock: Clock::read(fields)?,
             position: Position::read(fields)?,
+            features: Features(fields.u8().unwrap_or(0)),
         };
         let is_sound = grant.ticket.seed < Ticket::SEED_NUMBERS && grant.period_ms > 0;
         is_sound.then_some(grant).ok_or(Malformed::UnknownField)

@@ -108,7 +108,7 @@ fn any_reports_come_back_from_their_packet() {
         let Ok(Datagram::Packet(sealed)) = Datagram::parse(&bytes) else {
             panic!("not a packet")
         };
-        let mut scratch = [0; MAX_DATAGRAM_BYTES];
+        let mut scratch = [0; _];
         let body = sealed.open(&key(), &mut scratch).unwrap();
         let header = (
             sealed.ticket,
@@ -277,7 +277,7 @@ fn extras_ride_in_a_packet_that_has_room_and_never_change_its_reports() {
         let Ok(Datagram::Packet(sealed)) = Datagram::parse(&buffer[..length]) else {
             panic!("not a packet")
         };
-        let mut scratch = [0; MAX_DATAGRAM_BYTES];
+        let mut scratch = [0; _];
         let body = sealed.open(&key(), &mut scratch).unwrap();
         assert!(
             body.extras.eq(has_room.then_some(extra)) && body.reports.eq([&report]),

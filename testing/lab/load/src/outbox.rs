@@ -28,6 +28,10 @@ impl<'a> CountingOutbox<'a> {
         }
     }
 
+    pub fn group(&self) -> &'a workload::Group {
+        self.workload.group_of(self.vehicle)
+    }
+
     /// From the number of reports ever released, to the number ever pushed.
     pub fn counters(&self) -> &Range<u64> {
         &self.counters

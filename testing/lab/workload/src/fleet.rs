@@ -22,6 +22,8 @@ pub struct Group {
     pub period: Duration,
     pub arrivals: Arrivals,
     pub content: Content,
+    /// How long a report may wait for others to share its packet.
+    pub hold: Duration,
     /// A vehicle starts, with no session, at a uniform time between these. `None`: it has shaken hands
     /// before time 0.
     pub start: Option<[Duration; 2]>,
@@ -79,6 +81,9 @@ impl Group {
             period,
             arrivals,
             content: Content::parse(keys)?,
+            hold: keys
+                .optional("hold_s")?
+                .map_or(Duration::ZERO, |Seconds(it)| it),
             start,
         })
     }

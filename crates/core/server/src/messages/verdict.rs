@@ -9,7 +9,7 @@ use wire::{Epoch, Fingerprint, Generation, Position, SessionId, ShortSeq};
 use crate::{Dropped, overload::Class, shard::state::Run};
 
 /// More than one datagram's reports take, with their lengths. A forged packet could otherwise make an entry that no frame can carry.
-const MAX_RUN_BYTES: usize = 2 * wire::MAX_DATAGRAM_BYTES;
+const MAX_RUN_BYTES: usize = 2 * wire::MAX_UNPACKED_BYTES;
 
 /// `id` is the receiver's, and comes back with the verdict.
 #[derive(Clone, Copy, Serialize, Deserialize)]

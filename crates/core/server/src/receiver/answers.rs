@@ -1,9 +1,9 @@
 //! Turns a shard's verdict into the one datagram that a vehicle gets back.
 
-use directory::Directory;
+use directory::{Directory, GroupVersion};
 use keys::{AckSealer, GroupTime, Keyring, steps_behind};
 use rand::Rng;
-use wire::{Ack, BusyReason, Greeted, KeyId, Outcome, Reply, Welcome};
+use wire::{Ack, BusyReason, Features, Greeted, KeyId, Outcome, Reply, Welcome};
 
 use super::{Output, pending::ToAnswer};
 use crate::{Counters, ReturnPath, messages::Verdict, shard::state::KeyStep};
@@ -90,7 +90,7 @@ pub(super) fn to_hello(
     greeted: Greeted,
     (verdict, key_step): (Verdict, KeyStep),
     time: Option<GroupTime>,
-    keyring: &Keyring,
+    (keyring, version): (&Keyring, GroupVersion),
     rng: &mut impl Rng,
     counters: &mut Counters,
 ) -> Option<Reply> {
@@ -102,13 +102,16 @@ pub(super) fn to_hello(
             position,
         } if [key_step.series, keyring.series()] == [greeted.key.series; 2] => {
             let generation = generation.successor(rng.random());
-            let grant = keyring.grant(
+            let mut grant = keyring.grant(
                 greeted.session(),
                 generation,
                 position,
                 key_step.step,
                 time?,
             )?;
+            if version >= GroupVersion::V2 {
+                grant.features = Features::ALL;
+            }
             counters.handshakes += 1;
             Welcome::Granted(grant)
         }

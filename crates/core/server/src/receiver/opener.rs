@@ -6,7 +6,7 @@
 use std::{ops::Range, sync::Arc, time::Duration};
 
 use keys::{GroupTime, Keyring, Opened, Unopened};
-use wire::{Buffer, Datagram, Hello, KeyId, Malformed, Position, SealedPacket, Tag};
+use wire::{Datagram, Hello, KeyId, Malformed, Plaintext, Position, SealedPacket, Tag};
 
 use super::{Now, pending::ToAnswer};
 use crate::{Dropped, ReturnPath, shard::state::Run};
@@ -27,7 +27,7 @@ pub struct OpenedBatch {
     pub(super) datagrams: Vec<(ReturnPath, Arrival)>,
     /// Every packet's reports, packed as they will be forwarded.
     pub(super) runs: Vec<u8>,
-    plaintext: Box<Buffer>,
+    plaintext: Box<Plaintext>,
 }
 
 pub(super) enum Arrival {
@@ -42,6 +42,8 @@ pub(super) struct OpenedPacket {
     pub to_answer: ToAnswer,
     pub age: Option<wire::Age>,
     pub supports: u16,
+    /// It has a form that only a finalised group may be sent.
+    pub is_of_v2: bool,
     pub is_falling_behind: bool,
     /// Boxed, since few packets have it.
     pub acknowledged: Option<Box<Position>>,
@@ -114,6 +116,8 @@ fn open_packet(
         Err(Unopened::NotYetKnown) => return Arrival::Dropped(Dropped::UnknownKey),
         Err(Unopened::Malformed(_)) => return Arrival::Dropped(Dropped::Malformed),
     };
+    let (start, reports) = (batch.runs.len(), body.reports.len() as u8);
+    let run_bytes = Run::append(body.reports.clone(), &mut batch.runs).0.len();
     let to_answer = ToAnswer {
         session,
         generation,
@@ -122,20 +126,28 @@ fn open_packet(
         ack_key,
         packet_number: sealed.packet_number,
         tag: sealed.tag,
-        reports: body.reports.len() as u8,
+        reports,
         bytes: sealed.bytes.len() as u16,
         mail: None,
+        plain_bytes: sealed
+            .bytes
+            .len()
+            .max(wire::PACKET_OVERHEAD_BYTES + run_bytes) as u16,
     };
-    let (age, supports) = (body.extras.age(), body.extras.supports());
+    // A vehicle that packs knows of ages, so it need not spend bytes on one of 0.
+    let age = body
+        .extras
+        .age()
+        .or(body.is_packed.then(wire::Age::default));
+    let supports = body.extras.supports();
     let is_falling_behind = body.extras.is_falling_behind();
     let acknowledged = body.extras.acknowledged().map(Box::new);
     let mail = super::mail::request_in(&body);
-    let start = batch.runs.len();
-    Run::append(body.reports, &mut batch.runs);
     Arrival::Packet(OpenedPacket {
         to_answer,
         age,
         supports,
+        is_of_v2: body.is_packed,
         is_falling_behind,
         acknowledged,
         mail,
@@ -147,7 +159,7 @@ fn open_packet(
 mod tests {
     use keys::{GroupSecret, HandshakeSeed, Schedule, Seeds};
     use rand::SeedableRng;
-    use wire::{Epoch, Generation, Header, PacketWriter, Position, RootKey, SessionId};
+    use wire::{Buffer, Epoch, Generation, Header, PacketWriter, Position, RootKey, SessionId};
 
     use super::*;
 

@@ -77,6 +77,8 @@ pub(super) struct ToAnswer {
     pub bytes: u16,
     /// It comes with the verdict.
     pub mail: Option<Box<crate::messages::Mail>>,
+    /// What it would have taken unpacked, and so about what it takes of links and memory.
+    pub plain_bytes: u16,
 }
 
 impl ToAnswer {

@@ -71,12 +71,13 @@ pub(super) fn triage(
         return Triage::Drop;
     }
 
-    let bytes = usize::from(packet.bytes) * usize::from(new) / usize::from(packet.reports.max(1));
+    let bytes =
+        usize::from(packet.plain_bytes) * usize::from(new) / usize::from(packet.reports.max(1));
     let mut class = Class::of(bytes, new, opened.age);
     if last.is_some() {
         let waiting = earlier().take_while(|it| it.is_waiting);
         let mut bytes_ahead = waiting.scan(0, |sum, it| {
-            *sum += usize::from(it.packet.bytes);
+            *sum += usize::from(it.packet.plain_bytes);
             Some(*sum)
         });
         if class == Class::Fresh && bytes_ahead.any(|it| it >= MAX_FRESH_BYTES) {

@@ -38,7 +38,7 @@ impl<O: Outbox, K: PrivateKey> Vehicle<O, K> {
         let end = self.outbox.position().unwrap_or_default();
         let mut writer = PacketWriter::new(out, end.next);
         writer.attach(&request.to_extras().iter());
-        while let missing @ 1.. = min_bytes.saturating_sub(writer.bytes()) {
+        while let missing @ 1.. = min_bytes.saturating_sub(writer.plain_bytes()) {
             let value = &[0; MAX_EXTRAS_BYTES][..missing.clamp(2, MAX_EXTRAS_BYTES) - 2];
             writer.attach(&ExtrasBuf::new([Extra { kind: 0, value }]).ok()?.iter());
         }

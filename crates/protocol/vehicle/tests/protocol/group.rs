@@ -10,9 +10,9 @@ use keys::{
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use wire::{
-    Ack, Body, BusyReason, Credentials, Datagram, Epoch, ExtrasBuf, Generation, Hello, KeyId,
-    MAX_DATAGRAM_BYTES, MAX_REPORTS_PER_TICKET, Outcome, Position, Prefix, Reply, RootKey,
-    RootPublic, Secret, SessionId, SignedHandshakeKey, Welcome,
+    Ack, Body, BusyReason, Credentials, Datagram, Epoch, ExtrasBuf, Features, Generation, Hello,
+    KeyId, MAX_REPORTS_PER_TICKET, Outcome, Position, Prefix, Reply, RootKey, RootPublic, Secret,
+    SessionId, SignedHandshakeKey, Welcome,
 };
 
 const EARLY: Duration = Duration::from_secs(1);
@@ -25,6 +25,9 @@ pub struct Group {
     pub session: Session,
     pub busy_ms: Option<u16>,
     pub wants_cookies: bool,
+    pub features: Features,
+    /// The most seconds that any packet has given as its age.
+    pub oldest_age: u8,
     /// What the packet that opened the last ticket declared, and the extras in the last packet.
     pub supports: u16,
     pub extras: ExtrasBuf,
@@ -109,6 +112,8 @@ impl Group {
             session: Session::default(),
             busy_ms: None,
             wants_cookies: false,
+            features: Features::ALL,
+            oldest_age: 0,
             keyring: Keyring::new(&secret, &seeds, schedule),
             sealer: AckSealer::new(
                 NonceRange {
@@ -265,7 +270,10 @@ impl Group {
                     time,
                 )?;
                 self.ticket_secret = Some(grant.secret.clone());
-                Welcome::Granted(grant)
+                Welcome::Granted(wire::Grant {
+                    features: self.features,
+                    ..grant
+                })
             }
         }))
     }
@@ -279,7 +287,7 @@ impl Group {
         let Ok(Datagram::Packet(packet)) = Datagram::parse(datagram) else {
             return None;
         };
-        let (mut scratch, time) = ([0; MAX_DATAGRAM_BYTES], self.time(now));
+        let (mut scratch, time) = ([0; _], self.time(now));
         let opened = match self.keyring.open(&packet, time, &mut scratch) {
             Ok(opened) => opened,
             Err(why) => {
@@ -289,6 +297,8 @@ impl Group {
         };
         let (epoch, reports) = (opened.epoch, opened.body.reports.len() as u8);
         self.extras = ExtrasBuf::new(opened.body.extras.clone()).unwrap();
+        let age = opened.body.extras.age().unwrap_or_default();
+        self.oldest_age = self.oldest_age.max(age.seconds);
         if opened.body.extras.is_falling_behind() {
             self.sent_while_falling_behind += usize::from(reports);
         }

@@ -11,6 +11,7 @@ mod group;
 mod leaked_keys;
 mod narrow_paths;
 mod overload;
+mod radio_bill;
 mod radios;
 mod rekeys;
 mod roots;

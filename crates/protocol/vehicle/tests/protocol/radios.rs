@@ -101,3 +101,15 @@ fn a_backlog_crosses_a_link_that_loses_packets_in_a_pattern() {
         assert!(packets < 60, "{packets} packets, losing one in {period}");
     }
 }
+
+#[test]
+fn a_report_that_follows_a_failover_does_not_wait_for_the_back_off() {
+    let mut world = World::connected(1, HOUR);
+    world.report_every(secs(1), 20);
+    world.link = Link::DOWN;
+    world.report_every(ms(1800), 1);
+    world.link = Link::default();
+    world.push(100);
+
+    assert_eq!(world.drain(), ms(100));
+}

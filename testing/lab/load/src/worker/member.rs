@@ -55,7 +55,7 @@ impl<'a> Member<'a> {
         let mut filters = events.filter_map(|event| event.vehicles.as_ref());
         Self {
             number,
-            vehicle: vehicle::Vehicle::new(credentials, CountingOutbox::new(workload, number)),
+            vehicle: boot(credentials, CountingOutbox::new(workload, number)),
             address: SocketAddr::new(address, FIRST_PORT),
             starts: schedule::start(workload, number),
             has_connected: false,
@@ -102,10 +102,20 @@ impl<'a> Member<'a> {
     pub fn rebooted(mut self) -> Self {
         self.rebind();
         let (credentials, outbox) = self.vehicle.into_parts();
-        let mut vehicle = vehicle::Vehicle::new(credentials, outbox);
+        let mut vehicle = boot(credentials, outbox);
         if self.starts.is_none() {
             vehicle.connect();
         }
         Self { vehicle, ..self }
     }
+}
+
+fn boot(
+    credentials: Credentials,
+    outbox: CountingOutbox<'_>,
+) -> vehicle::Vehicle<CountingOutbox<'_>> {
+    let hold = outbox.group().hold;
+    let mut vehicle = vehicle::Vehicle::new(credentials, outbox);
+    vehicle.hold_for(hold);
+    vehicle
 }

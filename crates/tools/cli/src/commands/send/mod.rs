@@ -35,6 +35,9 @@ pub struct Send {
     /// Give up once nothing has been acknowledged for this long
     #[arg(long, value_name = "SECONDS", value_parser = seconds, default_value = "30")]
     patience: Duration,
+    /// Let a line wait this long for others to share its packet, which saves data. The end of the input ends the wait
+    #[arg(long, value_name = "SECONDS", value_parser = seconds)]
+    hold: Option<Duration>,
 }
 
 impl Send {
@@ -66,7 +69,9 @@ impl Send {
             );
         }
 
-        let mut sender = Sender::new(Client::to_any(&to[..], credentials, outbox)?, self.patience);
+        let mut client = Client::to_any(&to[..], credentials, outbox)?;
+        client.vehicle_mut().hold_for(self.hold.unwrap_or_default());
+        let mut sender = Sender::new(client, self.patience);
         let sent = sender.send_all();
         if sender.lost > 0 {
             let loss = format!(

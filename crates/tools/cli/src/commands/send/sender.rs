@@ -73,12 +73,14 @@ impl Sender {
     fn deliver(&mut self) -> Result<(), ClientError> {
         let mut progressed = Instant::now();
         while self.input.is_some() || !self.ready.is_empty() || self.held() > 0 {
-            let is_idle = self.held() == 0;
+            if self.input.is_none() || !self.has_room() {
+                self.client.vehicle_mut().send_now();
+            }
+            let is_idle = self.client.vehicle().due() == 0;
             self.read(if is_idle { IDLE_STEP } else { Duration::ZERO });
             // It keeps room for a whole batch, unless this is the last chance for lines that would be lost with the pipe.
             let is_stalled = !is_idle && progressed.elapsed() >= self.patience;
-            let has_room = self.held() + self.ready.len() <= OUTBOX_LINES;
-            let took = (has_room || is_stalled) && self.take();
+            let took = (self.has_room() || is_stalled) && self.take();
             if is_stalled && !took {
                 return Err(self.client.stalled(self.patience));
             }
@@ -92,6 +94,10 @@ impl Sender {
             }
         }
         Ok(())
+    }
+
+    fn has_room(&self) -> bool {
+        self.held() + self.ready.len() <= OUTBOX_LINES
     }
 
     fn held(&self) -> usize {

@@ -5,12 +5,17 @@
 //!     | sealed { first sequence number 2 | extras | reports } | tag 16
 //! ```
 
+mod lz4;
+mod packer;
+
 use core::fmt;
+
+pub use packer::Packer;
 
 use crate::{
     Buffer, Epoch, Extras, LONG_ACK_BYTES, MAX_DATAGRAM_BYTES, MAX_REPORT_BYTES,
-    MAX_REPORTS_PER_PACKET, MIN_PACKET_BYTES, Malformed, Secret, Tag, Ticket, Unreadable,
-    datagram::PACKET, reader::Reader,
+    MAX_REPORTS_PER_PACKET, MAX_UNPACKED_BYTES, MIN_PACKET_BYTES, Malformed, Secret, Tag, Ticket,
+    Unreadable, datagram::PACKET, reader::Reader,
 };
 
 /// What a packet adds to a lone report.
@@ -25,6 +30,13 @@ const PREFIX_BYTES: usize = 2;
 
 /// Extras may come first, each report has a length before it, and zeros may follow the last.
 const FRAMED: u8 = 0b0010_0000;
+
+/// Where a framed packet's reports would start: the rest is one LZ4 block, of what they would have been. No report's
+/// length starts so, and a server that does not know of packing refuses it.
+const PACKED: u8 = 0x7f;
+
+/// Room for a packet's body, and for what that unpacks to.
+pub type Plaintext = [u8; MAX_DATAGRAM_BYTES + MAX_UNPACKED_BYTES];
 
 /// Names a packet and its key. Only the low four bits of the period and of the step are sent.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -83,8 +95,13 @@ impl<'a> SealedPacket<'a> {
     }
 
     /// Authenticates it under its epoch's packet key, and decrypts it into `scratch`.
-    pub fn open<'b>(&self, key: &Secret, scratch: &'b mut Buffer) -> Result<Body<'b>, Unreadable> {
+    pub fn open<'b>(
+        &self,
+        key: &Secret,
+        scratch: &'b mut Plaintext,
+    ) -> Result<Body<'b>, Unreadable> {
         let (header, sealed) = self.bytes.split_at(HEADER_BYTES);
+        let (scratch, unpacked) = scratch.split_at_mut(MAX_DATAGRAM_BYTES);
         let mut fields = Reader(key.open(nonce(self.packet_number), header, sealed, scratch)?);
         let (first, framed) = (ShortSeq(fields.u16()?), header[0] & FRAMED != 0);
         let extras = if framed {
@@ -92,12 +109,29 @@ impl<'a> SealedPacket<'a> {
         } else {
             Extras::default()
         };
+        let (reports, is_packed) = match fields.0 {
+            [PACKED, block @ ..] if framed => (unpack(block, unpacked)?, true),
+            plain => (plain, false),
+        };
         Ok(Body {
             first,
             extras,
-            reports: Reports::parse(fields.0, framed)?,
+            is_packed,
+            reports: Reports::parse(reports, framed)?,
         })
     }
+}
+
+#[cfg(feature = "std")]
+fn unpack<'b>(block: &[u8], out: &'b mut [u8]) -> Result<&'b [u8], Malformed> {
+    let length = lz4_flex::block::decompress_into(block, out);
+    Ok(&out[..length.map_err(|_| Malformed::BadReports)?])
+}
+
+/// Firmware opens no packets.
+#[cfg(not(feature = "std"))]
+fn unpack<'b>(_: &[u8], _: &'b mut [u8]) -> Result<&'b [u8], Malformed> {
+    Err(Malformed::BadReports)
 }
 
 /// What an authentic packet says.
@@ -107,6 +141,8 @@ pub struct Body<'a> {
     pub first: ShortSeq,
     /// Servers pass over every type that they do not know.
     pub extras: Extras<'a>,
+    /// Whether its reports came packed.
+    pub is_packed: bool,
     /// Empty in a packet that only asks for the session's position.
     pub reports: Reports<'a>,
 }
@@ -195,6 +231,15 @@ impl fmt::Debug for Reports<'_> {
     }
 }
 
+/// What goes before a report in a framed packet.
+fn frame(report: &[u8]) -> [u8; PREFIX_BYTES] {
+    assert!(
+        (1..=MAX_REPORT_BYTES).contains(&report.len()),
+        "a report is empty or too long"
+    );
+    (report.len() as u16).to_be_bytes()
+}
+
 /// Builds a packet in the caller's buffer.
 pub struct PacketWriter<'a> {
     buffer: &'a mut Buffer,
@@ -202,6 +247,8 @@ pub struct PacketWriter<'a> {
     end: usize,
     count: usize,
     has_extras: bool,
+    /// 0 if it is not packed.
+    saved_by_packing: usize,
 }
 
 impl<'a> PacketWriter<'a> {
@@ -214,6 +261,7 @@ impl<'a> PacketWriter<'a> {
             end: REPORTS_AT,
             count: 0,
             has_extras: false,
+            saved_by_packing: 0,
         }
     }
 
@@ -231,10 +279,6 @@ impl<'a> PacketWriter<'a> {
     /// If the report is empty or longer than [`MAX_REPORT_BYTES`].
     #[must_use]
     pub fn push(&mut self, report: &[u8]) -> bool {
-        assert!(
-            (1..=MAX_REPORT_BYTES).contains(&report.len()),
-            "a report is empty or too long"
-        );
         let (start, end) = (
             self.end + PREFIX_BYTES,
             self.end + PREFIX_BYTES + report.len(),
@@ -244,15 +288,20 @@ impl<'a> PacketWriter<'a> {
         {
             return false;
         }
-        self.buffer[self.end..start].copy_from_slice(&(report.len() as u16).to_be_bytes());
+        self.buffer[self.end..start].copy_from_slice(&frame(report));
         self.buffer[start..end].copy_from_slice(report);
         (self.end, self.count) = (end, self.count + 1);
         true
     }
 
-    /// How long the datagram would be, if it were sealed with an extra now.
-    pub fn bytes(&self) -> usize {
-        self.end + Tag::BYTES
+    /// How long the datagram would be, if it were sealed with an extra now and were not packed.
+    pub fn plain_bytes(&self) -> usize {
+        self.end + self.saved_by_packing + Tag::BYTES
+    }
+
+    /// Whether a [`Packer`] has found it worth while to pack its reports.
+    pub fn is_packed(&self) -> bool {
+        self.saved_by_packing > 0
     }
 
     /// Adds `extras` if the reports have left room for them all. They never hold a report up.
@@ -270,7 +319,18 @@ impl<'a> PacketWriter<'a> {
     ///
     /// No reply may be longer than what it answers, so a retry or an empty packet, either of which may
     /// draw a position, is padded to the length of that ack.
-    pub fn seal(self, header: Header, is_retry: bool, key: &Secret) -> (usize, Tag) {
+    pub fn seal(mut self, header: Header, is_retry: bool, key: &Secret) -> (usize, Tag) {
+        let min_end = if is_retry || self.count == 0 {
+            LONG_ACK_BYTES - Tag::BYTES
+        } else {
+            MIN_PACKET_BYTES - Tag::BYTES
+        };
+        let is_packed = self.is_packed();
+        // Nothing may follow a block.
+        while is_packed && self.end < min_end {
+            self.max_bytes = MAX_DATAGRAM_BYTES;
+            self.attach(&Extras::FILLER);
+        }
         let Self {
             buffer,
             mut end,
@@ -278,13 +338,8 @@ impl<'a> PacketWriter<'a> {
             has_extras,
             ..
         } = self;
-        let min_end = if is_retry || count == 0 {
-            LONG_ACK_BYTES - Tag::BYTES
-        } else {
-            MIN_PACKET_BYTES - Tag::BYTES
-        };
         let mut first_byte = PACKET | (header.ticket.seed % Ticket::SEED_NUMBERS);
-        if count == 1 && !has_extras && end - PREFIX_BYTES >= min_end {
+        if count == 1 && !has_extras && !is_packed && end - PREFIX_BYTES >= min_end {
             buffer.copy_within(REPORTS_AT + PREFIX_BYTES..end, REPORTS_AT);
             end -= PREFIX_BYTES;
         } else {
@@ -320,7 +375,7 @@ mod tests {
         let (header, body) = bytes.split_at_mut(HEADER_BYTES);
         let tag = key.seal([0; 12], header, body);
         bytes.extend(tag.0);
-        let mut scratch = [0; MAX_DATAGRAM_BYTES];
+        let mut scratch = [0; _];
         let body = SealedPacket::parse(&bytes)?.open(&key, &mut scratch)?;
         assert_eq!(body.reports.len(), body.reports.clone().count());
         Ok(body.reports.len())
@@ -358,6 +413,84 @@ mod tests {
             bad,
             "an extra cut short"
         );
+    }
+
+    #[test]
+    fn a_packet_unpacks_to_at_most_2_kib_and_within_the_same_limits() {
+        let count = |plain: &[u8]| {
+            let mut block = [0; 2 * MAX_UNPACKED_BYTES];
+            let length = lz4_flex::block::compress_into(plain, &mut block).unwrap();
+            count_reports(FRAMED, &[&[PACKED], &block[..length]].concat())
+        };
+        let (bad, long) = (
+            Err(Malformed::BadReports.into()),
+            [&[3, 254][..], &[9; 1022]].concat(),
+        );
+        assert_eq!(count(&long.repeat(2)), Ok(2));
+        assert_eq!(count(&[&long.repeat(2)[..], &[0]].concat()), bad);
+        assert_eq!(count(&[0, 1, 9].repeat(256)), bad);
+        assert_eq!(count(&[PACKED, 0x30, 0, 1, 9]), bad, "packed twice");
+        assert_eq!(
+            count_reports(FRAMED, &[PACKED, 0x10, 0, 9, 0, 0]),
+            bad,
+            "a match from before its start"
+        );
+    }
+
+    #[test]
+    fn whatever_is_packed_comes_out_the_same_and_fits() {
+        let (mut rng, key) = (
+            rand_chacha::ChaCha8Rng::seed_from_u64(1),
+            Secret::new([1; 32]),
+        );
+        let epoch = Epoch {
+            series: 0,
+            step: 0,
+            period: 0,
+        };
+        let ticket = Ticket {
+            seed: 0,
+            sealed: [0; 16],
+        };
+        let (mut buffer, mut scratch, mut packed) = ([0; _], [0; _], 0);
+        for _ in 0..5000 {
+            let (max_bytes, longest) =
+                (rng.random_range(256..=1200), 1 << rng.random_range(0..=10));
+            let (mut report, noise) = (vec![0; 1024], rng.random::<f64>().powi(4));
+            let mut writer = PacketWriter::new(&mut buffer, 0).within(max_bytes);
+            let (mut packer, mut taken) = (Packer::new(&mut writer), Vec::new());
+            for _ in 0..1 << rng.random_range(0..10) {
+                let report = &mut report[..rng.random_range(1..=longest)];
+                for byte in report.iter_mut() {
+                    *byte = if rng.random_bool(noise) {
+                        rng.random()
+                    } else {
+                        *byte
+                    };
+                }
+                if !packer.push(report) {
+                    break;
+                }
+                taken.push(report.to_vec());
+            }
+            packer.finish();
+            let header = Header {
+                epoch,
+                ticket,
+                packet_number: 0,
+            };
+            let (length, _) = writer.seal(header, true, &key);
+
+            let plain_bytes =
+                taken.iter().map(|it| it.len() + 2).sum::<usize>() + PACKET_OVERHEAD_BYTES;
+            assert!((LONG_ACK_BYTES..=plain_bytes.max(LONG_ACK_BYTES + 1)).contains(&length));
+            assert!(length <= max_bytes || taken.len() == 1);
+            let sealed = SealedPacket::parse(&buffer[..length]).unwrap();
+            let body = sealed.open(&key, &mut scratch).unwrap();
+            packed += usize::from(body.is_packed);
+            assert!(body.reports.eq(taken.iter().map(Vec::as_slice)));
+        }
+        assert!((2000..4900).contains(&packed), "{packed}");
     }
 
     #[test]
