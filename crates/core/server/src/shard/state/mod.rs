@@ -17,6 +17,7 @@ pub mod ledger;
 mod losses;
 pub mod mail;
 pub mod memtable;
+mod merge;
 mod names_encoding;
 mod numbering;
 pub mod restore;
