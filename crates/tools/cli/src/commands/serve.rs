@@ -42,8 +42,19 @@ impl Server {
             return Ok(());
         }
         self.logging.start()?;
+        keep_freed_memory();
         Ok(daemon::run(config)?)
     }
+}
+
+/// The kernel would otherwise take what each flush frees, and have to zero it again for the next.
+fn keep_freed_memory() {
+    use mimalloc::{option_set, sys};
+
+    // In ms. The allocator waits four times this, which outlasts a busy shard's time between flushes.
+    option_set(sys::mi_option_purge_delay, 15_000);
+    // In KiB. Anything larger goes back at once.
+    option_set(sys::mi_option_arena_purge_immediate_size, 256 << 10);
 }
 
 /// Run the router that stands in for anycast
