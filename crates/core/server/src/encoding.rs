@@ -2,10 +2,39 @@
 
 use bytes::{Buf, Bytes};
 use directory::{FormatNumbers, GroupVersion};
+use postcard::ser_flavors::Flavor;
 use serde::{Serialize, de::DeserializeOwned};
 
+const MAX_VARINT_BYTES: usize = 10;
+
 pub(crate) fn put(value: &impl Serialize, out: &mut Vec<u8>) {
-    postcard::to_io(value, out).expect("our types all encode, and a vector never fills");
+    postcard::serialize_with_flavor(value, Append(out)).expect("our types all encode");
+}
+
+/// The library's own flavours call `memcpy` for every integer, or copy a slice byte by byte.
+struct Append<'a>(&'a mut Vec<u8>);
+
+impl Flavor for Append<'_> {
+    type Output = ();
+
+    #[inline(always)]
+    fn try_push(&mut self, byte: u8) -> postcard::Result<()> {
+        self.0.push(byte);
+        Ok(())
+    }
+
+    #[inline(always)]
+    fn try_extend(&mut self, bytes: &[u8]) -> postcard::Result<()> {
+        match bytes.len() {
+            ..=MAX_VARINT_BYTES => bytes.iter().for_each(|&byte| self.0.push(byte)),
+            _ => self.0.extend_from_slice(bytes),
+        }
+        Ok(())
+    }
+
+    fn finalize(self) -> postcard::Result<()> {
+        Ok(())
+    }
 }
 
 pub(crate) fn to_bytes(value: &impl Serialize) -> Bytes {

@@ -4,11 +4,21 @@
 const CACHE_LINE_BYTES: usize = 64;
 
 /// Starts to bring `items` into the cache, and returns at once.
+#[inline]
 pub fn prefetch<T>(items: &[T]) {
-    let start = items.as_ptr().cast::<u8>();
-    for offset in
-        (0..size_of_val(items) + start.addr() % CACHE_LINE_BYTES).step_by(CACHE_LINE_BYTES)
-    {
+    prefetch_bytes(items.as_ptr().cast(), size_of_val(items));
+}
+
+/// Likewise for the memory that lies so many `places` after `item`, whether or not anything is there yet.
+#[inline]
+pub fn prefetch_beyond<T>(item: &T, places: usize) {
+    let start = std::ptr::from_ref(item).wrapping_add(places);
+    prefetch_bytes(start.cast(), size_of::<T>());
+}
+
+#[inline]
+fn prefetch_bytes(start: *const u8, bytes: usize) {
+    for offset in (0..bytes + start.addr() % CACHE_LINE_BYTES).step_by(CACHE_LINE_BYTES) {
         prefetch_line(start.wrapping_add(offset));
     }
 }

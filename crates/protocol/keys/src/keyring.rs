@@ -127,13 +127,15 @@ impl Keyring {
         }
         let keys = self.keys_of(seed)?;
         let secret = keys.ticket_secret(packet.ticket);
-        let body =
-            packet
-                .open(&epoch.packet_key(&secret), scratch)
-                .map_err(|error| match error {
-                    Unreadable::Forged => Unopened::Forged,
-                    Unreadable::Malformed(how) => Unopened::Malformed(how),
-                })?;
+        // Side by side, the processor works on both at once.
+        let packet_key = epoch.packet_key(&secret);
+        let ack_key = epoch.ack_key(&secret, packet.packet_number);
+        let body = packet
+            .open(&packet_key, scratch)
+            .map_err(|error| match error {
+                Unreadable::Forged => Unopened::Forged,
+                Unreadable::Malformed(how) => Unopened::Malformed(how),
+            })?;
         let (session, generation, first_step) = keys.read_ticket(packet.ticket);
         let step = first_step + epoch.step.wrapping_sub(first_step) % 16;
         Ok(Opened {
@@ -141,7 +143,7 @@ impl Keyring {
             generation,
             epoch: Epoch { step, ..epoch },
             body,
-            ack_key: epoch.ack_key(&secret, packet.packet_number),
+            ack_key,
         })
     }
 

@@ -166,12 +166,11 @@ impl AckNonce {
 
 /// The associated data of a short ack: its header, and all that it does not send.
 fn implied(header: &[u8], packet_number: u16, end: Position) -> ArrayVec<u8, 40> {
-    header
-        .iter()
-        .copied()
-        .chain(packet_number.to_be_bytes())
-        .chain(end.to_bytes())
-        .collect()
+    let mut implied = ArrayVec::new();
+    for part in [header, &packet_number.to_be_bytes(), &end.to_bytes()] {
+        (implied.try_extend_from_slice(part)).expect("a short ack's header leaves room");
+    }
+    implied
 }
 
 impl Ack {

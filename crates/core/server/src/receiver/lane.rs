@@ -133,7 +133,10 @@ impl Lane {
 
     /// Takes the next batch, which is kept for resending if there is memory for that.
     pub fn send(&mut self, has_memory: bool, now: Duration) -> Bytes {
-        let bytes = Bytes::from(mem::take(&mut self.next.bytes));
+        // The buffer stays, so that it need not grow again in every batch. One that a backlog has swollen does not.
+        let bytes = Bytes::copy_from_slice(&self.next.bytes);
+        self.next.bytes.clear();
+        self.next.bytes.shrink_to(4 * bytes.len());
         let kept = has_memory.then(|| bytes.clone());
         self.unanswered.push_back(Sent {
             batch: Batch {

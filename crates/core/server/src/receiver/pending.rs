@@ -5,7 +5,11 @@ use std::{collections::VecDeque, slice, time::Duration};
 use wire::{Epoch, Generation, Greeted, Secret, SessionId, ShardId, ShortSeq, Tag};
 
 use crate::{
-    ReturnPath, messages::Verdict, overload::Class, prefetch::prefetch, shard::state::KeyStep,
+    ReturnPath,
+    messages::Verdict,
+    overload::Class,
+    prefetch::{prefetch, prefetch_beyond},
+    shard::state::KeyStep,
 };
 
 /// For this long a copy of a packet shares its verdict. An attacker's copy may have come first.
@@ -18,6 +22,8 @@ const CAPACITY: usize = 200_000;
 const CHAIN_BITS: u32 = 17;
 /// More than a vehicle has in flight. It bounds what one packet can cost.
 const MAX_LOOKED_AT: usize = 128;
+/// A slot has long left the cache when it is forgotten, and again when it is reused.
+const PREFETCH_AHEAD: usize = 6;
 
 pub(super) struct Slot {
     pub arrived: Duration,
@@ -154,6 +160,7 @@ impl Pending {
             About::Hello(_) => 0,
         };
         self.slots.push_back((slot, before));
+        prefetch_beyond(&self.slots[self.slots.len() - 1], PREFETCH_AHEAD);
     }
 
     /// The session's packets that are waiting or were lately answered, newest first.
@@ -224,6 +231,7 @@ impl Pending {
             if now < slot.arrived + life && self.slots.len() <= CAPACITY {
                 break;
             }
+            prefetch_beyond(slot, PREFETCH_AHEAD);
             unanswered += u64::from(!slot.is_answered());
             self.slots.pop_front();
             self.first_id += 1;

@@ -22,6 +22,8 @@ use xxhash_rust::xxh3::{Xxh3, xxh3_64};
 use crate::{Failure, error::is_unreadable};
 
 pub const FORMATS: FormatNumbers<u32> = FormatNumbers([12, 13]);
+/// Enough for what is encoded at every write of the log.
+const USUAL_BYTES: usize = 512;
 const PIECE_BYTES: usize = 512 << 10;
 
 #[derive(Debug, thiserror::Error)]
@@ -37,7 +39,11 @@ pub fn encode(value: &impl Serialize) -> Vec<u8> {
 }
 
 pub fn encode_after(mut bytes: Vec<u8>, value: &impl Serialize) -> Vec<u8> {
-    encode_in_pieces(value, |piece| bytes.write_all(piece)).expect("a vector never fills");
+    let (start, version) = (bytes.len(), GroupVersion::needed_by(value));
+    bytes.reserve(USUAL_BYTES);
+    bytes.extend(FORMATS.of(version).to_le_bytes());
+    (version.scope(|| postcard::to_io(value, &mut bytes))).expect("our types all serialize");
+    bytes.extend(xxh3_64(&bytes[start..]).to_le_bytes());
     bytes
 }
 
