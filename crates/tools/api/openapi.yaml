@@ -9,6 +9,11 @@ info:
     Server N's own certificate is for the names `N.server.wrenfield` and
     `server.wrenfield`, and may get `/v1/health` and `/v1/status` from any server.
 
+    A reader's or a workshop's certificate may expire, and is then refused by TLS, or with 403 on an open connection. It may
+    also be held to some regions or vehicles. Such a reader may get only `/v1/vehicles`, `/v1/vehicles/{name}`, a session and
+    its reports, the feed, `/v1/directory`, `/v1/health` and this file. Pages and look-ups leave other vehicles out, so a page
+    may be empty with more to come. Another vehicle's session, or a cursor for a shard with none of its own, gets 403.
+
     Times are milliseconds since 1970. Status 503 means that the same call is worth making again, here or at another
     server, after the time in `Retry-After`. Reads that exceed the group's capacity get it too. A caller may say in a
     `Wrenfield-Timeout-Ms` header how long it will wait, and a read is then dropped after that.

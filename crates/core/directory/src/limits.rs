@@ -1,5 +1,8 @@
 //! What a credential is held to, beyond its role.
 
+use std::collections::BTreeSet;
+
+use keys::WallTime;
 use serde::{Deserialize, Serialize};
 
 /// Servers go by the copy in the certificate, so a limit holds before any record has reached them. A certificate with a
@@ -9,4 +12,11 @@ use serde::{Deserialize, Serialize};
 pub struct Limits {
     /// How many trackers a workshop may replace in any 24 hours.
     pub replacements_a_day: Option<u32>,
+    /// It opens nothing from this date on.
+    pub expires: Option<WallTime>,
+    /// It reaches only the vehicles of these regions.
+    pub regions: Option<BTreeSet<String>>,
+    /// It reaches only the vehicles that its certificate lists, which are this many. Every server has the directory, and
+    /// every backup too, so the list is kept out of that.
+    pub vehicles: Option<u32>,
 }

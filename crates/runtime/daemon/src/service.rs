@@ -230,7 +230,7 @@ impl<'p> Service<'p> {
 
     fn on_call(&mut self, call: Call, now: Duration) {
         self.refresh_access();
-        if let Err(why) = call.check(&self.access) {
+        if let Err(why) = call.check(&self.access, self.server.date()) {
             return call.refuse(why);
         }
         match call {
@@ -358,6 +358,7 @@ impl<'p> Service<'p> {
                     | Answer::Feed(_)
                     | Answer::Summary(_)
                     | Answer::Found(_)
+                    | Answer::Roots(_)
                     | Answer::Vehicles(_)
                     | Answer::Span(_)),
                 ) => responder.answer_with_data(data, &self.access),

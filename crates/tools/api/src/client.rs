@@ -1,6 +1,11 @@
 //! A client. Its calls block, but for [`Client::reports_async`].
 
-use std::{io, iter, num::NonZeroU64, sync::Arc, time::Duration};
+use std::{
+    io, iter,
+    num::NonZeroU64,
+    sync::Arc,
+    time::{Duration, SystemTime},
+};
 
 use bytes::Bytes;
 use directory::{CredentialList, Member, PrefixClaim, ServerId, Signed, Site, SiteId};
@@ -50,12 +55,19 @@ pub struct Client {
     limiter: Arc<Limiter>,
     names: Arc<Names>,
     is_patient: bool,
+    /// When its credentials do.
+    expires: Option<WallTime>,
     awaits_backups: bool,
 }
 
 /// Why a call failed.
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
+    /// The server would not talk, and by our own clock the credentials are over.
+    #[error(
+        "these credentials have expired; `wrenfield credential issue --replace` makes new ones"
+    )]
+    Expired,
     /// No answer came. A command may still have been carried out.
     #[error(
         "no answer from {address}: {cause}; check that it is running, and of the same group as these credentials"
@@ -113,7 +125,7 @@ impl Error {
             Self::Unreachable { .. } | Self::Distrusted { .. } => true,
             Self::Refused(refusal) => refusal.is_transient(),
             Self::Rejected { status, .. } => *status == StatusCode::SERVICE_UNAVAILABLE,
-            Self::Unreadable { .. } => false,
+            Self::Unreadable { .. } | Self::Expired => false,
         }
     }
 }
@@ -151,6 +163,7 @@ impl Client {
             limiter,
             names: Arc::default(),
             is_patient: false,
+            expires: credentials.holder().scope.limits().expires,
             awaits_backups: true,
         }
     }
@@ -671,6 +684,11 @@ impl Client {
         serde_json::from_slice(&self.fetch(request)?).map_err(|cause| self.unreadable(cause))
     }
 
+    fn has_expired(&self) -> bool {
+        let now = WallTime::from_unix(SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default());
+        self.expires.is_some_and(|it| now >= it)
+    }
+
     fn unreadable(&self, cause: serde_json::Error) -> Error {
         Error::Unreadable {
             address: self.address.to_string(),
@@ -729,6 +747,8 @@ impl Client {
         };
         let exchanged = exchanged.inspect_err(|_| self.names.forget(&self.address));
         let (status, body) = exchanged.map_err(|error| match root_cause(&error) {
+            // TLS refuses such a certificate, often with nothing but a closed connection.
+            _ if self.has_expired() => Error::Expired,
             cause if is_revocation(cause) => Error::Distrusted { address: address() },
             cause => Error::Unreachable {
                 address: address(),

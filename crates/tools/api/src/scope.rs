@@ -3,27 +3,82 @@
 //! Such a certificate is for `NAME.ROLE.limited.wrenfield`. The previous release knows no role `limited`, so it refuses
 //! the certificate and never takes it for one without limits. The limits themselves are URIs among its other names.
 
+use std::{collections::BTreeSet, sync::Arc};
+
 use base64::{Engine, engine::general_purpose::URL_SAFE_NO_PAD as BASE64};
-use directory::{Identity, Limits};
+use directory::{Identity, Layout, Limits};
+use keys::WallTime;
+use wire::{Prefix, SessionId};
 
 const LIMITED_SUFFIX: &str = ".limited.wrenfield";
 const LIMITS_URI: &str = "wrenfield:limits:";
+const VEHICLES_URI: &str = "wrenfield:vehicles:";
 
 /// All that a credential is held to. The default holds it to nothing but its role.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Scope {
     limits: Limits,
+    /// In order. It counts only if `limits.vehicles` is set.
+    sessions: Arc<[SessionId]>,
 }
 
 impl Scope {
-    /// One with these limits.
-    pub fn new(limits: Limits) -> Self {
-        Self { limits }
+    /// These take 53 kB of a certificate, and TLS libraries take at most 64 KiB.
+    pub const MAX_VEHICLES: usize = 5000;
+
+    /// One with these limits, which reaches only `sessions` if they are given.
+    pub fn new(limits: Limits, sessions: Option<BTreeSet<SessionId>>) -> Self {
+        let vehicles = sessions.as_ref().map(|it| it.len() as u32);
+        Self {
+            limits: Limits { vehicles, ..limits },
+            sessions: sessions.into_iter().flatten().collect(),
+        }
     }
 
     /// As the root's record repeats them.
     pub fn limits(&self) -> &Limits {
         &self.limits
+    }
+
+    /// Whether it opens nothing at that date.
+    pub fn has_expired(&self, date: WallTime) -> bool {
+        self.limits.expires.is_some_and(|it| date >= it)
+    }
+
+    /// Whether it reaches only part of the fleet.
+    pub fn is_partial(&self) -> bool {
+        self.limits.regions.is_some() || self.limits.vehicles.is_some()
+    }
+
+    /// Whether it reaches any session with that prefix. `None` if that depends on a root which `layout` lacks.
+    pub fn reaches_under(&self, prefix: Prefix, layout: &Layout) -> Option<bool> {
+        let first = self.first_from(SessionId::new(prefix, 0));
+        if first.is_none_or(|it| it.prefix() != prefix) {
+            return Some(false);
+        }
+        let Some(regions) = &self.limits.regions else {
+            return Some(true);
+        };
+        // A root stays in the region of its home for life, and so do the shards that split from it.
+        let region = layout.region_of(layout.shards.get(&prefix.root())?.placement.home);
+        Some(region.0.as_ref().is_some_and(|it| regions.contains(it)))
+    }
+
+    /// Whether it is known to reach that session.
+    pub fn reaches(&self, session: SessionId, layout: &Layout) -> bool {
+        self.first_from(session) == Some(session)
+            && self.reaches_under(session.prefix(), layout) == Some(true)
+    }
+
+    /// The first session from `start` on that its list of vehicles, if it has one, allows.
+    pub fn first_from(&self, start: SessionId) -> Option<SessionId> {
+        match self.limits.vehicles {
+            Some(_) => (self
+                .sessions
+                .get(self.sessions.partition_point(|it| *it < start)))
+            .copied(),
+            None => Some(start),
+        }
     }
 
     /// The DNS name and the URIs by which a certificate gives this scope to `identity`.
@@ -33,7 +88,11 @@ impl Scope {
         }
         let (role, name) = identity.role_and_name();
         let limits = serde_json::to_vec(&self.limits).expect("every field has a JSON form");
-        let uris = vec![format!("{LIMITS_URI}{}", BASE64.encode(limits))];
+        let mut uris = vec![format!("{LIMITS_URI}{}", BASE64.encode(limits))];
+        if self.limits.vehicles.is_some() {
+            let sessions = Vec::from_iter(self.sessions.iter().flat_map(|it| it.0.to_be_bytes()));
+            uris.push(format!("{VEHICLES_URI}{}", BASE64.encode(sessions)));
+        }
         (format!("{name}.{role}{LIMITED_SUFFIX}"), uris)
     }
 
@@ -43,9 +102,48 @@ impl Scope {
             return Some((Identity::from_dns_name(dns_name)?, Self::default()));
         };
         let (name, role) = holder.rsplit_once('.')?;
-        let [limits] = uris else { return None };
-        let limits = BASE64.decode(limits.strip_prefix(LIMITS_URI)?).ok()?;
-        let scope = Self::new(serde_json::from_slice(&limits).ok()?);
-        Some((Identity::new(role, name)?, scope))
+        let decode = |uri: &str, kind| BASE64.decode(uri.strip_prefix(kind)?).ok();
+        let (limits, rest) = uris.split_first()?;
+        let limits: Limits = serde_json::from_slice(&decode(limits, LIMITS_URI)?).ok()?;
+        let sessions = match (limits.vehicles, rest) {
+            (None, []) => None,
+            (Some(_), [sessions]) => {
+                let bytes = decode(sessions, VEHICLES_URI)?;
+                let ids = bytes.as_chunks().0.iter().copied().map(u64::from_be_bytes);
+                Some(ids.map(SessionId).collect())
+            }
+            _ => return None,
+        };
+        Some((Identity::new(role, name)?, Self::new(limits, sessions)))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_limited_certificate_never_passes_for_one_with_fewer_limits() {
+        let reader = Identity::Reader("acme".into());
+        let scope = Scope::new(Limits::default(), Some([SessionId(7)].into()));
+        let (name, uris) = scope.names_for(&reader);
+        let (limits, vehicles) = (&*uris[0], &*uris[1]);
+        let later = format!("{LIMITS_URI}{}", BASE64.encode(r#"{"weekdays":true}"#));
+
+        assert_eq!(
+            Scope::read(&name, &[limits, vehicles]),
+            Some((reader, scope))
+        );
+        // This is how the previous release reads it.
+        assert_eq!(Identity::from_dns_name(&name), None);
+        for uris in [
+            &[][..],
+            &[limits],
+            &[vehicles],
+            &[&later],
+            &[limits, vehicles, "wrenfield:depots:"],
+        ] {
+            assert_eq!(Scope::read(&name, uris), None, "{uris:?}");
+        }
     }
 }

@@ -1,6 +1,6 @@
 //! A key that signs X.509 certificates: the root's, or a provisioner's.
 
-use std::path::Path;
+use std::{path::Path, time::Duration};
 
 use api::{
     Holder, Identity, Scope,
@@ -136,6 +136,9 @@ fn params_for(identity: &Identity, scope: &Scope, group: u64) -> Result<Certific
     let names = [own_name, api::group_name(group)];
     let names = Vec::from_iter(names.into_iter().chain(shared_name));
     params.subject_alt_names = CertificateParams::new(names)?.subject_alt_names;
+    if let Some(expires) = scope.limits().expires {
+        params.not_after = params.not_before + Duration::from_secs(expires.0 / 1000);
+    }
     for uri in uris {
         params.subject_alt_names.push(SanType::URI(uri.try_into()?));
     }

@@ -156,6 +156,11 @@ impl Group {
         })
     }
 
+    /// What our credentials are held to.
+    pub fn scope(&self) -> &api::Scope {
+        &self.credentials.holder().scope
+    }
+
     /// The same servers, judged by `revoked` and not by the list in our credentials folder.
     pub fn refusing_only(&self, revoked: Revoked) -> Self {
         self.with_credentials(self.credentials.refusing_only(revoked))

@@ -106,6 +106,9 @@ struct Reader {
 impl Reader {
     /// Reads from `cursor` on a thread of its own.
     fn start(&self, cursor: Cursor, layout: &Layout) {
+        if (self.group.scope()).reaches_under(cursor.shard.prefix(), layout) == Some(false) {
+            return;
+        }
         let mut reader = self.clone();
         reader.group = self.group.near(LogId::Shard(cursor.shard), layout);
         thread::spawn(move || {

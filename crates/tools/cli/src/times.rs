@@ -32,6 +32,23 @@ pub fn moment(text: &str) -> anyhow::Result<WallTime> {
     Ok(WallTime::from_unix(now.saturating_sub(ago)))
 }
 
+/// An RFC 3339 time that is still to come, or a span from now. Certificates count in whole seconds.
+pub fn deadline(text: &str) -> anyhow::Result<WallTime> {
+    let now = now();
+    let time = match span(text) {
+        Ok(span) => WallTime(now.0.saturating_add(span.as_millis().try_into()?)),
+        Err(_) => moment(text)?,
+    };
+    ensure!(time > now, "that time is past");
+    ensure!(PLAUSIBLE_MS.contains(&time.0), "that is too far ahead");
+    Ok(WallTime(time.0.next_multiple_of(1000)))
+}
+
+/// By this machine's clock.
+pub fn now() -> WallTime {
+    WallTime::from_unix(SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default())
+}
+
 /// In RFC 3339, to the second.
 pub fn date(time: WallTime) -> String {
     let date = DateTime::from_timestamp_millis(time.0.try_into().unwrap_or(i64::MAX));

@@ -1,12 +1,12 @@
 //! All that the group knows of one vehicle. It is also the form of `vehicle --json`.
 
-use api::{Client, Dropped, GroupStatus, Report, Start, Summary, WallTime};
+use api::{Client, Dropped, Report, Start, Summary, WallTime};
 use authority::{Name, Paths};
-use directory::ServerId;
+use directory::{Layout, ServerId};
 use serde::Serialize;
 use wire::SessionId;
 
-use crate::{escape, group::Group, text};
+use crate::{escape, group::Group, text, times};
 
 /// Enough of a report to recognise it by.
 const PAYLOAD_BYTES_SHOWN: usize = 64;
@@ -23,7 +23,9 @@ pub struct VehicleStatus {
     /// Why `reports` is empty, if they could not be read.
     pub unreadable: Option<String>,
     #[serde(skip)]
-    status: GroupStatus,
+    layout: Layout,
+    #[serde(skip)]
+    date: Option<WallTime>,
 }
 
 impl VehicleStatus {
@@ -44,6 +46,10 @@ impl VehicleStatus {
                 answer => Ok(answer),
             },
         )?;
+        let (layout, date) = match group.scope().is_partial() {
+            true => (group.ask(Client::directory)?.layout, Some(times::now())),
+            false => group.ask(Client::status).map(|it| (it.layout, it.date))?,
+        };
         Ok(Self {
             name: summary
                 .as_ref()
@@ -54,7 +60,8 @@ impl VehicleStatus {
             summary,
             unreadable: reports.as_ref().err().map(ToString::to_string),
             reports: reports.unwrap_or_default(),
-            status: group.ask(Client::status)?,
+            layout,
+            date,
         })
     }
 
@@ -65,7 +72,7 @@ impl VehicleStatus {
             "vehicle",
             format!(
                 "{name}: session {session}, in shard {}",
-                (self.status.layout.shard_of(*session)).unwrap_or(session.prefix().root())
+                (self.layout.shard_of(*session)).unwrap_or(session.prefix().root())
             ),
         )];
         let Some(summary) = self
@@ -149,11 +156,12 @@ impl VehicleStatus {
     }
 
     fn since(&self, at: WallTime) -> String {
-        (self.status.date).map_or("some time".into(), |now| text::span(now.since(at)))
+        self.date
+            .map_or("some time".into(), |now| text::span(now.since(at)))
     }
 
     fn when_and_where(&self, at: WallTime, via: ServerId) -> String {
-        let layout = &self.status.layout;
+        let layout = &self.layout;
         let ago = self.since(at);
         let site = layout
             .members

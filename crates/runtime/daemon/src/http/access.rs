@@ -2,10 +2,11 @@
 
 use std::sync::Arc;
 
-use api::{Ended, Holder, Identity, Revoked};
+use api::{Ended, Holder, Identity, Revoked, WallTime};
 use directory::Directory;
 
 use super::Unavailable;
+use crate::clock;
 
 /// `None` until the disk has been read.
 pub type LatestAccess = tokio::sync::watch::Receiver<Option<Arc<Access>>>;
@@ -42,6 +43,9 @@ impl Access {
         match holder.identity {
             _ if self.is_foreign(holder) => Err(Unavailable::OtherGroup),
             _ if self.revoked.refuses(holder) => Err(Unavailable::Revoked),
+            _ if holder.scope.has_expired(WallTime::from_unix(clock::wall())) => {
+                Err(Unavailable::Expired)
+            }
             Identity::Server(id) if layout.removed.contains(&id) => Err(Unavailable::Revoked),
             Identity::Server(id) if !layout.has_server(id) => Err(Unavailable::NotAMember),
             _ => Ok(()),

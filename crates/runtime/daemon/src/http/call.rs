@@ -18,6 +18,7 @@ use super::{
     access::LatestAccess,
     bodies::FREE_ANSWER_BYTES,
     routes::Failure,
+    scopes,
     shares::{Share, Taken},
 };
 use crate::{
@@ -78,6 +79,14 @@ pub enum Unavailable {
         "these credentials were issued in another group; `wrenfield credential issue` makes new ones"
     )]
     OtherGroup,
+    #[error(
+        "these credentials have expired; `wrenfield credential issue --replace` makes new ones"
+    )]
+    Expired,
+    #[error("these credentials do not reach that part of the fleet")]
+    OutOfScope,
+    #[error("this server knows of no such shard, and so not its region; try again, or ask another")]
+    UnknownRegion,
     #[error("this server has not heard that yours has been added; try again, or ask another")]
     NotAMember,
     #[error("{}", Refusal::NotCurrent)]
@@ -90,7 +99,15 @@ impl Call {
     }
 
     /// The loop asks this of every call, and so of every page of a stream, however old its connection is.
-    pub fn check(&self, access: &Access) -> Result<(), Unavailable> {
+    /// `date` is the group's, which holds even if this server's own clock is behind.
+    pub fn check(&self, access: &Access, date: Option<WallTime>) -> Result<(), Unavailable> {
+        if let Self::Ask(request, Responder { holder, .. }) = self {
+            if date.is_some_and(|it| holder.scope.has_expired(it)) {
+                return Err(Unavailable::Expired);
+            } else if let Request::Query(query) = request {
+                scopes::check(&holder.scope, query, &access.directory.layout)?;
+            }
+        }
         match self {
             // The records speak for themselves, and may be what lets the only admin back in.
             Self::Ask(Request::Credentials(_), _) => Ok(()),
@@ -136,7 +153,8 @@ impl<T> Responder<T> {
 
 impl Responder<Result<Answer, Refusal>> {
     /// The loop makes pages faster than they can be encoded, so those that wait for that count against the share too.
-    pub fn answer_with_data(self, answer: Answer, access: &Access) {
+    pub fn answer_with_data(self, mut answer: Answer, access: &Access) {
+        scopes::narrow(&self.holder.scope, &mut answer, &access.directory.layout);
         let room = match bytes_in(&answer) {
             bytes if bytes as u64 <= FREE_ANSWER_BYTES => Ok(None),
             bytes => (self.share.take_memory(bytes).map(Some)).ok_or(Unavailable::NoRoom),

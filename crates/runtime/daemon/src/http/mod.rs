@@ -10,6 +10,7 @@ mod metrics;
 mod reports;
 mod roles;
 mod routes;
+mod scopes;
 mod shares;
 mod stalls;
 #[cfg(test)]

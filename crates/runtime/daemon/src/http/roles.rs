@@ -13,6 +13,7 @@ use super::{
     access::LatestAccess,
     call::Caller,
     routes::{Failure, Reply},
+    scopes,
 };
 
 /// What it carries is signed by the root, and may be what lets the only admin back in.
@@ -73,6 +74,14 @@ pub async fn authorise(
             "an admin's"
         };
         let why = format!("{who} may not make this call; use {needed} credentials");
+        return Err(Failure::new(StatusCode::FORBIDDEN, why));
+    }
+    if matches!(who, Identity::Reader(_))
+        && caller.holder.scope.is_partial()
+        && reads
+        && !scopes::is_open_to_partial_readers(route)
+    {
+        let why = format!("{who} reaches only part of the fleet, so it may not make this call");
         return Err(Failure::new(StatusCode::FORBIDDEN, why));
     }
     if !reads {

@@ -30,7 +30,7 @@ use super::{
     access::LatestAccess,
     bodies,
     call::{Call, Caller, Snapshot, Unavailable},
-    confirmation, metrics, reports, roles, vehicles, workshops,
+    confirmation, metrics, reports, roles, scopes, vehicles, workshops,
 };
 
 /// The longest usual body describes one server.
@@ -167,7 +167,11 @@ pub fn routes() -> Vec<(&'static str, MethodRouter)> {
         ),
         (
             "/v1/directory",
-            get(async |api| look(api, |seen| PublicDirectory::from(&*seen.directory)).await),
+            get(async |Extension(caller): Api| -> Reply {
+                let seen = caller.call(Call::Look).await?;
+                let directory = scopes::directory_for(&caller.holder.scope, &seen.directory);
+                Ok(Json(directory).into_response())
+            }),
         ),
         (
             "/v1/counters",
@@ -652,9 +656,15 @@ impl Failure {
 
 impl From<Unavailable> for Failure {
     fn from(why: Unavailable) -> Self {
-        let is_revoked = matches!(why, Unavailable::Revoked | Unavailable::OtherGroup);
+        let is_forbidden = matches!(
+            why,
+            Unavailable::Revoked
+                | Unavailable::OtherGroup
+                | Unavailable::Expired
+                | Unavailable::OutOfScope
+        );
         Self::new(
-            if is_revoked {
+            if is_forbidden {
                 StatusCode::FORBIDDEN
             } else {
                 StatusCode::SERVICE_UNAVAILABLE

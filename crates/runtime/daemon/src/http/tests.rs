@@ -661,6 +661,14 @@ fn every_route_is_closed_to_ended_keys_and_to_every_role_that_is_not_listed_for_
         issue(&group, "enroller", "factory"),
         issue(&group, "scraper", "s"),
     );
+    let (acme, scope) = (
+        api::Identity::Reader("acme".into()),
+        api::Scope::new(Default::default(), Some([].into())),
+    );
+    let folder = group.paths.credential_folder(&acme);
+    let authority = authority::Authority::open(group.paths.dir()).unwrap();
+    authority.issue_within(acme, &scope, &folder).unwrap();
+    let partial = Credentials::load(&folder).unwrap();
     let workshop = issue(&group, "workshop", "leeds");
     let served = Served::by(&me);
     served.follow(&group, &me);
@@ -708,6 +716,21 @@ fn every_route_is_closed_to_ended_keys_and_to_every_role_that_is_not_listed_for_
             "GET /v1/vehicles/{name}",
             "POST /v1/vehicles"
         ]
+    );
+    assert_eq!(
+        open_to(&partial),
+        [
+            "directory",
+            "feed",
+            "feed/{cursor}",
+            "health",
+            "openapi.yaml",
+            "sessions/{session}",
+            "sessions/{session}/reports",
+            "vehicles",
+            "vehicles/{name}"
+        ]
+        .map(|it| format!("GET /v1/{it}"))
     );
     assert_eq!(
         open_to(&workshop),

@@ -18,6 +18,7 @@ use super::{
     call::Caller,
     reports::{MAX_WAITS, STREAM, ask, wants_a_stream},
     routes::{Api, Failure, Reply},
+    scopes,
 };
 
 /// Enough to hide the round trips to far shards.
@@ -77,6 +78,7 @@ pub async fn open_shards(caller: &Caller) -> Result<Vec<ShardId>, Failure> {
     let mut shards = Vec::from_iter(directory.layout.open_shards());
     let known = BTreeSet::from_iter(shards.iter().map(|it| it.prefix().root()));
     shards.extend(roots.into_iter().filter(|it| !known.contains(it)));
+    shards.retain(|it| scopes::leads_to(&caller.holder.scope, *it, &directory.layout));
     Ok(shards)
 }
 

@@ -22,7 +22,7 @@ use types::{ListedReplacement, ShardAnswer, ShardRequest, TrackerKey, WorkshopRe
 use wire::{Fingerprint, ShardId};
 
 use super::{
-    call::Caller,
+    call::{Caller, Unavailable},
     confirmation,
     routes::{Api, Failure, Reply},
     vehicles,
@@ -123,6 +123,9 @@ async fn ask_their_shards(
     }
     let (directory, mut by_shard) = (caller.directory()?, BTreeMap::<_, Vec<_>>::new());
     for &(session, key) in keys {
+        if !caller.holder.scope.reaches(session, &directory.layout) {
+            return Err(Unavailable::OutOfScope.into());
+        }
         let shard = (directory.layout.shard_of(session)).ok_or(Refusal::NoSuchShard(session))?;
         by_shard.entry(shard).or_default().push((session, key));
     }

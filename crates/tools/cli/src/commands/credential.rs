@@ -20,7 +20,7 @@ use crate::{
     group::{Group, PROBE_TIMEOUT, Target, find_server, local_members},
     harm,
     overview::Overview,
-    rehearsal, survey, text,
+    rehearsal, survey, text, times,
 };
 
 /// A server answers within 4 s, even with the control group down.
@@ -175,14 +175,8 @@ impl Issue {
             }
         }
         let holder = self.holder(&authority)?;
-        let scope = self.limits.scope_for(&holder)?;
-        // The record would be in every list that this folder gives the group, which would refuse them all.
         let version = seen.map_or(authority.directory().group_version(), |it| it.group_version);
-        ensure!(
-            version >= GroupVersion::V2
-                || GroupVersion::needed_by(&holder) <= version && scope == Default::default(),
-            api::Refusal::NotFinalised
-        );
+        let layout = seen.map_or_else(|| authority.layout(), |it| it.layout.clone());
         let is_server = matches!(holder, Identity::Server(_));
         // A thief may be why our admin is refused, so of what a visitor has read, only this name's records are taken.
         let theirs = authority.verified(&signed.unwrap_or_default()).credentials;
@@ -195,6 +189,21 @@ impl Issue {
         ensure!(
             self.replace || is_server || earlier.as_ref().is_none_or(|it| it.revoked),
             "{holder} is in use; choose another name, or end its key and make a new one with --replace"
+        );
+        let in_use = earlier.as_ref().filter(|it| !it.revoked);
+        let limits = in_use.and_then(|it| it.limits.as_deref());
+        let reached = audience.as_mut().ok().filter(|it| it.directory.is_some());
+        let scope = (self.limits).scope_for(
+            &holder,
+            limits,
+            (paths, &layout),
+            reached.map(|it| &mut it.group),
+        )?;
+        // The record would be in every list that this folder gives the group, which would refuse them all.
+        ensure!(
+            version >= GroupVersion::V2
+                || GroupVersion::needed_by(&holder) <= version && scope == Default::default(),
+            api::Refusal::NotFinalised
         );
         // A roll reaches a rehearsal only as that becomes the real group, which may need this key first.
         if (is_server || earlier.is_some())
@@ -315,9 +324,11 @@ impl List {
             let is_unpublished = published
                 .as_ref()
                 .is_some_and(|list| list.rival_of(it) != Some(it));
+            let expires = it.limits.as_ref().and_then(|it| it.expires);
             let state = match all.get(&it.holder) {
                 Some(in_force) if in_force.revoked => "revoked",
                 Some(in_force) if in_force != it => "displaced",
+                _ if expires.is_some_and(|it| it <= times::now()) => "expired",
                 _ => "valid",
             };
             let state = if is_unpublished {

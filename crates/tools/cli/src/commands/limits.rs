@@ -1,35 +1,147 @@
 //! The flags of `credential issue` that hold a credential to less than its role allows.
 
-use anyhow::ensure;
-use api::{Identity, Scope};
-use directory::Limits;
+use std::{
+    collections::{BTreeSet, HashMap},
+    path::{Path, PathBuf},
+};
+
+use anyhow::{Context, ensure};
+use api::{Identity, Name, Scope, WallTime};
+use authority::Paths;
+use directory::{Layout, Limits};
+use wire::SessionId;
+
+use crate::{group::Group, spreadsheet, text, times};
 
 /// A fleet of two million replaces about 160 trackers a day, at many workshops.
 const USUAL_REPLACEMENTS_A_DAY: u32 = 20;
 
 #[derive(clap::Args)]
-#[command(next_help_heading = "Limits")]
+#[command(next_help_heading = "Limits, for a reader or a workshop")]
 pub struct LimitFlags {
+    /// End it at this time, like 2027-12-31T23:59:59Z, or after this long, like 90d [default: never]
+    #[arg(long, value_name = "WHEN", value_parser = times::deadline)]
+    expires: Option<WallTime>,
+    /// Let it reach only the vehicles of these regions
+    #[arg(long = "region", value_name = "NAME,...", value_delimiter = ',')]
+    regions: Option<Vec<String>>,
+    /// Let it reach only the vehicles in this CSV file, at most 5,000. Its header is `name`, and if you like `session`
+    #[arg(long, value_name = "FILE")]
+    vehicles: Option<PathBuf>,
     /// How many trackers a workshop may replace in any 24 hours [default: 20]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..=10_000))]
     replacements_a_day: Option<u32>,
+    /// With --replace, leave out a limit that the old key had
+    // It widens a credential under its own name. Off by default, since a key that was only being renewed would otherwise
+    // come to see the whole fleet. Turn it on when that is meant. See journal/workshops-and-limits.md.
+    #[arg(long, requires = "replace")]
+    drop_limits: bool,
 }
 
 impl LimitFlags {
-    pub fn scope_for(&self, holder: &Identity) -> anyhow::Result<Scope> {
+    /// `earlier` are the limits of the key that this one replaces.
+    pub fn scope_for(
+        &self,
+        holder: &Identity,
+        earlier: Option<&Limits>,
+        (paths, layout): (&Paths, &Layout),
+        group: Option<&mut Group>,
+    ) -> anyhow::Result<Scope> {
         let is_a_workshop = matches!(holder, Identity::Workshop(_));
         ensure!(
             is_a_workshop || self.replacements_a_day.is_none(),
             "--replacements-a-day is only for a workshop"
         );
+        let given = [
+            self.expires.is_some(),
+            self.regions.is_some(),
+            self.vehicles.is_some(),
+        ];
+        ensure!(
+            is_a_workshop || matches!(holder, Identity::Reader(_)) || !given.contains(&true),
+            "--expires, --region and --vehicles are only for a reader or a workshop"
+        );
+        if let Some(it) = earlier.filter(|_| !self.drop_limits) {
+            let had = [
+                it.expires.is_some(),
+                it.regions.is_some(),
+                it.vehicles.is_some(),
+            ];
+            ensure!(
+                had.iter().zip(given).all(|(had, has)| has || !had),
+                "the key of {holder} has limits ({}); give each kind again, or --drop-limits",
+                describe(it)
+            );
+        }
+        let known = BTreeSet::from_iter(layout.sites.values().flat_map(|it| &it.region.0));
+        for region in self.regions.iter().flatten() {
+            ensure!(!known.is_empty(), "this group has no regions");
+            ensure!(
+                known.contains(region),
+                "there is no region {region:?}; the group has {}",
+                text::list(&known)
+            );
+        }
         let usual = is_a_workshop.then_some(USUAL_REPLACEMENTS_A_DAY);
-        Ok(Scope::new(Limits {
+        let limits = Limits {
             replacements_a_day: self.replacements_a_day.or(usual),
-        }))
+            expires: self.expires,
+            regions: self.regions.clone().map(BTreeSet::from_iter),
+            vehicles: None,
+        };
+        let sessions = (self.vehicles.as_deref()).map(|it| read_sessions(it, paths, group));
+        Ok(Scope::new(limits, sessions.transpose()?))
     }
 }
 
+/// A name's session is taken from the file, or else from the root's list of vehicles, or else from the group.
+fn read_sessions(
+    file: &Path,
+    paths: &Paths,
+    mut group: Option<&mut Group>,
+) -> anyhow::Result<BTreeSet<SessionId>> {
+    let rows = spreadsheet::read(file, ["name", "session"], |[name, session]| {
+        let name: Name = name.context("it has no name")?.parse()?;
+        let session = session.map(str::parse::<SessionId>).transpose()?;
+        ensure!(
+            session.is_none_or(|it| it.is_named(name.as_str())),
+            "that is not the session of {name}"
+        );
+        Ok((name, session))
+    })?;
+    ensure!(
+        (1..=Scope::MAX_VEHICLES).contains(&rows.len()),
+        "{} has {}, and a credential may list 1 to {}; for more, use --region or several credentials",
+        file.display(),
+        text::count(rows.len(), "vehicle"),
+        text::number(Scope::MAX_VEHICLES as u64)
+    );
+    let ledger = Some(paths.ledger()).filter(|it| it.exists());
+    let ours = ledger.map(|it| authority::read_ledger(&it)).transpose()?;
+    let ours = ours.into_iter().flatten().map(|it| (it.name, it.session));
+    let ours = HashMap::<_, _>::from_iter(ours);
+    let find = |(name, session): (Name, Option<SessionId>)| {
+        if let Some(session) = session.or(ours.get(name.as_str()).copied()) {
+            return Ok(session);
+        }
+        let group = group.as_mut().with_context(|| {
+            format!(
+                "{name} was not enrolled here, and the group does not answer; add a column `session`, from \
+                 `wrenfield vehicles`"
+            )
+        })?;
+        let found = group.ask(|server| server.look_up(name.as_str()))?;
+        found.with_context(|| format!("no vehicle is named {name}; enrol it first, or take it out"))
+    };
+    rows.into_iter().map(find).collect()
+}
+
 pub fn describe(limits: &Limits) -> String {
-    let replacements = (limits.replacements_a_day).map(|it| format!("{it} a day"));
-    Vec::from_iter(replacements).join(", ")
+    let each = [
+        (limits.replacements_a_day).map(|it| format!("{it} a day")),
+        (limits.regions.as_ref()).map(|it| format!("in {}", text::list(it))),
+        limits.vehicles.map(|it| text::count(it, "vehicle")),
+        (limits.expires).map(|it| format!("until {}", times::date(it))),
+    ];
+    Vec::from_iter(each.into_iter().flatten()).join(", ")
 }

@@ -40,6 +40,7 @@ mod restarts;
 mod restore;
 mod rig;
 mod roots;
+mod scopes;
 mod separate_machines;
 mod splits;
 mod stale_folders;

@@ -1,0 +1,98 @@
+//! Holds a caller to its part of the fleet. Every query passes [`check`] on its way into the loop, and every answer passes
+//! [`narrow`] on its way out, so no route can forget either.
+
+use api::{PublicDirectory, Scope};
+use directory::{Directory, Layout};
+use server::{Answer, Query};
+use wire::{SessionId, ShardId};
+
+use super::Unavailable;
+
+/// The calls of a reader that reaches only part of the fleet. Others, such as status, speak of any vehicle.
+pub fn is_open_to_partial_readers(route: &str) -> bool {
+    matches!(
+        route,
+        "/v1/openapi.yaml"
+            | "/v1/health"
+            | "/v1/directory"
+            | "/v1/vehicles"
+            | "/v1/vehicles/{name}"
+            | "/v1/sessions/{session}"
+            | "/v1/sessions/{session}/reports"
+            | "/v1/feed"
+            | "/v1/feed/{cursor}"
+    )
+}
+
+/// A session is refused whether or not there is such a vehicle.
+pub fn check(scope: &Scope, query: &Query, layout: &Layout) -> Result<(), Unavailable> {
+    let check_shard = |shard: ShardId| scope.reaches_under(shard.prefix(), layout);
+    let is_reached = match *query {
+        _ if !scope.is_partial() => Some(true),
+        Query::Reports { session, .. }
+        | Query::Summary { session, .. }
+        | Query::Between { session, .. } => Some(scope.reaches(session, layout)),
+        Query::Feed { cursor, .. } => check_shard(cursor.shard),
+        Query::Vehicles { cursor, .. } => check_shard(cursor.shard),
+        Query::Find { .. } | Query::Roots => Some(true),
+    };
+    match is_reached {
+        Some(true) => Ok(()),
+        Some(false) => Err(Unavailable::OutOfScope),
+        None => Err(Unavailable::UnknownRegion),
+    }
+}
+
+/// Whether a reader should be sent to this shard. If that is not known here, another server may know.
+pub fn leads_to(scope: &Scope, shard: ShardId, layout: &Layout) -> bool {
+    scope.reaches_under(shard.prefix(), layout) != Some(false)
+}
+
+/// Takes out all that is about other vehicles.
+pub fn narrow(scope: &Scope, answer: &mut Answer, layout: &Layout) {
+    let reaches = |session| scope.reaches(session, layout);
+    match answer {
+        _ if !scope.is_partial() => {}
+        Answer::Found(found) => found.retain(|it| reaches(it.session)),
+        Answer::Roots(roots) => roots.retain(|it| leads_to(scope, *it, layout)),
+        Answer::Feed(page) => {
+            page.reports.retain(|it| reaches(it.session));
+            if let Some(names) = &mut page.names {
+                **names = names.iter().filter(|it| reaches(it.0)).collect();
+            }
+            if let Some(read) = &mut page.next.partly_read
+                && let Some(session) = skip_others(scope, read.last.0)
+            {
+                read.last = read.last.max((session, 0));
+            }
+        }
+        Answer::Vehicles(page) => {
+            page.vehicles.retain(|it| reaches(it.session));
+            for after in page.next.iter_mut().filter_map(|it| it.after.as_mut()) {
+                *after = skip_others(scope, *after).unwrap_or(*after);
+            }
+        }
+        // The rest are about one session, which `check` has allowed, or about none.
+        _ => {}
+    }
+}
+
+/// A cursor that has stopped at another's session would name it. This is the id just before the caller's next one.
+fn skip_others(scope: &Scope, stopped_at: SessionId) -> Option<SessionId> {
+    let last = SessionId::new(stopped_at.prefix(), u64::MAX);
+    match scope.first_from(stopped_at) {
+        Some(next) if next == stopped_at => None,
+        Some(next) => Some(SessionId(next.0 - 1).min(last)),
+        None => Some(last),
+    }
+}
+
+/// A partial reader needs the layout, but not the names of blocked vehicles and of other callers, nor the stores.
+pub fn directory_for(scope: &Scope, directory: &Directory) -> PublicDirectory {
+    let mut public = PublicDirectory::from(directory);
+    if scope.is_partial() {
+        public.signed.credentials = Default::default();
+        (public.blocked_names, public.archive, public.leftovers) = Default::default();
+    }
+    public
+}
