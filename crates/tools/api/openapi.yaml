@@ -5,7 +5,8 @@ info:
   description: |
     Any server answers for the whole group. Callers show a certificate from the group's root: a reader's may `GET`,
     and an admin's may do everything. A scraper's may get `/metrics` and `/v1/health`. An enroller's may look vehicles up and
-    register them. A workshop's may look them up and replace their trackers. A revoked one is answered with 403. Each may keep 2,048 connections to a server, and one more gets 503.
+    register them. A workshop's may look them up and replace their trackers, and a gateway's may look them up and
+    save batches. A revoked one is answered with 403. Each may keep 2,048 connections to a server, and one more gets 503.
     Server N's own certificate is for the names `N.server.wrenfield` and
     `server.wrenfield`, and may get `/v1/health` and `/v1/status` from any server.
 
@@ -528,6 +529,46 @@ paths:
         content: { application/json: { schema: { type: object } } }
       responses: *command
 
+  /v1/batches:
+    post:
+      operationId: saveBatch
+      summary: As a gateway, save reports for the vehicles that were given to it
+      description: |
+        Each part is judged by itself, and saves only the reports that follow the session's position. So a batch is safe to
+        repeat, at any server, and under a later `writer`. The status is 200 only if every part is on 3 servers in 2 sites.
+        A malformed batch saves nothing. Otherwise the status is 503 if a repeat may save the rest, or else 409, and the
+        problem has `parts`. The body may be 1 MiB.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [writer, parts]
+              properties:
+                writer:
+                  type: integer
+                  minimum: 1
+                  description: A session takes nothing from a lower one than it has seen. At most 60 more than the date in seconds.
+                parts:
+                  type: array
+                  minItems: 1
+                  maxItems: 4096
+                  items:
+                    type: object
+                    description: A session may come once. With nothing else, it fences earlier writers and asks for the position.
+                    required: [session]
+                    properties:
+                      session: { $ref: "#/components/schemas/Session" }
+                      next: { type: integer, minimum: 0, description: The sequence number of its first report. }
+                      hash: { $ref: "#/components/schemas/RunningHash" }
+                      reports: { type: array, maxItems: 255, items: { type: string, contentEncoding: base64, description: "1 to 1,024 bytes." } }
+      responses:
+        "200":
+          description: Every part is saved.
+          content: { application/json: { schema: { type: object, required: [parts], properties: { parts: { $ref: "#/components/schemas/Outcomes" } } } } }
+        default: { $ref: "#/components/responses/Problem" }
+
   /v1/replacements:
     get:
       operationId: listReplacements
@@ -926,6 +967,19 @@ components:
         missing:
           description: Why `latest` was asked for and is not given, if it has any reports. Only `unavailable` is worth asking again.
           enum: [expired, erased, lost, unavailable]
+    RunningHash: { type: string, pattern: "^[0-9a-f]{32}$", description: "Zeros at first. Then the first 16 bytes of the SHA-256 of the last one and the next report." }
+    Outcomes:
+      type: array
+      description: What has become of each part of a batch, in order. docs/gateway.md says what to do about each status.
+      items:
+        type: object
+        required: [status]
+        properties:
+          status: { enum: [saved, try_again, over_quota, passed, conflict, gap, fenced, not_given, revoked] }
+          next: { type: integer, description: "With `saved`, `passed`, `conflict` and `gap`: how many reports the session has." }
+          hash: { $ref: "#/components/schemas/RunningHash" }
+          retry_after_ms: { type: integer, description: With `try_again` and `over_quota`. }
+          writer: { type: integer, description: "With `fenced`: the one that has taken over." }
     Replacement:
       type: object
       required: [name, session, key, workshop, at_ms, first_seq, key_replacements, state, revoked]
@@ -972,3 +1026,4 @@ components:
             properties:
               error: { type: string, description: "What went wrong and what to do, for people." }
               refusal: { description: "The same for programs, if it was the group that refused." }
+              parts: { $ref: "#/components/schemas/Outcomes" }

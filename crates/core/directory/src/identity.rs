@@ -29,6 +29,8 @@ pub enum Identity {
     Sender(String),
     /// May give registered vehicles new trackers in the root's place, up to a limit.
     Workshop(String),
+    /// May save reports for the vehicles that have been given to it.
+    Gateway(String),
 }
 
 impl Identity {
@@ -45,6 +47,7 @@ impl Identity {
             "provisioner" => Some(Self::Provisioner(name.into())),
             "sender" => Some(Self::Sender(name.into())),
             "workshop" => Some(Self::Workshop(name.into())),
+            "gateway" => Some(Self::Gateway(name.into())),
             "root" => name.parse().ok().map(Self::Root),
             _ => None,
         }
@@ -71,6 +74,7 @@ impl Identity {
             Self::Root(number) => ("root", number.to_string()),
             Self::Sender(name) => ("sender", name.clone()),
             Self::Workshop(name) => ("workshop", name.clone()),
+            Self::Gateway(name) => ("gateway", name.clone()),
         }
     }
 }

@@ -9,6 +9,7 @@ mod counters;
 mod credit;
 mod evidence;
 mod feed;
+mod gateway;
 mod latencies;
 pub mod mail;
 mod name;
@@ -30,6 +31,7 @@ pub use evidence::{Census, Check, HeardFrom, ProbeRefusal, Scrub, ShardEvidence,
 pub use feed::{
     BadCursor, Batch, BatchedReport, Cursor, FeedPage, Flagged, LoggedReport, PartlyRead, ReportKey,
 };
+pub use gateway::{GatewayBatch, GatewayPart, PartOutcome};
 pub use latencies::{Histogram, Latencies};
 pub use name::{BadName, Name, Names, Namesake};
 pub use query::{Query, QueryKind, Start};

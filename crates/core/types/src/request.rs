@@ -550,6 +550,11 @@ pub enum Refusal {
     /// A tracker was not replaced, or not put back.
     #[error(transparent)]
     Workshop(#[serde(serialize_with = "since_v2::variant")] crate::WorkshopRefusal),
+    /// A gateway's batch has a number for its writer that is 0, or more than this.
+    #[error(
+        "`writer` must be from 1 to the group's date in seconds and a minute more, which is {0}; check the gateway's clock"
+    )]
+    BadWriter(#[serde(serialize_with = "since_v2::variant")] u64),
 }
 
 /// Why the store is not known to have a change.

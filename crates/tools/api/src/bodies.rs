@@ -388,6 +388,9 @@ pub struct Problem {
     /// The same for programs, if it was the group that refused.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub refusal: Option<Refusal>,
+    /// For a gateway's batch: what has become of each part.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub parts: Vec<crate::gateway::Outcome>,
 }
 
 /// For what goes into URLs, or has too many bits for JavaScript's numbers.

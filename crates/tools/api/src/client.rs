@@ -63,6 +63,9 @@ pub struct Client {
 /// Why a call failed.
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
+    /// [`Client::save_batch`] gives these outcomes in place of this error.
+    #[error("some parts of the batch are not known to be saved")]
+    Unsaved(Vec<crate::gateway::Outcome>),
     /// The server would not talk, and by our own clock the credentials are over.
     #[error(
         "these credentials have expired; `wrenfield credential issue --replace` makes new ones"
@@ -125,7 +128,7 @@ impl Error {
             Self::Unreachable { .. } | Self::Distrusted { .. } => true,
             Self::Refused(refusal) => refusal.is_transient(),
             Self::Rejected { status, .. } => *status == StatusCode::SERVICE_UNAVAILABLE,
-            Self::Unreadable { .. } | Self::Expired => false,
+            Self::Unreadable { .. } | Self::Expired | Self::Unsaved(_) => false,
         }
     }
 }
@@ -763,6 +766,7 @@ impl Client {
                 refusal: Some(refusal),
                 ..
             }) => return Err(Error::Refused(refusal)),
+            Ok(Problem { parts, .. }) if !parts.is_empty() => return Err(Error::Unsaved(parts)),
             Ok(Problem { error, .. }) => error,
             Err(_) => String::from_utf8_lossy(&body).into(),
         };

@@ -14,6 +14,7 @@ mod client;
 mod counters;
 pub mod credentials;
 pub mod feed;
+pub mod gateway;
 mod limiter;
 mod names;
 mod scope;

@@ -3,6 +3,7 @@
 mod anycast;
 mod archiving;
 mod atomic_file;
+mod bridge;
 mod commands;
 mod consent;
 mod cursor_file;

@@ -63,6 +63,7 @@ pub(crate) struct Requests {
     /// Since the counters last took them.
     queries: u64,
     refused: u64,
+    reports_saved: u64,
 }
 
 struct Open {
@@ -404,11 +405,15 @@ impl Requests {
             self.refused += 1;
             self.gate.on_refused(cx.now);
         }
+        if let Ok(Answer::OfShard(answer)) = &answer {
+            self.reports_saved += answer.reports_saved();
+        }
         out.answers.push((request, answer));
     }
 
     pub fn add_to(&mut self, counters: &mut Counters) {
         counters.queries += mem::take(&mut self.queries);
+        counters.reports_saved += mem::take(&mut self.reports_saved);
         counters.queries_refused += mem::take(&mut self.refused);
     }
 
@@ -523,6 +528,11 @@ impl Open {
         mut may_send: impl FnMut(LogId) -> bool,
     ) {
         self.retry_at = cx.now + RETRY_AFTER;
+        if matches!(self.call, Call::AtShard(_)) {
+            // It may be large, and a shard that is slow must not be sent ever more. So each wait is as long as all before it.
+            let waited = GIVE_UP_AFTER.saturating_sub(self.give_up_at.saturating_sub(cx.now));
+            self.retry_at = self.retry_at.max(cx.now + waited);
+        }
         let time_left = self
             .call
             .query_kind()

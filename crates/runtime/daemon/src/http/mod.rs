@@ -6,6 +6,7 @@ mod bodies;
 mod call;
 mod confirmation;
 mod connections;
+mod gateways;
 mod metrics;
 mod reports;
 mod roles;

@@ -48,6 +48,10 @@ fn may_call(who: &Identity, method: &Method, route: &str) -> bool {
         (Identity::Workshop(_), false, "/v1/replacements" | "/v1/sessions/{session}/confirm") => {
             method == Method::POST
         }
+        (Identity::Gateway(_), true, "/v1/health" | "/v1/directory" | "/v1/vehicles/{name}") => {
+            true
+        }
+        (Identity::Gateway(_), false, "/v1/batches") => method == Method::POST,
         _ => false,
     }
 }
@@ -84,7 +88,7 @@ pub async fn authorise(
         let why = format!("{who} reaches only part of the fleet, so it may not make this call");
         return Err(Failure::new(StatusCode::FORBIDDEN, why));
     }
-    if !reads {
+    if !reads && route != "/v1/batches" {
         info!(%who, method = %request.method(), path = request.uri().path(), "admin call");
     }
     Ok(next.run(request).await)

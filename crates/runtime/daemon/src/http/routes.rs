@@ -30,7 +30,7 @@ use super::{
     access::LatestAccess,
     bodies,
     call::{Call, Caller, Snapshot, Unavailable},
-    confirmation, metrics, reports, roles, scopes, vehicles, workshops,
+    confirmation, gateways, metrics, reports, roles, scopes, vehicles, workshops,
 };
 
 /// The longest usual body describes one server.
@@ -120,6 +120,10 @@ pub fn routes() -> Vec<(&'static str, MethodRouter)> {
             get(async || ([(CONTENT_TYPE, "application/yaml")], api::OPENAPI)),
         ),
         ("/v1/sessions/{session}/reports", get(reports::of_session)),
+        (
+            "/v1/batches",
+            post(gateways::save).layer(DefaultBodyLimit::max(MAX_BATCH_BYTES)),
+        ),
         ("/v1/feed", get(reports::feed_cursors)),
         ("/v1/feed/{cursor}", get(reports::feed_page)),
         (
@@ -649,8 +653,17 @@ impl Failure {
             Problem {
                 error: error.to_string(),
                 refusal: None,
+                parts: Vec::new(),
             },
         )
+    }
+
+    pub fn of(status: StatusCode, problem: Problem) -> Self {
+        Self(status, problem)
+    }
+
+    pub fn is_transient(&self) -> bool {
+        self.0 == StatusCode::SERVICE_UNAVAILABLE
     }
 }
 
@@ -681,7 +694,7 @@ impl From<Refusal> for Failure {
             Refusal::ArchiveDamaged { .. } => StatusCode::BAD_GATEWAY,
             Refusal::NoSuchShard(_) | Refusal::UnknownSession(_) => StatusCode::NOT_FOUND,
             Refusal::Expired { .. } | Refusal::Lost { .. } => StatusCode::GONE,
-            Refusal::ForeignCursor => StatusCode::BAD_REQUEST,
+            Refusal::ForeignCursor | Refusal::BadWriter(_) => StatusCode::BAD_REQUEST,
             _ => StatusCode::CONFLICT,
         };
         Self(
@@ -689,6 +702,7 @@ impl From<Refusal> for Failure {
             Problem {
                 error: refusal.to_string(),
                 refusal: Some(refusal),
+                parts: Vec::new(),
             },
         )
     }

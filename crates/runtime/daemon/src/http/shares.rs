@@ -104,7 +104,9 @@ impl Shares {
 
     pub fn of(&self, who: &Holder) -> Share {
         let (connections, pool) = match who.identity {
-            Identity::Reader(_) => (self.readers.connections.clone(), &self.readers),
+            Identity::Reader(_) | Identity::Gateway(_) => {
+                (self.readers.connections.clone(), &self.readers)
+            }
             Identity::Admin(_) => (self.admins.connections.clone(), &self.admins),
             Identity::Server(_) | Identity::Scraper(_) => (permits(0), &self.admins),
             _ => (permits(0), &self.readers),

@@ -669,6 +669,7 @@ fn every_route_is_closed_to_ended_keys_and_to_every_role_that_is_not_listed_for_
     let authority = authority::Authority::open(group.paths.dir()).unwrap();
     authority.issue_within(acme, &scope, &folder).unwrap();
     let partial = Credentials::load(&folder).unwrap();
+    let gateway = issue(&group, "gateway", "depot");
     let workshop = issue(&group, "workshop", "leeds");
     let served = Served::by(&me);
     served.follow(&group, &me);
@@ -731,6 +732,15 @@ fn every_route_is_closed_to_ended_keys_and_to_every_role_that_is_not_listed_for_
             "vehicles/{name}"
         ]
         .map(|it| format!("GET /v1/{it}"))
+    );
+    assert_eq!(
+        open_to(&gateway),
+        [
+            "GET /v1/directory",
+            "GET /v1/health",
+            "GET /v1/vehicles/{name}",
+            "POST /v1/batches"
+        ]
     );
     assert_eq!(
         open_to(&workshop),

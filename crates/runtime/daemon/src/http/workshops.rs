@@ -149,6 +149,8 @@ async fn ask(
     request: WorkshopRequest,
 ) -> Result<Vec<ListedReplacement>, Failure> {
     let answer = caller.ask_shard(shard, ShardRequest::Workshop(request));
-    let ShardAnswer::Replacements(listed) = answer.await?;
-    Ok(listed)
+    match answer.await? {
+        ShardAnswer::Replacements(listed) => Ok(listed),
+        _ => Err(Refusal::Unavailable(LogId::Shard(shard)).into()),
+    }
 }

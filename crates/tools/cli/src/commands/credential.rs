@@ -76,6 +76,8 @@ enum Role {
     Enroller,
     /// May replace vehicles' trackers without the root key, up to a limit
     Workshop,
+    /// May save reports for the vehicles that are given to it
+    Gateway,
     /// May certify new servers without the root key
     Provisioner,
     /// May send commands to vehicles, and read no reports
@@ -262,6 +264,7 @@ impl Issue {
             Role::Enroller => Identity::Enroller,
             Role::Provisioner => Identity::Provisioner,
             Role::Sender => Identity::Sender,
+            Role::Gateway => Identity::Gateway,
             Role::Workshop => Identity::Workshop,
         };
         // It becomes one label of a DNS name.

@@ -46,6 +46,9 @@ pub struct Enroll {
     /// Certify this X25519 key, so that the private one never leaves the vehicle
     #[arg(long, value_name = "HEX", value_parser = public_key)]
     public_key: Option<PublicKey>,
+    /// Have this gateway write for the vehicle, which then has no key of its own
+    #[arg(long, value_name = "NAME", conflicts_with = "public_key")]
+    gateway: Option<String>,
     /// Give an enrolled vehicle's session and history to a new device. The old key stops at once, and the
     /// group must be reachable. This needs a workshop's credentials, or the root key, which also ends any revocation
     // It keeps a vehicle's history across a change of device. The gain was not measured. Off by default, since a
@@ -70,7 +73,10 @@ fn public_key(hex: &str) -> anyhow::Result<PublicKey> {
 }
 
 impl Enroll {
-    pub fn run(self, paths: &Paths) -> anyhow::Result<()> {
+    pub fn run(mut self, paths: &Paths) -> anyhow::Result<()> {
+        if let Some(name) = &self.gateway {
+            self.public_key = Some(self.key_of_gateway(name, paths)?);
+        }
         if self.replace {
             return self.replace_key(paths);
         }
@@ -148,6 +154,29 @@ impl Enroll {
         let enrolled = self.enroll(paths, || authority.begin_batch_in(&layout), &layout, check)?;
         let blocked = check_none_is_blocked(&blocked_names, &enrolled);
         register_if_reachable(group, enrolled).and(blocked)
+    }
+
+    /// A mistyped name would give the vehicles to nobody.
+    fn key_of_gateway(&self, name: &str, paths: &Paths) -> anyhow::Result<PublicKey> {
+        let gateway = api::Identity::Gateway(name.into());
+        let ours = authority::read_credential_list(&paths.credential_list()).unwrap_or_default();
+        if ours.iter().all(|it| it.value.holder != gateway) {
+            let theirs = self.target.connect(paths)?.latest_directory()?.signed;
+            ensure!(
+                theirs.credentials.get(&gateway).is_some(),
+                "there is no gateway {name}; `wrenfield credential issue gateway NAME` makes one"
+            );
+        }
+        Ok(api::gateway::key_of(name))
+    }
+
+    /// The key in a row of the file, or else the gateway's.
+    fn key_in(&self, cell: Option<&str>) -> anyhow::Result<Option<PublicKey>> {
+        ensure!(
+            cell.is_none() || self.gateway.is_none(),
+            "it has a key, and a gateway's vehicle has none of its own"
+        );
+        Ok(cell.map(public_key).transpose()?.or(self.public_key))
     }
 
     /// A file is enrolled whole or not at all.
@@ -236,7 +265,7 @@ impl Enroll {
         if let (Some(csv), Some(out)) = (&self.csv, &self.out) {
             let rows = spreadsheet::read(csv, ["name", "public_key"], |[name, key]| {
                 let name = name.context("it has no name")?.parse()?;
-                Ok((name, key.map(public_key).transpose()?))
+                Ok((name, self.key_in(key)?))
             });
             let rows = rows.context("no tracker was replaced")?;
             return connect()?.replace_all(&rows, out);
@@ -248,6 +277,9 @@ impl Enroll {
     }
 
     fn say_where_credentials_are(&self, paths: &Paths, name: &Name) {
+        if let Some(gateway) = &self.gateway {
+            return println!("gateway {gateway} writes for it");
+        }
         let lacking = if self.public_key.is_some() {
             ", to which the vehicle adds its `private_key`"
         } else {
@@ -293,7 +325,8 @@ impl Enroll {
             checked: BTreeSet::new(),
         };
         if let (Some(csv), Some(out)) = (&self.csv, &self.out) {
-            return enroll_fleet(batch, &mut homes, csv, out, check).context("nobody was enrolled");
+            return enroll_fleet(self, batch, &mut homes, csv, out, check)
+                .context("nobody was enrolled");
         }
         let (name, public_key) = (
             self.name.as_ref().expect("it is required without --csv"),
@@ -434,6 +467,7 @@ impl Homes<'_> {
 }
 
 fn enroll_fleet(
+    enroll: &Enroll,
     mut batch: Batch,
     homes: &mut Homes,
     csv: &Path,
@@ -445,7 +479,7 @@ fn enroll_fleet(
         "{} exists, and may be the only copy of some keys; choose another --out",
         out.display()
     );
-    let applicants = read_csv(homes, csv)?;
+    let applicants = read_csv(enroll, homes, csv)?;
     let mut draft = AtomicFile::of(out)?;
 
     let style =
@@ -472,12 +506,12 @@ fn enroll_fleet(
     Ok(registrations)
 }
 
-fn read_csv(homes: &mut Homes, csv: &Path) -> anyhow::Result<Vec<Applicant>> {
+fn read_csv(enroll: &Enroll, homes: &mut Homes, csv: &Path) -> anyhow::Result<Vec<Applicant>> {
     spreadsheet::read(csv, ["name", "home", "public_key"], |[name, home, key]| {
         Ok(Applicant {
             name: name.context("it has no name")?.parse()?,
             home: homes.find(home)?,
-            public_key: key.map(public_key).transpose()?,
+            public_key: enroll.key_in(key)?,
         })
     })
 }

@@ -4,6 +4,7 @@ mod announce;
 mod archive;
 mod autosplit;
 mod bootstrap;
+mod bridge;
 mod clear_alarm;
 mod compact;
 mod completions;
@@ -59,6 +60,7 @@ pub enum Command {
     Feed(feed::Feed),
     Export(export::Export),
     Sink(sink::Sink),
+    Bridge(bridge::Bridge),
     Flap(flap::Flap),
     Status(status::Status),
     SafeTo(safe_to::SafeTo),
@@ -117,6 +119,7 @@ impl Command {
             Self::Feed(command) => command.run(paths),
             Self::Export(command) => command.run(paths),
             Self::Sink(command) => command.run(paths),
+            Self::Bridge(command) => command.run(paths),
             Self::Retain(command) => command.run(paths),
             Self::Redundancy(command) => command.run(paths),
             Self::Compact(command) => command.run(paths),

@@ -22,6 +22,7 @@ mod feed;
 mod floods;
 mod folder_matrix;
 mod full_disks;
+mod gateways;
 mod health;
 mod history;
 mod hung_disks;

@@ -236,12 +236,17 @@ fn a_reader_expires_on_connections_that_are_open_and_on_new_ones() {
 
 #[test]
 fn the_previous_release_refuses_every_limited_certificate_and_new_role() {
-    let Some(folder) = env::var_os("WRENFIELD_PREVIOUS_RELEASE") else {
-        return skip("WRENFIELD_PREVIOUS_RELEASE is not set");
-    };
+    let usual = concat!(
+        env!("CARGO_MANIFEST_DIR"),
+        "/../../../target/previous-release"
+    );
+    let folder = env::var_os("WRENFIELD_PREVIOUS_RELEASE").unwrap_or(usual.into());
+    let previous = Path::new(&folder).join("wrenfield");
+    if !previous.exists() {
+        return skip("it needs the program that scripts/previous-release builds");
+    }
     let shell = Shell::new();
-    let previous = Command::new(Path::new(&folder).join("wrenfield"));
-    let mut up = shell.start_with(previous, "up --vehicles 1", "");
+    let mut up = shell.start_with(Command::new(previous), "up --vehicles 1", "");
     wait_until("it to be ready", || up.stdout().contains("ready"));
     for flags in ["reader acme --expires 1d", "workshop leeds", "sender jobs"] {
         let refusal = shell.refuse(&format!("credential issue {flags}"));

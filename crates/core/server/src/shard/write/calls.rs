@@ -44,11 +44,12 @@ impl Leader {
             }
             Call::ClearAlarms(session) => return self.clear_alarms(session, view),
             // The caller's directory is on version 2, so this log soon will be, and the call is repeated.
-            Call::AtShard(ref request) if self.ledger.version >= GroupVersion::V2 => {
-                let answer = match &**request {
-                    ShardRequest::Workshop(request) => (self.serve_workshop(request, view))
-                        .map(|it| it.map(ShardAnswer::Replacements)),
-                };
+            Call::AtShard(ref request)
+                if let ShardRequest::Workshop(request) = &**request
+                    && self.ledger.version >= GroupVersion::V2 =>
+            {
+                let answer = self.serve_workshop(request, view);
+                let answer = answer.map(|it| it.map(ShardAnswer::Replacements));
                 return Some(
                     answer.map_or(Reply::Done, |it| Reply::Answer(it.map(Answer::OfShard))),
                 );

@@ -10,6 +10,7 @@ mod calls;
 mod changes;
 mod commit;
 pub mod epochs;
+mod gateways;
 mod key_changes;
 pub mod leader;
 mod mail;

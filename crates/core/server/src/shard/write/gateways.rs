@@ -1,0 +1,129 @@
+//! How a leader judges a gateway's reports. As for a packet, only the session's next number is saved, and the answer is
+//! withheld until that has committed.
+//!
+//! A session needs no new state for this. A hash of the gateway's name stands where its key would, and the number of its
+//! writer where the salt of its generation would. So revocations, replacements, splits and restores treat it as any other.
+
+use directory::ServerId;
+use types::{BULK_LAG, GatewayBatch, GatewayPart, PartOutcome, ShardAnswer};
+use wire::Position;
+
+use super::leader::{Leader, LeaderView};
+use crate::{
+    Answer, Refusal,
+    overload::Class,
+    shard::state::{Command, Run, Stage, entry::Record},
+};
+
+/// A writer's number is at most the date in seconds, plus this. So no thief, and no wrong clock, can fence a gateway for long.
+const MAX_WRITER_AHEAD_S: u64 = 60;
+
+impl Leader {
+    /// The answer must be withheld.
+    pub fn judge_gateway(
+        &mut self,
+        batch: &GatewayBatch,
+        via: ServerId,
+        view: &LeaderView<'_>,
+    ) -> Result<Answer, Refusal> {
+        let most = view.date.0 / 1000 + MAX_WRITER_AHEAD_S;
+        if !(1..=most).contains(&batch.writer.into()) {
+            return Err(Refusal::BadWriter(most));
+        }
+        self.update_admission(view);
+        (batch.parts.iter()).for_each(|it| view.index.prefetch(it.session));
+        let (drafted, mut run) = (self.draft.bytes(), Vec::new());
+        let judge = |part| self.judge_part(batch.writer, part, via, &mut run, view);
+        let outcomes = batch.parts.iter().map(judge).collect();
+        self.traffic.credit(via);
+        if self.draft.bytes() == drafted && self.has_room(view) {
+            // A leader that had been deposed could give an old position, or miss a later writer.
+            self.command(Command::NoOp, view);
+        }
+        Ok(Answer::OfShard(ShardAnswer::Parts(outcomes)))
+    }
+
+    fn judge_part(
+        &mut self,
+        writer: u32,
+        part: &GatewayPart,
+        via: ServerId,
+        run: &mut Vec<u8>,
+        view: &LeaderView<'_>,
+    ) -> PartOutcome {
+        let id = part.session;
+        if !self.stage.accepts(id) || part.fault().is_some() {
+            return PartOutcome::NOT_NOW;
+        }
+        let mut session = self.session(id, view);
+        let last_writer = session.generation.get().0 as u32;
+        let bytes = part.reports.iter().map(|it| it.len()).sum();
+        let class = Class::of(bytes, part.reports.len() as u8, None);
+        let may_wait = class != Class::Fresh && view.headroom.lag >= BULK_LAG;
+        if may_wait || !view.headroom.fits(class, self.draft.bytes()) {
+            let wait = self.admission.waitlist.join(id, view.now);
+            return PartOutcome::TryAgain(wait.as_millis() as u32);
+        } else if { session.public_key } != Some(part.key) {
+            return PartOutcome::NotGiven;
+        } else if session.revoked || view.is_given_up {
+            return PartOutcome::Revoked;
+        } else if writer < last_writer {
+            return PartOutcome::Fenced(last_writer);
+        } else if writer > last_writer {
+            let (generation, supports) = (session.generation.get().successor(writer), 0);
+            session.open(generation, supports);
+            self.draft.push(&Record::Open {
+                session: id,
+                generation,
+                supports,
+            });
+            self.change(id, session);
+        }
+
+        let position = session.position;
+        let new = match unsaved(part, position) {
+            Ok([]) => return PartOutcome::Saved(position, 0),
+            Ok(new) => new,
+            Err(outcome) => return outcome,
+        };
+        if view.out_of_space {
+            return PartOutcome::NOT_NOW;
+        } else if let Some(wait) = self.meter.wait(id, view.now) {
+            return PartOutcome::OverQuota(wait.as_millis().try_into().unwrap_or(u32::MAX));
+        }
+        run.clear();
+        let (reports, count) = (
+            Run::append(new.iter().map(|it| &it[..]), run),
+            new.len() as u8,
+        );
+        session.position = reports.fold(position, Position::after);
+        self.meter.charge(id, reports, view.now);
+        if let Stage::Open { bucket, .. } = self.stage {
+            let (half, is_passing) = (bucket.half_of(id), class.is_passing(bytes, count));
+            (self.traffic).count(id, half, count, is_passing, false, view.now);
+        }
+        self.admission.waitlist.on_admitted(view.now);
+        self.withheld.next.has_bulk |= class == Class::Backlog;
+        self.draft.push(&Record::Reports {
+            session: id,
+            first_seq: position.next,
+            via,
+            reports,
+        });
+        self.change(id, session);
+        PartOutcome::Saved(session.position, count)
+    }
+}
+
+/// The reports of `part` that follow `position`, if those before them are the very ones that the session has.
+fn unsaved(part: &GatewayPart, position: Position) -> Result<&[bytes::Bytes], PartOutcome> {
+    let expected = part.expected.unwrap_or(position);
+    let saved = (position.next.checked_sub(expected.next)).ok_or(PartOutcome::Gap(position))?;
+    let halves = usize::try_from(saved).ok();
+    let halves = halves.and_then(|it| part.reports.split_at_checked(it));
+    let (saved, new) = halves.ok_or(PartOutcome::Passed(position))?;
+    match saved.iter().fold(expected, |before, it| before.after(it)) == position {
+        true => Ok(new),
+        false => Err(PartOutcome::Conflict(position)),
+    }
+}

@@ -1,0 +1,76 @@
+//! What a gateway asks a shard to save, and what becomes of it.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use wire::{Fingerprint, MAX_REPORT_BYTES, Position, SessionId};
+
+/// The parts of a gateway's batch that are for one shard.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GatewayBatch {
+    /// Rises with each run of the gateway. A session takes nothing from a lower one than it has seen.
+    pub writer: u32,
+    /// Each is judged by itself.
+    pub parts: Vec<GatewayPart>,
+}
+
+/// One vehicle's next reports.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GatewayPart {
+    /// The vehicle's.
+    pub session: SessionId,
+    /// What the session has in place of a key, if it has been given to this gateway.
+    pub key: Fingerprint,
+    /// Where the session stands before the first of `reports`. `None` only asks for that.
+    pub expected: Option<Position>,
+    /// In order.
+    pub reports: Vec<Bytes>,
+}
+
+impl GatewayPart {
+    /// As many as a packet can have. A part is taken whole, so this bounds how far it can overdraw a quota.
+    pub const MAX_REPORTS: usize = u8::MAX as usize;
+
+    /// What is wrong with it, if no shard could take it.
+    pub fn fault(&self) -> Option<String> {
+        let is_bad = |it: &&Bytes| !(1..=MAX_REPORT_BYTES).contains(&it.len());
+        if let Some(bad) = self.reports.iter().find(is_bad) {
+            let bytes = bad.len();
+            Some(format!(
+                "a report is 1 to {MAX_REPORT_BYTES} bytes, and one has {bytes}"
+            ))
+        } else if self.reports.len() > Self::MAX_REPORTS {
+            Some(format!("a part has at most {} reports", Self::MAX_REPORTS))
+        } else {
+            let lacks_a_position = self.expected.is_none() && !self.reports.is_empty();
+            lacks_a_position.then(|| "a part with reports needs `next` and `hash`".into())
+        }
+    }
+}
+
+/// A position here is the session's own, and has committed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum PartOutcome {
+    /// All its reports are saved, and end at this position. So many of them were new.
+    Saved(Position, u8),
+    /// The session has other bytes, at or before the part's numbers.
+    Conflict(Position),
+    /// The session has not reached the part's first number.
+    Gap(Position),
+    /// The session has gone beyond the part's last number, so its bytes can no longer be compared.
+    Passed(Position),
+    /// This later writer has taken over.
+    Fenced(u32),
+    /// There is no such session, or it has not been given to this gateway.
+    NotGiven,
+    /// An operator has revoked the vehicle.
+    Revoked,
+    /// The vehicle must wait this many milliseconds.
+    OverQuota(u32),
+    /// The part may or may not be saved, and should come again after this many milliseconds.
+    TryAgain(u32),
+}
+
+impl PartOutcome {
+    /// For a shard that is silent, full or has split.
+    pub const NOT_NOW: Self = Self::TryAgain(250);
+}

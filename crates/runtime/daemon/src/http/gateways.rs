@@ -1,0 +1,148 @@
+//! A gateway's batch: it is checked whole, divided among shards, and answered when each has committed its parts.
+
+use std::collections::{BTreeMap, HashSet};
+
+use api::{
+    Identity, Problem,
+    gateway::{self, Batch, MAX_PARTS, Outcome, Outcomes, Part},
+};
+use axum::{Extension, Json, http::StatusCode, response::IntoResponse};
+use futures_util::{StreamExt, stream};
+use tokio::sync::Semaphore;
+use types::{GatewayBatch, GatewayPart, PartOutcome, ShardAnswer, ShardRequest};
+use wire::{Fingerprint, Position, PublicKey, ShardId};
+
+use super::{
+    call::Caller,
+    routes::{Api, Failure, Reply},
+    vehicles,
+};
+
+/// Four such batches fit in a caller's share of calls.
+const SHARDS_AT_A_TIME: usize = 128;
+/// What a part takes on a link between servers, beside its reports.
+const PART_BYTES: usize = 40;
+/// All that gateways may have on the way to shards from this server, and so ahead of other traffic on its links. At
+/// 100,000 reports a second of 100 bytes, it lasts for over half a second.
+static IN_FLIGHT_BYTES: Semaphore = Semaphore::const_new(8 << 20);
+
+pub async fn save(Extension(caller): Api, Json(Batch { writer, parts }): Json<Batch>) -> Reply {
+    let Identity::Gateway(name) = &caller.holder.identity else {
+        let why =
+            "only a gateway saves reports; `wrenfield credential issue gateway NAME` makes one";
+        return Err(Failure::new(StatusCode::FORBIDDEN, why));
+    };
+    let parts = check(parts, gateway::key_of(name)).map_err(|why| {
+        Failure::new(StatusCode::BAD_REQUEST, format!("{why}; nothing was saved"))
+    })?;
+    let reports = parts.iter().flat_map(|it| &it.reports);
+    let bytes = reports.map(|it| it.len()).sum::<usize>() + parts.len() * PART_BYTES;
+    let _room = IN_FLIGHT_BYTES
+        .try_acquire_many(bytes as u32)
+        .map_err(|_| {
+            let why = "too many batches are under way here; try again, or ask another server";
+            Failure::new(StatusCode::SERVICE_UNAVAILABLE, why)
+        })?;
+
+    let directory = caller.directory()?;
+    let mut outcomes = vec![PartOutcome::NOT_NOW; parts.len()];
+    let mut by_shard = BTreeMap::<_, (Vec<_>, Vec<_>)>::new();
+    let mut unplaced = Vec::new();
+    for (place, part) in parts.into_iter().enumerate() {
+        match directory.layout.shard_of(part.session) {
+            Some(shard)
+                if directory
+                    .layout
+                    .has_given_up(directory::LogId::Shard(shard)) =>
+            {
+                outcomes[place] = PartOutcome::Revoked
+            }
+            Some(shard) => by_shard.entry(shard).or_default().extend([(place, part)]),
+            None => unplaced.push((place, part.session.prefix())),
+        }
+    }
+    // This server may only have missed a new site, and a gateway gives up on a vehicle that is not its own.
+    if !unplaced.is_empty()
+        && let Ok(shards) = vehicles::open_shards(&caller).await
+    {
+        let prefixes = HashSet::<_>::from_iter(shards.iter().map(|it| it.prefix()));
+        unplaced.retain(|(_, prefix)| !prefixes.contains(prefix));
+        (unplaced.into_iter()).for_each(|(place, _)| outcomes[place] = PartOutcome::NotGiven);
+    }
+    let calls = by_shard.into_iter().map(|(shard, (places, parts))| {
+        let answer = ask(caller.clone(), shard, GatewayBatch { writer, parts });
+        async { (places, answer.await) }
+    });
+    let mut answers = stream::iter(Vec::from_iter(calls)).buffer_unordered(SHARDS_AT_A_TIME);
+    while let Some((places, answer)) = answers.next().await {
+        for (place, outcome) in places.into_iter().zip(answer?) {
+            outcomes[place] = outcome;
+        }
+    }
+    answer(outcomes.into_iter().map(Outcome::from).collect())
+}
+
+fn check(parts: Vec<Part>, key: PublicKey) -> Result<Vec<GatewayPart>, String> {
+    if !(1..=MAX_PARTS).contains(&parts.len()) {
+        return Err(format!("give 1 to {MAX_PARTS} parts in a batch"));
+    }
+    let mut seen = HashSet::with_capacity(parts.len());
+    let check = |Part {
+                     session,
+                     next,
+                     hash,
+                     reports,
+                 }| {
+        let part = GatewayPart {
+            session,
+            key: Fingerprint::of(session, key),
+            expected: next
+                .zip(hash)
+                .map(|(next, it)| Position { next, hash: it.0 }),
+            reports: reports.into_iter().map(|it| it.0).collect(),
+        };
+        let fault = match part.fault() {
+            _ if !seen.insert(session) => Some("it has two parts".into()),
+            _ if next.is_some() != hash.is_some() => Some("give both `next` and `hash`".into()),
+            fault => fault,
+        };
+        fault.map_or(Ok(part), |why| Err(format!("session {session}: {why}")))
+    };
+    parts.into_iter().map(check).collect()
+}
+
+/// A shard that cannot answer just now gives no outcomes, and the others' still count.
+async fn ask(
+    caller: Caller,
+    shard: ShardId,
+    batch: GatewayBatch,
+) -> Result<Vec<PartOutcome>, Failure> {
+    match caller.ask_shard(shard, ShardRequest::Gateway(batch)).await {
+        Ok(ShardAnswer::Parts(outcomes)) => Ok(outcomes),
+        Err(failure) if !failure.is_transient() => Err(failure),
+        _ => Ok(Vec::new()),
+    }
+}
+
+/// Only a batch that is wholly saved gets 200, so a caller that reads nothing but the status loses no report.
+fn answer(parts: Vec<Outcome>) -> Reply {
+    let unsaved = || parts.iter().filter(|it| !matches!(it, Outcome::Saved(_)));
+    let may_pass =
+        |it: &Outcome| matches!(it, Outcome::TryAgain { .. } | Outcome::OverQuota { .. });
+    let status = match unsaved().count() {
+        0 => return Ok(Json(Outcomes { parts }).into_response()),
+        _ if unsaved().all(may_pass) => StatusCode::SERVICE_UNAVAILABLE,
+        _ => StatusCode::CONFLICT,
+    };
+    let error = format!(
+        "{} of {} parts are not known to be saved; see `parts`",
+        unsaved().count(),
+        parts.len()
+    );
+    let problem = Problem {
+        error,
+        refusal: None,
+        parts,
+    };
+    Err(Failure::of(status, problem))
+}

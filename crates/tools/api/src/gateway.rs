@@ -1,0 +1,159 @@
+//! The call by which a gateway saves reports for many vehicles.
+
+use bytes::Bytes;
+use reqwest::Method;
+use serde::{Deserialize, Serialize};
+use types::PartOutcome;
+use wire::{Position, PublicKey, SessionId};
+
+use crate::{
+    Client, Error,
+    bodies::{as_base64, as_text},
+};
+
+/// The most vehicles in one batch.
+pub const MAX_PARTS: usize = 4096;
+/// The most reports in one part.
+pub const MAX_REPORTS_IN_A_PART: usize = types::GatewayPart::MAX_REPORTS;
+
+/// What a vehicle that is given to this gateway has in place of its key. It is a hash, so nobody has its private half, and
+/// it goes by the name, so a gateway keeps its vehicles when its credential is replaced.
+pub fn key_of(gateway: &str) -> PublicKey {
+    PublicKey(blake3::derive_key(
+        "wrenfield 1 gateway",
+        gateway.as_bytes(),
+    ))
+}
+
+/// Reports for many vehicles. It is safe to repeat, at any server, and under a later `writer`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Batch {
+    /// It must rise with each run of the gateway, and be at most the date in seconds. The time of its start will do.
+    pub writer: u32,
+    /// No session may come twice.
+    pub parts: Vec<Part>,
+}
+
+/// One vehicle's next reports. With only a session, it takes that over for this writer, and asks where it stands.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Part {
+    /// The vehicle's.
+    #[serde(with = "as_text")]
+    pub session: SessionId,
+    /// The sequence number of the first of `reports`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub next: Option<u64>,
+    /// The running hash of all the reports before that.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub hash: Option<RunningHash>,
+    /// In order.
+    #[serde(default)]
+    pub reports: Vec<Payload>,
+}
+
+impl Part {
+    /// For a session that is expected to stand at `position`.
+    pub fn new(session: SessionId, position: Option<Position>, reports: Vec<Payload>) -> Self {
+        Self {
+            session,
+            next: position.map(|it| it.next),
+            hash: position.map(|it| RunningHash(it.hash)),
+            reports,
+        }
+    }
+}
+
+/// See [`Position::hash`]. In JSON it is hex.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RunningHash(#[serde(with = "hex")] pub [u8; 16]);
+
+/// A report's bytes. In JSON they are base64.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Payload(#[serde(with = "as_base64")] pub Bytes);
+
+/// What has become of a batch.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Outcomes {
+    /// In the order of its parts.
+    pub parts: Vec<Outcome>,
+}
+
+/// What has become of one part. Only `Saved` says that its reports are safe.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(tag = "status", rename_all = "snake_case")]
+pub enum Outcome {
+    /// Its reports are on 3 servers in 2 sites, and the session stands just after them.
+    Saved(Standing),
+    /// The session has other bytes, at or before the part's numbers.
+    Conflict(Standing),
+    /// The session has not reached the part's first number.
+    Gap(Standing),
+    /// The session has gone beyond the part's last number, so its bytes can no longer be compared.
+    Passed(Standing),
+    /// A later run of the gateway has taken the session over.
+    Fenced {
+        /// That run's.
+        writer: u32,
+    },
+    /// There is no such session, or it has not been given to this gateway.
+    NotGiven,
+    /// An operator has revoked the vehicle.
+    Revoked,
+    /// The vehicle has used its quota.
+    OverQuota {
+        /// When the same part should come again.
+        retry_after_ms: u32,
+    },
+    /// Its reports may or may not be saved.
+    TryAgain {
+        /// When the same part should come again.
+        retry_after_ms: u32,
+    },
+}
+
+/// Where a session stands.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Standing {
+    /// The sequence number of its next report.
+    pub next: u64,
+    /// Of all its reports before that.
+    pub hash: RunningHash,
+}
+
+impl From<Standing> for Position {
+    fn from(Standing { next, hash }: Standing) -> Self {
+        Self { next, hash: hash.0 }
+    }
+}
+
+impl From<PartOutcome> for Outcome {
+    fn from(outcome: PartOutcome) -> Self {
+        let standing = |Position { next, hash }| Standing {
+            next,
+            hash: RunningHash(hash),
+        };
+        match outcome {
+            PartOutcome::Saved(at, _) => Self::Saved(standing(at)),
+            PartOutcome::Conflict(at) => Self::Conflict(standing(at)),
+            PartOutcome::Gap(at) => Self::Gap(standing(at)),
+            PartOutcome::Passed(at) => Self::Passed(standing(at)),
+            PartOutcome::Fenced(writer) => Self::Fenced { writer },
+            PartOutcome::NotGiven => Self::NotGiven,
+            PartOutcome::Revoked => Self::Revoked,
+            PartOutcome::OverQuota(retry_after_ms) => Self::OverQuota { retry_after_ms },
+            PartOutcome::TryAgain(retry_after_ms) => Self::TryAgain { retry_after_ms },
+        }
+    }
+}
+
+impl Client {
+    /// As a gateway, saves a batch. Gives each part's outcome, in order, whether or not all are saved.
+    pub fn save_batch(&self, batch: &Batch) -> Result<Vec<Outcome>, Error> {
+        match self.call(self.request(Method::POST, "batches").json(batch)) {
+            Ok(Outcomes { parts }) | Err(Error::Unsaved(parts)) => Ok(parts),
+            Err(error) => Err(error),
+        }
+    }
+}

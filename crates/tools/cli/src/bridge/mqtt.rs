@@ -1,0 +1,172 @@
+//! Takes messages from an MQTT broker, and acknowledges each only once it has been saved.
+//!
+//! An acknowledgement names a message by a number that the broker uses again. One that was sent on a later connection
+//! could therefore stand for a message that is not saved. So each connection has a client of its own, and a message is
+//! acknowledged only through the client that it came by.
+
+use std::{
+    io::{self, Write},
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+        mpsc::{self, Receiver, RecvTimeoutError, SyncSender},
+    },
+    thread,
+    time::Duration,
+};
+
+use anyhow::{bail, ensure};
+use rumqttc::{
+    Client, ConnectReturnCode, ConnectionError, Event, MqttOptions, Outgoing, Packet, Publish, QoS,
+    SubscribeReasonCode,
+};
+
+use super::{Message, Saver};
+use crate::signals::LOOK_FOR_SIGNALS_EVERY;
+
+/// More than a broker can leave unacknowledged, so only a flood at QoS 0 ever waits for room.
+const MAX_WAITING: usize = 1 << 17;
+/// The longest that MQTT allows. A message that is over our limit would end each connection, and come again on the next.
+const MAX_PACKET_BYTES: usize = (1 << 28) - 1;
+const RECONNECT_AFTER: Duration = Duration::from_millis(500);
+/// For the last acknowledgements to be sent.
+const STOP_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// A filter with one `+`, which stands for the vehicle's name.
+#[derive(Clone)]
+pub struct Topic {
+    filter: String,
+    name_at: usize,
+}
+
+impl Topic {
+    pub fn parse(filter: &str) -> anyhow::Result<Self> {
+        let names = Vec::from_iter((filter.split('/').enumerate()).filter(|it| it.1 == "+"));
+        let [(name_at, _)] = names[..] else {
+            bail!("give one `+` where the vehicle's name is, as in fleet/+/reports")
+        };
+        ensure!(rumqttc::valid_filter(filter), "it is not an MQTT filter");
+        ensure!(
+            !filter.starts_with("$share/"),
+            "a shared subscription would give one vehicle's messages to several bridges"
+        );
+        let filter = filter.into();
+        Ok(Self { filter, name_at })
+    }
+
+    fn message(&self, publish: &Publish) -> Message {
+        // A session keeps the subscriptions of earlier runs, whose names may be at another level.
+        let name = (publish.topic.split('/').nth(self.name_at))
+            .filter(|_| rumqttc::matches(&publish.topic, &self.filter));
+        Message {
+            vehicle: name.and_then(|it| it.parse().ok()),
+            topic: publish.topic.clone(),
+            payload: publish.payload.clone(),
+        }
+    }
+}
+
+type Delivery = (Publish, Arc<Client>);
+
+/// Ends when it is told to stop, or at a failure that only an operator can mend.
+pub fn run(
+    mut options: MqttOptions,
+    topic: &Topic,
+    mut saver: Saver,
+    stop: &AtomicBool,
+) -> anyhow::Result<()> {
+    options.set_clean_session(false).set_manual_acks(true);
+    options.set_max_packet_size(MAX_PACKET_BYTES, MAX_PACKET_BYTES);
+    let (sender, deliveries) = mpsc::sync_channel(MAX_WAITING);
+    let filter = topic.filter.clone();
+    let listener = thread::spawn(move || listen(&options, &filter, &sender));
+    let mut last_client = None;
+    while !stop.load(Relaxed) {
+        let Some(batch) = next_batch(&deliveries) else {
+            return listener.join().expect("the listener does not panic");
+        };
+        // One that is marked as retained is a copy of an earlier message, which comes with every subscription.
+        let new = batch.iter().filter(|(publish, _)| !publish.retain);
+        saver.save(&Vec::from_iter(new.map(|(it, _)| topic.message(it))))?;
+        for (publish, client) in batch {
+            // If that connection has gone, the broker sends the message again.
+            client.ack(&publish).ok();
+            last_client = Some(client);
+        }
+    }
+    // The listener ends once this has followed the acknowledgements out.
+    if last_client.is_some_and(|it| it.disconnect().is_ok()) {
+        while deliveries.recv_timeout(STOP_TIMEOUT).is_ok() {}
+    }
+    Ok(())
+}
+
+/// It is empty if nothing has come for a moment, and `None` if the listener has ended.
+fn next_batch(deliveries: &Receiver<Delivery>) -> Option<Vec<Delivery>> {
+    let mut next = match deliveries.recv_timeout(LOOK_FOR_SIGNALS_EVERY) {
+        Err(RecvTimeoutError::Disconnected) => return None,
+        first => first.ok(),
+    };
+    let (mut batch, mut bytes) = (Vec::new(), 0);
+    while let Some(delivery) = next {
+        bytes += delivery.0.payload.len();
+        batch.push(delivery);
+        let has_room = batch.len() < Saver::MAX_MESSAGES && bytes < Saver::MAX_BYTES;
+        next = has_room.then(|| deliveries.try_recv().ok()).flatten();
+    }
+    Some(batch)
+}
+
+/// A wrong address or password is an error, but once it has subscribed it waits out any outage.
+fn listen(options: &MqttOptions, filter: &str, out: &SyncSender<Delivery>) -> anyhow::Result<()> {
+    let say = |line: &str| drop(writeln!(io::stderr(), "{line}"));
+    let (mut has_subscribed, mut is_connected) = (false, false);
+    loop {
+        let (client, mut connection) = Client::new(options.clone(), MAX_WAITING);
+        client.subscribe(filter, QoS::AtLeastOnce)?;
+        let client = Arc::new(client);
+        for event in connection.iter() {
+            match event {
+                Ok(Event::Incoming(Packet::Publish(it))) => {
+                    ensure!(
+                        out.send((it, client.clone())).is_ok(),
+                        "the bridge has stopped"
+                    )
+                }
+                Ok(Event::Incoming(Packet::ConnAck(it)))
+                    if has_subscribed && !it.session_present =>
+                {
+                    say(
+                        "warning: the broker has forgotten this bridge, and any messages that it held for it",
+                    )
+                }
+                Ok(Event::Incoming(Packet::SubAck(it))) => {
+                    ensure!(
+                        it.return_codes == [SubscribeReasonCode::Success(QoS::AtLeastOnce)],
+                        "the broker will not give {filter} at QoS 1; check its access list and its max_qos"
+                    );
+                    (has_subscribed, is_connected) = (true, true);
+                    say(&format!("subscribed to {filter}"));
+                }
+                Ok(Event::Outgoing(Outgoing::Disconnect)) => return Ok(()),
+                Ok(_) => {}
+                Err(ConnectionError::ConnectionRefused(why))
+                    if why != ConnectReturnCode::ServiceUnavailable =>
+                {
+                    bail!(
+                        "the broker refused this bridge: {why:?}; check --username and --password-file"
+                    )
+                }
+                Err(error) => {
+                    ensure!(has_subscribed, "cannot reach the broker: {error}");
+                    if std::mem::take(&mut is_connected) {
+                        say(&format!("lost the broker, and will keep trying: {error}"));
+                    }
+                    break;
+                }
+            }
+        }
+        drop(connection);
+        thread::sleep(RECONNECT_AFTER);
+    }
+}

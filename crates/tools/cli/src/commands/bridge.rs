@@ -1,0 +1,108 @@
+//! `bridge`: saves another system's messages as reports, for trackers that cannot speak our protocol.
+
+use std::{fs, net::ToSocketAddrs, path::PathBuf};
+
+use anyhow::{Context, bail, ensure};
+use api::{Credentials, Identity};
+use authority::Paths;
+use rumqttc::MqttOptions;
+
+use crate::{
+    bridge::{
+        Rejects, Saver,
+        mqtt::{self, Topic},
+    },
+    group::Target,
+    signals::stop_on_signals,
+};
+
+/// Save another system's messages as reports. This needs a gateway's credentials
+#[derive(clap::Args)]
+pub struct Bridge {
+    #[command(subcommand)]
+    system: System,
+}
+
+#[derive(clap::Subcommand)]
+enum System {
+    Mqtt(Mqtt),
+}
+
+impl Bridge {
+    pub fn run(self, paths: &Paths) -> anyhow::Result<()> {
+        let System::Mqtt(mqtt) = self.system;
+        mqtt.run(paths)
+    }
+}
+
+/// Save each message of an MQTT topic as a report, and only then acknowledge it, until interrupted
+///
+/// A message is saved twice only if the broker delivers it twice. docs/gateway.md says when that is, and how to set the
+/// broker up so that it drops none.
+#[derive(clap::Args)]
+struct Mqtt {
+    /// A broker on this machine
+    #[arg(long, value_name = "HOST:PORT")]
+    broker: String,
+    /// A filter with one `+` where the vehicle's name is, like fleet/+/reports
+    #[arg(long, value_name = "FILTER", value_parser = Topic::parse)]
+    topic: Topic,
+    /// Where to keep the messages that the group will never take, as lines of {at_ms, topic, why, payload (base64)}
+    #[arg(long, value_name = "FILE")]
+    rejects: PathBuf,
+    /// The name under which the broker keeps messages while the bridge is away [default: wrenfield-GATEWAY]
+    #[arg(long, value_name = "ID", value_parser = clap::builder::NonEmptyStringValueParser::new())]
+    client_id: Option<String>,
+    /// Log in to the broker as this user
+    #[arg(long, value_name = "NAME", requires = "password_file")]
+    username: Option<String>,
+    /// A file with that user's password
+    #[arg(long, value_name = "FILE", requires = "username")]
+    password_file: Option<PathBuf>,
+    /// Allow a broker on another machine, though the link to it is not encrypted
+    // It lets the bridge run apart from its broker. Off by default, since whoever is on that link could read and forge
+    // reports. Turn it on if a tunnel protects the link. See journal/gateways.md.
+    #[arg(long)]
+    allow_plaintext: bool,
+    #[command(flatten)]
+    target: Target,
+}
+
+impl Mqtt {
+    fn run(self, paths: &Paths) -> anyhow::Result<()> {
+        let credentials = Credentials::load(&self.target.credentials(paths))?;
+        let Identity::Gateway(name) = credentials.identity() else {
+            bail!(
+                "{} is not a gateway; `wrenfield credential issue gateway NAME` makes one, for --credentials",
+                credentials.identity()
+            )
+        };
+        let options = self.options(name)?;
+        let mut group = self.target.connect(paths)?;
+        // A wrong address should be an error, though from now on any outage is waited out.
+        group.ask(api::Client::directory)?;
+        group.watch_members();
+        let stop = stop_on_signals()?;
+        let saver = Saver::new(group, Rejects::open(&self.rejects)?);
+        mqtt::run(options, &self.topic, saver, &stop)
+    }
+
+    fn options(&self, gateway: &str) -> anyhow::Result<MqttOptions> {
+        let broker = &self.broker;
+        let addresses = broker.to_socket_addrs();
+        let mut addresses = addresses.with_context(|| format!("{broker} is not a HOST:PORT"))?;
+        ensure!(
+            self.allow_plaintext || addresses.all(|it| it.ip().is_loopback()),
+            "the link to {broker} would not be encrypted; run the bridge on the broker's machine, or give --allow-plaintext"
+        );
+        let (host, port) = broker.rsplit_once(':').expect("it has been resolved");
+        let id = (self.client_id.clone()).unwrap_or_else(|| format!("wrenfield-{gateway}"));
+        let mut options = MqttOptions::new(id, host, port.parse()?);
+        if let Some((username, file)) = self.username.as_ref().zip(self.password_file.as_ref()) {
+            let text = fs::read(file).with_context(|| format!("cannot read {}", file.display()))?;
+            let (password, ..) = encoding_rs::UTF_8.decode(&text);
+            options.set_credentials(username, password.trim_end_matches(['\r', '\n']));
+        }
+        Ok(options)
+    }
+}
