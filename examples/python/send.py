@@ -23,20 +23,21 @@ def main():
     parser.add_argument("address", help="the group's HOST:PORT")
     parser.add_argument("--declare", type=int, help="16 bits that say what this vehicle supports")
     parser.add_argument("--hold", type=float, default=0, help="seconds that a line may wait for others")
+    parser.add_argument("--urgent", type=str.encode, help="lines that start with this go first")
     arguments = parser.parse_args()
 
     credentials = Credentials.from_json(json.load(arguments.credentials))
     vehicle = Vehicle(credentials, declaration=arguments.declare, hold_s=arguments.hold)
     host, _, port = arguments.address.rpartition(":")
-    deliver(vehicle, Uplink(host.strip("[]"), port))
+    deliver(vehicle, Uplink(host.strip("[]"), port), arguments.urgent)
 
 
-def deliver(vehicle, link):
+def deliver(vehicle, link, urgent_prefix=None):
     sources, unfinished_line = [link, sys.stdin], b""
     position, progressed = vehicle.position, time.monotonic()
     mismatches = vehicle.mismatches
-    while vehicle.held or sys.stdin in sources:
-        now, held = time.monotonic(), len(vehicle.held)
+    while vehicle.held or vehicle.urgent or sys.stdin in sources:
+        now, held = time.monotonic(), len(vehicle.held) + len(vehicle.urgent)
         if not vehicle.due() or vehicle.position != position:
             position, progressed = vehicle.position, now
         if vehicle.revoked:
@@ -58,7 +59,7 @@ def deliver(vehicle, link):
                 sources.remove(sys.stdin)
             *lines, unfinished_line = (unfinished_line + (chunk or b"\n")).split(b"\n")
             for line in filter(None, lines):
-                vehicle.push(line)
+                vehicle.push(line, urgent=bool(urgent_prefix) and line.startswith(urgent_prefix))
             if not chunk:
                 vehicle.send_now()
 

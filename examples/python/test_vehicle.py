@@ -87,6 +87,16 @@ class Rules(unittest.TestCase):
             self.assertIsNone(self.vehicle.poll(now))
         self.assertEqual(self.send(30).end.next, 6)
 
+    def test_an_urgent_report_follows_only_what_has_been_sent(self):
+        self.vehicle._held_and_sent = 0
+        first = self.send(0)
+        self.vehicle.push(b"SOS", urgent=True)
+        self.answer(first, saved(first.end), 0)
+        packet = self.send(1)
+        self.assertEqual(packet.end, first.end.after(b"SOS"))
+        self.answer(packet, saved(packet.end), 1)
+        self.assertEqual((len(self.vehicle.held), len(self.vehicle.urgent)), (300 - first.end.next, 0))
+
     def test_reports_cross_a_narrow_path(self):
         for now in range(0, 3000, 3):
             if self.vehicle.held and len((packet := self.send(now)).datagram) <= 400:

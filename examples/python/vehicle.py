@@ -7,7 +7,7 @@ that arrives to `receive`. The rules that comments cite are the document's.
 import random
 from collections import deque
 from dataclasses import dataclass, field
-from itertools import islice
+from itertools import chain, islice
 from math import inf
 
 import wire
@@ -20,6 +20,7 @@ LONGEST_RETRY_S = 2.0
 BETWEEN_HANDSHAKES_S = 0.5
 LONGEST_BETWEEN_HANDSHAKES_S = 4.0  # the rate at which a group goes on granting tickets
 EXPIRED_BYTES = 15
+OPENING_PACKET_BYTES = 70  # with its extras, and without its report
 REVOKED_RETRY_S = 3600
 MAX_PACKETS_A_TICKET = 65536
 MAX_REPORTS_A_TICKET = 32767
@@ -62,13 +63,15 @@ class Ticket:
 
 
 class Vehicle:
-    def __init__(self, credentials, held=(), position=None, declaration=None, hold_s=0):
-        """After a reboot, pass the `held` and `position` that were stored. A declaration is 16 bits.
+    def __init__(self, credentials, held=(), position=None, declaration=None, hold_s=0, urgent=()):
+        """After a reboot, pass the `held`, `urgent` and `position` that were stored.
 
-        A report may wait `hold_s` for others to share its packet.
+        A declaration is 16 bits. A report may wait `hold_s` for others to share its packet.
         """
         self.credentials = credentials
         self.held = deque(held)  # not yet acknowledged, oldest first
+        self.urgent = deque(urgent)  # likewise, and they go first
+        self._urgent_was_sent = bool(self.urgent)  # the oldest of them
         self.position = position  # before the oldest report held
         self.revoked = False
         self.mismatches = 0  # rule 4: the application should hear of these
@@ -93,18 +96,20 @@ class Vehicle:
         self._between_handshakes_s = BETWEEN_HANDSHAKES_S
         self._may_answer_cookie = self._may_heed_busy = False
 
-    def push(self, report):
+    def push(self, report, urgent=False):
         if not 1 <= len(report) <= wire.MAX_REPORT_BYTES:
             raise ValueError(f"a report is 1 to 1,024 bytes, not {len(report)}")
-        self.held.append(report)
+        (self.urgent if urgent else self.held).append(report)
         self._kept_back += self._hold_s > 0
+        if urgent:
+            self.send_now()
 
     def send_now(self):
         self._kept_back, self._hold_ends = 0, inf
 
     def due(self):
         """How many reports wait only for the group."""
-        return len(self.held) - self._kept_back
+        return len(self.held) - self._kept_back + len(self.urgent)
 
     def oldest_is_too_long(self):
         """Whether the path seems too narrow for the oldest report, which the application should hear of."""
@@ -116,7 +121,7 @@ class Vehicle:
             self._hold_ends = min(self._hold_ends, now + self._hold_s)
         if now >= self._hold_ends:
             self.send_now()
-        if self.ticket and self.ticket.is_spent(now, self.position):
+        if self.ticket and (self.ticket.is_spent(now, self.position) or self._must_fence(now)):
             self._drop_ticket()
         if now >= max(self._handshake_due, self._hellos.due):
             self._handshake = self._handshake or Handshake(self.credentials)
@@ -155,17 +160,22 @@ class Vehicle:
         ticket = self.ticket
         if self._in_flight:
             self._path.on_loss(len(self._in_flight.datagram), now)
-        reports, extras = (
-            ([], self._opening_extras()) if ticket.opened_at is None else (self._reports(now), [])
-        )  # rule 2
-        start, is_retry = self.position or Position(), self._held_and_sent > 0
+        start, extras, sent = self.position or Position(), [], 0
+        if ticket.opened_at is None:  # rule 2
+            reports, extras = self._opening_report(now), self._opening_extras()
+            start, is_urgent = ticket.grant.position if reports else start, bool(reports)
+        else:
+            reports, is_urgent = self._reports(now)
+            sent = len(reports) - is_urgent
+        is_retry = self._held_and_sent > 0 or self._urgent_was_sent or ticket.opened_at is None
+        self._urgent_was_sent |= is_urgent
         packet = ticket.grant.seal_packet(
             ticket.packets_sent, ticket.epoch(now), start, reports, is_retry, extras
         )._replace(ack_key_ends=now + ACK_KEY_LIFE_S)
         ticket.packets_sent += 1  # rule 1
         ticket.remembered.append(packet)
         self._in_flight = packet
-        self._held_and_sent = max(self._held_and_sent, len(reports))
+        self._held_and_sent = max(self._held_and_sent, sent)
         self._packets.sent(now)
         return packet.datagram
 
@@ -174,15 +184,42 @@ class Vehicle:
             return self._declares
         return [*self._declares, Extra(wire.ACKNOWLEDGED, bytes(self.position))]
 
-    def _reports(self, now):
-        if self._path.is_testing and wire.PACKET_OVERHEAD_BYTES + len(self.held[0]) > SHORT_BYTES:
+    def _opening_report(self, now):
+        """Rule 9 lets an urgent report open a ticket, from a position that the held reports lead to."""
+        if not self.urgent or self._match(self.ticket.grant.position) is None:
             return []
-        return self.ticket.grant.one_packet_of(islice(self.held, self.due()), self._path.max_bytes(now))
+        fits = OPENING_PACKET_BYTES + len(self.urgent[0]) <= self._path.max_bytes(now)
+        return [self.urgent[0]] if fits else []
+
+    def _one_packet_of(self, count, now, *more):
+        reports = self.ticket.grant.one_packet_of(
+            chain(islice(self.held, count), more), self._path.max_bytes(now)
+        )
+        is_too_long = reports and wire.PACKET_OVERHEAD_BYTES + len(reports[0]) > SHORT_BYTES
+        return [] if self._path.is_testing and is_too_long else reports
+
+    def _reports(self, now):
+        """What the next packet carries, and whether the last of that is urgent."""
+        if not self.urgent:
+            return self._one_packet_of(self.due(), now), False
+        if not self._urgent_was_sent:
+            reports = self._one_packet_of(len(self.held), now, self.urgent[0])
+            if len(reports) > len(self.held):
+                return reports, True
+        reports = self._one_packet_of(self._held_and_sent, now, self.urgent[0])  # rule 9
+        return reports, len(reports) > self._held_and_sent
+
+    def _must_fence(self, now):
+        """Whether more than a packet of reports that were sent before would hold an urgent one up."""
+        waits = self.urgent and self.ticket.opened_at is not None
+        return waits and len(self._one_packet_of(self._held_and_sent, now)) < self._held_and_sent
 
     def _on_welcome(self, body, now):
         if body[0] == Outcome.GRANT:
             grant = Grant.parse(body[1:], now)
-            is_open = grant.position == self.position and not self._declares  # rule 2
+            if self.urgent and self.position is None:
+                self.position, self._held_and_sent = grant.position, 0
+            is_open = grant.position == self.position and not self._declares and not self.urgent  # rule 2
             self.ticket = Ticket(
                 grant, self._handshake.key_id, grant.clock, grant.position.next if is_open else None
             )
@@ -224,12 +261,19 @@ class Vehicle:
                 self._packets = Backoff()
 
     def _on_position(self, theirs):
-        saved, opening = self._match(theirs), self.ticket.opened_at is None
+        opening = self.ticket.opened_at is None
+        saved = self._match(theirs, self.urgent[0]) if self._urgent_was_sent else None
+        if is_urgent := saved is not None:
+            self.urgent.popleft()
+        else:
+            saved = self._match(theirs)
+        self._urgent_was_sent &= not is_urgent and not opening
         if saved is not None:  # rule 3
             for _ in range(saved):
                 self.held.popleft()
             self._held_and_sent -= saved
             self.position = theirs
+            saved += is_urgent
         elif opening:  # rule 4
             if self.position is not None:
                 self.mismatches += 1
@@ -238,19 +282,18 @@ class Vehicle:
         elif theirs.next >= self.position.next:  # rule 5
             self._drop_ticket()
         if opening:
-            self.ticket.opened_at = theirs.next
+            self.ticket.opened_at, self._held_and_sent = theirs.next, 0
         if saved or opening:
             self._packets, self._in_flight = Backoff(wait_s=self._first_retry_s), None
         if saved:
             self._between_handshakes_s = BETWEEN_HANDSHAKES_S
 
-    def _match(self, theirs):
-        """How many held reports lead to their position, or None if no number does."""
+    def _match(self, theirs, *last):
+        """How many held reports, followed by any `last`, lead to their position, or None."""
         ours = self.position
-        if ours is None or not 0 <= theirs.next - ours.next <= self._held_and_sent:
+        if ours is None or not 0 <= (saved := theirs.next - ours.next - len(last)) <= self._held_and_sent:
             return None
-        saved = theirs.next - ours.next
-        return saved if ours.after(*islice(self.held, saved)) == theirs else None
+        return saved if ours.after(*islice(self.held, saved), *last) == theirs else None
 
     def _on_expired(self, hint, now):
         packet = self._in_flight

@@ -22,7 +22,7 @@ extern "C" {
 
 /* All of one vehicle's memory. It holds keys, and must not be copied. */
 typedef struct {
-    uint64_t opaque[512];
+    uint64_t opaque[544];
 } wrenfield_vehicle;
 
 /* The fields of the file that `wrenfield enroll` writes. firmware/credentials.py converts it. */
@@ -102,6 +102,15 @@ wrenfield_status wrenfield_init(wrenfield_vehicle *vehicle, const wrenfield_cred
 
 /* On WRENFIELD_OK the report is in flash, and stays there until the group has proved that it has it. */
 wrenfield_status wrenfield_push(wrenfield_vehicle *vehicle, const uint8_t *report, size_t length);
+
+/* Urgent reports have a range of flash of their own, so that a full backlog cannot keep one out. Only the flash
+ * and `context` of this platform are used. Once it has been used, call this straight after every wrenfield_init,
+ * or some reports may be saved twice. */
+wrenfield_status wrenfield_init_urgent(wrenfield_vehicle *vehicle, const wrenfield_platform *flash);
+
+/* As wrenfield_push, but the report goes at once, and is saved ahead of any backlog. Several go in order, one in each
+ * round trip. Without wrenfield_init_urgent it gives WRENFIELD_FULL. */
+wrenfield_status wrenfield_push_urgent(wrenfield_vehicle *vehicle, const uint8_t *report, size_t length);
 
 /* Lets each report wait in flash for up to `span_ms`, so that several share a packet and an ack, which saves data.
  * At first none waits. wrenfield_send_now ends the wait of those that are held, as before the power goes off. */

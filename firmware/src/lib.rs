@@ -13,9 +13,7 @@ use core::{mem::MaybeUninit, panic::PanicInfo, slice, time::Duration};
 use credentials::Credentials;
 use platform::Platform;
 use private_key::Key;
-use vehicle::{
-    Acked, BusyReason, Damage, Event, FlashError, FlashOutbox, Outbox, Outcome, PushError,
-};
+use vehicle::{Acked, BusyReason, Damage, Event, FlashError, FlashOutbox, Outcome, PushError};
 
 /// What a `wrenfield_vehicle` really is.
 pub struct Vehicle {
@@ -26,7 +24,7 @@ pub struct Vehicle {
 }
 
 const _: () = assert!(
-    size_of::<Vehicle>() <= size_of::<[u64; 512]>() && align_of::<Vehicle>() <= align_of::<u64>()
+    size_of::<Vehicle>() <= size_of::<[u64; 544]>() && align_of::<Vehicle>() <= align_of::<u64>()
 );
 
 /// `wrenfield_status`: what a datagram meant or, if negative, why a call failed.
@@ -62,6 +60,27 @@ pub enum Status {
     ForeignFlash = -6,
 }
 
+impl From<FlashError> for Status {
+    fn from(error: FlashError) -> Self {
+        match error {
+            FlashError::Geometry => Self::BadGeometry,
+            FlashError::OtherSession(_) | FlashError::UnknownFormat => Self::ForeignFlash,
+            FlashError::NotWritten | FlashError::Unsteady => Self::FlashFailed,
+        }
+    }
+}
+
+impl From<Result<(), PushError<FlashError>>> for Status {
+    fn from(pushed: Result<(), PushError<FlashError>>) -> Self {
+        match pushed {
+            Ok(()) => Self::Ok,
+            Err(PushError::Length(_)) => Self::BadLength,
+            Err(PushError::Full) => Self::Full,
+            Err(PushError::Storage(_)) => Self::FlashFailed,
+        }
+    }
+}
+
 /// Takes up whatever the flash holds. If it fails, `vehicle` is left uninitialised.
 #[unsafe(no_mangle)]
 pub extern "C" fn wrenfield_init(
@@ -74,11 +93,7 @@ pub extern "C" fn wrenfield_init(
     };
     let outbox = match FlashOutbox::open(*platform, &credentials.certificate) {
         Ok(outbox) => outbox,
-        Err(FlashError::Geometry) => return Status::BadGeometry,
-        Err(FlashError::OtherSession(_) | FlashError::UnknownFormat) => {
-            return Status::ForeignFlash;
-        }
-        Err(FlashError::NotWritten | FlashError::Unsteady) => return Status::FlashFailed,
+        Err(error) => return error.into(),
     };
     vehicle.write(Vehicle {
         logic: vehicle::Vehicle::new(credentials, outbox),
@@ -97,12 +112,29 @@ pub unsafe extern "C" fn wrenfield_push(
     length: usize,
 ) -> Status {
     // SAFETY: the caller has promised it.
-    match vehicle.logic.push(unsafe { slice_at(report, length) }) {
-        Ok(()) => Status::Ok,
-        Err(PushError::Length(_)) => Status::BadLength,
-        Err(PushError::Full) => Status::Full,
-        Err(PushError::Storage(_)) => Status::FlashFailed,
-    }
+    let report = unsafe { slice_at(report, length) };
+    vehicle.logic.push(report).into()
+}
+
+/// Takes up a second range of flash, for urgent reports.
+#[unsafe(no_mangle)]
+pub extern "C" fn wrenfield_init_urgent(vehicle: &mut Vehicle, flash: &Platform) -> Status {
+    FlashOutbox::open(*flash, vehicle.logic.certificate())
+        .and_then(|outbox| vehicle.logic.set_urgent_outbox(outbox))
+        .map_or_else(Status::from, |()| Status::Ok)
+}
+
+/// # Safety
+/// `report` must point to `length` bytes.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn wrenfield_push_urgent(
+    vehicle: &mut Vehicle,
+    report: *const u8,
+    length: usize,
+) -> Status {
+    // SAFETY: the caller has promised it.
+    let report = unsafe { slice_at(report, length) };
+    vehicle.logic.push_urgent(report).into()
 }
 
 /// Lets reports wait for others to share their packet.
@@ -209,7 +241,7 @@ pub extern "C" fn wrenfield_next_deadline(vehicle: &Vehicle) -> u64 {
 /// How many reports await their acks.
 #[unsafe(no_mangle)]
 pub extern "C" fn wrenfield_pending(vehicle: &Vehicle) -> usize {
-    vehicle.logic.outbox().len()
+    vehicle.logic.pending()
 }
 
 /// Whether the last renumbering was because the group had lost reports.
@@ -221,7 +253,18 @@ pub extern "C" fn wrenfield_group_was_behind(vehicle: &Vehicle) -> bool {
 /// What failing flash has cost so far.
 #[unsafe(no_mangle)]
 pub extern "C" fn wrenfield_flash_damage(vehicle: &Vehicle) -> Damage {
-    vehicle.logic.outbox().damage()
+    let ours = vehicle.logic.outbox().damage();
+    let urgent = vehicle
+        .logic
+        .urgent_outbox()
+        .map(FlashOutbox::damage)
+        .unwrap_or_default();
+    Damage {
+        lost_reports: ours.lost_reports.saturating_add(urgent.lost_reports),
+        corrected_reads: ours.corrected_reads.saturating_add(urgent.corrected_reads),
+        failed_writes: ours.failed_writes.saturating_add(urgent.failed_writes),
+        ..ours
+    }
 }
 
 /// Nonzero while the oldest report needs a longer datagram than the path carries: that length.

@@ -20,6 +20,7 @@ enum { TX_FULL = 1, RX_FULL = 2, TX_AND_RX_ON = 3 };
 
 #define PSRAM ((uint8_t *)0x21000000)
 #define OUTBOX (PSRAM + SECTOR_BYTES)
+#define URGENT_OUTBOX (PSRAM + 64 * SECTOR_BYTES)
 enum { SECTOR_BYTES = 4096, SECTORS = 16 };
 enum { UNUSED_STACK = 0xa5 };
 
@@ -43,14 +44,14 @@ static void random_bytes(void *context, uint8_t *bytes, size_t length) {
 }
 
 static void flash_read(void *context, uint32_t address, uint8_t *bytes, size_t length) {
-    memcpy(bytes, OUTBOX + address, length);
+    memcpy(bytes, (uint8_t *)context + address, length);
 }
 
 static void flash_write(void *context, uint32_t address, const uint8_t *bytes, size_t length) {
-    for (size_t at = 0; at < length; at++) OUTBOX[address + at] &= bytes[at];
+    for (size_t at = 0; at < length; at++) ((uint8_t *)context)[address + at] &= bytes[at];
 }
 
-static void flash_erase(void *context, uint32_t address) { memset(OUTBOX + address, 0xff, SECTOR_BYTES); }
+static void flash_erase(void *context, uint32_t address) { memset((uint8_t *)context + address, 0xff, SECTOR_BYTES); }
 
 /* The element takes a public key, and answers 1 and the shared secret, or 0 alone. */
 static bool agree(void *context, const uint8_t peer[32], uint8_t shared[32]) {
@@ -66,6 +67,7 @@ const wrenfield_credentials *const board_credentials = (const wrenfield_credenti
 wrenfield_platform board_platform(void) {
     static const uint8_t no_key[32];
     return (wrenfield_platform){
+        .context = OUTBOX,
         .random = random_bytes,
         .flash_read = flash_read,
         .flash_write = flash_write,
@@ -75,6 +77,13 @@ wrenfield_platform board_platform(void) {
         .write_bytes = 8,
         .agree = memcmp(board_credentials->private_key, no_key, sizeof no_key) ? NULL : agree,
     };
+}
+
+wrenfield_platform board_urgent_flash(void) {
+    wrenfield_platform flash = board_platform();
+    flash.context = URGENT_OUTBOX;
+    flash.sectors = 4;
+    return flash;
 }
 
 /* The counter wraps after 497 days, and the library's clock must never go back. */

@@ -142,6 +142,17 @@ assert tracker.wait_for("seconds") >= 2**32 // 100, "its clock went back as the 
 tracker.has_coverage = True
 tracker.report(1)
 
+# An urgent report overtakes a backlog, even across a reset.
+tracker.has_coverage = False
+tracker.reports.append("!SOS")
+tracker.queue(40)
+tracker.console.sendall(b"!SOS\n")
+tracker.wait_for("queued")
+tracker.monitor.sendall(b"system_reset\n")
+assert tracker.wait_for("booted") == 41
+tracker.has_coverage = True
+tracker.report(1)
+
 # The group saves some of these, but the tracker cannot know which.
 tracker.hears = False
 tracker.queue(40)

@@ -1,4 +1,5 @@
-/* A tracker for a Cortex-M4 with no operating system. Each line that arrives on its console is a report.
+/* A tracker for a Cortex-M4 with no operating system. Each line that arrives on its console is a report,
+ * and an urgent one if it starts with "!".
  * Datagrams go through a modem on a second serial port, framed as in SLIP (RFC 1055). The modem
  * sends an empty frame when it has found coverage. */
 
@@ -66,7 +67,8 @@ static void on_console_byte(uint8_t byte) {
     static size_t length;
     if (byte == '\n') {
         /* A line that is too long is refused, as an empty one is. */
-        wrenfield_status status = wrenfield_push(&vehicle, report, length > sizeof report ? 0 : length);
+        wrenfield_status status = (report[0] == '!' ? wrenfield_push_urgent : wrenfield_push)(
+            &vehicle, report, length > sizeof report ? 0 : length);
         console_say(status == WRENFIELD_OK ? "queued" : "warning", status);
         length = 0;
     } else if (length < sizeof report) {
@@ -77,8 +79,9 @@ static void on_console_byte(uint8_t byte) {
 }
 
 int main(void) {
-    const wrenfield_platform platform = board_platform();
+    const wrenfield_platform platform = board_platform(), urgent_flash = board_urgent_flash();
     if (wrenfield_init(&vehicle, board_credentials, &platform) != WRENFIELD_OK) wrenfield_panic();
+    if (wrenfield_init_urgent(&vehicle, &urgent_flash) != WRENFIELD_OK) wrenfield_panic();
     wrenfield_hold_for(&vehicle, HOLD_MS);
     console_say("booted", wrenfield_pending(&vehicle));
     for (uint8_t byte;;) {

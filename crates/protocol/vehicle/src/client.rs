@@ -137,7 +137,7 @@ impl<O: Outbox<Error = io::Error>, K: PrivateKey> Client<O, K> {
     pub fn flush(&mut self, patience: Duration) -> Result<(), ClientError> {
         self.vehicle.send_now();
         let mut progressed = Instant::now();
-        while !self.vehicle.outbox().is_empty() {
+        while self.vehicle.pending() > 0 {
             let Some(left) = patience.checked_sub(progressed.elapsed()) else {
                 return Err(self.stalled(patience));
             };
@@ -155,7 +155,7 @@ impl<O: Outbox<Error = io::Error>, K: PrivateKey> Client<O, K> {
         }
         ClientError::Stalled {
             group: self.uplink.address(),
-            unacknowledged: self.vehicle.outbox().len(),
+            unacknowledged: self.vehicle.pending(),
             patience,
         }
     }

@@ -65,6 +65,8 @@ pub struct Acked {
     pub outcome: Outcome,
     /// The sequence numbers of the reports that it erased from the front of the outbox.
     pub released: Range<u64>,
+    /// Whether the last of those was an urgent report, from that outbox.
+    pub was_urgent: bool,
     /// Set if the vehicle had to adopt the group's position.
     pub renumbered: Option<Renumbered>,
     /// How many reports, next after those, the outbox could not read and the group does not have. They are

@@ -47,7 +47,7 @@ pub(crate) struct Flight {
     gaps: u8,
     /// While packets are in flight, when to give up on them. Otherwise, the end of a pause of its own choosing.
     timer: Duration,
-    /// The end of the pause that a server asked for. Nothing cuts it short.
+    /// The end of the pause that a server asked for. Only an urgent report cuts it short.
     retry_at: Duration,
 }
 
@@ -63,6 +63,8 @@ pub(crate) struct Packet {
     pub sent_at: Duration,
     /// Every report before its first had been acknowledged, so the shard can have no gap before it.
     pub leads: bool,
+    /// Its last report is an urgent one, so its end is not one that the outbox leads to.
+    pub is_urgent: bool,
     /// A Busy for it has been obeyed, so copies of that ack cannot keep the vehicle quiet.
     pub was_refused: bool,
     pub load: Load,
@@ -147,7 +149,8 @@ impl Flight {
 
     /// The furthest position among `seqs` at which some packet ends.
     pub fn last_end_within(&self, seqs: RangeInclusive<u64>) -> Option<Position> {
-        let ends = self.packets.iter().map(|packet| packet.expected.end);
+        let packets = self.packets.iter().filter(|packet| !packet.is_urgent);
+        let ends = packets.map(|packet| packet.expected.end);
         ends.filter(|end| seqs.contains(&end.next))
             .max_by_key(|end| end.next)
     }
@@ -198,9 +201,21 @@ impl Flight {
 
     /// Cuts short a wait that silence earned, but not one that a server asked for.
     pub fn link_is_back(&mut self) {
-        if self.silence != Backoff::NONE {
+        if self.silence != Backoff::NONE || self.path.is_testing() {
             (self.silence, self.path) = (Backoff::NONE, Path::default());
             self.go_back();
+        }
+    }
+
+    pub fn is_out_of_coverage(&self) -> bool {
+        self.silence.is_out_of_coverage()
+    }
+
+    /// Ends any pause that other reports have earned, for an urgent one.
+    pub fn make_way(&mut self) {
+        (self.retry_at, self.refusals) = (Duration::ZERO, Backoff::NONE);
+        if self.is_empty() {
+            self.timer = Duration::ZERO;
         }
     }
 

@@ -95,6 +95,12 @@ impl Handshakes {
         }
     }
 
+    pub fn is_out_of_coverage(&self) -> bool {
+        self.pending
+            .as_ref()
+            .is_some_and(|it| it.silence.is_out_of_coverage())
+    }
+
     pub fn reports_saved(&mut self) {
         self.fruitless = Backoff::NONE;
     }

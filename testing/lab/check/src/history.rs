@@ -22,6 +22,16 @@ pub(crate) struct History<'a> {
     pub(crate) payload_bytes: u64,
     /// Where the session must stand after none, one, two ... of this run's reports.
     positions: Vec<Position>,
+    /// How many of this run's reports come before each urgent one. It is the vehicle's word, to which all else is held.
+    urgent_places: Vec<u64>,
+}
+
+/// The counter of the report that has `place` others before it.
+fn counter_at(urgent_places: &[u64], place: u64) -> u64 {
+    match urgent_places.binary_search(&place) {
+        Ok(nth) => workload::FIRST_URGENT_COUNTER + nth as u64,
+        Err(urgent) => place - urgent as u64,
+    }
 }
 
 /// An ack, with what it answers.
@@ -57,10 +67,14 @@ impl<'a> History<'a> {
         let mut sessions = Vec::new();
         let (mut due, mut sent) = (0, Highest::default());
         let (mut packets, mut answers) = (Vec::new(), Vec::new());
+        let mut urgent_places = Vec::new();
         for &Item { at, ref what, .. } in seen {
             match what {
                 Seen::Enrolled(session) => sessions.push(*session),
                 Seen::Due { .. } => due += 1,
+                Seen::UrgentAcked { after } => {
+                    urgent_places.push(after.saturating_add(urgent_places.len() as u64));
+                }
                 Seen::Sent(packet) => {
                     packets.push((at, packet));
                     if packet.reports > 0 {
@@ -123,10 +137,11 @@ impl<'a> History<'a> {
             .filter(|_| !context.founded);
         let mut positions = vec![opening.unwrap_or_default()];
         let (mut buffer, mut payload_bytes) = ([0; _], 0);
-        for counter in 0..due {
+        for place in 0..due + urgent_places.len() as u64 {
+            let counter = counter_at(&urgent_places, place);
             let report = context.workload.payload(vehicle, counter, &mut buffer);
             payload_bytes += report.len() as u64;
-            positions.push(positions[counter as usize].after(report));
+            positions.push(positions[place as usize].after(report));
         }
         Ok(Self {
             vehicle,
@@ -137,7 +152,16 @@ impl<'a> History<'a> {
             acknowledged,
             payload_bytes,
             positions,
+            urgent_places,
         })
+    }
+
+    /// The counter of the report that belongs at `seq`, unless that is of an earlier run.
+    pub(crate) fn counter_of(&self, seq: u64) -> Option<u64> {
+        Some(counter_at(
+            &self.urgent_places,
+            seq.checked_sub(self.first_seq())?,
+        ))
     }
 
     /// The sequence number of this run's first report.

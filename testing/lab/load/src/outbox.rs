@@ -7,7 +7,7 @@ use std::{io, ops::Range};
 
 use vehicle::{Outbox, PushError};
 use wire::{MAX_REPORT_BYTES, Position, SignedHandshakeKey};
-use workload::{Vehicle, Workload};
+use workload::{FIRST_URGENT_COUNTER, Vehicle, Workload};
 
 pub struct CountingOutbox<'a> {
     workload: &'a Workload,
@@ -25,6 +25,13 @@ impl<'a> CountingOutbox<'a> {
             counters: 0..0,
             position: None,
             handshake_key: None,
+        }
+    }
+
+    pub fn urgent(workload: &'a Workload, vehicle: Vehicle) -> Self {
+        Self {
+            counters: FIRST_URGENT_COUNTER..FIRST_URGENT_COUNTER,
+            ..Self::new(workload, vehicle)
         }
     }
 

@@ -44,6 +44,8 @@ pub enum Action {
     Rebind,
     Offline {
         backlog: u32,
+        /// It makes an urgent report as it returns.
+        urgent: bool,
     },
     Reboot,
     Pace {
@@ -222,6 +224,7 @@ impl Action {
             "rebind" => Self::Rebind,
             "offline" => Self::Offline {
                 backlog: keys.optional("backlog")?.unwrap_or(0),
+                urgent: keys.optional("urgent")?.unwrap_or(false),
             },
             "reboot" => Self::Reboot,
             "pace" => Self::Pace {

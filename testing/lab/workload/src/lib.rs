@@ -27,7 +27,7 @@ pub use cluster::{Cluster, Site};
 pub use event::{Action, ClockOf, Disk, Event, JunkKind, SlowNet, StopHow};
 pub use fleet::{Arrivals, Group, QueryStream, Vehicle, VehicleFilter};
 pub use link::{Link, LinkOverride};
-pub use payload::{Bucket, Content, PayloadBuffer, payload_owner};
+pub use payload::{Bucket, Content, FIRST_URGENT_COUNTER, PayloadBuffer, payload_owner};
 pub use servers::{ServerName, Servers};
 pub use timeline::{Newest, Phase, Run, Step, Target, Timeline};
 pub use wan::{SiteLink, SiteLinkOverride, Wan};

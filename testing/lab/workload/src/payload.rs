@@ -17,6 +17,9 @@ const HEADER_BYTES: usize = 16;
 const MAX_BYTES: usize = 1024;
 const PAYLOAD_STREAM: u64 = 2;
 
+/// A vehicle's urgent reports are counted apart, from here.
+pub const FIRST_URGENT_COUNTER: u64 = 1 << 32;
+
 /// Room for any payload.
 pub type PayloadBuffer = [u8; MAX_BYTES];
 

@@ -15,4 +15,5 @@ mod radio_bill;
 mod radios;
 mod rekeys;
 mod roots;
+mod urgent;
 mod world;

@@ -79,6 +79,7 @@ pub struct World {
     pub group: Group,
     pub vehicle: Vehicle<MemoryOutbox>,
     pub pushed: Vec<Vec<u8>>,
+    pushed_urgent: Vec<Vec<u8>>,
     pub sent: Vec<Transmission>,
     pub received: Vec<Vec<u8>>,
     pub events: Vec<Event>,
@@ -101,6 +102,7 @@ impl World {
             vehicle: Vehicle::new(group.enroll(), MemoryOutbox::new(usize::MAX)),
             group,
             pushed: Vec::new(),
+            pushed_urgent: Vec::new(),
             sent: Vec::new(),
             received: Vec::new(),
             events: Vec::new(),
@@ -136,6 +138,12 @@ impl World {
         self.waiting.push_back((self.now, report.to_vec()));
     }
 
+    /// It must be unlike every report that is not urgent.
+    pub fn push_urgent(&mut self, report: &[u8]) {
+        self.vehicle.push_urgent(report).unwrap();
+        self.pushed_urgent.push(report.to_vec());
+    }
+
     pub fn report_every(&mut self, gap: Duration, count: usize) {
         for _ in 0..count {
             self.push(100);
@@ -153,8 +161,12 @@ impl World {
 
     pub fn reboot(&mut self) {
         let placeholder = Vehicle::new(self.group.enroll(), MemoryOutbox::new(0));
+        let urgent = self.vehicle.take_urgent_outbox();
         let (credentials, outbox) = std::mem::replace(&mut self.vehicle, placeholder).into_parts();
         self.vehicle = Vehicle::new(credentials, outbox);
+        if let Some(urgent) = urgent {
+            self.vehicle.set_urgent_outbox(urgent).unwrap();
+        }
     }
 
     pub fn run_for(&mut self, span: Duration) {
@@ -165,7 +177,7 @@ impl World {
     /// Runs until the outbox is empty, and says how long that took.
     pub fn drain(&mut self) -> Duration {
         let began = self.now;
-        while !self.vehicle.outbox().is_empty() {
+        while self.vehicle.pending() > 0 {
             assert!(
                 self.step(began + secs(300)),
                 "seed {}: the outbox never emptied",
@@ -177,8 +189,11 @@ impl World {
 
     pub fn assert_all_saved_once(&mut self) {
         self.drain();
+        let saved = self.group.session.saved.iter().cloned();
+        let (urgent, others): (Vec<_>, Vec<_>) =
+            saved.partition(|it| self.pushed_urgent.contains(it));
         assert!(
-            self.group.session.saved == self.pushed,
+            others == self.pushed && urgent == self.pushed_urgent,
             "seed {}: saved is not what was pushed",
             self.seed
         );
@@ -212,10 +227,13 @@ impl World {
             .handle_datagram(self.now, &mut self.rng, datagram)
             .unwrap();
         if let Event::Acked(Acked {
-            released, outcome, ..
+            released,
+            outcome,
+            was_urgent,
+            ..
         }) = &event
         {
-            for seq in released.clone() {
+            for seq in released.start..released.end - u64::from(*was_urgent) {
                 let (pushed_at, report) = self.waiting.pop_front().unwrap();
                 let is_saved = self.group.session.saved.get(seq as usize) == Some(&report);
                 assert!(

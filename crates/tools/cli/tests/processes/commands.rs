@@ -124,6 +124,28 @@ fn lines_sent_while_the_group_is_down_are_delivered_by_the_next_send() {
 }
 
 #[test]
+fn an_urgent_line_is_saved_before_the_backlog_by_whichever_run_finds_the_group() {
+    let group = Group::new();
+    group.run("enroll van");
+    let nowhere = std::net::UdpSocket::bind("127.0.0.1:0").unwrap();
+    let send = format!(
+        "send van --to {} --patience 1",
+        nowhere.local_addr().unwrap()
+    );
+    let mut lines = Vec::from_iter((0..3000).map(|it| format!("position {it}")));
+    let input = lines.join("\n") + "\nSOS 1\nSOS 2\n";
+    let said = group.start(&format!("{send} --urgent SOS"), &input).fails();
+    assert_mentions(&said, &["3002 reports are still", "the 3,002 lines"]);
+
+    // The next run need not know that any was urgent.
+    group.start("send van --hold 600", "parked\n").succeeds();
+
+    lines.splice(..0, ["SOS 1", "SOS 2"].map(String::from));
+    lines.push("parked".into());
+    assert_eq!(group.query("van"), lines);
+}
+
+#[test]
 fn send_keeps_all_of_its_input_while_out_of_coverage_and_counts_it_when_it_is_delivered() {
     let group = Group::new();
     group.run("enroll van");

@@ -10,16 +10,20 @@ use crate::{
 
 pub(super) fn check_vehicle(context: &RunContext, history: &History, findings: &mut Findings) {
     let (mut due, mut acked) = (Vec::new(), 0);
+    let mut urgent = std::collections::VecDeque::new();
     for item in history.seen {
         match item.what {
+            Seen::UrgentDue => urgent.push_back(item.at),
+            Seen::UrgentAcked { .. } if item.at <= context.end => _ = urgent.pop_front(),
             Seen::Due { .. } => due.push(item.at),
             Seen::Acked { reports } if item.at <= context.end => acked = reports.max(acked),
             _ => {}
         }
     }
     findings.examined(Check::AllAcknowledged, due.len());
-    if let Some(&oldest) = due.get(acked as usize) {
-        let (left, oldest) = (due.len() as u64 - acked, context.clock(oldest));
+    if let Some(&oldest) = due.get(acked as usize).or(urgent.front()) {
+        let left = (due.len() + urgent.len()) as u64 - acked;
+        let oldest = context.clock(oldest);
         let evidence = format!(
             "it still held {left} of its reports when the drain ended, the oldest due at {oldest}"
         );

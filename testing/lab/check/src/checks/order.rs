@@ -55,7 +55,7 @@ fn not_as_sent(
     }: &Returned,
     by: Time,
 ) -> Option<String> {
-    let expected = seq.checked_sub(history.first_seq())?;
+    let expected = history.counter_of(seq)?;
     let mut buffer = [0; _];
     match counter.filter(|&counter| {
         digest

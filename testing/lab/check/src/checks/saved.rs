@@ -164,8 +164,11 @@ fn check_acks(context: &RunContext, history: &History, findings: &mut Findings) 
     }
 
     // The vehicle's library is part of the product too: it must keep a report until it has the ack.
+    let mut urgent = 0;
     for item in history.seen {
-        if let Seen::Acked { reports } = item.what
+        urgent += u64::from(matches!(item.what, Seen::UrgentAcked { .. }));
+        if let Seen::Acked { reports } | Seen::UrgentAcked { after: reports } = item.what
+            && let reports = reports.saturating_add(urgent)
             && history.first_seq().saturating_add(reports) > history.acknowledged.by(item.at)
         {
             let evidence = format!(

@@ -50,6 +50,8 @@ pub struct Figures {
     pub wait_ms: ByClass<Summary>,
     /// Without the reports whose vehicle lost a datagram to the link's `loss` while they waited.
     pub wait_ms_without_loss: ByClass<Summary>,
+    /// Urgent reports are in no other figure.
+    pub urgent_wait_ms: Summary,
     pub query_ms: Queries,
     /// With `#` for each number in the message.
     pub query_errors_by_reason: BTreeMap<String, u64>,
@@ -203,6 +205,7 @@ impl Tally {
             backlog_cleared_s: waits.backlog_cleared().map(|took| took.as_secs_f64()),
             lowest_acks_per_s: (1..context.workload.duration.as_secs()).map(acks_in).min(),
             wait_ms: waits.all.summaries(),
+            urgent_wait_ms: waits.urgent.summary(),
             wait_ms_without_loss: waits.without_loss.summaries(),
             query_ms: Queries {
                 count: traffic.queries,

@@ -48,7 +48,7 @@ impl Traffic {
                 }) => {
                     self.add_datagram(bytes);
                     if reports == 1 {
-                        let counter = first_seq.saturating_sub(history.first_seq());
+                        let counter = history.counter_of(first_seq).unwrap_or(0);
                         let report = context.workload.payload_len(history.vehicle, counter);
                         self.overheads
                             .add(u32::from(bytes).saturating_sub(report as u32));

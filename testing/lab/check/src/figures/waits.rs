@@ -41,6 +41,7 @@ pub struct Second {
 pub(super) struct Waits {
     pub(super) all: ByClass<Distribution>,
     pub(super) without_loss: ByClass<Distribution>,
+    pub(super) urgent: Distribution,
     seconds: Vec<SecondTally>,
     first_return: Option<Time>,
     last_backlog_ack: Option<Time>,
@@ -61,6 +62,7 @@ struct SecondTally {
 #[derive(Default)]
 struct Queue {
     due: VecDeque<Time>,
+    urgent: VecDeque<Time>,
     acked: u64,
     offline: bool,
     in_backlog: bool,
@@ -94,6 +96,11 @@ impl Waits {
                         self.add_wait(context, &queue, due, at);
                     }
                 }
+                Seen::UrgentDue => queue.urgent.push_back(at),
+                Seen::UrgentAcked { .. } => {
+                    let due = queue.urgent.pop_front().unwrap_or(at);
+                    self.urgent.add_time(at.since(due));
+                }
                 Seen::Welcomed if at >= context.zero => self.second(context, at).handshakes += 1,
                 Seen::Lost => queue.last_loss = Some(at),
                 Seen::Offline => (queue.offline, queue.in_backlog) = (true, true),
@@ -112,6 +119,7 @@ impl Waits {
             .due
             .iter()
             .for_each(|&due| self.add_wait(context, &queue, due, context.end));
+        (queue.urgent.iter()).for_each(|&due| self.urgent.add_time(context.end.since(due)));
         self.backlog_remains |= queue.in_backlog && !queue.due.is_empty();
     }
 
@@ -154,6 +162,7 @@ impl Waits {
 
     pub(super) fn merge(&mut self, other: Self) {
         self.all.merge(&other.all);
+        self.urgent.merge(&other.urgent);
         self.without_loss.merge(&other.without_loss);
         for (nth, theirs) in other.seconds.iter().enumerate() {
             let ours = self.nth_second(nth);

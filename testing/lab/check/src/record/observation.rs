@@ -51,6 +51,12 @@ pub enum Seen {
     },
     /// Its session was read. Dated when the query began, no later than when the request was sent.
     Query(Box<Query>),
+    /// Its next urgent report fell due.
+    UrgentDue,
+    /// It has let go of its oldest urgent report, which it says was saved after this many of the others.
+    UrgentAcked {
+        after: u64,
+    },
 }
 
 /// Tells apart the keys that one session has had.

@@ -45,6 +45,15 @@ impl Verdict {
                 number(it.router_dropped_bulk.map(|count| count as f64)),
             ),
         ];
+        if it.urgent_wait_ms.count > 0 {
+            lines.push(format!(
+                "urgent:   {} reports; p50 {} ms, p99 {}, max {}",
+                whole(it.urgent_wait_ms.count),
+                number(it.urgent_wait_ms.p50),
+                number(it.urgent_wait_ms.p99),
+                number(it.urgent_wait_ms.max),
+            ));
+        }
         let reasons = it.query_errors_by_reason.iter();
         if let Some((reason, &count)) = reasons.max_by_key(|(_, count)| **count) {
             lines.push(format!(

@@ -44,9 +44,15 @@ impl Worker<'_> {
                     .schedule
                     .set_pace(pace.current().copied().unwrap_or(1.0), step.at);
             }
-            Action::Offline { backlog } => {
+            Action::Offline { backlog, urgent } => {
                 member.has_backlog = true;
                 self.go_or_return(seat, step, backlog, at);
+                if urgent
+                    && step.phase == Phase::Undo
+                    && self.members[seat as usize].starts.is_none()
+                {
+                    self.make_urgent_report(seat, at);
+                }
                 self.members[seat as usize].note_if_caught_up();
             }
             Action::Rebind => member.rebind(),

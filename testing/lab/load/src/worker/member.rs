@@ -5,6 +5,7 @@ use std::{
     time::Duration,
 };
 
+use vehicle::Outbox;
 use wire::Credentials;
 use workload::{Link, Newest, Workload};
 
@@ -76,11 +77,17 @@ impl<'a> Member<'a> {
 
     /// What it would send next, if that is not a fresh report.
     pub fn chore(&self) -> Option<Chore> {
-        if self.has_backlog {
+        if self.has_urgent() {
+            None
+        } else if self.has_backlog {
             Some(Chore::Backlog)
         } else {
             (!self.vehicle.is_connected()).then_some(Chore::Handshake)
         }
+    }
+
+    pub fn has_urgent(&self) -> bool {
+        self.vehicle.pending() > self.vehicle.outbox().len()
     }
 
     pub fn note_if_caught_up(&mut self) {
@@ -101,8 +108,12 @@ impl<'a> Member<'a> {
 
     pub fn rebooted(mut self) -> Self {
         self.rebind();
+        let urgent = self.vehicle.take_urgent_outbox();
         let (credentials, outbox) = self.vehicle.into_parts();
         let mut vehicle = boot(credentials, outbox);
+        if let Some(urgent) = urgent {
+            vehicle.set_urgent_outbox(urgent).expect("it cannot fail");
+        }
         if self.starts.is_none() {
             vehicle.connect();
         }

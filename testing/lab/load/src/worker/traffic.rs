@@ -11,6 +11,7 @@ use crate::{
     assignment::Seat,
     decoder::AckKey,
     link::{Fate, Way},
+    outbox::CountingOutbox,
 };
 
 impl Worker<'_> {
@@ -92,6 +93,27 @@ impl Worker<'_> {
         self.unacknowledged += 1;
     }
 
+    pub(super) fn make_urgent_report(&mut self, seat: Seat, due: Time) {
+        let (member, workload) = (&mut self.members[seat as usize], self.world.workload);
+        if member.vehicle.urgent_outbox().is_none() {
+            let outbox = CountingOutbox::urgent(workload, member.number);
+            member
+                .vehicle
+                .set_urgent_outbox(outbox)
+                .expect("it cannot fail");
+        }
+        let counter = member
+            .vehicle
+            .urgent_outbox()
+            .map_or(0, |it| it.counters().end);
+        let buffer = &mut [0; MAX_REPORT_BYTES];
+        let report = workload.payload(member.number, counter, buffer);
+        member.vehicle.push_urgent(report).expect("it fits");
+        self.record.vehicle(due, member.number, &Seen::UrgentDue);
+        self.tally.due += 1;
+        self.unacknowledged += 1;
+    }
+
     fn transmit_or_put_off(&mut self, seat: Seat, now: Time) {
         let member = &self.members[seat as usize];
         let is_due = |at| at <= now.since(self.origin);
@@ -120,7 +142,7 @@ impl Worker<'_> {
         let member = &self.members[seat as usize];
         let way = Way::ToRouter {
             from: member.address,
-            is_bulk: member.has_backlog,
+            is_bulk: member.has_backlog && !member.has_urgent(),
         };
         let fate = self.cross_link(seat, way, datagram, now);
 
@@ -222,6 +244,10 @@ impl Worker<'_> {
                 let reports = member.vehicle.outbox().counters().start;
                 self.record
                     .vehicle(now, member.number, &Seen::Acked { reports });
+                if acked.was_urgent {
+                    let seen = Seen::UrgentAcked { after: reports };
+                    self.record.vehicle(now, member.number, &seen);
+                }
                 member.note_if_caught_up();
                 self.tally.acked += acked.released.end - acked.released.start;
                 self.unacknowledged -= acked.released.end - acked.released.start;

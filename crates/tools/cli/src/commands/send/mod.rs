@@ -12,10 +12,12 @@ use std::{
 use anyhow::{Context, anyhow};
 use authority::{Name, Paths};
 use sender::{OUTBOX_LINES, Sender};
-use vehicle::{Client, Credentials, DiskOutbox, Outbox};
+use vehicle::{Client, ClientError, Credentials, DiskOutbox, Outbox};
 
 use super::seconds;
 use crate::{group::local_members, text::count};
+
+const URGENT_LINES: usize = 256;
 
 /// Send each line of standard input as a report, and exit once all are acknowledged
 ///
@@ -38,6 +40,9 @@ pub struct Send {
     /// Let a line wait this long for others to share its packet, which saves data. The end of the input ends the wait
     #[arg(long, value_name = "SECONDS", value_parser = seconds)]
     hold: Option<Duration>,
+    /// Lines that start with this are urgent: each goes at once, and is saved ahead of any earlier lines that still wait
+    #[arg(long, value_name = "PREFIX", value_parser = clap::builder::NonEmptyStringValueParser::new())]
+    urgent: Option<String>,
 }
 
 impl Send {
@@ -61,17 +66,25 @@ impl Send {
             &credentials.certificate,
             OUTBOX_LINES,
         )?;
-        let left_earlier = outbox.len() as u64;
-        if !outbox.is_empty() {
+        let mut client = Client::to_any(&to[..], credentials, outbox)?;
+        let vehicle = client.vehicle_mut();
+        vehicle.hold_for(self.hold.unwrap_or_default());
+        let urgent = file.with_extension("outbox").join("urgent");
+        if self.urgent.is_some() || urgent.exists() {
+            let outbox = DiskOutbox::open(urgent, vehicle.certificate(), URGENT_LINES)?;
+            vehicle
+                .set_urgent_outbox(outbox)
+                .map_err(ClientError::Outbox)?;
+        }
+        let left_earlier = vehicle.pending() as u64;
+        if left_earlier > 0 {
             eprintln!(
                 "first sending {} that an earlier run left in the outbox",
                 count(left_earlier, "report")
             );
         }
 
-        let mut client = Client::to_any(&to[..], credentials, outbox)?;
-        client.vehicle_mut().hold_for(self.hold.unwrap_or_default());
-        let mut sender = Sender::new(client, self.patience);
+        let mut sender = Sender::new(client, self.patience, self.urgent);
         let sent = sender.send_all();
         if sender.lost > 0 {
             let loss = format!(

@@ -26,6 +26,7 @@ const BUSY_STEP: Duration = Duration::from_millis(20);
 pub struct Sender {
     pub client: Client<DiskOutbox>,
     patience: Duration,
+    urgent_prefix: Option<String>,
     /// `None` once it has ended.
     input: Option<Receiver<anyhow::Result<Vec<u8>>>>,
     ready: VecDeque<Vec<u8>>,
@@ -40,10 +41,15 @@ pub struct Sender {
 }
 
 impl Sender {
-    pub fn new(client: Client<DiskOutbox>, patience: Duration) -> Self {
+    pub fn new(
+        client: Client<DiskOutbox>,
+        patience: Duration,
+        urgent_prefix: Option<String>,
+    ) -> Self {
         Self {
             client,
             patience,
+            urgent_prefix,
             input: Some(read_lines()),
             ready: VecDeque::new(),
             untaken: None,
@@ -97,11 +103,16 @@ impl Sender {
     }
 
     fn has_room(&self) -> bool {
-        self.held() + self.ready.len() <= OUTBOX_LINES
+        let ordinary = self.ready.iter().take_while(|it| !self.is_urgent(it));
+        self.client.vehicle().outbox().len() + ordinary.count() <= OUTBOX_LINES
+    }
+
+    fn is_urgent(&self, line: &[u8]) -> bool {
+        (self.urgent_prefix.as_ref()).is_some_and(|it| line.starts_with(it.as_bytes()))
     }
 
     fn held(&self) -> usize {
-        self.client.vehicle().outbox().len()
+        self.client.vehicle().pending()
     }
 
     /// Makes up to a batch of lines ready, waiting only for the first.
@@ -122,16 +133,24 @@ impl Sender {
 
     /// Says whether it took any line.
     fn take(&mut self) -> bool {
-        let lines = match self.ready.len() {
-            0 => return false,
-            BATCH_LINES => BATCH_LINES,
-            _ => 1,
-        };
+        if self.ready.is_empty() {
+            return false;
+        }
         let before = self.held();
-        let (taken, pushed) = self
-            .client
-            .vehicle_mut()
-            .push_all(self.ready.range(..lines));
+        let ordinary = self
+            .ready
+            .iter()
+            .take_while(|it| !self.is_urgent(it))
+            .count();
+        let vehicle = self.client.vehicle_mut();
+        let (taken, pushed) = match ordinary {
+            0 => {
+                let pushed = vehicle.push_urgent(&self.ready[0]);
+                (pushed.is_ok().into(), pushed)
+            }
+            BATCH_LINES => vehicle.push_all(&self.ready),
+            _ => vehicle.push_all(self.ready.front()),
+        };
         self.ready.drain(..taken);
         self.taken += taken as u64;
         match pushed {

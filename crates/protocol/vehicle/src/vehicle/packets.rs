@@ -1,0 +1,250 @@
+//! Which reports and extras go in the next packet.
+
+use core::{ops::Range, time::Duration};
+
+use rand::CryptoRng;
+use wire::{
+    Age, Buffer, Expected, Extra, Extras, ExtrasBuf, Features, PACKET_OVERHEAD_BYTES, Packer,
+    PacketWriter, Position, PrivateKey, SHORT_PACKET_BYTES,
+};
+
+use super::{Stage, Vehicle};
+use crate::{Outbox, Sent, Transmit, flight::Packet, keys::Keys};
+
+/// A short packet gives its age only from this many seconds away, so that a retry costs no more bytes than the first try.
+const AWAY_WORTH_TELLING: u8 = 15;
+/// More than an opening packet's extras take.
+const OPENING_EXTRAS_BYTES: usize = 32;
+
+/// What a packet has been given.
+struct Filled {
+    end: Position,
+    /// Whether its last report is the urgent one.
+    is_urgent: bool,
+}
+
+impl<O: Outbox, K: PrivateKey> Vehicle<O, K> {
+    /// The outbox's reports that are neither acknowledged nor in flight, and may be sent.
+    pub(super) fn unsent(&self) -> Range<u64> {
+        let front = self.held().start;
+        let first = self.flight.resume_at().map_or(front, |it| it.max(front));
+        let end = match self.is_urgent_in_doubt() {
+            true => self.sent_end,
+            false => front + self.due_in_outbox() as u64,
+        };
+        let keys = self.keys.as_ref().filter(|_| self.stage == Stage::Open);
+        first..keys.map_or(first, |keys| end.min(self.hole).min(keys.seq_limit()))
+    }
+
+    pub(super) fn packet_due_at(&self) -> Option<Duration> {
+        let is_wanted = match (self.stage, self.unsent()) {
+            (Stage::Opening, _) => self.flight.is_empty(),
+            (Stage::Open, unsent) if self.has_urgent() => unsent.start <= self.sent_end,
+            (_, unsent) => !unsent.is_empty(),
+        };
+        self.flight.room_at().filter(|_| is_wanted)
+    }
+
+    #[inline(never)] // Firmware's stack is deepest while the caller checks a signature.
+    pub(super) fn poll_packet(
+        &mut self,
+        now: Duration,
+        rng: &mut impl CryptoRng,
+        out: &mut Buffer,
+    ) -> Option<Transmit> {
+        self.packet_due_at().filter(|at| *at <= now)?;
+        let (front, unsent, is_opening) = (
+            self.held().start,
+            self.unsent(),
+            self.stage == Stage::Opening,
+        );
+        let opens_at = self
+            .urgent
+            .as_ref()
+            .and_then(|it| it.opens_at)
+            .filter(|_| is_opening);
+        let start = opens_at.or_else(|| self.position_at(unsent.start));
+        let (Some(header), Some(start)) = (self.keys.as_mut()?.next_header(now), start) else {
+            self.close(now);
+            return None;
+        };
+
+        let limit = self.flight.path.limit(now);
+        let is_falling_behind = |vehicle: &Self, sent_end| {
+            let unsent = unsent.end.saturating_sub(sent_end);
+            vehicle.trend.is_falling_behind(unsent)
+        };
+        // What stands before an urgent report is as fresh as that is.
+        let age = self.ages.as_ref().map(|it| match self.has_urgent() {
+            true => Age::default(),
+            false => it.of(start.next - front),
+        });
+        let told_age = age.map(ExtrasBuf::age).unwrap_or_default();
+        let room = limit
+            - told_age.iter().bytes().len()
+            - Extras::FALLING_BEHIND.bytes().len()
+                * usize::from(is_falling_behind(self, start.next));
+        let longest = match (is_opening, self.flight.path.is_testing()) {
+            (true, _) if opens_at.is_none() => 0,
+            (true, _) => limit - PACKET_OVERHEAD_BYTES - OPENING_EXTRAS_BYTES,
+            (false, true) => limit - PACKET_OVERHEAD_BYTES,
+            (false, false) => usize::MAX,
+        };
+
+        let mut writer = PacketWriter::new(out, start.next).within(room);
+        let mut filled = self.fill(&mut writer, start, unsent.end, longest);
+        if !is_opening && self.has_urgent() && !filled.is_urgent {
+            // They do not all fit before it, so it overtakes those that have not been sent.
+            writer = PacketWriter::new(out, start.next).within(room);
+            filled = self.fill(&mut writer, start, unsent.end.min(self.sent_end), longest);
+            let has_number = filled.end.next < self.keys.as_ref()?.seq_limit();
+            let can_follow = filled.end.next == self.sent_end && has_number;
+            if !filled.is_urgent && (!can_follow || self.with_urgent(|_| ()).is_none()) {
+                self.close(now);
+                return None;
+            }
+        }
+        let Filled { end, is_urgent } = filled;
+        let (reports, outbox_end) = (
+            (end.next - start.next) as u8,
+            end.next - u64::from(is_urgent),
+        );
+        if self.hole == start.next && !is_opening && !self.has_urgent() {
+            // Only an opening position can say whether the group has that report, or ever will.
+            if self.hole == front {
+                self.close(now);
+            }
+            return None;
+        }
+        if outbox_end > front + self.outbox.countable() as u64
+            && let Some(position) = self.outbox.position()
+        {
+            // The hole that these were pushed behind was a misread. Once they are sent, the group's count is of them.
+            // If this fails, the worst that can follow is that some are saved twice.
+            let _ = self.outbox.number_from(position);
+        }
+
+        let mut writer = writer.within(limit);
+        if is_opening {
+            self.attach_opening_extras(&mut writer);
+        }
+        if is_falling_behind(self, end.next) {
+            writer.attach(&Extras::FALLING_BEHIND);
+        }
+        if writer.plain_bytes() > SHORT_PACKET_BYTES
+            && (reports > 2 && !writer.is_packed() || age.is_some_and(|it| it.seconds > 0))
+            || reports > 0 && age.is_some_and(|it| it.away_seconds >= AWAY_WORTH_TELLING)
+        {
+            writer.attach(&told_age.iter());
+        }
+        if let Some(extras) = self
+            .extras
+            .as_ref()
+            .filter(|_| !is_opening || self.supports == 0)
+        {
+            writer.attach(&extras.iter());
+        }
+        let is_retry = start.next < self.sent_end || is_opening || self.is_urgent_in_doubt();
+        let keys = self.keys.as_ref()?;
+        let plain_bytes = writer.plain_bytes() as u16;
+        let (len, tag) = writer.seal(header, is_retry, &keys.packet_key(header.epoch));
+
+        let expected = Expected {
+            packet_number: header.packet_number,
+            reports,
+            end,
+        };
+        let packet = Packet {
+            epoch: header.epoch,
+            expected,
+            echo: tag.short(),
+            bytes: len as u16,
+            plain_bytes,
+            sent_at: now,
+            leads: start.next == front || is_opening,
+            is_urgent,
+            was_refused: false,
+            load: Default::default(),
+        };
+        let has_backlog = end.next < unsent.end && !self.has_urgent();
+        self.flight.sent(packet, has_backlog, rng);
+        self.sent_end = self.sent_end.max(outbox_end);
+        if !is_opening && keys.wants_renewal(end.next, now) {
+            self.handshakes.request(now);
+        }
+        if let Some(urgent) = self.urgent_mut() {
+            urgent.is_in_doubt |= is_urgent;
+        }
+        Some(Transmit {
+            len,
+            sent: Sent::Packet { header, expected },
+        })
+    }
+
+    fn attach_opening_extras(&self, writer: &mut PacketWriter<'_>) {
+        // Whatever the welcome said, since the group may have gone back after it. The ack to this packet is the only
+        // one that can make the vehicle forget the position, so the group has always been told by then.
+        if let Some(position) = self.outbox.position().filter(|it| it.next > 0) {
+            writer.attach(&ExtrasBuf::acknowledged(position).iter());
+        }
+        if self.supports != 0
+            && let Ok(declared) = ExtrasBuf::new([Extra::supports(&self.supports.to_be_bytes())])
+        {
+            writer.attach(&declared.iter());
+        }
+    }
+
+    /// Gives `writer` as many as fit of the reports from `start` and before `until`, and then any urgent one that may follow.
+    #[inline(never)] // The packer must not be on firmware's stack while the caller seals.
+    fn fill(
+        &mut self,
+        writer: &mut PacketWriter<'_>,
+        start: Position,
+        until: u64,
+        longest: usize,
+    ) -> Filled {
+        let may_pack = self.may_use(Features::PACKING)
+            && start.next + 1 < until + u64::from(self.has_urgent());
+        let (front, mut end) = (self.held().start, start);
+        let mut take_all = |push: &mut dyn FnMut(&[u8]) -> bool| {
+            let mut take =
+                |end: Position, it: &[u8]| (it.len() <= longest && push(it)).then(|| end.after(it));
+            while end.next < until {
+                match self
+                    .outbox
+                    .with_report((end.next - front) as usize, |it| take(end, it))
+                {
+                    Some(Some(after)) => end = after,
+                    Some(None) => return None,
+                    None => {
+                        self.hole = end.next;
+                        return None;
+                    }
+                }
+            }
+            let has_number = self
+                .keys
+                .as_ref()
+                .is_some_and(|it| end.next < it.seq_limit());
+            let is_next = self.stage == Stage::Opening || end.next >= self.sent_end && has_number;
+            is_next.then(|| self.with_urgent(|it| take(end, it))?)?
+        };
+        let after_urgent = if may_pack {
+            let mut packer = Packer::new(writer);
+            let after_urgent = take_all(&mut |report| packer.push(report));
+            packer.finish();
+            after_urgent
+        } else {
+            take_all(&mut |report| writer.push(report))
+        };
+        Filled {
+            end: after_urgent.unwrap_or(end),
+            is_urgent: after_urgent.is_some(),
+        }
+    }
+
+    fn may_use(&self, feature: Features) -> bool {
+        let is_granted = |keys: &Keys| keys.features.has(feature);
+        self.ages.is_some() && self.keys.as_ref().is_some_and(is_granted)
+    }
+}
