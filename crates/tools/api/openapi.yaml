@@ -275,6 +275,102 @@ paths:
           description: Reports after the cursor have expired unread. `refusal` says where the history now starts.
         default: { $ref: "#/components/responses/Problem" }
 
+  /v1/commands:
+    post:
+      operationId: sendCommand
+      summary: Put a signed command in each of up to 1,000 vehicles' mailboxes
+      description: |
+        Only a sender may. `docs/commands.md` says what to sign. Each vehicle that is not in `refused` has the command on three servers
+        in two sites. A repeat with the same id and payload changes nothing, so after any failure send the same body again.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [id, issued_ms, expires_ms, payload, vehicles]
+              additionalProperties: false
+              properties:
+                id: { $ref: "#/components/schemas/CommandId" }
+                issued_ms: { type: integer, description: "When it was signed. It may be at most 5 minutes ahead of the group's date." }
+                expires_ms: { type: integer, description: At most 30 days ahead. }
+                setting: { type: string, pattern: "^[A-Za-z0-9._/-]{0,64}$", description: It replaces any of this name that the vehicle has yet to be offered. }
+                payload: { type: string, contentEncoding: base64, description: "Up to 1,024 bytes." }
+                vehicles:
+                  type: array
+                  minItems: 1
+                  maxItems: 1000
+                  items:
+                    type: object
+                    required: [session, signature]
+                    properties:
+                      session: { $ref: "#/components/schemas/Session" }
+                      signature: { type: string, pattern: "^[0-9a-f]{128}$" }
+      responses: &commands
+        "200":
+          description: The commands that the call concerns. A sender is shown only its own.
+          content: { application/json: { schema: { $ref: "#/components/schemas/Commands" } } }
+        default: { $ref: "#/components/responses/Problem" }
+
+  /v1/commands/status:
+    post:
+      operationId: commandStatus
+      summary: How far one command has got with some vehicles
+      description: It changes nothing, and a reader may call it too.
+      requestBody: &selection
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [vehicles]
+              additionalProperties: false
+              properties:
+                id: { $ref: "#/components/schemas/CommandId", description: Only a release may leave it out. }
+                vehicles: { type: array, minItems: 1, maxItems: 1000, uniqueItems: true, items: { $ref: "#/components/schemas/Session" } }
+      responses: *commands
+
+  /v1/commands/cancel:
+    post:
+      operationId: cancelCommand
+      summary: End a command for the vehicles that have never been offered it
+      description: The others are refused with `may_have_arrived`.
+      requestBody: *selection
+      responses: *commands
+
+  /v1/commands/abandon:
+    post:
+      operationId: abandonCommand
+      summary: Stop offering a command, even to vehicles that may have it
+      description: Such a vehicle may carry it out all the same, and its result is then saved.
+      requestBody: *selection
+      responses: *commands
+
+  /v1/commands/release:
+    post:
+      operationId: releaseCommands
+      summary: Let held commands be offered
+      description: Only an admin may. With no `id`, it releases all of these vehicles' commands.
+      requestBody: *selection
+      responses: *commands
+
+  /v1/commands/feed:
+    get:
+      operationId: commandFeed
+      summary: The commands that have changed since a cursor, each as it is now
+      description: |
+        Call it with no cursor, and then with each cursor in each answer's `next`. A shard's feed is at its end for now when `next` is
+        the cursor that was given. Call it with no cursor now and then, for the shards of new sites.
+      parameters: [{ name: cursor, in: query, schema: { type: string, description: "Opaque, safe in a URL, and good on any server." } }]
+      responses: *commands
+
+  /v1/sessions/{session}/commands:
+    get:
+      operationId: mailbox
+      summary: Every command that a vehicle's mailbox remembers, oldest first
+      parameters: [{ $ref: "#/components/parameters/session" }]
+      responses: *commands
+
   /v1/status:
     get:
       operationId: status
@@ -935,6 +1031,39 @@ components:
     Name: { type: [string, "null"], pattern: "^[A-Za-z0-9][A-Za-z0-9._-]{0,63}$", description: What the vehicle was enrolled as. Null if it has never been registered. }
     InitialVoters: { type: object, required: [incarnations], properties: { incarnations: { type: array, items: { type: integer, minimum: 0 } } } }
     Time: { type: integer, minimum: 0 }
+    CommandId: { type: string, pattern: "^[0-9a-f]{32}$", description: "Chosen by the sender, at random or from a key of its own." }
+    Commands:
+      type: object
+      required: [commands, refused]
+      properties:
+        commands:
+          type: array
+          items:
+            type: object
+            required: [session, id, sender, issued_ms, expires_ms, state, changed_ms, may_have_arrived]
+            properties:
+              session: { $ref: "#/components/schemas/Session" }
+              id: { $ref: "#/components/schemas/CommandId" }
+              sender: { type: string }
+              setting: { type: string }
+              issued_ms: { $ref: "#/components/schemas/Time" }
+              expires_ms: { $ref: "#/components/schemas/Time" }
+              state: { enum: [queued, held, offered, received, done, rejected, cancelled, replaced, expired, revoked, abandoned] }
+              changed_ms: { $ref: "#/components/schemas/Time" }
+              may_have_arrived: { type: boolean, description: "It has been offered, or may have been before a restore." }
+              receipt: { enum: [received, done, untrusted, repeat, too_old, expired], description: The vehicle's last word. }
+              result: { type: string, contentEncoding: base64, description: "Up to 192 bytes, once it is done, unless they have been erased." }
+        refused:
+          type: array
+          description: The vehicles for which the call failed.
+          items:
+            type: object
+            required: [session, reason, error]
+            properties:
+              session: { $ref: "#/components/schemas/Session" }
+              reason: { enum: [unknown_vehicle, vehicle_revoked, mailbox_full, no_room, id_taken, expired, too_far_ahead, too_old, sender_revoked, no_such_command, may_have_arrived] }
+              error: { type: string }
+        next: { type: array, items: { type: string }, description: Only in the feed. }
     Cursor: { type: string, description: "Opaque, and safe in a URL. Good on any server while the reports after it are kept." }
     KeptFrom: { type: integer, description: "Where the session's history now starts. Given only if the reports first asked for have expired or been erased." }
     PerhapsIncomplete:

@@ -4,7 +4,6 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    convert::Infallible,
     time::Duration,
 };
 
@@ -15,7 +14,7 @@ use server::{
     Answer, Refusal, Request,
     mail::{self, Action, Cursor, Outcome, Sender, Sending, State},
 };
-use vehicle::{Inbox, InboxRecord, InboxStore};
+use vehicle::{Inbox, MemoryStore};
 use wire::{Command, CommandId, Handled, RootKey, SessionId};
 
 use crate::{World, event_queue::ms, operator::Purpose, world::FOUNDED};
@@ -26,24 +25,7 @@ const REPEAT_AFTER: Duration = ms(500);
 const MAX_A_VEHICLE: usize = 30;
 const DELIVERED_WITHIN: Duration = Duration::from_secs(90);
 
-#[derive(Default)]
-pub(crate) struct Memory(Option<Box<InboxRecord>>);
-
-impl InboxStore for Memory {
-    type Error = Infallible;
-
-    fn load(&mut self, record: &mut InboxRecord) -> Result<(), Infallible> {
-        (self.0.iter()).for_each(|it| record.clone_from(it));
-        Ok(())
-    }
-
-    fn save(&mut self, record: &InboxRecord) -> Result<(), Infallible> {
-        self.0 = Some(Box::new(record.clone()));
-        Ok(())
-    }
-}
-
-pub(crate) fn boot(store: Memory, session: SessionId) -> Box<Inbox<Memory>> {
+pub(crate) fn boot(store: MemoryStore, session: SessionId) -> Box<Inbox<MemoryStore>> {
     let Ok(inbox) = Inbox::open(store, session);
     Box::new(inbox)
 }
@@ -92,9 +74,6 @@ impl World {
 
     /// Gives every vehicle an inbox, and the group a sender.
     pub fn take_commands(&mut self) {
-        for van in &mut self.fleet {
-            van.inbox = Some(boot(Memory::default(), van.vehicle.session()));
-        }
         self.post = Some(Box::new(Post {
             rng: ChaCha8Rng::seed_from_u64(self.founding.group),
             key: RootKey::from_seed(&[56; 32]),
@@ -107,6 +86,14 @@ impl World {
             has_forgeries: false,
         }));
         self.publish_sender(false);
+        self.give_inboxes();
+    }
+
+    /// A new site brings more vehicles.
+    fn give_inboxes(&mut self) {
+        for van in self.fleet.iter_mut().filter(|it| it.inbox.is_none()) {
+            van.inbox = Some(boot(MemoryStore::default(), van.vehicle.session()));
+        }
     }
 
     /// Has the present root sign the sender's record.
@@ -272,6 +259,7 @@ impl World {
             *repeat_at = now + REPEAT_AFTER;
             (number, request.clone())
         }));
+        self.give_inboxes();
         for (number, request) in due {
             self.ask(Request::Mail(request), Purpose::Mail(number));
         }

@@ -69,7 +69,7 @@ pub use disk::{DiskOutbox, OpenError};
 pub use event::{Acked, Event, Ignored, Renumbered, Sent, Transmit};
 pub use flash::{Damage, Flash, FlashError, FlashOutbox, Geometry};
 #[cfg(feature = "std")]
-pub use inbox::FileStore;
+pub use inbox::{FileStore, MemoryStore};
 pub use inbox::{FinishError, FlashStore, Inbox, InboxRecord, InboxStore, Received};
 #[cfg(feature = "std")]
 pub use memory::MemoryOutbox;

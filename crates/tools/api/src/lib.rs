@@ -11,6 +11,7 @@
 mod any_server;
 mod bodies;
 mod client;
+pub mod commands;
 mod counters;
 pub mod credentials;
 pub mod feed;

@@ -34,7 +34,7 @@ const WATCH_MEMBERS_EVERY: Duration = Duration::from_secs(1);
 const MAX_STATUSES: usize = 16;
 
 /// The flags of every command that calls the API.
-#[derive(Default, clap::Args)]
+#[derive(Clone, Default, clap::Args)]
 #[command(next_help_heading = "Reaching the group")]
 pub struct Target {
     /// Ask only this server, by id or name [default: any that answers]
@@ -73,6 +73,15 @@ enum Transient {
 impl Target {
     pub fn credentials(&self, paths: &Paths) -> PathBuf {
         self.credentials.clone().unwrap_or_else(|| paths.admin())
+    }
+
+    /// The same servers, with the credentials in another folder.
+    pub fn showing(&self, folder: PathBuf) -> Self {
+        let credentials = Some(folder);
+        Self {
+            credentials,
+            ..self.clone()
+        }
     }
 
     pub fn connect(&self, paths: &Paths) -> anyhow::Result<Group> {

@@ -22,6 +22,9 @@ pub struct VehicleStatus {
     pub reports: Vec<Report>,
     /// Why `reports` is empty, if they could not be read.
     pub unreadable: Option<String>,
+    /// Those in its mailbox, oldest first. Empty too if this caller may not see them.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    commands: Vec<api::commands::CommandStatus>,
     #[serde(skip)]
     layout: Layout,
     #[serde(skip)]
@@ -50,7 +53,13 @@ impl VehicleStatus {
             true => (group.ask(Client::directory)?.layout, Some(times::now())),
             false => group.ask(Client::status).map(|it| (it.layout, it.date))?,
         };
+        let commands = group.ask(|server| match server.mailbox(session) {
+            // The group's upgrade is not finalised, or these credentials are limited.
+            Err(error) if !error.is_transient() => Ok(Vec::new()),
+            answer => Ok(answer?.commands),
+        })?;
         Ok(Self {
+            commands,
             name: summary
                 .as_ref()
                 .and_then(|it| it.name.as_ref())
@@ -84,6 +93,7 @@ impl VehicleStatus {
                 "state",
                 "has never connected; check its credentials, and where it sends to".into(),
             ));
+            lines.extend(self.about_commands());
             return lines;
         };
         let state = if summary.revoked {
@@ -131,7 +141,24 @@ impl VehicleStatus {
             )
         });
         lines.push(("last refusal", refusal.unwrap_or("none known".into())));
+        lines.extend(self.about_commands());
         lines
+    }
+
+    fn about_commands(&self) -> Vec<(&'static str, String)> {
+        let (pending, ended): (Vec<_>, _) =
+            self.commands.iter().partition(|it| it.state.is_pending());
+        let about = |it: &api::commands::CommandStatus| {
+            let state = crate::commands::command::describe(it);
+            format!("{}, {} ago: {state}", it.id, self.since(it.changed_ms))
+        };
+        let next = (pending.first())
+            .map(|it| format!("{} pending; the first is {}", pending.len(), about(it)));
+        let last = ended.into_iter().max_by_key(|it| it.changed_ms).map(about);
+        let lines = [("commands", next), ("last command", last)].into_iter();
+        lines
+            .filter_map(|(heading, text)| Some((heading, text?)))
+            .collect()
     }
 
     fn about_alarm(&self, alarm: Option<api::Alarm>) -> String {

@@ -11,7 +11,7 @@ use rand::CryptoRng;
 pub use record::InboxRecord;
 use record::Stage;
 #[cfg(feature = "std")]
-pub use store::FileStore;
+pub use store::{FileStore, MemoryStore};
 pub use store::{FlashStore, InboxStore};
 use wire::{
     Buffer, Command, CommandId, Datagram, Envelope, Expected, Handled, MAX_ENVELOPE_BYTES,

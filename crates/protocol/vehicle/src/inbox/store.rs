@@ -117,6 +117,26 @@ impl<F: Flash> InboxStore for FlashStore<F> {
     }
 }
 
+/// An [`InboxStore`] for tests and demos. It forgets everything when its process ends, and may then repeat a command.
+#[cfg(feature = "std")]
+#[derive(Default)]
+pub struct MemoryStore(Option<Box<InboxRecord>>);
+
+#[cfg(feature = "std")]
+impl InboxStore for MemoryStore {
+    type Error = core::convert::Infallible;
+
+    fn load(&mut self, record: &mut InboxRecord) -> Result<(), Self::Error> {
+        *record = self.0.as_deref().cloned().unwrap_or(InboxRecord([0; _]));
+        Ok(())
+    }
+
+    fn save(&mut self, record: &InboxRecord) -> Result<(), Self::Error> {
+        self.0 = Some(Box::new(record.clone()));
+        Ok(())
+    }
+}
+
 #[cfg(feature = "std")]
 pub use file::FileStore;
 

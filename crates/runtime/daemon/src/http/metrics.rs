@@ -406,6 +406,15 @@ impl Page {
         {
             dropped.with_label_values(&[&reason]).inc_by(count as f64);
         }
+        let help = "Commands that have entered each state, in the shards that it leads.";
+        let commands = self.add(CounterVec::new(
+            Opts::new("commands_total", help),
+            &["state"],
+        ));
+        for state in server::mail::State::ALL {
+            let count = server.commands.get(&state).copied().unwrap_or(0);
+            (commands.with_label_values(&[&word(&state)])).inc_by(count as f64);
+        }
     }
 
     fn logs(&self, Snapshot { logs, .. }: &Snapshot) {
@@ -487,6 +496,21 @@ impl Page {
             "shard_alarms_unexplained",
             "Those of them that no restore or unsafe recovery accounts for.",
             |it| it.epoch.map(|_| it.alarms.unexplained),
+        );
+        of_each(
+            "shard_commands_pending",
+            "That may yet be offered to vehicles.",
+            |it| it.epoch.map(|_| it.commands.pending),
+        );
+        of_each(
+            "shard_commands_held",
+            "Those of them that wait for an operator.",
+            |it| it.epoch.map(|_| it.commands.held),
+        );
+        of_each(
+            "shard_mailbox_bytes",
+            "At 32 MiB the shard refuses new commands.",
+            |it| it.epoch.map(|_| it.commands.bytes),
         );
         of_each("shard_sessions", "Vehicles that have connected.", |it| {
             it.epoch.map(|_| it.sessions)

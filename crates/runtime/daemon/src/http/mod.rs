@@ -4,6 +4,7 @@
 mod access;
 mod bodies;
 mod call;
+mod commands;
 mod confirmation;
 mod connections;
 mod gateways;

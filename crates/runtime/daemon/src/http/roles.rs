@@ -42,6 +42,13 @@ fn may_call(who: &Identity, method: &Method, route: &str) -> bool {
             "/v1/health" | "/v1/directory" | "/v1/vehicles/{name}" | "/v1/sessions/{session}",
         ) => true,
         (Identity::Sender(_), true, "/v1/health" | "/v1/directory" | "/v1/vehicles/{name}") => true,
+        (Identity::Sender(_), true, "/v1/commands/feed" | "/v1/sessions/{session}/commands")
+        | (Identity::Sender(_) | Identity::Reader(_), false, "/v1/commands/status")
+        | (
+            Identity::Sender(_),
+            false,
+            "/v1/commands" | "/v1/commands/cancel" | "/v1/commands/abandon",
+        ) => true,
         (Identity::Workshop(_), true, "/v1/health" | "/v1/directory" | "/v1/vehicles/{name}") => {
             true
         }
@@ -74,6 +81,8 @@ pub async fn authorise(
     if !may_call(who, request.method(), route) {
         let needed = if reads {
             "a reader's or an admin's"
+        } else if route == "/v1/commands" {
+            "a sender's"
         } else {
             "an admin's"
         };
@@ -82,7 +91,7 @@ pub async fn authorise(
     }
     if matches!(who, Identity::Reader(_))
         && caller.holder.scope.is_partial()
-        && reads
+        && !is_open_to_any_key(request.method(), route)
         && !scopes::is_open_to_partial_readers(route)
     {
         let why = format!("{who} reaches only part of the fleet, so it may not make this call");

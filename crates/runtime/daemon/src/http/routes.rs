@@ -114,7 +114,7 @@ async fn as_problem(response: Response) -> Response {
 
 /// A test holds this list to `openapi.yaml`.
 pub fn routes() -> Vec<(&'static str, MethodRouter)> {
-    vec![
+    let mut routes = vec![
         (
             "/v1/openapi.yaml",
             get(async || ([(CONTENT_TYPE, "application/yaml")], api::OPENAPI)),
@@ -328,7 +328,9 @@ pub fn routes() -> Vec<(&'static str, MethodRouter)> {
                 },
             ),
         ),
-    ]
+    ];
+    routes.extend(super::commands::routes());
+    routes
 }
 
 #[derive(serde::Deserialize)]

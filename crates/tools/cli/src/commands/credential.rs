@@ -81,7 +81,6 @@ enum Role {
     /// May certify new servers without the root key
     Provisioner,
     /// May send commands to vehicles, and read no reports
-    #[value(hide = true)]
     Sender,
     /// Replaces the certificate of a server that exists
     Server,
@@ -242,6 +241,10 @@ impl Issue {
             ensure!(
                 !is_server && earlier.is_none(),
                 "the old key works and the new one may not, until you run `wrenfield {how_to_publish}: {error:#}"
+            );
+            ensure!(
+                !matches!(holder, Identity::Sender(_)),
+                "it cannot send until you run `wrenfield {how_to_publish}: {error:#}"
             );
             println!(
                 "it works already; `wrenfield credential publish` adds it to the group's list"

@@ -6,6 +6,7 @@ mod autosplit;
 mod bootstrap;
 mod bridge;
 mod clear_alarm;
+pub mod command;
 mod compact;
 mod completions;
 mod confirm;
@@ -26,6 +27,7 @@ mod page;
 mod placement;
 mod query;
 mod quota;
+mod receive;
 mod recover;
 mod redundancy;
 mod register;
@@ -61,6 +63,9 @@ pub enum Command {
     Export(export::Export),
     Sink(sink::Sink),
     Bridge(bridge::Bridge),
+    #[command(name = "command")]
+    ToVehicles(command::Command),
+    Receive(receive::Receive),
     Flap(flap::Flap),
     Status(status::Status),
     SafeTo(safe_to::SafeTo),
@@ -128,6 +133,8 @@ impl Command {
             Self::Quota(command) => command.run(paths),
             Self::Autosplit(command) => command.run(paths),
             Self::Placement(command) => command.run(paths),
+            Self::ToVehicles(command) => command.run(paths),
+            Self::Receive(command) => command.run(paths),
             Self::Flap(command) => command.run(paths),
             Self::Status(command) => return command.run(paths),
             Self::SafeTo(command) => return command.run(paths),

@@ -347,6 +347,7 @@ In another terminal:
   export WRENFIELD_DIR='{}' PATH='{}':$PATH
   wrenfield query demo-1 --last 3     read a vehicle's newest reports
   wrenfield enroll van && echo hello | wrenfield send van && wrenfield query van
+  wrenfield credential issue sender me && wrenfield command send demo-1 --payload honk --wait
   wrenfield flap --share 0.5 --to 3   move half the vehicles: no handshakes follow
   wrenfield rekey                     change every key: none follow this either
   wrenfield status                    servers and shards; kill -9 any two of its PIDs

@@ -15,7 +15,7 @@ use std::{
 
 use rand::Rng;
 use udp::{Incoming, Options, Outgoing, Socket};
-use vehicle::{Credentials, Event, MemoryOutbox, Vehicle};
+use vehicle::{Credentials, Event, Inbox, MemoryOutbox, MemoryStore, Vehicle};
 use wire::MAX_DATAGRAM_BYTES;
 
 /// Five times the pace of a real fleet, so that a few vehicles give something to watch.
@@ -139,10 +139,18 @@ impl Demo {
         let Some(van) = self.vans.get_mut(index) else {
             return Ok(());
         };
-        match van
-            .vehicle
-            .handle_datagram(now, &mut rand::rng(), datagram)?
+        let rng = &mut rand::rng();
+        if let Ok(true) = van
+            .inbox
+            .handle_datagram(&mut van.vehicle, now, rng, datagram)
         {
+            van.obey();
+            self.transmit(index, now);
+            return Ok(());
+        }
+        let event = van.vehicle.handle_datagram(now, rng, datagram)?;
+        van.inbox.handle_event(&event);
+        match event {
             Event::Welcomed { .. } => self.tally.handshakes += 1,
             Event::Acked(acked) => {
                 self.tally.waits.extend(
@@ -158,14 +166,16 @@ impl Demo {
     }
 
     fn transmit(&mut self, van: usize, now: Duration) {
-        let vehicle = &mut self.vans[van].vehicle;
-        if vehicle
-            .next_deadline()
+        let Van { vehicle, inbox, .. } = &mut self.vans[van];
+        if inbox
+            .next_deadline(vehicle)
             .is_some_and(|deadline| deadline <= now)
         {
             let source = Ipv4Addr::from_bits(FIRST_SOURCE.to_bits() + van as u32).into();
             let mut buffer = [0; MAX_DATAGRAM_BYTES];
-            while let Some(transmit) = vehicle.poll_transmit(now, &mut rand::rng(), &mut buffer) {
+            while let Some(transmit) =
+                inbox.poll_transmit(vehicle, now, &mut rand::rng(), &mut buffer)
+            {
                 self.outgoing
                     .push(self.router, Some(source), &[&buffer[..transmit.len]]);
             }
@@ -175,6 +185,7 @@ impl Demo {
 
 struct Van {
     vehicle: Vehicle<MemoryOutbox>,
+    inbox: Inbox<MemoryStore>,
     /// When each report in its outbox fell due.
     due_at: VecDeque<Duration>,
     latitude: f64,
@@ -186,13 +197,24 @@ struct Van {
 impl Van {
     fn new(credentials: Credentials) -> Self {
         let mut rng = rand::rng();
+        let Ok(inbox) = Inbox::open(MemoryStore::default(), credentials.session());
         Self {
+            inbox,
             vehicle: Vehicle::new(credentials, MemoryOutbox::new(OUTBOX_REPORTS)),
             due_at: VecDeque::new(),
             latitude: rng.random_range(48.82..48.90),
             longitude: rng.random_range(2.26..2.42),
             heading: rng.random_range(0.0..TAU),
             speed_kmh: rng.random_range(0.0..50.0),
+        }
+    }
+
+    /// Only says that it has.
+    fn obey(&mut self) {
+        if let Some(received) = self.inbox.command() {
+            let mut result = [b"did ", received.command.payload].concat();
+            result.truncate(vehicle::MAX_RESULT_BYTES);
+            self.inbox.finish(&result).expect("memory does not fail");
         }
     }
 

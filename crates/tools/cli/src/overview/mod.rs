@@ -8,6 +8,7 @@ mod alarms;
 mod archive;
 mod claims;
 mod clocks;
+mod commands;
 mod disks;
 mod erasures;
 mod history;
@@ -139,6 +140,7 @@ struct Log {
     history: HistoryStatus,
     turned_away: Vec<api::TurnedAway>,
     alarms: api::AlarmStatus,
+    commands: api::commands::Totals,
 }
 
 #[derive(Clone, Copy, PartialEq, Serialize)]
@@ -485,6 +487,7 @@ impl Log {
             turned_away: seen
                 .map(|seen| seen.turned_away.clone())
                 .unwrap_or_default(),
+            commands: seen.map(|seen| seen.commands).unwrap_or_default(),
             alarms: seen.map(|seen| seen.alarms.clone()).unwrap_or_default(),
             history: seen.map(|seen| seen.history.clone()).unwrap_or_default(),
         };

@@ -28,6 +28,7 @@ mod history;
 mod hung_disks;
 mod keys;
 mod lost_spans;
+mod mailboxes;
 mod main_job;
 mod membership;
 mod mistakes;

@@ -25,15 +25,8 @@ const URGENT_LINES: usize = 256;
 /// run could not deliver, up to 20,000, are sent first by the next. It fails if damage to the outbox has lost any.
 #[derive(clap::Args)]
 pub struct Send {
-    /// The name that the vehicle was enrolled under
-    #[arg(required_unless_present = "credentials")]
-    name: Option<Name>,
-    /// Its credentials, as `enroll` wrote them, if they are not in the group's directory
-    #[arg(long, value_name = "FILE")]
-    credentials: Option<PathBuf>,
-    /// The group's address. Each address of a name is tried in turn [default: its router's]
-    #[arg(long, value_name = "HOST:PORT")]
-    to: Option<String>,
+    #[command(flatten)]
+    vehicle: Identity,
     /// Give up once nothing has been acknowledged for this long
     #[arg(long, value_name = "SECONDS", value_parser = seconds, default_value = "30")]
     patience: Duration,
@@ -47,35 +40,9 @@ pub struct Send {
 
 impl Send {
     pub fn run(self, paths: &Paths) -> anyhow::Result<()> {
-        let to = self.addresses(paths)?;
-        let file = match (self.credentials, &self.name) {
-            (Some(file), _) => file,
-            (None, name) => paths
-                .find_vehicle_credentials(name.as_ref().expect("one of the two is required"))?,
-        };
-        let credentials: Credentials = fs::read(&file)
-            .and_then(|json| Ok(serde_json::from_slice(&json)?))
-            .with_context(|| {
-                format!(
-                    "cannot read a vehicle's credentials from {}",
-                    file.display()
-                )
-            })?;
-        let outbox = DiskOutbox::open(
-            file.with_extension("outbox"),
-            &credentials.certificate,
-            OUTBOX_LINES,
-        )?;
-        let mut client = Client::to_any(&to[..], credentials, outbox)?;
+        let (mut client, _) = self.vehicle.open(paths, self.urgent.is_some())?;
         let vehicle = client.vehicle_mut();
         vehicle.hold_for(self.hold.unwrap_or_default());
-        let urgent = file.with_extension("outbox").join("urgent");
-        if self.urgent.is_some() || urgent.exists() {
-            let outbox = DiskOutbox::open(urgent, vehicle.certificate(), URGENT_LINES)?;
-            vehicle
-                .set_urgent_outbox(outbox)
-                .map_err(ClientError::Outbox)?;
-        }
         let left_earlier = vehicle.pending() as u64;
         if left_earlier > 0 {
             eprintln!(
@@ -117,6 +84,55 @@ impl Send {
             count(left_earlier + sender.taken, "report")
         );
         Ok(())
+    }
+}
+
+/// The flags of a command that acts as a vehicle.
+#[derive(clap::Args)]
+pub struct Identity {
+    /// The name that the vehicle was enrolled under
+    #[arg(required_unless_present = "credentials")]
+    name: Option<Name>,
+    /// Its credentials, as `enroll` wrote them, if they are not in the group's directory
+    #[arg(long, value_name = "FILE")]
+    credentials: Option<PathBuf>,
+    /// The group's address. Each address of a name is tried in turn [default: its router's]
+    #[arg(long, value_name = "HOST:PORT")]
+    to: Option<String>,
+}
+
+impl Identity {
+    /// The vehicle, with whatever an earlier run left, and the folder that has that.
+    pub fn open(
+        &self,
+        paths: &Paths,
+        has_urgent_reports: bool,
+    ) -> anyhow::Result<(Client<DiskOutbox>, PathBuf)> {
+        let to = self.addresses(paths)?;
+        let file = match (self.credentials.clone(), &self.name) {
+            (Some(file), _) => file,
+            (None, name) => paths
+                .find_vehicle_credentials(name.as_ref().expect("one of the two is required"))?,
+        };
+        let credentials: Credentials = fs::read(&file)
+            .and_then(|json| Ok(serde_json::from_slice(&json)?))
+            .with_context(|| {
+                format!(
+                    "cannot read a vehicle's credentials from {}",
+                    file.display()
+                )
+            })?;
+        let folder = file.with_extension("outbox");
+        let outbox = DiskOutbox::open(&folder, &credentials.certificate, OUTBOX_LINES)?;
+        let mut client = Client::to_any(&to[..], credentials, outbox)?;
+        let (vehicle, urgent) = (client.vehicle_mut(), folder.join("urgent"));
+        if has_urgent_reports || urgent.exists() {
+            let outbox = DiskOutbox::open(urgent, vehicle.certificate(), URGENT_LINES)?;
+            vehicle
+                .set_urgent_outbox(outbox)
+                .map_err(ClientError::Outbox)?;
+        }
+        Ok((client, folder))
     }
 
     fn addresses(&self, paths: &Paths) -> anyhow::Result<Vec<SocketAddr>> {

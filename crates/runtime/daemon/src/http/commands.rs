@@ -1,0 +1,161 @@
+//! The calls about commands to vehicles. A sender sees and changes only its own.
+
+use std::collections::BTreeSet;
+
+use api::{
+    Identity,
+    commands::{Commands, CursorText, FeedQuery, Selection, SignedCommand},
+};
+use axum::{
+    Extension, Json,
+    extract::{DefaultBodyLimit, Query as Parameters},
+    http::StatusCode,
+    response::IntoResponse,
+    routing::{MethodRouter, get, post},
+};
+use server::{
+    Answer, Query, Request,
+    mail::{self, Action, Cursor, MAX_VEHICLES_IN_A_CALL, Sender, Sending},
+};
+use wire::SessionId;
+
+use super::{
+    call::{Call, Caller},
+    reports,
+    routes::{Api, Failure, Reply, Session},
+};
+
+/// Twice what the most vehicles take, with their signatures.
+const MAX_BODY_BYTES: usize = 400 * MAX_VEHICLES_IN_A_CALL;
+/// A signature takes about 40 µs, so other callers on this thread wait a millisecond for these.
+const VERIFIED_AT_ONCE: usize = 25;
+
+pub fn routes() -> [(&'static str, MethodRouter); 7] {
+    let act = |action| post(async move |api, Json(it)| act(api, action, it).await);
+    let routes = [
+        ("/v1/commands", post(send)),
+        ("/v1/commands/status", act(Action::Look)),
+        ("/v1/commands/cancel", act(Action::Cancel)),
+        ("/v1/commands/abandon", act(Action::Abandon)),
+        ("/v1/commands/release", act(Action::Release)),
+        ("/v1/commands/feed", get(feed)),
+        ("/v1/sessions/{session}/commands", get(mailbox)),
+    ];
+    routes.map(|(path, methods)| (path, methods.layer(DefaultBodyLimit::max(MAX_BODY_BYTES))))
+}
+
+fn invalid(why: impl ToString) -> Failure {
+    Failure::new(StatusCode::BAD_REQUEST, why)
+}
+
+fn sender_of(caller: &Caller) -> Option<String> {
+    match &caller.holder.identity {
+        Identity::Sender(name) => Some(name.clone()),
+        _ => None,
+    }
+}
+
+fn check_vehicles(vehicles: impl ExactSizeIterator<Item = SessionId>) -> Result<(), Failure> {
+    if !(1..=MAX_VEHICLES_IN_A_CALL).contains(&vehicles.len()) {
+        let why = format!("give 1 to {MAX_VEHICLES_IN_A_CALL} vehicles in a call");
+        return Err(invalid(why));
+    }
+    let mut seen = BTreeSet::new();
+    let twice = vehicles.into_iter().find(|it| !seen.insert(*it));
+    twice.map_or(Ok(()), |it| Err(invalid(format!("{it} is given twice"))))
+}
+
+async fn send(Extension(caller): Api, Json(signed): Json<SignedCommand>) -> Reply {
+    let Some(name) = sender_of(&caller) else {
+        let why =
+            "only a sender may send commands; `wrenfield credential issue sender NAME` makes one";
+        return Err(Failure::new(StatusCode::FORBIDDEN, why));
+    };
+    let command = signed.command();
+    command.check().map_err(invalid)?;
+    check_vehicles(signed.vehicles.iter().map(|it| it.session))?;
+    let (holder, directory) = (&caller.holder, caller.call(Call::Look).await?.directory);
+    // Vehicles are shown the root's record, so unlike other credentials this one is no use without it.
+    let record = directory.signed.credentials.get(&holder.identity);
+    let Some(record) = record.filter(|it| it.key == holder.key) else {
+        let why = "this server has no record of this sender yet; if that lasts, run `wrenfield credential publish`";
+        return Err(Failure::new(StatusCode::SERVICE_UNAVAILABLE, why));
+    };
+    let (serial, key, digest) = (record.serial, record.key, command.digest());
+    let mut sending = Sending::new(&command, Sender { name, serial, key });
+    for chunk in signed.vehicles.chunks(VERIFIED_AT_ONCE) {
+        for it in chunk {
+            digest
+                .verify(it.session, &key, &it.signature)
+                .map_err(|_| {
+                    invalid(format!(
+                        "the signature for {} is not this sender's, of this command",
+                        it.session
+                    ))
+                })?;
+            sending.vehicles.push((it.session, it.signature));
+        }
+        tokio::task::yield_now().await;
+    }
+    ask(&caller, mail::Request::Send(sending.into())).await
+}
+
+async fn act(
+    Extension(caller): Api,
+    action: Action,
+    Selection { id, vehicles }: Selection,
+) -> Reply {
+    // A late copy of such a call would end commands that were sent after it.
+    if id.is_none() && action != Action::Release {
+        return Err(invalid("give the command's `id`"));
+    }
+    let vehicles = Vec::from_iter(vehicles.into_iter().map(|it| it.0));
+    check_vehicles(vehicles.iter().copied())?;
+    let request = mail::Request::Act {
+        action,
+        id,
+        vehicles,
+        only_from: sender_of(&caller),
+    };
+    ask(&caller, request).await
+}
+
+async fn mailbox(Extension(caller): Api, Session(session): Session) -> Reply {
+    let request = mail::Request::Act {
+        action: Action::Look,
+        id: None,
+        vehicles: vec![session],
+        only_from: sender_of(&caller),
+    };
+    ask(&caller, request).await
+}
+
+async fn feed(
+    Extension(caller): Api,
+    Parameters(FeedQuery { cursor }): Parameters<FeedQuery>,
+) -> Reply {
+    if let Some(CursorText(cursor)) = cursor {
+        let only_from = sender_of(&caller);
+        return ask(&caller, mail::Request::Follow { cursor, only_from }).await;
+    }
+    let Answer::Roots(roots) = reports::ask(&caller, Query::Roots, 0).await? else {
+        unreachable!("the roots were asked for")
+    };
+    let start = |shard| CursorText(Cursor { shard, after: 0 });
+    let page = Commands {
+        next: roots.into_iter().map(start).collect(),
+        ..Commands::default()
+    };
+    Ok(Json(page).into_response())
+}
+
+async fn ask(caller: &Caller, request: mail::Request) -> Reply {
+    let call = |responder| Call::Ask(Request::Mail(request), responder);
+    match caller.call(call).await?? {
+        Answer::Mail(answer) => Ok(Json(Commands::from(answer)).into_response()),
+        _ => Err(Failure::new(
+            StatusCode::BAD_GATEWAY,
+            "a shard answered another call",
+        )),
+    }
+}

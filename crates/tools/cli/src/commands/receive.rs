@@ -1,0 +1,131 @@
+//! `receive`: a vehicle that carries out its commands.
+
+use std::{
+    io::{self, Read, Write},
+    process::{Command, Stdio},
+    time::{Duration, Instant},
+};
+
+use anyhow::{Context, ensure};
+use authority::Paths;
+use vehicle::{Client, ClientError, DiskOutbox, FileStore, Inbox, MAX_RESULT_BYTES, Received};
+
+use super::{seconds, send::Identity};
+use crate::escape;
+
+const STEP: Duration = Duration::from_millis(200);
+
+/// Act as a vehicle that takes commands: print each one, or have a program carry it out
+///
+/// It exits once the mailbox is empty and the group has saved every result. The command in hand is kept on disk, beside
+/// the credentials, so after a crash the next run begins with that one, and never repeats one that was finished.
+#[derive(clap::Args)]
+pub struct Receive {
+    #[command(flatten)]
+    vehicle: Identity,
+    /// Run this shell command for each, with the payload as its input and COMMAND_ID, COMMAND_SENDER and COMMAND_SETTING
+    /// set. The first 192 bytes of its output are the result. If it fails, the command stays unfinished
+    #[arg(long, value_name = "COMMAND")]
+    exec: Option<String>,
+    /// Go on until interrupted, and ask for commands this often
+    #[arg(long, value_name = "SECONDS", value_parser = seconds)]
+    every: Option<Duration>,
+    /// Without --every, give up once the group has not answered for this long
+    #[arg(long, value_name = "SECONDS", value_parser = seconds, default_value = "30")]
+    patience: Duration,
+}
+
+impl Receive {
+    pub fn run(self, paths: &Paths) -> anyhow::Result<()> {
+        let (mut client, folder) = self.vehicle.open(paths, false)?;
+        let inbox = Inbox::open(FileStore::open(folder)?, client.vehicle().session())?;
+        client.take_commands(inbox);
+        loop {
+            self.empty_the_mailbox(&mut client)?;
+            match self.every {
+                Some(pause) => pass_over_warnings(client.run_for(pause))?,
+                None => return Ok(()),
+            }
+        }
+    }
+
+    fn empty_the_mailbox(&self, client: &mut Client<DiskOutbox>) -> anyhow::Result<()> {
+        client.inbox().expect("it has one").check();
+        let mut progressed = Instant::now();
+        loop {
+            let inbox = client.inbox().expect("it has one");
+            if let Some(received) = inbox.command() {
+                let result = self.carry_out(received)?;
+                inbox.finish(&result)?;
+                progressed = Instant::now();
+            } else if inbox.is_idle() {
+                return Ok(());
+            }
+            ensure!(
+                self.every.is_some() || progressed.elapsed() < self.patience,
+                "the group has said nothing of commands for {:?}; check that it is running, that these credentials are \
+                 from it, and that its upgrade has been finalised",
+                self.patience
+            );
+            pass_over_warnings(client.step(STEP).map(drop))?;
+        }
+    }
+
+    fn carry_out(&self, Received { command, sender }: Received<'_>) -> anyhow::Result<Vec<u8>> {
+        let Some(line) = &self.exec else {
+            let equals = if command.setting.is_empty() {
+                ""
+            } else {
+                " = "
+            };
+            let (id, setting, payload) =
+                (command.id, command.setting, escape::text(command.payload));
+            writeln!(
+                io::stdout(),
+                "{id} from {sender}: {setting}{equals}{payload}"
+            )?;
+            return Ok(Vec::new());
+        };
+        let mut child = Command::new("sh")
+            .args(["-c", line])
+            .env("COMMAND_ID", command.id.to_string())
+            .env("COMMAND_SENDER", sender)
+            .env("COMMAND_SETTING", command.setting)
+            .stdin(Stdio::piped())
+            .stdout(Stdio::piped())
+            .spawn()
+            .with_context(|| format!("cannot run `{line}`"))?;
+        // It fits the pipe, and the program need not read it.
+        (child
+            .stdin
+            .take()
+            .expect("it is piped")
+            .write_all(command.payload))
+        .ok();
+        let (mut output, mut result) = (child.stdout.take().expect("it is piped"), Vec::new());
+        (output.by_ref().take(MAX_RESULT_BYTES as u64)).read_to_end(&mut result)?;
+        if io::copy(&mut output, &mut io::sink())? > 0 {
+            eprintln!(
+                "warning: the result of {} is cut to {MAX_RESULT_BYTES} bytes",
+                command.id
+            );
+        }
+        let status = child.wait()?;
+        ensure!(
+            status.success(),
+            "`{line}` ended with {status}, so {} is unfinished, and the next run begins with it",
+            command.id
+        );
+        Ok(result)
+    }
+}
+
+fn pass_over_warnings(outcome: Result<(), ClientError>) -> Result<(), ClientError> {
+    match outcome {
+        Err(warning @ (ClientError::Renumbered(_) | ClientError::Lost(_))) => {
+            eprintln!("warning: {warning}");
+            Ok(())
+        }
+        outcome => outcome,
+    }
+}
