@@ -13,6 +13,7 @@ const TOLERATED: u32 = 2;
 
 #[derive(Default)]
 pub struct Losses {
+    /// The most that any reading has had.
     retransmissions: u32,
     forgotten_at: Duration,
     /// A full link's queue comes and goes, as its senders back off.
@@ -25,8 +26,8 @@ impl Losses {
         if window.has_timed_out {
             return false;
         }
-        let new = window.retransmissions.wrapping_sub(self.retransmissions);
-        self.retransmissions = window.retransmissions;
+        let new = window.retransmissions.saturating_sub(self.retransmissions);
+        self.retransmissions += new;
         if window.round_trip > window.distance + BULK_LAG {
             self.full_until = now + REMEMBERED_FOR;
         }
@@ -70,6 +71,8 @@ mod tests {
         let full = |sweep| (9 * sweep, if sweep % 6 == 0 { 130 } else { 30 }, false);
         let dead = |sweep| (sweep, 30, true);
         assert_eq!([found_at(rare), found_at(one_burst)], [None; 2]);
+        let needless = |sweep| (2 * (sweep % 2), 30, false);
+        assert_eq!(found_at(needless), None);
         assert_eq!([found_at(full), found_at(dead)], [None; 2]);
     }
 }

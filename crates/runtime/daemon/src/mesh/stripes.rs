@@ -45,6 +45,8 @@ pub(super) struct Outgoing {
     stream: Sender,
     /// Those that are open, with the one that was used longest ago first.
     pub stripes: Vec<LinkKey>,
+    /// Those of the first stripes, as read in this flush and less what it has sent. Each takes a system call.
+    windows: Vec<Window>,
     /// Until the peer accepts them, with a first receipt.
     pub dialling: Vec<LinkKey>,
     dials_left: usize,
@@ -73,6 +75,7 @@ impl Mesh {
             let outgoing = Outgoing {
                 stream: Sender::new(rand::random()),
                 stripes: Vec::new(),
+                windows: Vec::new(),
                 dialling: Vec::new(),
                 dials_left: MAX_DIALS,
                 wants_more: true,
@@ -131,6 +134,7 @@ impl Mesh {
         let mut failed = Vec::new();
         for (&id, outgoing) in &mut self.outgoing {
             let peer = self.peers.entry(id).or_default();
+            outgoing.windows.clear();
             loop {
                 while outgoing.takes_frames()
                     && outgoing.stream.unsent_bytes() < BATCH_BYTES
@@ -168,8 +172,8 @@ impl Outgoing {
 
     fn count_losses(&mut self, links: &Slab<Link>, now: Duration) {
         let windows = (self.stripes.iter()).filter_map(|&key| Window::of(&links[key].socket).ok());
-        let total = windows.fold(0, |sum, it| it.retransmissions.wrapping_add(sum));
-        if total != self.retransmissions.0 {
+        let total = windows.fold(0, |sum, it| it.retransmissions.saturating_add(sum));
+        if total > self.retransmissions.0 {
             self.retransmissions = (total, now);
         }
         self.is_ending |= now >= self.retransmissions.1 + KEPT_FOR;
@@ -183,7 +187,10 @@ impl Outgoing {
         }
         let (mut best, mut is_idle) = (None, false);
         for (nth, &key) in self.stripes.iter().enumerate() {
-            let window = Window::of(&links[key].socket)?;
+            if nth == self.windows.len() {
+                self.windows.push(Window::of(&links[key].socket)?);
+            }
+            let window = self.windows[nth];
             if window.room > OVERHEAD_BYTES && links[key].write_sealed()? {
                 (best, is_idle) = (Some((nth, key, window.room)), window.is_idle);
             }
@@ -195,9 +202,15 @@ impl Outgoing {
         let Some((nth, key, room)) = best else {
             return Ok(false);
         };
-        self.stripes[nth..].rotate_left(1);
-        let most = MAX_PIECE_BYTES.min(room - OVERHEAD_BYTES);
-        links[key].seal(&self.stream.next_piece(most))?;
+        let piece = (self.stream).next_piece(MAX_PIECE_BYTES.min(room - OVERHEAD_BYTES));
+        links[key].seal(&piece)?;
+        let window = &mut self.windows[nth];
+        window.room = room - (piece.len() + OVERHEAD_BYTES - stream::HEADER_BYTES);
+        // A window this wide has lost little, so it takes the next piece too.
+        if window.room.min(piece.len()) < MAX_PIECE_BYTES {
+            self.windows.remove(nth);
+            self.stripes[nth..].rotate_left(1);
+        }
         links[key].write_sealed().map(|_| true)
     }
 }
