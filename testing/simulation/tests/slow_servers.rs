@@ -285,12 +285,33 @@ fn servers_that_are_all_slow_alike_are_left_alone() {
 }
 
 #[test]
-fn a_server_that_is_late_because_it_is_busy_keeps_its_work() {
+fn a_server_that_is_late_because_it_is_busy_keeps_its_routes_and_gives_up_only_its_lead() {
     let mut world = running();
+    let elections = world.elections();
     world.inflict(Fault::Busy(VICTIM, true));
-    nothing_moves(world, |id| {
-        (id == VICTIM).then_some(Fault::SlowCpu(id, ms(200)))
+    world.inflict(Fault::SlowCpu(VICTIM, ms(200)));
+    throughout(&mut world, seconds(20), |world| {
+        assert_eq!(out_of_routes(world), [], "at {:?}", world.now());
     });
+    assert_eq!(world.logs_led_by(VICTIM), 0);
+    assert_eq!(world.elections(), elections + 1);
+
+    // It does not take that back as soon as it is on time, which is what giving it up was for.
+    world.inflict(Fault::Busy(VICTIM, false));
+    world.inflict(Fault::SlowCpu(VICTIM, Duration::ZERO));
+    world.run_for(seconds(30));
+    assert_eq!(world.logs_led_by(VICTIM), 0);
+    world.run_for(seconds(20));
+    assert_eq!(world.logs_led_by(VICTIM), 1);
+    assert_eq!(world.elections(), elections + 2);
+}
+
+#[test]
+fn no_lead_moves_among_servers_that_are_all_swamped() {
+    let mut world = running();
+    (world.servers().into_iter()).for_each(|id| world.inflict(Fault::Busy(id, true)));
+    world.run_for(seconds(2));
+    nothing_moves(world, |id| Some(Fault::SlowCpu(id, ms(100))));
 }
 
 /// It shares its core, so it never gets enough of it to look busy by that measure.

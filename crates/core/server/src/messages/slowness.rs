@@ -1,6 +1,6 @@
 //! What neighbours exchange in order to find the servers that are slow.
 
-use directory::{LogId, ServerId};
+use directory::{LogId, ServerId, since_v2};
 use serde::{Deserialize, Serialize};
 
 /// Times a round trip, and carries what the sender has measured of itself.
@@ -18,6 +18,9 @@ pub(crate) struct LatencyProbe {
     pub sees_only_lag: bool,
     /// Most of the sender's links lag by at least this.
     pub usual_lag_ms: u32,
+    /// It has lately been swamped, and wants no lead that another can keep.
+    #[serde(default, with = "since_v2::hint")]
+    pub declines_to_lead: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]

@@ -72,6 +72,10 @@ impl Shedder {
             .max(TARGET * u32::from(now < self.overloaded_until))
     }
 
+    pub fn waited(&self) -> Duration {
+        self.waited
+    }
+
     pub fn is_behind(&self) -> bool {
         self.waited > BULK_LAG
     }

@@ -156,10 +156,27 @@ impl RaftGroup {
         }
     }
 
-    fn transfer_to_any(&mut self, voters: Vec<ServerId>) {
+    /// Whether this server should lead it when all is well.
+    pub fn prefers(&self, server: ServerId, cx: &Context) -> bool {
+        (cx.layout().placement(self.log)).is_some_and(|it| it.target[0] == server)
+    }
+
+    /// Returns whether it leads an open shard, and has found a voter with room for that.
+    pub fn transfer_to_an_idle_voter(&mut self, slow: &SlowServers, cx: &Context) -> bool {
+        if self.leadership.working_leader.map(|it| it.0) != Some(cx.me)
+            || !matches!(self.log, LogId::Shard(id) if cx.layout().phase(id) == Some(Phase::Open))
+        {
+            return false;
+        }
+        let mut voters = self.replica.status(cx.now).voters;
+        voters.retain(|&it| it != cx.me && slow.has_room(it));
+        self.transfer_to_any(voters)
+    }
+
+    fn transfer_to_any(&mut self, voters: Vec<ServerId>) -> bool {
         voters
             .into_iter()
-            .any(|to| !self.is_left_behind(to) && self.replica.transfer_leadership(Some(to)));
+            .any(|to| !self.is_left_behind(to) && self.replica.transfer_leadership(Some(to)))
     }
 
     /// Returns the lead to the server nearest the vehicles, which also spreads leaders evenly.
@@ -172,7 +189,7 @@ impl RaftGroup {
             self.leadership.transfer_back_after = TRANSFER_BACK_AFTER;
         }
         if preferred != cx.me
-            && !slow.seems_slow(preferred)
+            && slow.has_room(preferred)
             && !self.is_left_behind(preferred)
             && steady_for >= self.leadership.transfer_back_after
             && self.replica.transfer_leadership(Some(preferred))

@@ -158,6 +158,7 @@ impl Link {
             is_slow,
             sees_only_lag,
             usual_lag_ms: usual_lag.as_millis().try_into().unwrap_or(u32::MAX),
+            declines_to_lead: own.swamp.declines_to_lead(now),
         }
     }
 
@@ -263,6 +264,10 @@ impl Link {
 
     pub fn is_about_to_be_suspected(&self) -> bool {
         !self.round_trips.is_enough && self.round_trips.level + self.pending >= Evidence::ENOUGH
+    }
+
+    pub fn says_it_has_no_room(&self) -> bool {
+        (self.heard).is_some_and(|(probe, _)| probe.is_busy || probe.declines_to_lead)
     }
 
     pub fn says_it_is_slow(&self) -> bool {

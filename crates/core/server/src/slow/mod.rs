@@ -9,6 +9,7 @@
 //! 3. A server that enough neighbours suspect leaves the routes, until it has passed a trial ([`ejection`]).
 //! 4. The control group limits how many may be out at once (`control/slow_cap.rs`).
 //!
+//! A server that is late only because it is busy stays in the routes, and hands what it leads to idle voters ([`swamp`]).
 //! The same round trips measure [`congestion`], which lengthens timeouts.
 //!
 //! All that it can do is drop Raft messages and change a server's health, so no promise rests on it.
@@ -19,6 +20,7 @@ mod link;
 mod peak;
 mod rate;
 mod self_checks;
+mod swamp;
 mod takeover;
 
 use std::{collections::BTreeMap, time::Duration};
@@ -170,6 +172,15 @@ impl SlowServers {
         self.links
             .get(&neighbour)
             .is_some_and(|link| link.symptom().is_some() || link.says_it_is_slow())
+    }
+
+    /// Whether `neighbour` could take on a lead, as far as this server can tell.
+    pub fn has_room(&self, neighbour: ServerId) -> bool {
+        !self.seems_slow(neighbour)
+            && !self
+                .links
+                .get(&neighbour)
+                .is_some_and(Link::says_it_has_no_room)
     }
 
     /// What to do about `leader`, if enough of `log`'s voters suspect it to do without it.

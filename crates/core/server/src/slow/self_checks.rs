@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use super::{disk::DiskTimer, link::OUTAGE, rate::Rate};
+use super::{disk::DiskTimer, link::OUTAGE, rate::Rate, swamp::Swamp};
 use crate::{context::Context, load::Load};
 
 /// A loop that uses this much of a core is late because of its load. A starved one uses little.
@@ -25,6 +25,7 @@ const STARVED_FOR: Duration = Duration::from_secs(1);
 
 pub(crate) struct SelfChecks {
     pub disk: DiskTimer,
+    pub swamp: Swamp,
     /// When the present window began, and the CPU time then.
     cpu_window: Option<(Duration, Duration)>,
     busy_until: Duration,
@@ -43,6 +44,7 @@ impl SelfChecks {
         let [datagrams, sent, bulk_sent] = [(); 3].map(|()| Rate::over(Duration::from_secs(1)));
         Self {
             disk: DiskTimer::new(),
+            swamp: Swamp::default(),
             cpu_window,
             busy_until,
             datagrams,
@@ -68,6 +70,7 @@ impl SelfChecks {
 
     /// Call it every tick.
     pub(super) fn count_work(&mut self, cx: &Context, load: &Load) {
+        self.swamp.tick(load.shedder.waited());
         let datagrams = load.counters.datagrams;
         self.datagrams.update(datagrams, cx.now);
         // Time out of the routes says nothing of what is usual.
