@@ -35,6 +35,7 @@ mod restarts;
 mod restores;
 mod salvage;
 mod slow_servers;
+mod small_queries;
 mod splits;
 mod stalls;
 mod status;

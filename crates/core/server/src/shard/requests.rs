@@ -228,14 +228,15 @@ impl Shard {
             kept_from: None,
             erased: false,
             deadline,
+            token: 0,
         };
         match page {
             Some(page) => self.reads.admit_unfinished(read, page, rpc),
-            None => self.reads.admit(read, &self.state, rpc),
+            None => self.reads.admit(read, &self.state, replica, cx.now, rpc),
         }
         // Someone is waiting for a query. The feed's readers ask again at once, so they keep to the batch interval.
         if !matches!(wanted, Wanted::Query(Query::Feed { .. })) {
-            self.reads.request_read_index(replica);
+            self.reads.request_read_index(replica, cx.now);
         }
         Ok(())
     }

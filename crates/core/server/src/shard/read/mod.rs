@@ -1,9 +1,11 @@
-//! Linearizable queries, by Raft's ReadIndex. A read is served only after a quorum has confirmed, since the read arrived,
-//! that this replica still leads; so it sees every report acknowledged before it began.
+//! Linearizable queries, by Raft's ReadIndex. A read is answered only after a quorum has confirmed, since the read arrived,
+//! that this replica still leads; so it sees every report acknowledged before it began. A short one is looked up
+//! meanwhile, and only its reply waits.
 
 pub mod feed;
 mod lineage;
 mod listing;
+mod read_index;
 mod seek;
 
 use std::{
@@ -22,6 +24,7 @@ use wire::{SessionId, ShardId};
 use self::{
     feed::{Feed, Next, Window},
     listing::{Search, Step},
+    read_index::ReadIndex,
     seek::Sought,
 };
 use crate::{
@@ -49,6 +52,8 @@ const BYTES_A_LISTING: usize = 1 << 10;
 /// How long a read that has its index may wait for its turn during an overload, and during a burst.
 const TARGET_DELAY: Duration = Duration::from_millis(50);
 const MAX_DELAY: Duration = Duration::from_millis(500);
+/// A read of up to this many of the latest reports is short, so that replies which wait take little memory.
+const FEW_REPORTS: u64 = 16;
 /// A feed's reader that is further behind needs no ReadIndex, and so need not wait for the batch interval.
 /// What has committed is right whoever leads.
 const FAR_BEHIND: Duration = Duration::from_millis(100);
@@ -67,6 +72,8 @@ pub(crate) struct Read {
     pub erased: bool,
     /// After this its caller has given up.
     pub deadline: Duration,
+    /// If it is served ahead of its ReadIndex, the token that its reply must wait for. Otherwise 0.
+    pub token: u64,
 }
 
 #[derive(Clone, Copy)]
@@ -110,10 +117,9 @@ pub(crate) struct Reads {
     searches: VecDeque<(Read, Search)>,
     /// Of the pages given in this turn.
     bytes_given: usize,
-    /// The token of the last ReadIndex requested.
-    token: u64,
-    /// The token of the last one answered, and how much of the log its reads must see.
-    read_index: (u64, replication::Index),
+    read_index: ReadIndex,
+    /// Replies that were ready before their ReadIndex, by its token.
+    unconfirmed: VecDeque<(Read, Reply)>,
     on_disk: BTreeMap<u64, (Read, OnDisk)>,
     /// The calls that those are for.
     calls_on_disk: BTreeSet<(Origin, u64)>,
@@ -133,21 +139,28 @@ impl Reads {
             unfinished: VecDeque::new(),
             searches: VecDeque::new(),
             bytes_given: 0,
-            token: 0,
-            read_index: (0, 0),
+            read_index: ReadIndex::default(),
+            unconfirmed: VecDeque::new(),
             on_disk: BTreeMap::new(),
             calls_on_disk: BTreeSet::new(),
             rng: ChaCha12Rng::from_rng(rng),
         }
     }
 
-    pub fn admit(&mut self, read: Read, state: &State, rpc: &mut Rpc) {
+    pub fn admit(
+        &mut self,
+        read: Read,
+        state: &State,
+        replica: &Replica,
+        now: Duration,
+        rpc: &mut Rpc,
+    ) {
+        let under_way =
+            self.waiting.len() + self.ready.len() + self.on_disk.len() + self.unconfirmed.len();
         match read.wanted {
             // A caller repeats its call while it waits, and a slow read would only be slower for being done twice.
             _ if self.is_under_way(read, rpc) => {}
-            _ if self.waiting.len() + self.ready.len() + self.on_disk.len() >= MAX_WAITING => {
-                self.answer(read, Err(Refusal::OVERLOADED), rpc)
-            }
+            _ if under_way >= MAX_WAITING => self.answer(read, Err(Refusal::OVERLOADED), rpc),
             Wanted::Query(Query::Feed { cursor, .. })
                 if cursor.from + FAR_BEHIND < state.timeline.end =>
             {
@@ -158,6 +171,14 @@ impl Reads {
             }
             // Nothing is added to a closed shard, so there is nothing that a deposed leader could lack.
             _ if state.stage.children().is_some() => self.waiting.push_front((0, read)),
+            // Its ReadIndex would ask for no more of the log than this.
+            Wanted::Query(Query::Reports {
+                start: Start::Last(..=FEW_REPORTS),
+                ..
+            }) if replica.applied() == replica.commit() => {
+                let token = self.read_index.want();
+                self.ready.push(Read { token, ..read }, now)
+            }
             _ => self.push(read),
         }
     }
@@ -197,7 +218,7 @@ impl Reads {
     }
 
     fn push(&mut self, read: Read) {
-        self.waiting.push_back((self.token + 1, read));
+        self.waiting.push_back((self.read_index.want(), read));
     }
 
     /// Forgets the reads that nobody awaits, so that a disk or a quorum that never answers cannot fill the queues.
@@ -216,6 +237,7 @@ impl Reads {
         }
         self.waiting.retain(|(_, read)| now < read.deadline);
         self.catching_up.retain(|read| now < read.deadline);
+        self.unconfirmed.retain(|(read, _)| now < read.deadline);
         for (_, (read, _)) in self
             .on_disk
             .extract_if(.., |_, (read, _)| now >= read.deadline)
@@ -226,21 +248,20 @@ impl Reads {
     }
 
     pub fn needs_read_index(&self) -> bool {
-        self.waiting
-            .back()
-            .is_some_and(|(token, _)| *token > self.token)
+        self.read_index.is_wanted()
     }
 
-    /// One ReadIndex serves all the reads that are waiting.
-    pub fn request_read_index(&mut self, replica: &mut Replica) {
-        if self.needs_read_index() {
-            self.token += 1;
-            replica.read_index(self.token);
-        }
+    /// For a read that someone is waiting for.
+    pub fn request_read_index(&mut self, replica: &mut Replica, now: Duration) {
+        self.read_index.request_soon(replica, now);
+    }
+
+    pub fn on_proposal(&mut self, replica: &mut Replica, now: Duration) {
+        self.read_index.on_proposal(replica, now);
     }
 
     pub fn on_read_index(&mut self, token: u64, index: replication::Index) {
-        self.read_index = self.read_index.max((token, index));
+        self.read_index.on_answer(token, index);
     }
 
     /// Whether [`Self::serve`] has left some for the next turn.
@@ -252,6 +273,8 @@ impl Reads {
     }
 
     pub fn abandon(&mut self) {
+        self.read_index.abandon();
+        self.unconfirmed.clear();
         self.waiting.clear();
         self.ready.clear();
         self.catching_up.clear();
@@ -271,10 +294,13 @@ impl Reads {
         rpc: &mut Rpc,
         out: &mut Outbox,
     ) {
-        let (answered, must_see) = self.read_index;
-        while let Some((_, read)) = self
-            .waiting
-            .pop_front_if(|(token, _)| *token <= answered && must_see <= applied)
+        while let Some((read, reply)) =
+            (self.unconfirmed).pop_front_if(|(read, _)| self.read_index.has_confirmed(read.token))
+        {
+            self.reply(read, reply, rpc);
+        }
+        while let Some((_, read)) =
+            (self.waiting).pop_front_if(|(token, _)| self.read_index.may_serve(*token, applied))
         {
             self.ready.push(read, cx.now);
         }
@@ -844,7 +870,11 @@ impl Reads {
         self.reply(read, Reply::Answer(answer), rpc);
     }
 
-    fn reply(&self, read: Read, reply: Reply, rpc: &mut Rpc) {
+    fn reply(&mut self, read: Read, reply: Reply, rpc: &mut Rpc) {
+        if !self.read_index.has_confirmed(read.token) {
+            let place = (self.unconfirmed).partition_point(|(it, _)| it.token <= read.token);
+            return self.unconfirmed.insert(place, (read, reply));
+        }
         rpc.reply_to_a_read(LogId::Shard(self.shard), read.requester, read.call, reply);
     }
 }
