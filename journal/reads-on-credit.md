@@ -46,6 +46,8 @@ Nothing watches the other cores any more. Workers and the API's threads have a l
 
 Gone with this are `query_limit.rs` and its twelve numbers, the reading of `schedstat`, the window of pages and its average, the window of ranges, and the leader's timers for saying that a disk was slow.
 
+[What a query costs](what-a-query-costs.md) has the rest of the work on queries.
+
 ## Tests that changed
 
 - The simulation's `Fault::Busy` now also reports that input waits 90 ms. The three tests that queries give way have the same assertions as before.

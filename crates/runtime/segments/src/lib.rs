@@ -26,7 +26,7 @@ pub use export::Export;
 pub use folder::{Folder, OnChange, file_name, id_of, pieces_in, source_at, source_in};
 pub use merge::interleave;
 pub use new_file::{NewFile, create_folder, sync_folder};
-pub use parity::derive;
+pub use parity::{derive, derive_part};
 pub use piece::CheckedPiece;
 pub use remnants::from_remnants;
 pub use segment::{

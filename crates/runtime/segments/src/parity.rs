@@ -70,7 +70,7 @@ pub fn derive<'a>(
     }
     let parity = Derived {
         id,
-        bytes: parity_bytes(description),
+        bytes: parity_bytes(description.bytes),
         known,
         are_remote,
     };
@@ -79,6 +79,38 @@ pub fn derive<'a>(
         description,
         parity,
     })
+}
+
+/// Like [`derive`], for a query. It reads no more of each file than it is asked for, and so cannot check blocks of
+/// parity. Their holders have done that, and whoever reads the part checks the outcome.
+pub fn derive_part<'a>(
+    id: PieceId,
+    parts: &[Description; PARTS],
+    known: [(Piece, Source<'a>); PARTS],
+) -> Source<'a> {
+    assert!(id.piece.is_part(), "nothing would check parity");
+    Box::new(Derived {
+        id,
+        bytes: id.piece.description(parts).bytes,
+        known: known.map(|(piece, file)| match piece.is_part() {
+            true => (piece, file),
+            false => (piece, Box::new(Unframed(file)) as Source),
+        }),
+        are_remote: false,
+    })
+}
+
+/// The parity in a file, unchecked.
+struct Unframed<'a>(Source<'a>);
+
+impl ReadAt for Unframed<'_> {
+    fn bytes(&self) -> u64 {
+        parity_bytes(self.0.bytes())
+    }
+
+    fn read_at(&self, offset: u64, len: usize) -> Result<Bytes, Error> {
+        read_padded_parity(&*self.0, offset..offset + len as u64)
+    }
 }
 
 impl ReadAt for Derived<'_> {
@@ -128,6 +160,20 @@ fn read_padded(source: &dyn ReadAt, range: Range<u64>) -> Result<Bytes, Error> {
     })
 }
 
+/// In one read of its file.
+fn read_padded_parity(file: &dyn ReadAt, range: Range<u64>) -> Result<Bytes, Error> {
+    let place = |at: u64| HEADER_BYTES + at / BLOCK_BYTES * FRAMED_BYTES + at % BLOCK_BYTES;
+    let framed = read_padded(file, place(range.start)..place(range.end))?;
+    let in_first_block = (BLOCK_BYTES - range.start % BLOCK_BYTES) as usize;
+    let (first, rest) = framed.split_at(in_first_block.min(framed.len()));
+    let rest = rest
+        .chunks(FRAMED_BYTES as usize)
+        .map(|it| &it[CHECKSUM_BYTES..]);
+    Ok(Vec::from_iter([first].into_iter().chain(rest))
+        .concat()
+        .into())
+}
+
 /// What the code sees of a range of a piece, with no check of it.
 pub(crate) fn read_unchecked(
     piece: Piece,
@@ -137,15 +183,7 @@ pub(crate) fn read_unchecked(
     if piece.is_part() {
         return read_padded(file, range);
     }
-    let mut parity = Vec::new();
-    for block in range.start / BLOCK_BYTES..range.end.div_ceil(BLOCK_BYTES) {
-        let start = block * BLOCK_BYTES;
-        let place = |at: u64| {
-            HEADER_BYTES + block * FRAMED_BYTES + at.clamp(start, start + BLOCK_BYTES) - start
-        };
-        parity.extend(read_padded(file, place(range.start)..place(range.end))?);
-    }
-    Ok(parity.into())
+    read_padded_parity(file, range)
 }
 
 /// A range of one piece, from the same range of three others.
@@ -213,8 +251,8 @@ impl Coder {
 }
 
 /// How many of a parity file's bytes are parity.
-fn parity_bytes(file: Description) -> u64 {
-    let framed = file.bytes.saturating_sub(HEADER_BYTES);
+fn parity_bytes(file_bytes: u64) -> u64 {
+    let framed = file_bytes.saturating_sub(HEADER_BYTES);
     framed.saturating_sub(framed.div_ceil(FRAMED_BYTES) * CHECKSUM_BYTES as u64)
 }
 
@@ -354,7 +392,7 @@ impl<'a> ParityFile<'a> {
 
 impl ReadAt for ParityFile<'_> {
     fn bytes(&self) -> u64 {
-        parity_bytes(self.description)
+        parity_bytes(self.description.bytes)
     }
 
     fn read_at(&self, offset: u64, len: usize) -> Result<Bytes, Error> {

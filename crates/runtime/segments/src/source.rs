@@ -30,6 +30,11 @@ pub trait ReadAt: Sync {
     fn prefetch(&self, _range: Range<u64>) -> Result<(), Error> {
         Ok(())
     }
+
+    /// Likewise for a part's indexes, which most other lookups will read too.
+    fn prefetch_indexes(&self, range: Range<u64>) -> Result<(), Error> {
+        self.prefetch(range)
+    }
 }
 
 pub type Source<'a> = Box<dyn ReadAt + 'a>;

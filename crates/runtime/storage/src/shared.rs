@@ -25,7 +25,7 @@ use crate::{
     lock,
     pacing::IoPacer,
     pieces::{cache::Cache, flush::Buffers, tasks::Tasks},
-    reads::Searches,
+    reads::{Searches, SessionFilters},
     scrub,
     wipe::Wipes,
 };
@@ -39,6 +39,7 @@ pub struct Shared {
     /// Of parts that queries have read from peers.
     pub decoded: Mutex<Cache>,
     pub searches: Mutex<Searches>,
+    pub session_filters: SessionFilters,
     pub tasks: Mutex<Tasks>,
     pub wipes: Mutex<Wipes>,
     pub disk_states: Mutex<BTreeMap<LogId, DiskState>>,
@@ -66,6 +67,7 @@ impl Shared {
         Arc::new(Self {
             decoded: Mutex::new(Cache::new(data_dir.tuning().decoded_bytes)),
             searches: Mutex::default(),
+            session_filters: SessionFilters::default(),
             data_dir,
             io_pacer: IoPacer::default(),
             peers: Peers::new(dial),

@@ -42,7 +42,7 @@ impl Default for Tuning {
             give_up_after: Duration::from_secs(30),
             log_scrub_interval: Duration::from_secs(600),
             row_group_rows: segments::ROW_GROUP_ROWS,
-            decoded_bytes: 64 << 20,
+            decoded_bytes: 128 << 20,
             // About 10 ms of work.
             reports_a_scan: 100_000,
             orphan_grace: Duration::from_secs(3600),

@@ -149,7 +149,7 @@ impl<'a> Part<'a> {
     /// The numbers of a session's reports that are here. It reads no row group.
     pub fn seqs_of(&self, session: SessionId) -> Result<Option<Range<u64>>, Error> {
         if self.indexes.is_none() {
-            self.source.prefetch(self.header.indexes())?;
+            self.source.prefetch_indexes(self.header.indexes())?;
         }
         let is_reached = |entry: &SessionBlockEntry| entry.first <= session;
         let Some(SessionBlockEntry { first, block }) =
@@ -167,6 +167,19 @@ impl<'a> Part<'a> {
         Ok(entry
             .filter(|_| id == Some(session.0))
             .map(|entry| entry.first_seq..entry.first_seq.saturating_add(entry.reports)))
+    }
+
+    /// Every session that has reports here, in order.
+    pub fn sessions(&self) -> Result<Vec<SessionId>, Error> {
+        let mut sessions = Vec::new();
+        for SessionBlockEntry { first, block } in self.read_index(self.header.sessions)? {
+            let mut id = first.0;
+            for entry in self.read_index::<SessionEntry>(block)? {
+                id = id.saturating_add(entry.id_step);
+                sessions.push(SessionId(id));
+            }
+        }
+        Ok(sessions)
     }
 
     /// The last entry of an index before the first that `is_reached` refuses. It parses no further.
@@ -255,9 +268,11 @@ impl<'a> Part<'a> {
     }
 
     fn read_page(&self, entry: &PageEntry) -> Result<Page, Error> {
+        // All are tried before any error is returned, so that a source which must fetch them can do so together.
+        let read = entry.columns.map(|extent| self.read(extent));
         let mut columns: [Bytes; COLUMNS] = Default::default();
-        for (column, extent) in columns.iter_mut().zip(entry.columns) {
-            *column = self.read(extent)?;
+        for (column, read) in columns.iter_mut().zip(read) {
+            *column = read?;
         }
         Page::decode(columns, entry.rows.into(), entry.codec)
             .map_err(|error| Error::damaged(self.id(), error))

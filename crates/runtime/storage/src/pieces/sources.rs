@@ -34,7 +34,7 @@ pub trait PeerFiles: Sync {
         None
     }
 
-    /// Whether each call takes a round trip.
+    /// Whether each call takes a round trip. Those of a query do not.
     fn waits(&self) -> bool;
 }
 
@@ -69,6 +69,11 @@ impl<'a> Sources<'a> {
             peers,
             files: Box::new(files),
         }
+    }
+
+    /// Those that may be asked.
+    pub fn peers(&self) -> &[ServerId] {
+        &self.peers
     }
 
     /// One part of a segment, from wherever it can be had.
@@ -203,13 +208,16 @@ impl<'a> Sources<'a> {
                 file => known.push((other.piece, file?)),
             }
             known = match known.try_into() {
+                Ok(known) if !self.files.waits() => {
+                    return Ok(segments::derive_part(id, parts, known));
+                }
                 Ok(known) => {
                     return Ok(segments::derive(
                         self.folder.shard(),
                         id,
                         parts,
                         known,
-                        self.files.waits(),
+                        true,
                     ));
                 }
                 Err(too_few) => too_few,

@@ -28,8 +28,8 @@ use crate::{lock, pieces::cache::Fetched, shared::Shared};
 /// How long new work may wait during an overload, and during a burst.
 const TARGET_DELAY: Duration = Duration::from_millis(50);
 const MAX_DELAY: Duration = Duration::from_millis(500);
-/// Lookups that may be reading from peers at once. Each holds about a megabyte, and may take twenty round trips.
-const SLOTS_FOR_PEERS: usize = 128;
+/// Lookups that may be reading from peers at once. Each holds a few pages, and takes two round trips for each.
+const SLOTS_FOR_PEERS: usize = 256;
 /// Likewise from the archive. At 30 ms a request, that is 4,000 requests a second.
 const SLOTS_FOR_ARCHIVE: usize = 128;
 /// A larger page would hold up the log's entries behind it.

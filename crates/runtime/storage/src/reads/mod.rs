@@ -17,6 +17,7 @@ mod peers;
 mod pending;
 mod reader;
 mod remote;
+mod session_filters;
 mod workers;
 
 use std::sync::Arc;
@@ -26,7 +27,7 @@ use host::{sync::mpsc, time::Instant};
 use server::{HistoryRead, ReadMessage};
 
 use self::dispatcher::{Dispatcher, Input};
-pub use self::findings::Searches;
+pub use self::{findings::Searches, session_filters::SessionFilters};
 use crate::{Threads, shared::Shared};
 
 pub struct Reads {

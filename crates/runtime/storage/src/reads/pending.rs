@@ -233,6 +233,8 @@ impl PendingLookup {
             remote: &self.remote,
             sources: &Sources::through(shared, folder, &self.silent, &self.remote),
             decoded: &shared.decoded,
+            session_filters: &shared.session_filters,
+            is_a_scan: search.is_none(),
             shard,
             segments: manifest.covering(flushes)?,
             manifest: &manifest,
@@ -291,8 +293,8 @@ impl PendingLookup {
                     self.gathered.take().or(Some(Found::ArchiveUnavailable)),
                 ));
             }
-            // Every peer has said what it has, so the next try asks none of them again.
-            Err(Error::Unavailable(_)) => {}
+            // The next try asks none of the peers that have said what they have.
+            Err(Error::Unavailable(_)) => self.remote.stop_assuming(),
             Err(Error::Damaged { id, why }) if manifest.is_archived(id.segment) => {
                 let object = object_of(id)?;
                 tracing::debug!("shard {shard}: {object} in the archive is damaged: {why}");

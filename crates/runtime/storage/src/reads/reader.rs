@@ -12,7 +12,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use directory::{Durable, Manifest, Object, Piece, PieceId, Segment, Segments};
+use directory::{Manifest, Object, Piece, PieceId, Segment, Segments};
 use host::{sync::Mutex, time::Instant};
 use keys::{GroupTime, WallTime};
 use segments::{Error, Key, Part, Whereabouts, interleave};
@@ -23,6 +23,7 @@ use super::{
     decoded::Decoded,
     findings::Findings,
     remote::{ObjectReader, Remote},
+    session_filters::SessionFilters,
 };
 use crate::{
     archive::{Connection, indexes},
@@ -47,6 +48,8 @@ pub fn scope(lookup: &Lookup, shard: ShardId) -> (Piece, Range<u64>) {
 pub struct Reader<'a> {
     pub sources: &'a Sources<'a>,
     pub decoded: &'a Mutex<Cache>,
+    pub session_filters: &'a SessionFilters,
+    pub is_a_scan: bool,
     pub shard: ShardId,
     pub segments: Segments<'a>,
     pub piece: Piece,
@@ -151,14 +154,16 @@ impl<'a> Reader<'a> {
             .durable
             .filter(|_| self.sources.folder.description(id).is_none())
         {
-            Some(Durable { parts, .. }) => {
+            Some(durable) => {
                 let source = Decoded {
                     sources: self.sources,
                     cache: self.decoded,
                     remote: self.remote,
                     segment,
                     id,
-                    parts,
+                    durable,
+                    is_a_scan: self.is_a_scan,
+                    indexes: Mutex::default(),
                 };
                 Part::open(Box::new(source), self.shard, id)
             }
@@ -183,11 +188,30 @@ impl<'a> Reader<'a> {
         if let Some(held) = self.findings.held_in(segment.id).filter(|_| is_in_reach) {
             return Ok(Ok(held));
         }
+        let id = PieceId {
+            segment: segment.id,
+            piece: self.piece,
+        };
+        let here = segment
+            .is_small()
+            .then(|| self.sources.folder.description(id))
+            .flatten();
+        let here = here.map(|it| Object {
+            id,
+            fingerprint: it.fingerprint,
+            upload: 0,
+        });
+        if here.is_some_and(|file| self.session_filters.excludes(file, session)) {
+            return Ok(Ok(None));
+        }
         let part = match self.open(place)? {
             Ok(part) => part,
             Err(obstacle) => return Ok(Err(obstacle)),
         };
         let held = part.seqs_of(session)?;
+        if held.is_none() && here.is_some() {
+            self.session_filters.on_miss(&part, session)?;
+        }
         self.findings.note_held(segment.id, held.clone());
         opened.extend(held.is_some().then_some((place, part)));
         Ok(Ok(held))

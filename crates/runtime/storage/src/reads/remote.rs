@@ -6,7 +6,7 @@
 use std::{collections::BTreeMap, mem, ops::Range};
 
 use bytes::Bytes;
-use directory::{Description, Object, Piece, PieceId, SegmentId, ServerId};
+use directory::{Description, Durable, Object, Piece, PieceId, SegmentId, ServerId};
 use host::sync::Mutex;
 use segments::{Error, ReadAt};
 
@@ -49,6 +49,8 @@ struct State {
     /// The ranges that peers could not give. Other ranges of the same files may be sound.
     refused: Vec<(File, Range<u64>)>,
     wants: Vec<Want>,
+    has_assumed: bool,
+    asks_peers: bool,
 }
 
 impl Remote {
@@ -72,6 +74,32 @@ impl Remote {
         pieces: Vec<(Piece, Description)>,
     ) {
         lock(&self.state).described.insert((segment, peer), pieces);
+    }
+
+    /// Saves asking `peers` what they have of a segment, by taking them to have what the manifest gave them. One that
+    /// lacks it refuses the range, and is then passed over.
+    pub fn assume_described(&self, segment: SegmentId, durable: &Durable, peers: &[ServerId]) {
+        let mut state = lock(&self.state);
+        if state.asks_peers {
+            return;
+        }
+        for &peer in peers {
+            let describe = |piece: Piece| (piece, piece.description(&durable.parts));
+            let pieces = || durable.holders.of(peer).iter().map(describe).collect();
+            state
+                .described
+                .entry((segment, peer))
+                .or_insert_with(pieces);
+            state.has_assumed = true;
+        }
+    }
+
+    /// For when a part seemed to be nowhere. Pieces may have moved, so the next try asks.
+    pub fn stop_assuming(&self) {
+        let mut state = lock(&self.state);
+        if mem::take(&mut state.has_assumed) {
+            (state.described, state.asks_peers) = (BTreeMap::new(), true);
+        }
     }
 
     pub fn on_refused(&self, file: File, range: Range<u64>) {

@@ -56,7 +56,11 @@ fn coded() -> ([Disk; 5], Manifest) {
 }
 
 fn coded_with(flushes: u64) -> ([Disk; 5], Manifest) {
-    let ((_, disks), mut manifest) = (group(), manifest_with(Redundancy::Coded, flushes));
+    coded_on(group().1, flushes)
+}
+
+fn coded_on(disks: [Disk; 5], flushes: u64) -> ([Disk; 5], Manifest) {
+    let mut manifest = manifest_with(Redundancy::Coded, flushes);
     for flush in 0..flushes {
         for (number, disk) in disks.iter().enumerate() {
             disk.storage()
@@ -97,6 +101,33 @@ fn with_any_two_disks_gone_every_report_is_read_and_both_are_rebuilt_as_they_wer
             assert!(fs::read(disks[number].file(id(number))).unwrap() == before);
         }
     }
+}
+
+#[test]
+fn a_query_that_is_decoded_fetches_its_own_page_and_not_those_around_it() {
+    let (network, mut disks) = group();
+    for disk in &mut disks {
+        disk.tuning.row_group_rows = 5;
+        disk.restart();
+    }
+    let (mut disks, _) = coded_on(disks, 1);
+    let part_bytes = disks[0].description(part(0, 0)).unwrap().bytes;
+    [0, 1].into_iter().for_each(|number| disks[number].stop());
+    let bytes_to_read = |seq| {
+        let before = network.bytes_delivered.load(Ordering::SeqCst);
+        eventually(|| disks[2].read(seq..seq + 1, usize::MAX));
+        network.bytes_delivered.load(Ordering::SeqCst) - before
+    };
+
+    // Each is a tenth of the part, and comes from two peers. The second lies across two blocks of parity.
+    let [first, second, again] = [0, 15, 16].map(bytes_to_read);
+
+    assert!(
+        first < part_bytes * 3 / 2
+            && (part_bytes / 6..part_bytes / 3).contains(&second)
+            && again < 1000,
+        "{first}, {second}, {again}"
+    );
 }
 
 #[test]
