@@ -39,9 +39,9 @@ With development builds on a machine whose load was about 90, once each:
 | Keep the signals of CPU time, and raise their limits | No limit tells a backlog that would give way from fresh reports that cannot |
 | A window of queries, sized by the controller | Queries come at random and wait for failovers, so a window that fits the mean refuses the bursts |
 | One query in each turn, while input stands | Built first. A turn is then 80 ms or more, so that is a dozen queries a second, though all 1,700 would take a thirtieth of the loop |
-| **While input stands, one query for every 32 reports applied** | Chosen |
+| **While input stands, one query for every 64 reports applied** | Chosen |
 
-Input *stands* once it has waited over 80 ms in every turn for 750 ms. A backlog gives way at 40 ms, so queries go ahead of it. At the target's load the floor is over three times what is asked.
+Input *stands* once it has waited over 80 ms in every turn for 750 ms. A backlog gives way at 40 ms, so queries go ahead of it. At the target's load the floor is 2,900 a second, where 1,700 are asked.
 Nothing watches the other cores any more. Workers and the API's threads have a lower priority than the loop, and their own queues shed by delay.
 
 Gone with this are `query_limit.rs` and its twelve numbers, the reading of `schedstat`, the window of pages and its average, the window of ranges, and the leader's timers for saying that a disk was slow.

@@ -230,7 +230,7 @@ paths:
         A cursor from before the group was restored from a backup is refused with 409, and the refusal `OtherHistory`.
       parameters:
         - { name: cursor, in: path, required: true, schema: { $ref: "#/components/schemas/Cursor" } }
-        - { name: page_bytes, in: query, description: "Ask for a smaller page than the usual 256 KiB, or 1 MiB from the shard's leader.", schema: { type: integer, minimum: 0 } }
+        - { name: page_bytes, in: query, description: "Ask for a smaller page than the usual 1 MiB. On a narrow link between servers, pages are smaller anyway.", schema: { type: integer, minimum: 0 } }
         - { name: names, in: query, description: "Whether to give vehicles' names. By default JSON has them, and the binary form does not.", schema: { type: boolean } }
         - name: until_ms
           in: query

@@ -36,7 +36,7 @@ pub enum Query {
         #[serde(default, with = "directory::since_v2::hint")]
         rest_of_hash: Option<u64>,
     },
-    /// One page of a shard's feed, of about `max_bytes`, or less: 256 KiB, or 1 MiB at the shard's leader.
+    /// One page of a shard's feed, of about `max_bytes`, or less: 1 MiB, where the links are wide enough.
     Feed {
         /// Where the page begins. It also names the shard.
         cursor: Cursor,

@@ -44,7 +44,7 @@ pub struct CursorText(#[serde(with = "as_text")] pub Cursor);
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct FeedQuery {
-    /// Ask for a smaller page than the usual 256 KiB, or 1 MiB from the shard's leader.
+    /// Ask for a smaller page than the usual 1 MiB. On a narrow link between servers, pages are smaller anyway.
     pub page_bytes: Option<u32>,
     /// Whether to give vehicles' names. Unless this says otherwise, JSON has them and the binary form does not.
     pub names: Option<bool>,

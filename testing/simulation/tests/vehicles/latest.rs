@@ -174,6 +174,10 @@ fn an_archive_that_is_down_costs_only_the_parked_vehicles_reports() {
     black_out(&mut world);
     // After a blackout, a shard needs the store once before it serves.
     drive(&mut world, 8, 1);
+    for shard in Vec::from_iter(world.directory().layout.shards.keys().copied()) {
+        let (cursor, latest) = (shard.into(), false);
+        ask(&mut world, Query::Vehicles { cursor, latest }).unwrap();
+    }
     world.inflict(Fault::Store(StoreFault::Down, seconds(100)));
     drive(&mut world, 8, 1);
     let expected = (0..VEHICLES).map(|nth| (nth < 8).then_some(Missing::Unavailable));
@@ -229,6 +233,46 @@ fn after_a_restore_names_remain_and_a_latest_report_that_was_not_archived_is_sai
     let (since, until) = (parked[3].received, keys::WallTime(last.0 + 1000));
     let expected = parked.iter().filter(|it| it.received >= since);
     assert!(between(&mut world, 0, since, until).0.iter().eq(expected));
+}
+
+#[test]
+fn vehicles_that_were_parked_in_many_segments_are_found_in_one_round_of_scans() {
+    let shape = Shape {
+        flush_bytes: 32 << 20,
+        delay_a_site: Duration::from_millis(20),
+        ..Shape::calm(5, 1, 100)
+    };
+    let mut world = World::new(1, shape);
+    world.run_until_whole(TIMEOUT);
+    let shard = world.shard_of(0);
+    let parked = Vec::from_iter((0..100).filter(|it| world.shard_of(*it) == shard).take(14));
+    for &vehicle in &parked {
+        world.push_reports(vehicle, 1);
+        world.run_until_acked(TIMEOUT);
+        carry_out(&mut world, Request::Flush);
+    }
+    world.run_for(seconds(10));
+
+    let (began, leader) = (
+        world.now(),
+        world.leader_of(directory::LogId::Shard(shard)).unwrap(),
+    );
+    let query = Query::Vehicles {
+        cursor: shard.into(),
+        latest: true,
+    };
+    let Ok(Answer::Vehicles(page)) = world.answer_at(leader, Request::Query(query)) else {
+        panic!("there is no page")
+    };
+
+    let found = page
+        .vehicles
+        .iter()
+        .filter(|it| matches!(it.latest, Some(Ok(_))));
+    assert_eq!((found.count(), parked.len()), (14, 14));
+    // A ReadIndex and a scan each take a round trip of at most 70 ms.
+    let took = world.now() - began;
+    assert!(took < Duration::from_millis(200), "{took:?}");
 }
 
 #[test]

@@ -13,7 +13,7 @@ use super::QueueDelay;
 /// Input may wait for longer than twice [`BULK_LAG`] for this long, as it does behind a flush, and nothing is refused.
 const BURST: Duration = Duration::from_millis(750);
 /// Then each query must wait for this many reports to be applied here, which take the loop several times as long as it does.
-const REPORTS_A_QUERY: i64 = 32;
+const REPORTS_A_QUERY: i64 = 64;
 /// Enough for the queries that come during one long turn.
 const MAX_SAVED: i64 = 1024 * REPORTS_A_QUERY;
 /// A run of refusals is over after this long without one.
@@ -58,9 +58,9 @@ impl QueryGate {
     pub fn on_turn(&mut self, waited: Duration, reports_applied: u64, now: Duration) {
         self.input.observe(waited, now);
         let reports = reports_applied - mem::replace(&mut self.reports_applied, reports_applied);
-        let [small, large] = self.earned.map(|it| it + reports as i64);
-        // However few the reports, each turn has room for one ordinary query, and earns a little for the others.
-        self.earned = [small.max(REPORTS_A_QUERY), large + 1].map(|it| it.min(MAX_SAVED));
+        // However few the reports, each turn earns a little, and has room for one ordinary query.
+        let [small, large] = self.earned.map(|it| it + reports as i64 + 1);
+        self.earned = [small.max(REPORTS_A_QUERY), large].map(|it| it.min(MAX_SAVED));
     }
 
     /// If it does, [`close`](Self::close) must follow.
@@ -120,6 +120,6 @@ mod tests {
             (0..100).filter_map(open).count()
         };
         let loops = [(60, 1000, 0), (900, 70, 0), (90, 100, 0), (90, 100, 640)];
-        assert_eq!(loops.map(admitted_in_the_last_turn), [100, 100, 1, 21]);
+        assert_eq!(loops.map(admitted_in_the_last_turn), [100, 100, 2, 12]);
     }
 }

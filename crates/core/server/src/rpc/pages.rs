@@ -25,12 +25,14 @@ use crate::{
     messages::{Message, Onward, Origin, Part, PeerResponse, Reply, ResponseBody},
 };
 
-/// The usual length of a page.
-pub(crate) const PAGE_BYTES: usize = 256 << 10;
-/// On a narrow path pages are shorter, so that each takes at most this many round trips.
+/// A reader of the feed gets one page in each round trip or two, so its pages are this long where they can be.
+const MAX_PAGE_BYTES: usize = 1 << 20;
+/// On a narrower path pages are shorter, so that each takes at most this many round trips.
 const ROUNDS_A_PAGE: usize = 8;
 /// The shortest that they get. It is also the unit of a flow's credit.
-const STEP_BYTES: usize = PAGE_BYTES / ROUNDS_A_PAGE / 2;
+const STEP_BYTES: usize = 16 << 10;
+/// For a path that is not known yet, and for every path while pages must go whole.
+const FIRST_PAGE_BYTES: usize = 256 << 10;
 /// An answer up to this long goes at once, since someone is waiting for it and it holds nothing up. No part is shorter.
 const SMALL_BYTES: usize = 4 << 10;
 /// What a report or a vehicle takes in a message, besides a payload.
@@ -42,12 +44,15 @@ const MAX_WAIT: Duration = HistoryRead::MAX_TIME_LEFT.checked_div(3).unwrap();
 /// For all peers. More pages are refused.
 const MAX_WAITING_BYTES: usize = 128 << 20;
 /// A longer message goes whole, so that a peer can make us hold no more.
-const MAX_BYTES_IN_PARTS: usize = 8 * PAGE_BYTES;
+const MAX_BYTES_IN_PARTS: usize = 4 * MAX_PAGE_BYTES;
 
 /// A call to a leader. Its caller repeats it while it waits.
 type Call = (LogId, Origin, u64);
 
 pub(crate) struct Pages {
+    me: ServerId,
+    /// Whether every peer can read parts, as of the last turn.
+    may_split: bool,
     flows: BTreeMap<ServerId, Flow>,
     /// The flows that have anything to send, or await a receipt.
     active: BTreeSet<ServerId>,
@@ -91,8 +96,10 @@ struct Sent {
 }
 
 impl Pages {
-    pub fn new(first_serial: u64) -> Self {
+    pub fn new(me: ServerId, first_serial: u64) -> Self {
         Self {
+            me,
+            may_split: false,
             flows: BTreeMap::new(),
             active: BTreeSet::new(),
             calls: BTreeSet::new(),
@@ -104,7 +111,8 @@ impl Pages {
 
     /// Keeps `message` if it must wait for credit. Otherwise returns what to send now.
     pub(super) fn offer(&mut self, to: ServerId, message: Message) -> Option<Message> {
-        let Some((kind, bytes)) = page_in(&message).filter(|(_, bytes)| *bytes > SMALL_BYTES)
+        let Some((kind, bytes)) =
+            page_in(&message).filter(|(_, bytes)| *bytes > SMALL_BYTES && to != self.me)
         else {
             return Some(message);
         };
@@ -156,14 +164,18 @@ impl Pages {
 
     /// How long to make a page for `to`.
     pub fn page_bytes(&self, to: ServerId) -> usize {
-        self.flows.get(&to).map_or(PAGE_BYTES, |flow| {
-            (flow.credit.limit() * ROUNDS_A_PAGE).clamp(STEP_BYTES, PAGE_BYTES)
-        })
+        let fitting = |flow: &Flow| (flow.credit.limit() * ROUNDS_A_PAGE).max(STEP_BYTES);
+        match self.flows.get(&to).map_or(FIRST_PAGE_BYTES, fitting) {
+            _ if to == self.me => MAX_PAGE_BYTES,
+            bytes if self.may_split => bytes.min(MAX_PAGE_BYTES),
+            bytes => bytes.min(FIRST_PAGE_BYTES),
+        }
     }
 
     /// Sends all that there is credit for, and returns how many bytes that was. Call it at the end of every turn.
     pub(super) fn send(&mut self, cx: &Context, mut send: impl FnMut(ServerId, Message)) -> usize {
         let (now, mut total) = (cx.now, 0);
+        self.may_split = cx.directory().group_version() >= GroupVersion::V2;
         self.arriving
             .retain(|_, (.., at)| now < *at + HistoryRead::MAX_TIME_LEFT);
         for to in std::mem::take(&mut self.active) {
@@ -183,7 +195,7 @@ impl Pages {
     }
 
     fn send_for(&mut self, flow: &mut Flow, cx: &Context, send: &mut impl FnMut(Message)) -> usize {
-        let (now, is_finalised) = (cx.now, cx.directory().group_version() >= GroupVersion::V2);
+        let now = cx.now;
         while let Some(late) = flow.waiting.pop_front_if(|it| it.has_waited(MAX_WAIT, now)) {
             in_place_of(&late.message, StandIn::Refusal).map(&mut *send);
             self.drop_waiting(&late);
@@ -204,7 +216,7 @@ impl Pages {
             } else if let Some(page) = flow.waiting.pop_front() {
                 self.waiting_bytes -= page.bytes;
                 let call = call_of(&page.message);
-                if is_finalised
+                if self.may_split
                     && (room + SMALL_BYTES..MAX_BYTES_IN_PARTS / 2).contains(&page.bytes)
                 {
                     if page.since.is_none() {
@@ -229,7 +241,7 @@ impl Pages {
         }
         for page in (flow.waiting.iter_mut().rev()).take_while(|it| it.since.is_none()) {
             page.since = Some(now);
-            if is_finalised || call_of(&page.message).is_some() {
+            if self.may_split || call_of(&page.message).is_some() {
                 in_place_of(&page.message, StandIn::Notice).map(&mut *send);
             }
         }
@@ -433,7 +445,7 @@ mod tests {
         };
         let parts = [parts_of(1), parts_of(2)].concat();
         let taken = |order: &[usize]| {
-            let mut pages = Pages::new(0);
+            let mut pages = Pages::new(ServerId(1), 0);
             let take =
                 |&nth: &usize| pages.on_part(ServerId(2), parts[nth].clone(), Duration::ZERO);
             order.iter().filter_map(take).count()

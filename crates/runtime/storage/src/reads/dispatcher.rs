@@ -10,7 +10,7 @@ use std::{
     time::Duration,
 };
 
-use directory::{LogId, PieceId, Pieces, ServerId};
+use directory::{GroupVersion, LogId, PieceId, Pieces, ServerId};
 use host::{sync::mpsc, time::Instant};
 use segments::Error;
 use server::{
@@ -32,8 +32,8 @@ const MAX_DELAY: Duration = Duration::from_millis(500);
 const SLOTS_FOR_PEERS: usize = 256;
 /// Likewise from the archive. At 30 ms a request, that is 4,000 requests a second.
 const SLOTS_FOR_ARCHIVE: usize = 128;
-/// A larger page would hold up the log's entries behind it.
-const MAX_PAGE_BYTES_ON_A_LINK: usize = 256 << 10;
+/// A holder of the previous release sends a page whole, and a larger one would hold up the log's entries behind it.
+const MAX_WHOLE_PAGE_BYTES: usize = 256 << 10;
 /// How often timeouts are looked at, while there are any.
 const TICK: Duration = Duration::from_millis(25);
 
@@ -231,8 +231,10 @@ impl Dispatcher {
 
     fn pass_on(&mut self, pending: Box<PendingLookup>, peer: ServerId) {
         let mut lookup = pending.lookup.clone();
-        if let Lookup::Scan(scan) = &mut lookup {
-            scan.max_bytes = scan.max_bytes.min(MAX_PAGE_BYTES_ON_A_LINK);
+        if let Lookup::Scan(scan) = &mut lookup
+            && (self.shared.directory()).is_none_or(|it| it.group_version() < GroupVersion::V2)
+        {
+            scan.max_bytes = scan.max_bytes.min(MAX_WHOLE_PAGE_BYTES);
         }
         let read = HistoryRead {
             shard: pending.shard,

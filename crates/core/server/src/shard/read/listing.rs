@@ -1,8 +1,8 @@
 //! A page of a shard's vehicles, and the search for each one's latest report.
 //!
 //! A moving vehicle's is nearly always in memory. For the rest, the second at which each was last heard names a segment
-//! or two, and one scan of a segment's part fetches all that the page needs of it. Those from before a split are left
-//! for the parent, to which the page then goes. A page that is taking long is cut short, so each one makes progress.
+//! or two, and one scan of a segment's part fetches all that the page needs of it. The segments are scanned together. Those from
+//! before a split are left for the parent, to which the page then goes. A page that is taking long is cut short, so each one makes progress.
 
 use std::{ops::Range, time::Duration};
 
@@ -10,16 +10,21 @@ use directory::Piece;
 use keys::GroupTime;
 use wire::{SessionId, ShardId};
 
-use super::{PAGE_BYTES, feed::Feed};
+use super::{PAGE_BYTES, feed::Feed, refusal_for_overload};
 use crate::{
-    Found, LatestReport, ListedVehicle, Missing, ReportKey, Scan, VehicleCursor, VehiclePage,
+    Found, LatestReport, ListedVehicle, Lookup, Missing, ReportKey, Scan, VehicleCursor,
+    VehiclePage,
     context::Context,
+    messages::Reply,
     overload::BYTES_A_VEHICLE,
     shard::state::{State, index::Index},
 };
 
 /// No more scans are begun for a page after this long, unless it has nothing to give yet.
 const PAGE_TIMEOUT: Duration = Duration::from_millis(700);
+
+/// A page's parked vehicles lie in as many segments as await a compaction, and each scan may take a round trip.
+pub(super) const MAX_SCANS: u64 = 32;
 
 /// A full page takes the loop about a millisecond. A small one takes a simulated group, whose flushes are small too,
 /// down the same paths as a large shard.
@@ -85,8 +90,15 @@ struct Sought {
     obstacle: Option<Missing>,
 }
 
+/// A search that is waiting for the disks.
+pub(super) struct Scans {
+    search: Search,
+    /// Each with what it has found, once it has ended. The first is for the first vehicle that is still sought.
+    scans: Vec<(Scan, Option<Option<Found>>)>,
+}
+
 pub(super) enum Step {
-    Scan(Search, Scan),
+    Scan(Scans),
     InParent(ShardId, VehiclePage),
     Finish(VehiclePage),
 }
@@ -95,6 +107,43 @@ pub(super) enum Step {
 fn outstanding(vehicle: &ListedVehicle) -> Option<ReportKey> {
     let seq = vehicle.summary.reports.checked_sub(1)?;
     vehicle.latest.is_none().then_some((vehicle.session, seq))
+}
+
+impl Scans {
+    pub fn lookups(&self) -> Vec<Lookup> {
+        self.scans
+            .iter()
+            .map(|(it, _)| Lookup::Scan(it.clone()))
+            .collect()
+    }
+
+    /// Returns whether they have all ended.
+    pub fn on_ended(&mut self, nth: usize, found: Option<Found>) -> bool {
+        if let Some((_, outcome)) = self.scans.get_mut(nth) {
+            *outcome = Some(found);
+        }
+        self.scans.iter().all(|(_, outcome)| outcome.is_some())
+    }
+
+    /// Whether the page has waited long enough for the others.
+    pub fn may_end(&self, now: Duration) -> bool {
+        self.scans[0].1.is_some() && now >= self.search.due
+    }
+
+    /// Takes what they have found. Any but the first that was refused or is late is tried again in its turn.
+    /// If the first leaves the page with nothing to give, it fails with any refusal that the scan met.
+    pub fn end(self, state: &State) -> Result<Search, Option<Reply>> {
+        let (mut search, mut scans) = (self.search, self.scans.into_iter());
+        let (first, outcome) = scans.next().expect("there is at least one");
+        for (scan, outcome) in scans {
+            if let Some(found) = outcome.flatten().filter(|it| !it.is_overloaded()) {
+                search.on_scanned(&scan, Some(found), state);
+            }
+        }
+        let found = outcome.flatten();
+        let refusal = found.as_ref().and_then(refusal_for_overload);
+        (search.on_scanned(&first, found, state).then_some(search)).ok_or(refusal)
+    }
 }
 
 impl Search {
@@ -155,8 +204,12 @@ impl Search {
         if now >= self.due {
             self.cut_short();
         }
-        if let Some(scan) = self.next_scan(state) {
-            return Step::Scan(self, scan);
+        let scans = Vec::from_iter(self.next_scans(state).into_iter().map(|it| (it, None)));
+        if !scans.is_empty() {
+            return Step::Scan(Scans {
+                search: self,
+                scans,
+            });
         }
         let needs_parent = self
             .page
@@ -190,29 +243,36 @@ impl Search {
         });
     }
 
-    /// For the first vehicle that is still sought, and all others whose turn it is in the same part.
-    fn next_scan(&self, state: &State) -> Option<Scan> {
-        let first = self.sought.first()?;
-        let last_flush = first.flushes.end - 1;
-        let segment = state.manifest.segment_of(last_flush);
-        let segment = segment.map_or(last_flush..last_flush + 1, |it| it.id.flushes());
-        let alike = self.sought.iter().filter(|it| {
-            segment.contains(&(it.flushes.end - 1)) && Piece::of(it.key.0) == Piece::of(first.key.0)
-        });
-        let end = alike.clone().map(|it| it.flushes.end).max()?;
-        let start = alike.clone().map(|it| it.flushes.start).min()?;
-        Some(Scan {
-            flushes: start.max(segment.start)..end,
-            positions: state.timeline.starts..GroupTime(u64::MAX),
-            after: None,
-            max_bytes: PAGE_BYTES,
-            only: Some(alike.map(|it| it.key).collect()),
-        })
+    /// One for each part in which it is some vehicle's turn, in the order of their first vehicles.
+    fn next_scans(&self, state: &State) -> Vec<Scan> {
+        let mut scans = Vec::<((u64, Piece), Scan)>::new();
+        for Sought { key, flushes, .. } in &self.sought {
+            let segment = state.manifest.segment_of(flushes.end - 1);
+            let first_flush = segment.map_or(flushes.end - 1, |it| it.id.first);
+            let (part, start) = (
+                (first_flush, Piece::of(key.0)),
+                flushes.start.max(first_flush),
+            );
+            if let Some((_, scan)) = scans.iter_mut().find(|(it, _)| *it == part) {
+                scan.flushes = scan.flushes.start.min(start)..scan.flushes.end.max(flushes.end);
+                scan.only.get_or_insert_default().push(*key);
+            } else if (scans.len() as u64) < MAX_SCANS {
+                let scan = Scan {
+                    flushes: start..flushes.end,
+                    positions: state.timeline.starts..GroupTime(u64::MAX),
+                    after: None,
+                    max_bytes: PAGE_BYTES,
+                    only: Some(vec![*key]),
+                };
+                scans.push((part, scan));
+            }
+        }
+        scans.into_iter().map(|(_, scan)| scan).collect()
     }
 
     /// Returns false if the page has nothing to give yet. Then it fails as a query for its first vehicle would, and is
     /// asked for again: disks are soon repaired, whereas the archive may be down for hours.
-    pub fn on_scanned(&mut self, scan: &Scan, found: Option<Found>, state: &State) -> bool {
+    fn on_scanned(&mut self, scan: &Scan, found: Option<Found>, state: &State) -> bool {
         let segment = state.manifest.segment_of(scan.flushes.start);
         let (looked_until, obstacle) = match found {
             Some(Found::Scanned {

@@ -23,7 +23,7 @@ use wire::{SessionId, ShardId};
 
 use self::{
     feed::{Feed, Next, Window},
-    listing::{Search, Step},
+    listing::{MAX_SCANS, Scans, Search, Step},
     read_index::ReadIndex,
     seek::Sought,
 };
@@ -33,12 +33,12 @@ use crate::{
     context::Context,
     messages::{Inherited, Onward, Origin, Reply, Requester, Seek},
     overload::{BYTES_A_REPORT, Queue},
-    rpc::{PAGE_BYTES, Rpc},
+    rpc::Rpc,
     shard::state::{Stage, State, index::Index},
 };
 
-/// A feed page that crosses no link may be larger. A reader gets one a turn, and a busy turn is long.
-const LOCAL_FEED_PAGE_BYTES: usize = 1 << 20;
+/// The longest page of a session's reports, or of the list of vehicles.
+const PAGE_BYTES: usize = 256 << 10;
 /// Bounds on memory, beyond which reads are refused. It is delay that usually refuses them, well before.
 const MAX_WAITING: usize = 4096;
 const MAX_CATCHING_UP: usize = 256;
@@ -96,8 +96,8 @@ enum OnDisk {
     Feed(Window),
     /// With the first report in memory, which is the answer unless the disk has an earlier one.
     Seek(Seek, u64),
-    /// With the time at which the scan is given up, so that the rest of the page can still be answered.
-    Search(Search, Scan, Duration),
+    /// With the time at which the scans are given up, so that the rest of the page can still be answered.
+    Search(Scans, Duration),
 }
 
 pub(crate) struct Reads {
@@ -224,13 +224,12 @@ impl Reads {
     /// Forgets the reads that nobody awaits, so that a disk or a quorum that never answers cannot fill the queues.
     pub fn drop_the_late(&mut self, now: Duration, state: &State) {
         // A store that hangs keeps a scan for its own timeout, whatever time the scan was given.
-        let is_overdue =
-            |_: &_, (_, it): &mut (_, _)| matches!(it, OnDisk::Search(.., due) if now >= *due);
+        let is_overdue = |_: &_, (_, it): &mut (_, _)| matches!(it, OnDisk::Search(scans, due) if now >= *due || scans.may_end(now));
         for (_, (read, on_disk)) in self.on_disk.extract_if(.., is_overdue) {
             self.calls_on_disk
                 .remove(&(read.requester.origin, read.call));
-            if let OnDisk::Search(mut search, scan, _) = on_disk
-                && search.on_scanned(&scan, None, state)
+            if let OnDisk::Search(scans, _) = on_disk
+                && let Ok(search) = scans.end(state)
             {
                 self.searches.push_back((read, search));
             }
@@ -434,7 +433,7 @@ impl Reads {
                 self.answer(read, Err(Refusal::OVERLOADED), rpc)
             }
             Query::Vehicles { cursor, latest } => {
-                let page = listing::page_after(cursor, rpc.pages.page_bytes(to), index, feed, cx);
+                let page = listing::page_after(cursor, page_bytes(read, rpc), index, feed, cx);
                 if latest {
                     let search = Search::begin(page, index, feed, cx.now);
                     self.go_on_with(read, search, feed.state, cx, rpc, out);
@@ -487,18 +486,13 @@ impl Reads {
                 if let Some(refusal) = feed.beyond_a_cut(cursor) {
                     return self.answer(read, Err(refusal), rpc);
                 }
-                let is_local = read.requester.origin.server == cx.me;
-                let page_bytes = if is_local {
-                    LOCAL_FEED_PAGE_BYTES
-                } else {
-                    rpc.pages.page_bytes(to)
-                };
+                let page_bytes = rpc.pages.page_bytes(to);
                 match feed.after(cursor, until, (max_bytes as usize).clamp(1, page_bytes)) {
                     Ok(Next::Page(page)) => {
                         self.answer_feed(read, page, feed.state, Some(index), rpc)
                     }
                     Ok(Next::OnDisk(window, scan)) => {
-                        self.look_up(Lookup::Scan(scan), read, OnDisk::Feed(window), cx, out)
+                        self.look_up([Lookup::Scan(scan)], read, OnDisk::Feed(window), cx, out)
                     }
                     // Either we have been deposed or the cursor is not ours, and a quorum can tell which.
                     Ok(Next::Later) if feed.end.is_none() => self.push(read),
@@ -535,7 +529,7 @@ impl Reads {
             Sought::OnDisk {
                 lookup,
                 first_in_memory,
-            } => self.look_up(lookup, read, OnDisk::Seek(seek, first_in_memory), cx, out),
+            } => self.look_up([lookup], read, OnDisk::Seek(seek, first_in_memory), cx, out),
         }
     }
 
@@ -551,13 +545,10 @@ impl Reads {
         self.bytes_given += search.len() * BYTES_A_LISTING;
         match search.step(state, cx.now) {
             _ if cx.now >= read.deadline => {}
-            Step::Scan(search, scan) => self.look_up(
-                Lookup::Scan(scan.clone()),
-                read,
-                OnDisk::Search(search, scan, cx.now + (read.deadline - cx.now) / 2),
-                cx,
-                out,
-            ),
+            Step::Scan(scans) => {
+                let (lookups, due) = (scans.lookups(), cx.now + (read.deadline - cx.now) / 2);
+                self.look_up(lookups, read, OnDisk::Search(scans, due), cx, out)
+            }
             Step::InParent(parent, page) => {
                 let onward = Onward::Vehicles(page.into());
                 self.reply(read, Reply::Onward { parent, onward }, rpc)
@@ -662,14 +653,15 @@ impl Reads {
             session: id,
             seqs,
             kept,
-            max_bytes: rpc.pages.page_bytes(reader),
+            max_bytes: page_bytes(read, rpc),
         };
-        self.look_up(lookup, read, on_disk, cx, out);
+        self.look_up([lookup], read, on_disk, cx, out);
     }
 
+    /// The ids of a read's lookups follow on from its own, which is a multiple of [`MAX_SCANS`].
     fn look_up(
         &mut self,
-        lookup: Lookup,
+        lookups: impl IntoIterator<Item = Lookup>,
         read: Read,
         on_disk: OnDisk,
         cx: &Context,
@@ -683,16 +675,21 @@ impl Reads {
                 OnDisk::Search(.., due) => due,
                 _ => read.deadline,
             };
-            let (id, time_left) = (rand::Rng::random(&mut self.rng), due - cx.now);
-            self.on_disk.insert(id, (read, on_disk));
-            let read = HistoryRead {
-                shard: self.shard,
-                lookup,
-                is_in_archive: false,
-                silent: self.silent.clone(),
-                time_left,
-            };
-            out.jobs.push(Job::Read { id, read });
+            let first_id = rand::Rng::random::<u64>(&mut self.rng) / MAX_SCANS * MAX_SCANS;
+            self.on_disk.insert(first_id, (read, on_disk));
+            for (lookup, nth) in lookups.into_iter().zip(0..) {
+                let read = HistoryRead {
+                    shard: self.shard,
+                    lookup,
+                    is_in_archive: false,
+                    silent: self.silent.clone(),
+                    time_left: due - cx.now,
+                };
+                out.jobs.push(Job::Read {
+                    id: first_id + nth,
+                    read,
+                });
+            }
         }
     }
 
@@ -700,23 +697,28 @@ impl Reads {
     pub fn read_from_disk(
         &mut self,
         id: u64,
-        found: Option<Found>,
+        mut found: Option<Found>,
         state: &State,
         index: Option<&Index>,
         cx: &Context,
         rpc: &mut Rpc,
     ) {
+        let (id, nth) = (id - id % MAX_SCANS, (id % MAX_SCANS) as usize);
+        if let Some((_, OnDisk::Search(scans, _))) = self.on_disk.get_mut(&id)
+            && !scans.on_ended(nth, found.take())
+        {
+            return;
+        }
         let Some((read, on_disk)) = self.on_disk.remove(&id) else {
             return;
         };
         self.calls_on_disk
             .remove(&(read.requester.origin, read.call));
-        if let OnDisk::Search(mut search, scan, _) = on_disk {
-            let refusal = found.as_ref().and_then(refusal_for_overload);
-            if search.on_scanned(&scan, found, state) {
-                self.searches.push_back((read, search));
-            } else if let Some(refusal) = refusal {
-                self.reply(read, refusal, rpc);
+        if let OnDisk::Search(scans, _) = on_disk {
+            match scans.end(state) {
+                Ok(search) => self.searches.push_back((read, search)),
+                Err(Some(refusal)) => self.reply(read, refusal, rpc),
+                Err(None) => {}
             }
             return;
         }
@@ -835,7 +837,7 @@ impl Reads {
     }
 
     fn answer_page(&mut self, read: Read, mut page: Page, rpc: &mut Rpc) {
-        let (mut bytes, max_bytes) = (0, rpc.pages.page_bytes(read.requester.through));
+        let (mut bytes, max_bytes) = (0, page_bytes(read, rpc));
         page.reports.retain(|report| {
             bytes += report.payload.len();
             bytes <= max_bytes
@@ -877,6 +879,10 @@ impl Reads {
         }
         rpc.reply_to_a_read(LogId::Shard(self.shard), read.requester, read.call, reply);
     }
+}
+
+fn page_bytes(read: Read, rpc: &Rpc) -> usize {
+    PAGE_BYTES.min(rpc.pages.page_bytes(read.requester.through))
 }
 
 fn refusal_for_overload(found: &Found) -> Option<Reply> {
