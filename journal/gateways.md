@@ -41,3 +41,22 @@ Packet ids are used again, so an acknowledgement that crossed into a new connect
 A message that the group will never take would hold one of the broker's places for ever. It is synced to a file, and then acknowledged.
 
 The MQTT library's TLS would bring in a second, older library for certificates. The bridge does without, and refuses a broker on another machine unless it is told to allow that.
+
+## What it carries
+
+The aim was 100,000 reports a second for one gateway. The first version, in JSON, reached that, so no binary form was built.
+These are development builds on a 32-core Xeon with a load average of 70 to 100, with six servers in three sites, 100,000 vehicles, and one report of 100 bytes in each of a batch's 2,000 parts.
+
+| Disks | Batches at a time | Reports a second | A batch's wait, median and p99 |
+|---|---|---|---|
+| One virtual disk for all, three runs of 5 s | 10 | 109,659, 108,848 and 105,919 | 170 to 180 ms, and 314 to 394 ms |
+| Memory, one run of 8 s | 10 | 209,200 | 87 ms and 188 ms |
+| Memory, while one server was killed, another paused for 3 s, and a shard told to split | 3 | 100,245 | 46 ms and 450 ms |
+
+The rate is the batches under way divided by their wait, so none of these is a ceiling. In the second run the server that took the calls used 6.5 µs of CPU a report, and each other server 1.2 to 1.6 µs.
+After the two runs in memory, an export had 2,526,666 reports, which is what the sessions counted, with no repeat and no gap.
+
+The bridge saved 200,000 messages for 5,000 vehicles in 12.6 s, of which publishing them took 12.3 s. Its first message for each of those vehicles took 4.1 s in all, since each name is looked up.
+A bridge for 500,000 vehicles would therefore need minutes to start. It has one batch under way at a time. Neither was improved.
+
+Nothing was run on separate machines, and the simulation has no gateway.
