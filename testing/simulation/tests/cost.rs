@@ -79,12 +79,12 @@ fn check_report(shape: Shape, budgets: [f64; 3]) {
 
 #[test]
 fn an_idle_servers_second_keeps_to_its_budgets() {
-    check_idle_second(GroupVersion::CURRENT, [58.7, 55.1, 2.1]);
+    check_idle_second(GroupVersion::CURRENT, [59.4, 55.3, 1.3]);
 }
 
 #[test]
 fn so_does_one_before_an_upgrade_is_finalised() {
-    check_idle_second(GroupVersion::PREVIOUS, [84.9, 89.2, 2.1]);
+    check_idle_second(GroupVersion::PREVIOUS, [86.4, 89.3, 1.15]);
 }
 
 #[test]
@@ -94,5 +94,5 @@ fn a_report_keeps_to_its_budgets_at_50_a_second_for_each_server() {
 
 #[test]
 fn a_report_keeps_to_its_budgets_at_200_a_second_for_each_server() {
-    check_report(Shape::calm(3, 2, 6_000), [2.39, 2.53, 0.66]);
+    check_report(Shape::calm(3, 2, 6_000), [2.23, 2.15, 0.48]);
 }

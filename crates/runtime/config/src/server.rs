@@ -72,7 +72,7 @@ pub struct Routers {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields, default)]
 pub struct Tuning {
-    /// The least time between the starts of two turns. Reports are batched by the server itself, so
+    /// The least time between two turns that input starts. Reports are batched by the server itself, so
     /// this only limits wake-ups, and a report may wait this long at every hop.
     pub turn_ms: u64,
     pub handshake_threads: usize,

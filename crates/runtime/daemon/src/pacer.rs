@@ -4,6 +4,7 @@
 use std::{io, thread, time::Duration};
 
 use mio::{Events, Poll, Registry, event::Event};
+use server::Rest;
 
 use crate::clock;
 
@@ -14,7 +15,9 @@ const EVENTS_PER_TURN: usize = 1024;
 pub enum NextTurn {
     /// Input is backing up, so waiting would batch nothing more.
     AtOnce,
-    /// When input comes, or at this time.
+    /// At the usual pace, whether or not input comes.
+    Soon,
+    /// When input comes, or at this time. Other servers expect something then, so the pace gives way to it.
     By(Duration),
 }
 
@@ -47,26 +50,34 @@ impl Pacer {
     }
 
     /// Returns when the next turn should start, having passed on what is ready. Only input that is backing
-    /// up starts it sooner than `not_before`.
+    /// up starts it before the end of its `rest`.
     pub fn wait(
         &mut self,
         next: NextTurn,
-        not_before: Duration,
+        rest: Rest,
         mut note: impl FnMut(&Event),
     ) -> io::Result<()> {
-        let earliest = not_before.max(self.last_start + self.turn);
+        let paced = self.last_start + self.turn;
+        let (deadline, earliest) = match (next, rest) {
+            (NextTurn::By(at), Rest::None) => (at, self.last_start),
+            // Input just before it would only cost a turn of its own.
+            (NextTurn::By(at), Rest::Until(_)) if at < paced + self.turn / 2 => (at, at),
+            (NextTurn::By(at), Rest::Until(end)) => (at, end.max(paced)),
+            (_, Rest::Until(end)) => (Duration::ZERO, end.max(paced)),
+            (_, Rest::None) => (Duration::ZERO, paced),
+        };
         // That input came during a lone long rest says nothing of a short one.
-        let rests = earliest > self.last_start + self.turn && earliest > clock::now();
+        let rests = earliest > paced && earliest > clock::now();
         self.busy &= rests || !self.has_rested;
         self.has_rested = rests;
         match next {
             NextTurn::AtOnce => self.poll(Duration::ZERO, &mut note)?,
             // Either order would be right. Guessing it makes one wake-up a turn instead of two.
-            NextTurn::By(deadline) if self.busy || deadline <= earliest => {
+            _ if self.busy || deadline <= earliest => {
                 sleep_until(earliest);
                 self.poll(deadline, &mut note)?;
             }
-            NextTurn::By(deadline) => {
+            _ => {
                 self.poll(deadline, &mut note)?;
                 if sleep_until(earliest) {
                     self.poll(Duration::ZERO, &mut note)?;
@@ -74,7 +85,7 @@ impl Pacer {
             }
         }
         self.last_start = clock::now();
-        self.busy = self.last_start < earliest + self.turn / 2;
+        self.busy = matches!(rest, Rest::Until(_)) && self.last_start < earliest + self.turn / 2;
         Ok(())
     }
 

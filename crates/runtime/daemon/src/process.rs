@@ -229,7 +229,9 @@ impl Process {
                 NextTurn::By(retry_at)
             };
             self.pacer
-                .wait(next, Duration::ZERO, |_| self.vehicles.note_readable())?;
+                .wait(next, server::Rest::Until(Duration::ZERO), |_| {
+                    self.vehicles.note_readable()
+                })?;
         }
     }
 }

@@ -49,6 +49,7 @@ pub struct Service<'p> {
     unanswered: HashMap<RequestId, Responder<Result<Answer, Refusal>>>,
     requests: u64,
     turns: u64,
+    turn_ended_at: Duration,
     cpu_read_at: Duration,
     health: Option<Health>,
     stop_by: Option<Duration>,
@@ -111,6 +112,7 @@ impl<'p> Service<'p> {
             unanswered: HashMap::new(),
             requests: 0,
             turns: 0,
+            turn_ended_at: Duration::ZERO,
             cpu_read_at: Duration::ZERO,
             health: None,
             stop_by: None,
@@ -151,12 +153,10 @@ impl<'p> Service<'p> {
             let Process {
                 pacer, vehicles, ..
             } = self.process;
-            pacer.wait(next, self.server.rests_until(), |event| {
-                match event.token() {
-                    INBOX => {}
-                    VEHICLES => vehicles.note_readable(),
-                    _ => self.mesh.note(event),
-                }
+            pacer.wait(next, self.server.rest(), |event| match event.token() {
+                INBOX => {}
+                VEHICLES => vehicles.note_readable(),
+                _ => self.mesh.note(event),
             })?;
         }
     }
@@ -182,6 +182,7 @@ impl<'p> Service<'p> {
             self.cpu_read_at = now;
             self.server.on_cpu_time(now, clock::thread_cpu());
         }
+        self.turn_ended_at = now;
         let due = self.server.end_turn(now, clock::wall(), &mut self.out);
         self.process.proofs.keep(self.out.proofs.take(), now)?;
         self.carry_out(now);
@@ -382,9 +383,9 @@ impl<'p> Service<'p> {
     fn next_turn(&self, due: Duration) -> NextTurn {
         if self.is_backed_up() {
             NextTurn::AtOnce
-        } else if self.mesh.has_callers_waiting() {
-            // Soon, but paced: strangers at the peer port must not be able to make us spin.
-            NextTurn::By(Duration::ZERO)
+        } else if self.mesh.has_callers_waiting() || due <= self.turn_ended_at {
+            // Paced: strangers at the peer port must not be able to make us spin.
+            NextTurn::Soon
         } else {
             NextTurn::By(due.min(clock::now() + mesh::SWEEP_EVERY))
         }
