@@ -10,6 +10,8 @@ use crate::{Dropped, overload::Class, shard::state::Run};
 
 /// More than one datagram's reports take, with their lengths. A forged packet could otherwise make an entry that no frame can carry.
 const MAX_RUN_BYTES: usize = 2 * wire::MAX_UNPACKED_BYTES;
+/// Most packets take more of a batch than this.
+const SHORT_PACKET_BYTES: usize = 96;
 
 /// `id` is the receiver's, and comes back with the verdict.
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -70,6 +72,13 @@ impl<'a> Forwarded<'a> {
             Some(forwarded)
         })
         .filter(|it| !matches!(it, Self::Packet { packet, .. } | Self::Opening { packet, .. } | Self::Mail { packet, .. } if packet.reports.0.len() > MAX_RUN_BYTES))
+    }
+
+    /// Into a vector that seldom has to grow.
+    pub fn collect_from(bytes: &'a [u8]) -> Vec<Self> {
+        let mut all = Vec::with_capacity(bytes.len() / SHORT_PACKET_BYTES);
+        all.extend(Self::all_in(bytes));
+        all
     }
 
     pub fn bulk_bytes(&self) -> usize {

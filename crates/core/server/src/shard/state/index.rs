@@ -99,18 +99,20 @@ impl Index {
         judged: impl Fn(SessionId) -> Option<Position>,
     ) {
         prefetch(entry);
-        let time = Records::of(entry).expect("it was applied").time;
+        let Records { time, reports, .. } = Records::of(entry).expect("it was applied");
         // All the lookups are begun before any is needed, so that they wait for memory together.
-        let records = Vec::from_iter(Records::placed_in(entry).filter_map(|(offset, record)| {
+        let mut records = Vec::with_capacity(entry.len().min(reports as usize));
+        records.extend(Records::placed_in(entry).filter_map(|(offset, record)| {
             let id = record.session()?;
             self.prefetch(id);
-            Some((offset, id, judged(id), record))
+            Some((offset, id))
         }));
         let mut absent = Vec::from_iter(records.iter().map(|it| it.1));
         absent.retain(|id| self.sessions.get(*id).is_none());
         absent.dedup();
         self.make_room_for(&absent, number);
-        for (offset, id, judged, record) in records {
+        for (offset, id) in records {
+            let record = Record::at(entry, offset, id);
             let (session, last) = self.sessions.get_or_add(id, || {
                 let row = self.snapshot.get(id);
                 (
@@ -118,7 +120,7 @@ impl Index {
                     Link::default(),
                 )
             });
-            session.apply_judged(&record, time, judged);
+            session.apply_judged(&record, time, judged(id));
             self.places.push_back(Place {
                 entry: number,
                 offset: offset as u32,

@@ -225,7 +225,7 @@ impl Leader {
         load: &mut Load,
     ) -> Option<ResponseBody> {
         self.update_admission(view);
-        let batch: Vec<_> = Forwarded::all_in(batch).collect();
+        let batch = Forwarded::collect_from(batch);
         for id in batch.iter().map(Forwarded::session) {
             view.index.prefetch(id);
             self.changes.prefetch(id);
