@@ -121,8 +121,10 @@ impl Slot {
 
 /// Ids count up from 0, so a slot is found by subtraction.
 pub(super) struct Pending {
-    /// Each with the link to the packet before it in its chain.
-    slots: VecDeque<(Slot, Link)>,
+    slots: VecDeque<Slot>,
+    /// For each slot, its session's low bits and the packet before it in its chain. These stay in the cache when the
+    /// slots do not, so other sessions' packets cost little to pass over.
+    links: VecDeque<(u32, Link)>,
     pub first_id: u64,
     /// The last packet of the sessions that have each hash.
     chains: Box<[Link]>,
@@ -135,6 +137,7 @@ impl Default for Pending {
     fn default() -> Self {
         Self {
             slots: VecDeque::new(),
+            links: VecDeque::new(),
             first_id: 0,
             chains: vec![0; 1 << CHAIN_BITS].into(),
         }
@@ -153,13 +156,15 @@ impl Pending {
 
     pub fn push(&mut self, slot: Slot) {
         let link = (self.next_id() + 1) as Link;
-        let before = match &slot.about {
-            About::Packet { packet, .. } => {
-                std::mem::replace(&mut self.chains[chain_of(packet.session)], link)
-            }
-            About::Hello(_) => 0,
+        let link = match &slot.about {
+            About::Packet { packet, .. } => (
+                packet.session.0 as u32,
+                std::mem::replace(&mut self.chains[chain_of(packet.session)], link),
+            ),
+            About::Hello(_) => (0, 0),
         };
-        self.slots.push_back((slot, before));
+        self.links.push_back(link);
+        self.slots.push_back(slot);
         prefetch_beyond(&self.slots[self.slots.len() - 1], PREFETCH_AHEAD);
     }
 
@@ -169,24 +174,28 @@ impl Pending {
             Some(link.wrapping_sub((self.first_id + 1) as Link) as usize).filter(|it| *it < from)
         };
         let last = follow(self.chains[chain_of(session)], self.slots.len());
-        let chain = std::iter::successors(last, move |&at| follow(self.slots[at].1, at));
-        chain.take(MAX_LOOKED_AT).filter_map(move |at| {
-            let (slot, _) = &self.slots[at];
-            match &slot.about {
-                About::Packet {
-                    packet,
-                    rank,
-                    verdict,
-                } if packet.session == session => Some(Earlier {
-                    id: self.first_id + at as u64,
-                    slot,
-                    packet,
-                    rank: *rank,
-                    is_waiting: verdict.is_none(),
-                }),
-                _ => None,
-            }
-        })
+        let chain = std::iter::successors(last, move |&at| follow(self.links[at].1, at));
+        let may_be_its = move |&at: &usize| self.links[at].0 == session.0 as u32;
+        chain
+            .take(MAX_LOOKED_AT)
+            .filter(may_be_its)
+            .filter_map(move |at| {
+                let slot = &self.slots[at];
+                match &slot.about {
+                    About::Packet {
+                        packet,
+                        rank,
+                        verdict,
+                    } if packet.session == session => Some(Earlier {
+                        id: self.first_id + at as u64,
+                        slot,
+                        packet,
+                        rank: *rank,
+                        is_waiting: verdict.is_none(),
+                    }),
+                    _ => None,
+                }
+            })
     }
 
     pub fn end_flight_at(&mut self, id: u64) {
@@ -202,7 +211,6 @@ impl Pending {
     pub fn get_mut(&mut self, id: u64) -> Option<&mut Slot> {
         self.slots
             .get_mut(usize::try_from(id.checked_sub(self.first_id)?).ok()?)
-            .map(|(slot, _)| slot)
     }
 
     /// Whether a verdict for `id` would still be of use.
@@ -210,7 +218,7 @@ impl Pending {
         let slot = id
             .checked_sub(self.first_id)
             .and_then(|nth| self.slots.get(nth as usize));
-        slot.is_some_and(|(slot, _)| !slot.is_answered())
+        slot.is_some_and(|slot| !slot.is_answered())
     }
 
     pub fn prefetch(&mut self, id: u64) {
@@ -222,7 +230,7 @@ impl Pending {
     /// Forgets what is of no more use. Returns how many of those were never answered.
     pub fn expire(&mut self, now: Duration) -> u64 {
         let mut unanswered = 0;
-        while let Some((slot, _)) = self.slots.front() {
+        while let Some(slot) = self.slots.front() {
             let life = if slot.is_answered() {
                 SHARE_FOR
             } else {
@@ -234,6 +242,7 @@ impl Pending {
             prefetch_beyond(slot, PREFETCH_AHEAD);
             unanswered += u64::from(!slot.is_answered());
             self.slots.pop_front();
+            self.links.pop_front();
             self.first_id += 1;
         }
         unanswered
