@@ -362,9 +362,10 @@ impl SlowServers {
         let ours_alone = late().filter(|&is_ours_alone| is_ours_alone).count();
         self.late_since.take_if(|since| *since < self.prompt_at);
         self.late_since = self.late_since.or(late().next().map(|_| now));
+        // Both times are those of ticks, which come a few milliseconds apart from their pace.
         let is_choked = self
             .late_since
-            .is_some_and(|since| now >= since + CHOKED_AFTER)
+            .is_some_and(|since| now + replication::TICK / 2 >= since + CHOKED_AFTER)
             && ours_alone >= 2
             && 2 * ours_alone > late().count()
             && !cx.congestion.is_severe()
