@@ -12,6 +12,7 @@ from math import inf
 
 import wire
 from handshake import Handshake
+from inbox import WAITING
 from path import SHORT_BYTES, Path
 from wire import Clock, Extra, Grant, KeyId, Kind, Outcome, Position, steps_between
 
@@ -63,10 +64,13 @@ class Ticket:
 
 
 class Vehicle:
-    def __init__(self, credentials, held=(), position=None, declaration=None, hold_s=0, urgent=()):
+    def __init__(
+        self, credentials, held=(), position=None, declaration=None, hold_s=0, urgent=(), inbox=None
+    ):
         """After a reboot, pass the `held`, `urgent` and `position` that were stored.
 
         A declaration is 16 bits. A report may wait `hold_s` for others to share its packet.
+        With an `inbox`, it takes commands.
         """
         self.credentials = credentials
         self.held = deque(held)  # not yet acknowledged, oldest first
@@ -77,6 +81,8 @@ class Vehicle:
         self.mismatches = 0  # rule 4: the application should hear of these
         self.group_was_behind = False  # at the last of them, so it had lost reports and has been told
         self.extras = deque(maxlen=REMEMBERED_PACKETS)  # the application's, from acks; the oldest are dropped
+        self.inbox = inbox
+        self._asked = deque(maxlen=REMEMBERED_PACKETS)  # the inbox's packets, each with its request
         self.ticket = None
         self._declares = (
             [] if declaration is None else [Extra(wire.DECLARATION, declaration.to_bytes(2, "big"))]
@@ -128,7 +134,7 @@ class Vehicle:
             self._hellos.sent(now)
             self._may_answer_cookie = self._may_heed_busy = True
             return self._handshake.hello()
-        has_work = self.ticket and (self.ticket.opened_at is None or self.due())
+        has_work = self.ticket and (self.ticket.opened_at is None or self.due() or self._request())
         if has_work and now >= max(self._packets.due, self._quiet_until):
             return self._next_packet(now)
         return None
@@ -140,6 +146,8 @@ class Vehicle:
             ack = self.ticket and self.ticket.grant.open_ack(datagram, self.ticket.remembered, now)
             if ack and now <= ack.answers.ack_key_ends:
                 self._on_ack(ack, now)
+        elif kind == Kind.MAIL:
+            self._on_mail(datagram, now)
         elif kind == Kind.EXPIRED:
             self._on_expired(datagram, now)
         elif self._handshake is None:
@@ -167,6 +175,8 @@ class Vehicle:
         else:
             reports, is_urgent = self._reports(now)
             sent = len(reports) - is_urgent
+        request = self._request() if ticket.opened_at is not None and not self.due() else []
+        extras = extras or request
         is_retry = self._held_and_sent > 0 or self._urgent_was_sent or ticket.opened_at is None
         self._urgent_was_sent |= is_urgent
         packet = ticket.grant.seal_packet(
@@ -174,10 +184,27 @@ class Vehicle:
         )._replace(ack_key_ends=now + ACK_KEY_LIFE_S)
         ticket.packets_sent += 1  # rule 1
         ticket.remembered.append(packet)
+        if request:
+            self._asked.append((packet, request))
         self._in_flight = packet
         self._held_and_sent = max(self._held_and_sent, sent)
         self._packets.sent(now)
         return packet.datagram
+
+    def _request(self) -> list[Extra]:
+        return [Extra(*extra) for extra in self.inbox.request()] if self.inbox else []
+
+    def _on_mail(self, datagram, now):
+        for packet, request in self._asked if self.ticket else ():
+            is_current = request == self._request() and now <= packet.ack_key_ends
+            if is_current and (body := self.ticket.grant.open_mail(datagram, packet)):
+                break
+        else:
+            return
+        self._asked.clear()
+        self._in_flight, trusted = None, self.credentials.handshake_key
+        if self.inbox.on_reply(body, self.credentials.session, (trusted.root, trusted.successor)):
+            self._packets = Backoff(wait_s=self._first_retry_s)
 
     def _opening_extras(self) -> list[Extra]:
         if self.position is None or self.position.next == 0:
@@ -241,6 +268,8 @@ class Vehicle:
         self._first_retry_s = min(max(FIRST_RETRY_S, 2 * round_trip_s), LONGEST_RETRY_S)  # on a slow radio
         self._path.on_answer(len(packet.datagram), ack.says_overloaded(), now)
         self.extras.extend(extra for extra in ack.extras if extra.type >= wire.FIRST_APPLICATION_EXTRA)
+        if self.inbox and any(extra.type == WAITING for extra in ack.extras):
+            self.inbox.is_waiting = True
         if ack.clock:
             ticket.advance(ack.clock, now)
         if ack.outcome == Outcome.SAVED:

@@ -45,6 +45,7 @@ class Kind(IntEnum):
     WELCOME = 0x45
     COOKIE = 0x46
     NEW_KEY = 0x47
+    MAIL = 0x48
 
 
 class Outcome(IntEnum):
@@ -259,6 +260,11 @@ class Grant:
         opener = {Kind.SHORT_ACK: self._open_short, Kind.LONG_ACK: self._open_long}.get(kind_of(datagram))
         acks = (opener(datagram, packet, now) for packet in reversed(packets)) if opener else ()
         return next(filter(None, acks), None)
+
+    def open_mail(self, datagram, packet):
+        """The body of the reply to an inbox's request."""
+        is_its = len(datagram) > 31 and number(datagram[1:3]) == packet.number
+        return self._open(packet, datagram[3:15], datagram[15:], datagram[:15]) if is_its else None
 
     def _open_short(self, datagram, packet, now):
         if not packet.end or datagram[0] % 64 != packet.number % 64:

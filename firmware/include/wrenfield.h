@@ -18,6 +18,7 @@ extern "C" {
 #define WRENFIELD_MAX_REPORT_BYTES 1024
 #define WRENFIELD_MAX_DATAGRAM_BYTES 1200
 #define WRENFIELD_MAX_EXTRAS_BYTES 217 /* in all, counting 2 more for each */
+#define WRENFIELD_MAX_RESULT_BYTES 192
 #define WRENFIELD_NEVER UINT64_MAX
 
 /* All of one vehicle's memory. It holds keys, and must not be copied. */
@@ -93,6 +94,7 @@ enum {
     WRENFIELD_FLASH_FAILED = -4, /* no sector took the write; a report so refused may count as lost, or arrive */
     WRENFIELD_BAD_CREDENTIALS = -5, /* erased or zeroed, or the private key is not the one that was enrolled */
     WRENFIELD_FOREIGN_FLASH = -6,   /* another vehicle, or another version of this library, wrote it */
+    WRENFIELD_NO_COMMAND = -7,      /* there is none to finish */
 };
 
 /* Takes up whatever the flash holds, so the chip must be awake. Both arguments are copied. If it fails, make
@@ -161,6 +163,43 @@ wrenfield_damage wrenfield_flash_damage(const wrenfield_vehicle *vehicle);
 
 /* 0, or the length of datagram that the oldest report needs, if the path drops those and passes short ones. */
 size_t wrenfield_too_long_for_path(const wrenfield_vehicle *vehicle);
+
+/* Commands: see docs/commands.md. A vehicle with no inbox takes none, and they wait on the servers. */
+typedef struct {
+    uint64_t opaque[416];
+} wrenfield_inbox;
+
+/* Its signatures have been checked. The pointers last until it is finished, and no text ends in a zero. */
+typedef struct {
+    uint8_t id[16];
+    uint64_t issued_ms, expires_ms; /* since 1970, by the sender's clock */
+    const uint8_t *payload;
+    size_t payload_length;
+    const char *setting; /* of length 0 unless it is a setting */
+    size_t setting_length;
+    const char *sender;
+    size_t sender_length;
+} wrenfield_command;
+
+/* Call it after each wrenfield_init. `inbox` must then stay in place. `flash` is copied, and gives a range of flash
+ * apart from the outbox's: at least two sectors and 8 KiB. Replies to the inbox are up to WRENFIELD_MAX_DATAGRAM_BYTES. */
+wrenfield_status wrenfield_init_inbox(wrenfield_vehicle *vehicle, wrenfield_inbox *inbox, const wrenfield_platform *flash);
+
+/* Look after wrenfield_init_inbox and after each wrenfield_receive. It gives the same command, through any resets,
+ * until wrenfield_finish_command has returned WRENFIELD_OK, and never after. */
+bool wrenfield_next_command(const wrenfield_vehicle *vehicle, wrenfield_command *command);
+
+/* Stores a result of up to WRENFIELD_MAX_RESULT_BYTES, for the group to save. Then call wrenfield_poll_transmit. */
+wrenfield_status wrenfield_finish_command(wrenfield_vehicle *vehicle, const uint8_t *result, size_t length);
+
+/* Asks whether a command waits, for 86 bytes. A vehicle that is reporting need not, since its acks say so. */
+void wrenfield_check_for_commands(wrenfield_vehicle *vehicle);
+
+/* Whether the inbox has nothing to send or to wait for. */
+bool wrenfield_inbox_is_idle(const wrenfield_vehicle *vehicle);
+
+/* Gives the true date, as from GNSS. The inbox then rejects a command that has expired, whatever a server says. */
+void wrenfield_set_date(wrenfield_vehicle *vehicle, uint64_t now_ms, uint64_t ms_since_1970);
 
 /* You define this. It is called only on a bug in the library, and must not return: reset the device. */
 void wrenfield_panic(void);

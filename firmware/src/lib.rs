@@ -5,6 +5,7 @@
 
 mod credentials;
 mod extras;
+mod inbox;
 mod platform;
 mod private_key;
 
@@ -19,6 +20,7 @@ use vehicle::{Acked, BusyReason, Damage, Event, FlashError, FlashOutbox, Outcome
 pub struct Vehicle {
     logic: vehicle::Vehicle<FlashOutbox<Platform>, Key>,
     platform: Platform,
+    inbox: inbox::Attached,
     /// At the last renumbering.
     was_group_behind: bool,
 }
@@ -58,6 +60,8 @@ pub enum Status {
     BadCredentials = -5,
     /// Another vehicle, or another version of this library, wrote the flash.
     ForeignFlash = -6,
+    /// There is no command to finish.
+    NoCommand = -7,
 }
 
 impl From<FlashError> for Status {
@@ -98,6 +102,7 @@ pub extern "C" fn wrenfield_init(
     vehicle.write(Vehicle {
         logic: vehicle::Vehicle::new(credentials, outbox),
         platform: *platform,
+        inbox: inbox::Attached::default(),
         was_group_behind: false,
     });
     Status::Ok
@@ -158,11 +163,12 @@ pub extern "C" fn wrenfield_poll_transmit(
     now_ms: u64,
     datagram: &mut MaybeUninit<wire::Buffer>,
 ) -> usize {
-    let transmit = vehicle.logic.poll_transmit(
-        Duration::from_millis(now_ms),
-        &mut vehicle.platform,
-        datagram.write([0; _]),
-    );
+    let (now, out) = (Duration::from_millis(now_ms), datagram.write([0; _]));
+    let (logic, rng) = (&mut vehicle.logic, &mut vehicle.platform);
+    let transmit = match vehicle.inbox.get_mut() {
+        Some(inbox) => inbox.poll_transmit(logic, now, rng, out),
+        None => logic.poll_transmit(now, rng, out),
+    };
     transmit.map_or(0, |transmit| transmit.len)
 }
 
@@ -177,11 +183,18 @@ pub unsafe extern "C" fn wrenfield_receive(
 ) -> Status {
     // SAFETY: the caller has promised it.
     let datagram = unsafe { slice_at(datagram, length) };
-    let event = vehicle.logic.handle_datagram(
-        Duration::from_millis(now_ms),
-        &mut vehicle.platform,
-        datagram,
-    );
+    let now = Duration::from_millis(now_ms);
+    let (logic, rng) = (&mut vehicle.logic, &mut vehicle.platform);
+    let mut inbox = vehicle.inbox.get_mut();
+    match (inbox.as_mut()).map(|it| it.handle_datagram(logic, now, rng, datagram)) {
+        Some(Ok(true)) => return Status::Ok,
+        Some(Err(error)) => return error.into(),
+        Some(Ok(false)) | None => {}
+    }
+    let event = logic.handle_datagram(now, rng, datagram);
+    if let (Some(inbox), Ok(event)) = (inbox, &event) {
+        inbox.handle_event(event);
+    }
     if let Ok(Event::Acked(acked)) = &event {
         vehicle.platform.hand_over(acked.extras());
     }
@@ -235,7 +248,11 @@ pub extern "C" fn wrenfield_next_deadline(vehicle: &Vehicle) -> u64 {
     // Rounded up, or the caller would wake too soon and spin.
     let in_ms =
         |at: Duration| at.as_secs() * 1000 + u64::from(at.subsec_nanos().div_ceil(1_000_000));
-    vehicle.logic.next_deadline().map_or(u64::MAX, in_ms)
+    let deadline = match vehicle.inbox.get() {
+        Some(inbox) => inbox.next_deadline(&vehicle.logic),
+        None => vehicle.logic.next_deadline(),
+    };
+    deadline.map_or(u64::MAX, in_ms)
 }
 
 /// How many reports await their acks.

@@ -21,7 +21,8 @@ enum { TX_FULL = 1, RX_FULL = 2, TX_AND_RX_ON = 3 };
 #define PSRAM ((uint8_t *)0x21000000)
 #define OUTBOX (PSRAM + SECTOR_BYTES)
 #define URGENT_OUTBOX (PSRAM + 64 * SECTOR_BYTES)
-enum { SECTOR_BYTES = 4096, SECTORS = 16 };
+#define INBOX (OUTBOX + SECTORS * SECTOR_BYTES)
+enum { SECTOR_BYTES = 4096, SECTORS = 16, INBOX_SECTORS = 2 };
 enum { UNUSED_STACK = 0xa5 };
 
 /* From link.ld. */
@@ -43,6 +44,7 @@ static void random_bytes(void *context, uint8_t *bytes, size_t length) {
     if (semihost(READ, (uintptr_t[]){file, (uintptr_t)bytes, length})) wrenfield_panic();
 }
 
+/* The context is where the range of flash starts. */
 static void flash_read(void *context, uint32_t address, uint8_t *bytes, size_t length) {
     memcpy(bytes, (uint8_t *)context + address, length);
 }
@@ -83,6 +85,13 @@ wrenfield_platform board_urgent_flash(void) {
     wrenfield_platform flash = board_platform();
     flash.context = URGENT_OUTBOX;
     flash.sectors = 4;
+    return flash;
+}
+
+wrenfield_platform board_inbox_flash(void) {
+    wrenfield_platform flash = board_platform();
+    flash.context = INBOX;
+    flash.sectors = INBOX_SECTORS;
     return flash;
 }
 

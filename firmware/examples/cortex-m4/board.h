@@ -10,6 +10,7 @@ extern const wrenfield_credentials *const board_credentials;
 
 wrenfield_platform board_platform(void);
 wrenfield_platform board_urgent_flash(void);
+wrenfield_platform board_inbox_flash(void);
 uint64_t board_now_ms(void);
 /* Static data, and the deepest that the stack has been. */
 int board_peak_ram_bytes(void);

@@ -1,13 +1,14 @@
 """Boots the tracker in QEMU, plays its modem, and has a real group save its reports.
 
-They must survive a flap, a rekey and a reset.
+They must survive a flap, a rekey and a reset, and so must a command.
 
 Usage: road_test.py WRENFIELD HOST:PORT IMAGE.ELF NAME CREDENTIALS.BIN [KEY.PEM]
-The group must be running, and have enrolled NAME.
+The group must be running, and have enrolled NAME and issued a sender.
 Given a private key, it also plays a secure element that holds it.
 """
 
 import atexit
+import json
 import socket
 import subprocess
 import sys
@@ -162,6 +163,25 @@ assert tracker.wait_for("booted") == 40
 command("rekey", "--fresh")
 tracker.hears = True
 tracker.report(10)
+
+# The longest command is handed over until it is finished, and never after.
+command("command", "send", vehicle, "--payload", "x" * 1024)
+command("command", "send", vehicle, "--payload", "next")
+tracker.queue(1)
+assert tracker.wait_for("command") == 1024
+tracker.monitor.sendall(b"system_reset\n")
+tracker.wait_for("booted")
+assert tracker.wait_for("command") == 1024
+tracker.hears = False
+tracker.console.sendall(b"=first\n")
+tracker.wait_for("finished")
+tracker.monitor.sendall(b"system_reset\n")
+tracker.wait_for("booted")
+tracker.hears = True
+assert tracker.wait_for("command") == len("next")
+tracker.report(1)
+seen = map(json.loads, command("command", "status", vehicle, "--json").splitlines())
+assert next(seen)["state"] == "done"
 
 assert command("query", vehicle).splitlines() == tracker.reports
 assert bool(tracker.agreements) == bool(element_key)

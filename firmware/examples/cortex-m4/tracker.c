@@ -1,7 +1,8 @@
 /* A tracker for a Cortex-M4 with no operating system. Each line that arrives on its console is a report,
  * and an urgent one if it starts with "!".
  * Datagrams go through a modem on a second serial port, framed as in SLIP (RFC 1055). The modem
- * sends an empty frame when it has found coverage. */
+ * sends an empty frame when it has found coverage. It announces each command on its console, and the next line
+ * that starts with '=' is that command's result. */
 
 #include "board.h"
 #include "wrenfield.h"
@@ -12,6 +13,7 @@ enum { SLIP_END = 0xc0, SLIP_ESC = 0xdb, SLIP_ESC_END = 0xdc, SLIP_ESC_ESC = 0xd
 enum { HOLD_MS = 200 };
 
 static wrenfield_vehicle vehicle;
+static wrenfield_inbox inbox;
 
 void wrenfield_panic(void) {
     console_say("panic", 0);
@@ -33,8 +35,15 @@ static void transmit(void) {
     }
 }
 
+static void announce_command(void) {
+    wrenfield_command command;
+    if (wrenfield_next_command(&vehicle, &command)) console_say("command", command.payload_length);
+}
+
 static void on_datagram(const uint8_t *datagram, size_t length) {
+    const bool had_a_command = wrenfield_next_command(&vehicle, &(wrenfield_command){0});
     wrenfield_status status = wrenfield_receive(&vehicle, board_now_ms(), datagram, length);
+    if (!had_a_command) announce_command();
     if (status == WRENFIELD_CONNECTED) {
         console_say("connected", 0);
     } else if (status == WRENFIELD_ACKED) {
@@ -46,8 +55,8 @@ static void on_datagram(const uint8_t *datagram, size_t length) {
 }
 
 static void on_modem_byte(uint8_t byte) {
-    /* The group sends nothing longer. */
-    static uint8_t datagram[256], last;
+    /* Without an inbox, 256 bytes would do. */
+    static uint8_t datagram[WRENFIELD_MAX_DATAGRAM_BYTES], last;
     static size_t length;
     if (byte == SLIP_END && length == 0) {
         wrenfield_link_is_back(&vehicle);
@@ -65,7 +74,11 @@ static void on_modem_byte(uint8_t byte) {
 static void on_console_byte(uint8_t byte) {
     static uint8_t report[WRENFIELD_MAX_REPORT_BYTES];
     static size_t length;
-    if (byte == '\n') {
+    if (byte == '\n' && length && report[0] == '=') {
+        wrenfield_status status = wrenfield_finish_command(&vehicle, report + 1, length - 1);
+        console_say(status == WRENFIELD_OK ? "finished" : "warning", status);
+        length = 0;
+    } else if (byte == '\n') {
         /* A line that is too long is refused, as an empty one is. */
         wrenfield_status status = (report[0] == '!' ? wrenfield_push_urgent : wrenfield_push)(
             &vehicle, report, length > sizeof report ? 0 : length);
@@ -79,11 +92,15 @@ static void on_console_byte(uint8_t byte) {
 }
 
 int main(void) {
-    const wrenfield_platform platform = board_platform(), urgent_flash = board_urgent_flash();
+    wrenfield_platform platform = board_platform();
     if (wrenfield_init(&vehicle, board_credentials, &platform) != WRENFIELD_OK) wrenfield_panic();
-    if (wrenfield_init_urgent(&vehicle, &urgent_flash) != WRENFIELD_OK) wrenfield_panic();
+    platform = board_urgent_flash();
+    if (wrenfield_init_urgent(&vehicle, &platform) != WRENFIELD_OK) wrenfield_panic();
+    platform = board_inbox_flash();
+    if (wrenfield_init_inbox(&vehicle, &inbox, &platform) != WRENFIELD_OK) wrenfield_panic();
     wrenfield_hold_for(&vehicle, HOLD_MS);
     console_say("booted", wrenfield_pending(&vehicle));
+    announce_command();
     for (uint8_t byte;;) {
         if (board_now_ms() >= wrenfield_next_deadline(&vehicle)) transmit();
         if (uart_get(MODEM, &byte)) on_modem_byte(byte);

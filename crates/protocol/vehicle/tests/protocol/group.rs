@@ -212,6 +212,29 @@ impl Group {
         reply.into_iter().chain(self.answer_held(now)).collect()
     }
 
+    /// Answers an inbox's packet as if `envelope` were next in its mailbox, and gives any receipt in it.
+    pub fn answer_inbox(
+        &mut self,
+        datagram: &[u8],
+        envelope: &[u8],
+        now: Duration,
+    ) -> Option<(Vec<u8>, Option<wire::Handled>)> {
+        let Ok(Datagram::Packet(packet)) = Datagram::parse(datagram) else {
+            return None;
+        };
+        let (mut scratch, time) = ([0; _], self.time(now));
+        let opened = self.keyring.open(&packet, time, &mut scratch).ok()?;
+        let request = wire::MailRequest::in_extras(opened.body.extras.clone())?;
+        let handled = request.receipt.map(|it| it.handled);
+        let reply = wire::MailReply {
+            waiting: wire::Waiting::of(if handled.is_some() { 0 } else { envelope.len() }),
+            piece: (request.fetch).map(|offset| wire::Piece::of(envelope, offset, datagram.len())),
+        };
+        let (key, number) = (&opened.ack_key, packet.packet_number);
+        let sealed = self.sealer.seal_mail(key, number, &reply.to_bytes()).ok()?;
+        Some((sealed, handled))
+    }
+
     /// Answers the held packets that no longer leave a gap, or have waited long enough.
     pub fn answer_held(&mut self, now: Duration) -> Vec<Reply> {
         let mut replies = Vec::new();

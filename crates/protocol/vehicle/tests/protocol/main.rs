@@ -2,12 +2,16 @@
 
 mod alarms;
 mod attacks;
+#[allow(dead_code)]
+#[path = "../flash/chip.rs"]
+mod chip;
 mod client;
 mod coverage;
 mod credentials;
 mod delivery;
 mod extras;
 mod group;
+mod inbox;
 mod leaked_keys;
 mod narrow_paths;
 mod overload;

@@ -1,0 +1,246 @@
+//! The inbox against a server that offers whatever it likes, on flash that loses its power.
+
+use std::{collections::HashSet, time::Duration};
+
+use rand::{Rng, SeedableRng, seq::IndexedRandom};
+use rand_chacha::ChaCha8Rng;
+use wire::{Command, CommandId, Envelope, Handled, MAX_DATAGRAM_BYTES, RootKey, SessionId};
+use wrenfield_vehicle::{FlashStore, Inbox, InboxRecord, MemoryOutbox, Vehicle};
+
+use crate::{
+    chip::{Chip, Shared},
+    group::Group,
+    world::{HOUR, ms, secs},
+};
+
+const DISPATCH: &str = "dispatch.sender.wrenfield";
+
+struct Bench {
+    group: Group,
+    vehicle: Vehicle<MemoryOutbox>,
+    inbox: Inbox<FlashStore<Shared>>,
+    chip: Shared,
+    mtu: usize,
+    now: Duration,
+    rng: ChaCha8Rng,
+}
+
+fn command(number: u8, issued_ms: u64, payload: &[u8]) -> Command<'_> {
+    Command {
+        id: CommandId([number; 16]),
+        issued_ms,
+        expires_ms: issued_ms + 1000,
+        setting: "",
+        payload,
+    }
+}
+
+fn envelope(
+    command: Command<'_>,
+    to: SessionId,
+    root: &RootKey,
+    holder: &str,
+    end: &[u8],
+) -> Vec<u8> {
+    let sender = RootKey::from_seed(&[7; 32]);
+    let (kind, name) = (b"\0\x02\x0acredential\x01", holder.as_bytes());
+    let record = [
+        kind,
+        &[name.len() as u8][..],
+        name,
+        &[1, 32],
+        &sender.public().0,
+        &[0],
+        end,
+    ]
+    .concat();
+    let envelope = Envelope {
+        command,
+        signature: sender.sign_command(&command.digest(), to),
+        root_signature: root.sign_statement(&record).0,
+        record: &record,
+    };
+    envelope.to_bytes()
+}
+
+impl Bench {
+    fn new(seed: u64) -> Self {
+        let mut group = Group::new(seed, HOUR);
+        let vehicle = Vehicle::new(group.enroll(), MemoryOutbox::new(1));
+        let chip = Chip::new(4, 8).powered();
+        Self {
+            inbox: Inbox::open(FlashStore::new(chip.clone()).unwrap(), vehicle.session()).unwrap(),
+            group,
+            vehicle,
+            chip,
+            mtu: MAX_DATAGRAM_BYTES,
+            now: Duration::ZERO,
+            rng: ChaCha8Rng::seed_from_u64(seed),
+        }
+    }
+
+    fn reboot(&mut self) {
+        let chip = self.chip.0.borrow().powered();
+        let store = FlashStore::new(chip.clone()).unwrap();
+        (self.inbox, self.chip) = (Inbox::open(store, self.vehicle.session()).unwrap(), chip);
+    }
+
+    fn sign(&self, command: Command<'_>) -> Vec<u8> {
+        envelope(
+            command,
+            self.vehicle.session(),
+            &self.group.root,
+            DISPATCH,
+            &[0, 0],
+        )
+    }
+
+    /// Runs until the inbox sends a receipt, or its flash fails.
+    fn run(&mut self, envelope: &[u8]) -> Option<Handled> {
+        let (vehicle, rng, give_up) = (&mut self.vehicle, &mut self.rng, self.now + secs(60));
+        let out = &mut [0; _];
+        loop {
+            self.now += ms(10);
+            assert!(self.now < give_up, "no receipt came");
+            let sent = self.inbox.poll_transmit(vehicle, self.now, rng, out);
+            let Some(datagram) = sent
+                .map(|it| &out[..it.len])
+                .filter(|it| it.len() <= self.mtu)
+            else {
+                continue;
+            };
+            let Some((reply, handled)) = self.group.answer_inbox(datagram, envelope, self.now)
+            else {
+                for reply in self.group.receive(datagram, self.now) {
+                    let event = vehicle.handle_datagram(self.now, rng, &reply).unwrap();
+                    self.inbox.handle_event(&event);
+                }
+                continue;
+            };
+            assert!(reply.len() <= datagram.len());
+            let taken = self.inbox.handle_datagram(vehicle, self.now, rng, &reply);
+            if handled.is_some() || taken.is_err() {
+                return handled;
+            }
+        }
+    }
+
+    fn offer(&mut self, envelope: &[u8]) -> Option<Handled> {
+        self.inbox.check();
+        self.run(envelope)
+    }
+
+    fn finish(&mut self) {
+        self.inbox.finish(b"done").unwrap();
+        assert_eq!(self.run(&[]), Some(Handled::Done));
+    }
+}
+
+#[test]
+fn no_order_of_replays_has_a_command_handed_over_twice() {
+    let (mut bench, mut rng) = (Bench::new(1), ChaCha8Rng::seed_from_u64(1));
+    let (mut signed, mut handed_over) = (Vec::new(), HashSet::new());
+    for number in 0..100 {
+        // Several senders, whose clocks differ by less than the 32 commands that it remembers.
+        let issued_ms = 1 + u64::from(number) + rng.random_range(0..16);
+        signed.push(bench.sign(command(number, issued_ms, b"")));
+        for envelope in [
+            signed.last(),
+            signed.choose(&mut rng),
+            signed.choose(&mut rng),
+        ] {
+            bench.offer(envelope.unwrap());
+            if rng.random() {
+                bench.reboot();
+            }
+            if let Some(received) = bench.inbox.command() {
+                assert!(handed_over.insert(received.command.id));
+                bench.finish();
+            }
+        }
+        assert_eq!(handed_over.len(), signed.len(), "a new one was refused");
+    }
+    assert_eq!(bench.offer(&signed[0]), Some(Handled::TooOld));
+    assert_eq!(bench.offer(&signed[90]), Some(Handled::Repeat));
+    assert_eq!(bench.offer(&signed[99]), Some(Handled::Done));
+}
+
+#[test]
+fn a_power_cut_in_any_save_neither_loses_a_command_nor_repeats_a_finished_one() {
+    let bytes_a_save = InboxRecord::BYTES.next_multiple_of(2048) + InboxRecord::BYTES;
+    let mut outcomes = HashSet::new();
+    for power in (1..4 * bytes_a_save).step_by(211) {
+        let mut bench = Bench::new(2);
+        let [old, new] = [1, 2].map(|number| bench.sign(command(number, 1, b"unlock")));
+        bench.offer(&old);
+        bench.finish();
+
+        bench.chip.0.borrow_mut().power = power;
+        let was_received = bench.offer(&new) == Some(Handled::Received);
+        let was_finished = was_received && bench.inbox.finish(b"done").is_ok();
+        if was_finished {
+            bench.run(&[]);
+        }
+        bench.reboot();
+
+        outcomes.insert((was_received, was_finished));
+        if !was_received {
+            assert_eq!(bench.offer(&new), Some(Handled::Received));
+        }
+        assert_eq!(bench.inbox.command().is_none(), was_finished, "at {power}");
+        if !was_finished {
+            bench.finish();
+        } else if !bench.inbox.is_idle() {
+            assert_eq!(bench.run(&[]), Some(Handled::Done));
+        }
+        assert_eq!(bench.offer(&new), Some(Handled::Done));
+        assert_eq!(bench.offer(&old), Some(Handled::Repeat));
+    }
+    assert_eq!(outcomes.len(), 3);
+}
+
+#[test]
+fn the_longest_command_and_result_pass_the_narrowest_path() {
+    let mut bench = Bench::new(3);
+    bench.mtu = 256;
+    let payload = Vec::from_iter((0..1024).map(|it| (it / 5) as u8));
+    let envelope = bench.sign(command(1, 1, &payload));
+
+    assert_eq!(bench.offer(&envelope), Some(Handled::Received));
+
+    assert_eq!(bench.inbox.command().unwrap().command.payload, payload);
+    bench.inbox.finish(&[1; 192]).unwrap();
+    assert_eq!(bench.run(&[]), Some(Handled::Done));
+}
+
+#[test]
+fn only_a_live_sender_of_its_own_root_or_the_next_is_believed() {
+    let mut bench = Bench::new(4);
+    let (it, to, root) = (
+        command(1, 1, b""),
+        bench.vehicle.session(),
+        &bench.group.root,
+    );
+    let forged = [
+        envelope(it, SessionId(to.0 + 1), root, DISPATCH, &[0, 0]),
+        envelope(it, to, &RootKey::from_seed(&[9; 32]), DISPATCH, &[0, 0]),
+        envelope(it, to, root, "dispatch.admin.wrenfield", &[0, 0]),
+        envelope(it, to, root, DISPATCH, &[1, 0]),
+        envelope(it, to, root, DISPATCH, &[0, 1]),
+    ];
+    for envelope in forged {
+        assert_eq!(bench.offer(&envelope), Some(Handled::Untrusted));
+    }
+    let early = envelope(it, to, &bench.group.successor, DISPATCH, &[0, 0]);
+    assert_eq!(bench.offer(&early), Some(Handled::Received));
+}
+
+#[test]
+fn a_vehicle_that_knows_the_date_rejects_what_has_expired() {
+    let mut bench = Bench::new(5);
+    bench.inbox.set_date(50_000, bench.now);
+    let [stale, fresh] = [49_000, 60_000].map(|issued_ms| bench.sign(command(1, issued_ms, b"")));
+
+    assert_eq!(bench.offer(&stale), Some(Handled::Expired));
+    assert_eq!(bench.offer(&fresh), Some(Handled::Received));
+}

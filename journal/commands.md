@@ -1,0 +1,47 @@
+# Commands to vehicles
+
+[The guide](../docs/commands.md) has the promises and the bytes. This page has the reasons.
+
+## The shape
+
+A vehicle sits behind a carrier's NAT, and anycast may take each of its packets to another server. So no server can call it, and no server can
+own its commands. Two things are already certain to happen: its packets reach its shard, and an ack comes back. Commands ride on those.
+
+- **The mailbox is part of the shard's replicated state,** beside the session. It therefore gets the log's durability, and goes wherever the session
+  goes: checkpoints, moves, splits, backups and restores. It is in a map of its own, so a session with no commands pays no memory.
+- **An ack only hints.** No reply may be longer than its packet, or the group would amplify floods. The hint is one byte, which fits the shortest packet's ack.
+  The vehicle then fetches with packets that it pads, and it asks for all pieces at once. So even the longest command takes one more round trip.
+- **A fetch is a write the first time.** The shard logs "offered" before any byte leaves. That is what lets `cancel` promise anything: the log orders the two.
+- **The sender signs, and the servers only carry.** Any server can open any vehicle's traffic, which is tolerable for reports but not for a door's lock.
+
+## Choices
+
+| Question | Chosen | Rejected, and why |
+|---|---|---|
+| What stops a replay? | The vehicle remembers 32 ids, and a floor under the issue dates of the rest | Numbers from the server: a stolen server could renumber an old command, and a restore would give a number out twice. A signed high-water mark: independent senders would have to agree on an order |
+| Who names a command? | Its sender | The server: a retry after a lost answer would make a second command |
+| How does a vehicle trust a sender? | By the root's record in the group's list of credentials | A certificate of its own: a new root would strand every waiting command. The list is signed again by each new root anyway |
+| One signature for a fleet? | One for each vehicle | A Merkle path costs 640 bytes of radio at a million vehicles. A signature over "all" could be sent to any vehicle |
+| Where do results go? | In the mailbox | In reports: they would wait behind a backlog, and every reader would have to tell them apart |
+| How does a fetch travel? | As an empty packet, through the path that reports take | A call of its own would repeat routing, retries, quotas and key handling |
+| After a restore? | Hold all that is pending | To offer them may run a command whose cancellation was lost. To drop them loses work silently |
+| What is the feed? | Each command's latest state, in order of change | A log of every change would need its own retention. Change numbers come from group time, so a cursor outlives a split |
+
+`--held` and `cancel --force` are not defaults, because each gives up a promise that the operator should know of.
+
+## How it is checked
+
+| Where | What |
+|---|---|
+| `testing/simulation/tests/commands.rs` | One test for each promise, including a cancel that races a failover, and a server that alters commands |
+| The storms | About half of the seeds send, repeat and cancel commands through every fault, and check what each vehicle's application was given |
+| `crates/tools/cli/tests/processes/mailboxes.rs` | The CLI and the API on real servers, through crashes of servers and of the vehicle |
+| `firmware/check`, `examples/python/check` | The tracker in QEMU through resets, and a second implementation of the specification |
+
+## Not done
+
+- Nothing has been measured at a million vehicles, and the drill sends no commands.
+- Each checkpoint encodes all of its shard's mailboxes again, which is why they are held to 32 MiB.
+- Vehicles do not learn of a sender's revocation. Only servers enforce it.
+- A return to snapshots that nobody announces does not hold commands. The vehicle's own record still stops a repeat.
+- Vehicles behind a gateway cannot fetch commands.
