@@ -36,6 +36,9 @@ own its commands. Two things are already certain to happen: its packets reach it
 | `testing/simulation/tests/commands.rs` | One test for each promise, including a cancel that races a failover, and a server that alters commands |
 | The storms | About half of the seeds send, repeat and cancel commands through every fault, and check what each vehicle's application was given |
 | `crates/tools/cli/tests/processes/mailboxes.rs` | The CLI and the API on real servers, through crashes of servers and of the vehicle |
+| `crates/protocol/vehicle/tests/protocol/inbox.rs` | The inbox against replays, forged senders, power cuts and a narrow path |
+| `testing/reproductions/mailboxes/` | A record of what senders were told and vehicles were handed, while real servers fail. Also the time to queue for a whole fleet |
+| `testing/models/protocol/commands.vp` | The signatures, with every server in an attacker's hands |
 | `firmware/check`, `examples/python/check` | The tracker in QEMU through resets, and a second implementation of the specification |
 
 ## Not done

@@ -109,7 +109,8 @@ class Inbox:
         if len(self.finished) > REMEMBERED:
             oldest = min(self.finished, key=self.finished.__getitem__)
             self.floor_ms = max(self.floor_ms, self.finished.pop(oldest))
-        self.command, self.receipt = None, self.command.id + bytes([Outcome.DONE]) + result
+        self.receipt = self.command.id + bytes([Outcome.DONE]) + result
+        self.command = None
 
     def request(self) -> list[tuple[int, bytes]]:
         """The extras of the next empty packet, if one is due."""
