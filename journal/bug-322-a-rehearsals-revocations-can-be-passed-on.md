@@ -1,6 +1,6 @@
 # Bug 322: a rehearsal's revocations can be passed on
 
-Status: fixed for an unedited disk, and open for a thief. Found by review of the fix of [bug 284](bug-284-a-rehearsals-restoration-stopped-the-running-group.md).
+Status: fixed, by [the end of rehearsals in place](every-restore-a-new-group.md). The last section says what cannot be. Found by review of the fix of [bug 284](bug-284-a-rehearsals-restoration-stopped-the-running-group.md).
 
 A rehearsal in place keeps the real root. If the operator revokes a credential there, or runs `unsafe-recover`, the root signs a statement that names the group and no history.
 A thief who has a spare machine's directory, and a key that the running group takes for a server's, can put those statements into the running group's directory. Its servers then revoke that credential, and abandon those servers.
@@ -33,7 +33,7 @@ The cost is that real copies forget a command if they all restart before the res
 
 `spare_disk_passes_on_what_it_was_told.py` shows the fix, for a copy and for an empty disk. With `restored` and `abandoned`, the copies are the real group, and it follows each refusal's advice.
 
-## What is left
+## What was left
 
 A server still takes any such statement that the root has signed. By reading, a spare machine can still come by one in these ways.
 
@@ -50,4 +50,9 @@ We weighed two fixes in the servers, and wrote neither.
   rehearsal's again by mistake. It changes the directory, the backups and the authority's folder, and was too much to change safely at once.
   Nor would it do alone. A revocation is signed when its credential is issued, and kept in `revocations.json`, so the one that a rehearsal would be given is the real group's own, byte for byte.
 
-`known_issue_322_what_the_root_signed_in_a_rehearsal_stays_there` shows a server taking both statements from a peer. We did not run it on real processes.
+## How it ended
+
+A rehearsal now only reads the spare disks, and has its own root and id. Nothing that is signed there is valid in the real group, even in a thief's hands. `histories/rehearsal_has_nothing_for_the_real_group.py` shows that on unmarked snapshots.
+
+One thing cannot be ended. An operator who starts servers on unmarked snapshots, and revokes a credential there with the real root key, has made the very bytes that a real revocation has, before servers that cannot be told from the real group after a blackout.
+Any rule that dropped it would drop a real one. No guide asks for that any longer. `spare_disk_passes_on_what_it_was_told.py snapshot` did just that, and went with the procedure that it followed.

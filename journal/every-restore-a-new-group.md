@@ -21,6 +21,27 @@ There is one restore. It reads *sources*, and founds a group with its own id, se
 
 A group with no store gives `--to URL` for the new one's, and `--revoked FILE` for what no backup can say.
 
+## The attack on paper
+
+Someone who did not write the design tried the family's bugs on it before it was built.
+
+| Attack | Answer |
+|---|---|
+| A stolen server's disk has a forged long log | Disks of removed servers are refused without `--trust-removed-disks`. No disk undoes a revocation or an erasure that a tagged backup has. A forged disk that the operator vouches for can still forge reports |
+| Sources disagree about a split | Any sign of a split counts. A fork's revocations are applied after the tree is chosen, in whichever shard has the session. A child of one fork under a parent of another is refused |
+| One fork revoked a vehicle, and the other gave it a new key | It is revoked |
+| A shard has no source, or only a stale disk | All time after its last known entry is a lost span, and the table says so before consent. With no backup, 64 prefixes are skipped |
+| `erase --now` succeeds while the old disks have the reports | It did, in the first run of the test. The old servers now count as leftovers until they are declared wiped |
+| A thief answers the roll call for ever | `--despite-running` |
+| A region's reports cross a border | Each region has its own store, by `--from` or `--to`. They do pass through the operator's machine, as before |
+| The new key must outbid every fork's | It is dated after the folder's, and after every source's |
+
+## What failed
+
+- Every follower's uncommitted tail counted as a fork, whose revocations win. That would have revoked again a vehicle that was revoked before the copy and enrolled again after it. A fork now gives its endings only if it has one after the parting.
+- Segments were cut only where the longest disk ended. One later disk among four copies then *cost* 14 of a van's 54 reports: it had only a share of a segment whose first half the copies had. A segment now ends wherever any disk does.
+- The lost flush began at each shard's last *report*, so an export of dates from before the loss was refused in any idle shard. It now begins where the disks end.
+
 ## Options
 
 | Option | Why not |
@@ -38,3 +59,11 @@ A group with no store gives `--to URL` for the new one's, and `--revoked FILE` f
 - A restored group always has an archive.
 - Servers get new numbers, folders and empty data directories. Readers need the new `group.id`, and the table has a new path.
 - A rehearsal can no longer become the real group. Run the command again without `--rehearse`.
+- Where the store has counted reports that no disk has, a query that reaches the last report before them is refused without `--skip-lost`, even if its dates end sooner. In place, those numbers were given out again.
+
+## What stays
+
+The commands' guessing is gone. The servers' half stays: `directory/provenance.rs`, `server/histories.rs`, claims on a store, and cuts for a restoration. Groups that 0.1.0 restored in place need most of it, and until an upgrade is finalised that release's command can still restore one.
+The storms still exercise it. They do not yet restore from disks.
+
+A forgotten snapshot can still be started beside the new group. It cannot join or stop that, but it can serve vehicles that have yet to meet the new group, so the guide has its routes withdrawn.

@@ -409,7 +409,7 @@ paths:
         "200":
           description: >-
             Only `healthy` means yes. A server whose disk has failed answers 503 instead. One that waits for
-            `restore --in-place` says only what it lacks, and `/v1/status` says why.
+            a restore says only what it lacks, and `/v1/status` says why.
           content:
             application/json:
               schema: { enum: [healthy, no_time, no_keys, no_nonces, cut_off, catching_up, stopping, removed, draining, slow_network, slow_disk, slow_cpu] }
@@ -732,7 +732,7 @@ paths:
       operationId: reinstateKeys
       summary: Repeat the registrations, replaced keys and revocations that a restore has lost
       requestBody:
-        description: Up to 4,096 records from the archive's backups. Only `wrenfield restore --in-place` can make them.
+        description: Up to 4,096 records from the archive's backups. `wrenfield add` repeats them for a site that a restore in place by 0.1.0 had lost.
         required: true
         content: { application/json: { schema: { type: array, items: { type: object } } } }
       responses: *command

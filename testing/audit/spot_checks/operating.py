@@ -174,6 +174,7 @@ def a_restore_asks_first_and_needs_its_checkpoints():
     time.sleep(10)  # for its backup
     assert old.run("archive", "off").returncode == 1
     command = [BINARY, "--dir", f"{old.root}/new", "restore", "--old-dir", old.dir, "--from", lake]
+    command.append("--despite-running")
     assert sp.run(command, input=b"", capture_output=True).returncode == 1
     assert not os.path.exists(f"{old.root}/new/servers")
     sp.run([*command, "--yes"], capture_output=True, check=True)

@@ -150,19 +150,19 @@ class Judge:
                 )
         for v, e in self.vans.items():
             self.base.setdefault(v, min(listed[v], self.sent[v].at(self.disaster)))
-            floor = self.acked[0, v].at(self.copied) if self.copied < NEVER else self.survives[v]
-            if not floor <= self.base[v] <= self.sent[v].at(min(self.copied, self.disaster)):
+            if self.copied < NEVER:
+                self.survives[v] = max(self.survives[v], self.acked[0, v].at(self.copied))
+            floor = self.survives[v]
+            if not floor <= self.base[v] <= self.sent[v].at(self.disaster):
                 self.fail(
                     "a restore gives back what it should",
                     e,
                     f"it has {self.base[v]} reports, of which {floor} were copied or archived",
                 )
-            if self.copied < NEVER:
-                self.survives[v] = self.base[v]
 
     def find_what_the_copy_left_open(self):
         """A cold copy may end in entries that had not committed. One history may keep such a report, and the other save it anew."""
-        self.frozen = min((e["t1"] for e in self.of["copied"] + self.of["copied_unseen"]), default=NEVER)
+        self.frozen = min((e["t1"] for e in self.of["copied"]), default=NEVER)
         self.committed = {v: self.acked[0, v].at(self.frozen) for v in self.vans}
         for e in (e for e in self.events if e["t1"] < self.frozen):
             for row in (row for row in e.get("rows", []) if isinstance(row, list)):
@@ -264,7 +264,7 @@ class Judge:
                     f"van{v}'s number {seq} is its report {n}, and it can have saved {most}",
                 )
             if live and seq < erased:
-                shut = " (before `restore --in-place` had returned)" * (h == 1 and e["t0"] < self.restored)
+                shut = " (before the restore had returned)" * (h == 1 and e["t0"] < self.restored)
                 return self.fail(
                     "erased reports are not given out" + shut,
                     e,
@@ -396,10 +396,6 @@ class Judge:
             "since_ms" in ask or "until_ms" in ask,
         )
         self.rows(e, v, rows)
-        if timed and h == 1 and self.copied < NEVER and not self.expiry and not self.dates_step:
-            since, until = ask.get("since_ms", 0) / 1000, ask.get("until_ms", NEVER) / 1000
-            if max(since, self.copied) + 1 < min(until, self.disaster):
-                self.fail("a span has every report within it", e, "a restore in place has lost some of it")
         may_end_early = "until_ms" in ask or timed and self.dates_step
         if end is not None and not (0 if may_end_early else least) <= end <= most:
             self.fail("a query has no gaps", e, f"its end is {end}, and the count was from {least} to {most}")
@@ -731,25 +727,17 @@ class Judge:
                 ends = [it["t1"] for it in self.of["unsafe_recovery_ended"] if it["t0"] < e["t1"]]
                 if not self.dates_step and self.has_kept(v, gap["from"], gap["until"]):
                     ends = []  # A recovery's span begins after the last report that it kept.
-                ends += [self.restored] if h == 1 and self.copied < NEVER else []
                 if any(gap["until"] <= 1000 * it or self.dates_step for it in ends):
-                    return  # It asked for dates that a restore in place or an unsafe recovery may have lost.
+                    return  # It asked for dates that an unsafe recovery may have lost.
             is_sure = v is not None and not {"since_ms", "until_ms", "last"} & set(ask)
             start = self.skip(h, v, ask.get("from", 0), e["t1"], expiry=True) if is_sure else 0
             stop = max(start + 1, min(ask.get("until", NEVER), start + ask.get("limit", NEVER)))
-            if (
-                h == 0
-                or self.copied < NEVER
-                or is_sure
-                and (stop <= self.survives[v] or ask.get("from", 0) >= self.base.get(v, 0))
-            ):
+            if h == 0 or is_sure and (stop <= self.survives[v] or ask.get("from", 0) >= self.base.get(v, 0)):
                 self.fail(
                     "acknowledged reports stay readable",
                     e,
                     f"history is said to be lost (readable below {self.survives[v]} and from {self.base.get(v)})",
                 )
-        elif e["status"] == 502 and h == 1 and self.copied < NEVER and e["t1"] < self.restored + 30:
-            pass  # an object that the lost history purged, until the purge that `restore` begins has found it again
         elif (
             e["status"] == 410
             and not (self.expiry and self.expiry[0] < e["t1"])

@@ -30,9 +30,7 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("seed", type=int, nargs="?", default=1)
     parser.add_argument("seconds", type=int, nargs="?", default=120)
-    parser.add_argument(
-        "--restore", choices=["none", "archive", "in-place", "in-place-twice", "both"], default="none"
-    )
+    parser.add_argument("--restore", choices=["none", "archive", "disks"], default="none")
     parser.add_argument(
         "--also",
         nargs="+",

@@ -1,6 +1,5 @@
-"""The group is lost, and restored from the archive, from a cold copy, or twice over."""
+"""The group is lost, and restored from the archive alone, or with a cold copy of its disks."""
 
-import glob
 import os
 import random
 import shutil
@@ -9,7 +8,6 @@ import subprocess as sp
 import time
 from time import time as now
 
-from faults import PASSING_FAULTS
 from readers import Reader, Refused
 from stage import FAR_SITES
 from world import spawn
@@ -43,7 +41,7 @@ def lose_and_restore(stage, how):
         stage.servers_are_left_alone = True
         old = sorted(stage.members)
         stop_all_in_the_midst(stage) if is_abrupt else stage.kill(*old, reboot=True)
-        stage.record("copied" if how != "both" else "copied_unseen")
+        stage.record("copied")
         stage.copies = {}
         for server in old:
             sp.run(["cp", "-a", g.data(server), f"{stage.root}/copy{server}"], check=True)
@@ -62,8 +60,6 @@ def lose_and_restore(stage, how):
         stage.kill(*stage.members, reboot=True)
     stage.stop_followers()
     stage.record("disaster", how=how)
-    if how in ("in-place-twice", "both"):
-        live_unseen(stage, old)
     reader = Reader(stage.world, stage.record, dice)
     stage.calm_since = now()
     for lake in stage.lakes:
@@ -71,48 +67,35 @@ def lose_and_restore(stage, how):
     reader.table(archived=True)
     time.sleep(7)  # no call spans both histories
     stage.history, stage.servers_are_left_alone = 1, False
-    if how.startswith("in-place"):
-        put_back(stage, old)
-        stage.record("restarted")
-        signal_clients(stage, signal.SIGCONT)
-        g.start(*old)
-        time.sleep(6)
-        stage.record("restoring")
-        restore(stage, "--in-place")
-    else:
-        plan = "".join(f'[[site]]\nname = "s{n}"\nlocation = [{n}.0, 0.0]\n' for n in (1, 2, 3))
-        sites = [f"s{n % 3 + 1}" for n in range(dice.choice([5, 6, 7]))]
-        for n, site in enumerate(FAR_SITES if stage.far_lake else []):
-            plan += f'[[site]]\nname = "{site}"\nlocation = [9.0, {n}.0]\nregion = "far"\n'
-            sites += [site] * 2
-        for n, site in enumerate(sites):
-            vehicles, peers, api = g.addresses(101 + n)
-            plan += f'[[server]]\nsite = "{site}"\n'
-            plan += f'listen = {{ vehicles = "{vehicles}", peers = "{peers}", api = "{api}" }}\n'
-        open(f"{stage.root}/plan2.toml", "w").write(plan)
-        old_dir, g.dir, stage.members = g.dir, f"{stage.root}/group2", set()
-        stores = [word for lake in stage.lakes for word in ("--from", lake)]
-        restore(stage, "--old-dir", old_dir, *stores, "--plan", f"{stage.root}/plan2.toml")
-        for folder in stage.world.stores():
-            shutil.rmtree(folder)  # as the page says to
-        stage.join(*map(int, os.listdir(f"{g.dir}/servers")))
-        stage.record("restarted")
-        signal_clients(stage, signal.SIGCONT)
-        stage.record("restoring")
-        g.start(*sorted(stage.members))
-        stage.calm_since = now()
-        stage.insist("bootstrap")
-        stage.find_store()
+    plan = "".join(f'[[site]]\nname = "s{n}"\nlocation = [{n}.0, 0.0]\n' for n in (1, 2, 3))
+    sites = [f"s{n % 3 + 1}" for n in range(dice.choice([5, 6, 7]))]
+    for n, site in enumerate(FAR_SITES if stage.far_lake else []):
+        plan += f'[[site]]\nname = "{site}"\nlocation = [9.0, {n}.0]\nregion = "far"\n'
+        sites += [site] * 2
+    for n, site in enumerate(sites):
+        vehicles, peers, api = g.addresses(101 + n)
+        plan += f'[[server]]\nsite = "{site}"\n'
+        plan += f'listen = {{ vehicles = "{vehicles}", peers = "{peers}", api = "{api}" }}\n'
+    open(f"{stage.root}/plan2.toml", "w").write(plan)
+    old_dir, g.dir, stage.members = g.dir, f"{stage.root}/group2", set()
+    stores = [word for lake in stage.lakes for word in ("--from", lake)]
+    if how == "disks":
+        stores += ["--trust-removed-disks", "--disk", *(f"{stage.root}/copy{it}" for it in old)]
+    restore(stage, "--old-dir", old_dir, *stores, "--plan", f"{stage.root}/plan2.toml")
+    for folder in stage.world.stores():
+        shutil.rmtree(folder)  # as the page says to
+    stage.join(*map(int, os.listdir(f"{g.dir}/servers")))
+    stage.record("restarted")
+    signal_clients(stage, signal.SIGCONT)
+    stage.record("restoring")
+    g.start(*sorted(stage.members))
+    stage.calm_since = now()
+    stage.insist("bootstrap")
+    stage.find_store()
     stage.record("restored")
     stage.heal()
     stage.must("the list fails after the restore", reader.listing)
     time.sleep(8)
-
-
-def put_back(stage, servers):
-    for server in servers:
-        shutil.rmtree(stage.g.data(server))
-        sp.run(["cp", "-a", f"{stage.root}/copy{server}", stage.g.data(server)], check=True)
 
 
 def signal_clients(stage, how):
@@ -121,14 +104,8 @@ def signal_clients(stage, how):
 
 
 def restore(stage, *flags):
-    """If it is harried, the command is killed twice, and the store and any servers fail while it runs."""
+    """If it is harried, the command is killed twice, and the store fails while it runs."""
     dice, ends = random.Random(stage.dice.random()), now() + 25
-
-    def harry(n):
-        dice = random.Random(f"{stage.options.seed} {n}")
-        while now() < ends:
-            stage.fault(dice, PASSING_FAULTS)
-            time.sleep(dice.uniform(0, 3))
 
     def flicker():
         dice = random.Random(stage.options.seed)
@@ -136,15 +113,12 @@ def restore(stage, *flags):
             time.sleep(dice.uniform(0, 0.6))
             stage.unmount(dice.choice(stage.lakes), dice.uniform(0.02, 0.3))
 
-    is_harried, is_in_place = "harry" in stage.options.also, "--in-place" in flags
-    threads = [spawn(stage.record, harry, n) for n in range(2 * (is_harried and is_in_place))]
-    threads += [spawn(stage.record, flicker) for _ in range(is_harried and not is_in_place)]
+    is_harried = "harry" in stage.options.also
+    threads = [spawn(stage.record, flicker) for _ in range(is_harried)]
     stage.calm_since = ends + 12 if threads else now()
-    for _ in range(2 * is_harried):
+    for attempt in range(2 * is_harried):
         if (
-            stage.run(
-                "restore", *flags, "--yes", timeout=dice.uniform(0.05, 12 if is_in_place else 0.4)
-            ).returncode
+            stage.run("restore", *flags, "--yes", timeout=dice.uniform(0.05, 0.4) + 6 * attempt).returncode
             == 0
         ):
             break
@@ -152,23 +126,3 @@ def restore(stage, *flags):
         stage.insist("restore", *flags, "--yes", timeout=120)
     for thread in threads:
         thread.join()
-
-
-def live_unseen(stage, servers):
-    """A first restore, whose history no client meets. It splits, backs up and purges, and is lost in its turn."""
-    time.sleep(7)
-    signal_clients(stage, signal.SIGSTOP)
-    put_back(stage, servers)
-    stage.g.start(*servers)
-    time.sleep(6)
-    restore(stage, "--in-place")
-    stage.splits -= 2
-    for _ in range(2):
-        stage.heal()
-        stage.change_servers(stage.dice, "split")
-    stage.heal()
-    time.sleep(3 * stage.after + 5)  # for its backups
-    stage.kill(*servers, reboot=True)
-    stage.stop_followers()
-    for leftover in glob.glob(f"{stage.root}/feed0.*"):
-        os.remove(leftover)

@@ -656,11 +656,7 @@ class Stage(Faults, Rough):
         reader, t0, last = Reader(self.world, self.record, self.dice), now(), set()
         for van in self.world.value["vans"]:
             self.must("a summary fails", partial(reader.summary, van))
-            kept, base = (
-                (restored.survives[van["v"]], restored.base.get(van["v"], 0))
-                if restored and restored.copied == judge.NEVER
-                else (0, 0)
-            )
+            kept, base = (restored.survives[van["v"]], restored.base.get(van["v"], 0)) if restored else (0, 0)
             for ask in [{"until": kept}] * (
                 kept > 0 and kept > restored.skip(1, van["v"], 0, now(), expiry=True)
             ) + [{"from": base}]:

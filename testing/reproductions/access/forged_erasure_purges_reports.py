@@ -36,13 +36,13 @@ assert forged and len(varint(other)) == len(varint(victim))
 for server in group.copied:
     shutil.rmtree(group.data(server))
 group.return_to_cold_copy()
-restored = group.run("restore", "--in-place", "--yes")
+restored = group.restore()
 print(restored.stdout, restored.stderr)
 if restored.returncode:
     assert "someone else has written to the store" in restored.stderr
     for folder in {os.path.dirname(path) for path in forged}:
         shutil.rmtree(folder)
-    group.must("restore", "--in-place", "--revoked", "/dev/null", "--yes")
+    group.must_restore("--revoked", "/dev/null")
 group.await_health()
 reports = group.must("query", "victim", "--format", "text").split()
 verdict(reports != ["kept"], f"the vehicle that nobody erased has the reports {reports}")

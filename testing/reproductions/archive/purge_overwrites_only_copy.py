@@ -10,6 +10,9 @@ import s3
 from erasure_rig import advice, await_archiving, query, restored, secrets, send, take_cold_copy, told, until
 from group import verdict
 from history_rig import new_group, one_van_a_part
+from previous_release import restores_in_place
+
+restores_in_place()
 
 
 class Garbling(dict):

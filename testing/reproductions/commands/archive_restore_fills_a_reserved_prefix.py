@@ -5,7 +5,10 @@ vehicle that had been revoked. It must wait for its own site, and then have its 
 import re
 
 from group import verdict
+from previous_release import restores_in_place
 from restore_rig import Fleet, Restored, wait_for
+
+restores_in_place()
 
 
 def give_a_shard(group, server):

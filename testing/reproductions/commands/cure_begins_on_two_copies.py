@@ -1,5 +1,5 @@
 """A group goes back to copies of its files, and two of its five servers have started so far. `rekey --fresh` cannot
-end there. Unless the operator agrees it must change nothing, so that `restore --in-place` works once all are up.
+end there. Unless the operator agrees it must change nothing, so that `restore --disk` works once all are up.
 
 control: all five have started."""
 
@@ -20,10 +20,11 @@ group.start = lambda *servers: start(*(it for it in servers if it not in late))
 group.return_to_cold_copy()
 group.show("before")
 done = group.run_from(group.dir, "rekey", "--fresh", timeout=60)
+group.start = start
 start(*late)
-wait_for("the advice", lambda: "Otherwise run `wrenfield restore" in str(group.status().get("advice")))
-restored = group.run_from(group.dir, "restore", "--in-place", "--yes")
+wait_for("the advice", lambda: "`wrenfield restore --disk`" in str(group.status().get("advice")))
+restored = group.restore()
 verdict(
     bool(restored.returncode),
-    f"`rekey --fresh` ended with {done.returncode}, and then `restore --in-place` with {restored.returncode}",
+    f"`rekey --fresh` ended with {done.returncode}, and then `restore` with {restored.returncode}",
 )

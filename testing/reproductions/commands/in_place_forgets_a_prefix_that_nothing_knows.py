@@ -1,5 +1,5 @@
 """A site is added after the cold copy and after the backup of authority/, and there is no archive. After
-`restore --in-place` nothing knows of its prefix, so the next new site is given it, and its vehicles."""
+`restore --disk` nothing knows of its prefix, so the next new site is given it, and its vehicles."""
 
 import shutil
 
@@ -12,8 +12,8 @@ def add_site(name):
     listen = ",".join(group.addresses(group.count))
     said = group.must("add", "--site", name, "--location", f"{group.count},0", "--listen", listen)
     server = int(said.split("added server ")[1].split()[0].strip(",:;."))
-    group.tune(server)
-    group.start(server)
+    group.tune(group.count)
+    group.start(group.count)
     wait_for("a shard", lambda: group.run("add", "--resume", server).returncode == 0)
 
 
@@ -26,7 +26,7 @@ group.return_to_cold_copy()
 for folder in "authority", "servers/6":
     shutil.rmtree(f"{group.dir}/{folder}")
 shutil.copytree(f"{group.root}/backup", f"{group.dir}/authority")
-group.must("restore", "--in-place", "--yes", "--revoked", "/dev/null")
+group.must_restore("--revoked", "/dev/null")
 add_site("dallas")
 is_saved = group.report("van", ["a"], patience=90)
 verdict(is_saved, f"the shard of Dallas saved a report of the van from Paris: {is_saved}")

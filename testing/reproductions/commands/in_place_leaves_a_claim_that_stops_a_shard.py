@@ -8,7 +8,10 @@ import sys
 import time
 
 from group import verdict
+from previous_release import restores_in_place
 from restore_rig import Fleet, wait_for
+
+restores_in_place()
 
 
 def give_a_shard(server):

@@ -34,7 +34,7 @@ wait_for("the sign again", shows_the_sign)
 wait_for("the empty server", lambda: group.run("status", "--server", empty).stdout)
 if "roll" in sys.argv:
     done = group.run_from(group.dir, "root", "roll", f"{group.dir}/successor/root-1.key", timeout=60)
-    verdict("restore --in-place" not in done.stdout, f"`root roll` ended with {done.returncode}")
+    verdict("waiting for `wrenfield restore`" not in done.stdout, f"`root roll` ended with {done.returncode}")
 group.run_from(group.dir, "recover", timeout=60)
 group.delay = lambda a, b: 0
 taken, read = group.report("van", ["b"], patience=60), group.query("car")

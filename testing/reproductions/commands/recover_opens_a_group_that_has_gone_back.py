@@ -1,7 +1,7 @@
 """A group is started on snapshots of every disk, and waits, since the archive has later backups. `recover` must
 not open it with a revocation and an erasure undone.
 
-With `way_on`, the refusal's advice is followed: `restore --in-place`, and then `recover`."""
+With `way_on`, the refusal's advice is followed: `restore --disk`, and then `recover`."""
 
 import sys
 
@@ -17,8 +17,8 @@ group.with_archive().await_backups()
 group.return_to_cold_copy()
 wait_for("the sign", lambda: "later backups" in str(group.status().get("advice")))
 if "way_on" in sys.argv:
-    assert "restore --in-place" in group.run("recover", timeout=60).stderr
-    group.must("restore", "--in-place", "--yes")
+    assert "restore --disk" in group.run("recover", timeout=60).stderr
+    group.must_restore()
     group.must("recover")
 else:
     group.run_from(group.dir, "recover", timeout=60)

@@ -25,7 +25,7 @@ old.with_archive().await_backups()
 old.lose_every_disk()
 
 new = f"{old.root}/new"
-restore = ["restore", "--old-dir", f"{old.root}/safe", "--from", old.lake, "--yes"]
+restore = ["restore", "--old-dir", f"{old.root}/safe", "--from", old.lake, "--despite-running", "--yes"]
 done = old.run_from(new, *restore)
 if done.returncode:
     assert listen[2] in done.stderr and "--plan" in done.stderr

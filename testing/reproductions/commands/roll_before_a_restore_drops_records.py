@@ -1,10 +1,9 @@
 """After a cold copy and a backup of the authority's folder, a reader is revoked and an enroller issued. The
-disaster takes the root key too, so the operator rolls the root on the backup, and then restores in place.
+disaster takes the root key too, so the operator rolls the root on the backup, and then restores from the copy.
 The restore must neither drop those records in silence, nor sign them unasked, since they may be a thief's.
 
 archive: the restore is from the archive, and the reader too is issued after the folder's backup.
-stolen: the operator says that they are a thief's, so only the revocation is kept.
-server: a server's key was replaced as well, and the copies run with the one that was ended."""
+stolen: the operator says that they are a thief's, so only the revocation is kept."""
 
 import os
 import sys
@@ -28,9 +27,6 @@ group.must("credential", "revoke", "billing")
 group.must("credential", "issue", "enroller", "factory")
 group.must("enroll", "cab", "--home", "s1", "--credentials", factory)
 assert group.report("cab", ["c1"])
-if "server" in sys.argv:
-    group.must("credential", "issue", "server", 3, "--yes")
-    group.kill(3), group.start(3), group.await_health()
 group.await_archived()
 
 lost = type("Folder", (), {"dir": group.dir})
@@ -44,7 +40,7 @@ def restore(*options):
     if is_archive:
         restored = Restored(group, *options)
         return restored, restored.said
-    return group, group.run_from(backup, "restore", "--in-place", "--yes", *options)
+    return group, group.restore(*options)
 
 
 TRUST = "--trust-earlier-backups"
@@ -55,8 +51,6 @@ _, said = restore(TRUST)
 if not said.returncode or "factory" not in said.stderr or "--keep-records" not in said.stderr:
     verdict(True, f"restore did not ask whose the records are: {said.returncode} {said.stderr}")
 group, said = restore(TRUST, "--stolen" if is_stolen else "--keep-records")
-if "server" in sys.argv:
-    verdict("have been ended" not in said.stderr, f"with server 3 on its ended key: {said.stderr}")
 assert not said.returncode, said.stderr
 group.found() if is_archive else group.await_health()
 status = call(group, min(group.servers), reader, "GET", f"/v1/sessions/{session}/reports")[0]

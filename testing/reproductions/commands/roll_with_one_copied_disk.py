@@ -27,7 +27,7 @@ def names_the_copy():
 
 wait_for("status to name the copy", names_the_copy)
 print(pages[-1])
-is_misleading = "restore --in-place" in pages[-1]
+is_misleading = "restore --disk" in pages[-1]
 
 # It sees the copy only if that server answers for some shard. Otherwise it waits for the group.
 roll = ("root", "roll", f"{group.dir}/successor/root-1.key")

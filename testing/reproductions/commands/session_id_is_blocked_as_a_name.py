@@ -1,5 +1,5 @@
 """A van is enrolled after a cold copy and after the backup of the authority's folder, and is then revoked. With no
-archive, the operator gives its session id to `restore --in-place --revoked`, which takes "one name or session id a
+archive, the operator gives its session id to `restore --disk --revoked`, which takes "one name or session id a
 line". The van must stay revoked.
 
 plain: no restore. A van is enrolled away from the group, and an admin runs `revoke SESSION --unregistered`.
@@ -27,7 +27,7 @@ else:
     assert not group.report("van", ["b"], patience=5)
     group.return_to_cold_copy()
     open(f"{group.root}/revoked", "w").write(("van" if "control" in sys.argv else session) + "\n")
-    done = group.run_from(backup, "restore", "--in-place", "--yes", "--revoked", f"{group.root}/revoked")
+    done = group.restore("--revoked", f"{group.root}/revoked", old_dir=backup)
     group.await_health()
 is_saved = group.report("van", ["forged"], patience=10)
 verdict(

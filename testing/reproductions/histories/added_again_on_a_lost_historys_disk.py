@@ -10,7 +10,10 @@ import sys
 
 from erasure_rig import until
 from group import verdict
+from previous_release import restores_in_place
 from restore_rig import Fleet
+
+restores_in_place()
 
 group = Fleet([1] * 5).found().with_archive("1day")
 vans = [f"van{site}" for site in range(1, 6)]

@@ -40,10 +40,10 @@ if "unwritable" in sys.argv:
     assert "File exists" in said, "the store's own error is shown"
     os.mkdir(away)
 elif "gone" in sys.argv:
-    assert "run `wrenfield restore --in-place --revoked FILE`" in said
-    group.must("restore", "--in-place", "--revoked", os.devnull, "--yes")
-    group.lake = f"{group.root}/another"
-    group.with_archive(after="1day")
+    assert "`wrenfield restore --disk` with --store-is-lost" in said
+    os.mkdir(another := f"{group.root}/another")
+    group.must_restore("--to", another, "--store-is-lost", "--revoked", os.devnull)
+    group.lake = another
 else:
     os.rename(away, group.lake)
 assert group.report("van", ["a2"], patience=120)
@@ -51,5 +51,8 @@ assert group.report("van", ["a2"], patience=120)
 os.rename(group.lake, f"{group.root}/away again")
 group.power_off(1)
 is_acknowledged = group.report("van", ["a3"], patience=120)
+if "gone" in sys.argv:
+    # The restore has put a1 there.
+    os.rename(f"{group.root}/away again", group.lake)
 read = group.query("van")
 verdict(not is_acknowledged or read != (["a1", "a2", "a3"], 0), f"it waited, went on, and gives {read}")

@@ -1,5 +1,5 @@
 """A site is added after a cold copy was taken. A vehicle of that site is stolen and revoked, and that
-reaches the archive's backups. The group goes back to the copy with `restore --in-place`, which says that
+reaches the archive's backups. The group goes back to the copy with `restore --disk`, which says that
 it takes revocations from the archive, and the operator repeats the `add`, as docs/disaster-recovery.md
 says to. The site gets the same prefix again, and the stolen vehicle can save reports.
 
@@ -47,9 +47,8 @@ for server in old:
     os.rename(f"{group.root}/copy{server}", group.data(server))
 group.start(*old)
 time.sleep(3)
-print(group.must("restore", "--in-place", "--yes"))
-add_site(7)
-group.must("status", "--wait", "--timeout", "60s")
+shutil.rmtree(group.data(6))
+group.must_restore("--from", lake)
 
 
 def is_served(van):

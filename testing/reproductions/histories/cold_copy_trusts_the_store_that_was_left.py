@@ -1,4 +1,4 @@
-"""The archive moves after a cold copy, and a van is then erased. `restore --in-place` must refuse the store
+"""The archive moves after a cold copy, and a van is then erased. `restore --disk` must refuse the store
 that was left, whose backups lack that, and repeat the erasure when it is given the later one.
 
 With `no-backups`, the store that was left has none, as when the archive moves before the first is made."""
@@ -34,8 +34,8 @@ for backups in glob.glob(f"{old}/group-*/backups") if "no-backups" in sys.argv e
 
 reboot_all(group, put_back)
 until(lambda: group.status().get("condition"), 90, "the servers to start")
-refused = group.run("restore", "--in-place", "--yes")
-group.must("restore", "--in-place", "--from", new, "--yes")
+refused = group.restore("--from", old)
+group.must_restore("--from", new, "--from", old)
 answer = query(group, "van")
 verdict(
     "out of date" not in refused.stderr or answer != [],

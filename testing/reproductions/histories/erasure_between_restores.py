@@ -14,6 +14,9 @@ import sys
 from erasure_rig import await_backups, lake_of, query, restored, secrets, send, take_cold_copy, told, until
 from group import verdict
 from history_rig import enroll, new_group
+from previous_release import restores_in_place
+
+restores_in_place()
 
 group = new_group()
 enroll(group, "van")

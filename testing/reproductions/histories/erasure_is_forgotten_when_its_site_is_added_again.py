@@ -13,7 +13,10 @@ import time
 
 from erasure_rig import files_with, secrets, send, until
 from group import verdict
+from previous_release import restores_in_place
 from restore_rig import Fleet
+
+restores_in_place()
 
 is_moved, is_late = "moved" in sys.argv, "late" in sys.argv
 group = Fleet([1] * 5).found()

@@ -7,7 +7,10 @@ import os
 
 from erasure_rig import files_with, secrets, send, until
 from group import verdict
+from previous_release import restores_in_place
 from stores_rig import Fleet
+
+restores_in_place()
 
 group = Fleet(regions=["eu"] * 5).found()
 eu, us = f"{group.root}/eu", f"{group.root}/us"

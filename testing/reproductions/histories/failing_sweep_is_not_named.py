@@ -2,7 +2,10 @@
 unproven, and says only that a check takes seconds. Once it names the cause, it must not say that at all."""
 
 from group import verdict
+from previous_release import restores_in_place
 from stores_rig import Bucket, Fleet, until
+
+restores_in_place()
 
 
 def names_it_and_promises_no_time(advice):

@@ -7,6 +7,9 @@ import os
 from erasure_rig import files_with, lake_of, return_to_cold_copy, secrets, send, take_cold_copy, until
 from group import verdict
 from history_rig import enroll, new_group
+from previous_release import restores_in_place
+
+restores_in_place()
 
 group = new_group()
 enroll(group, "van")

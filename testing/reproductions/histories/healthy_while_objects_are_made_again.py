@@ -4,7 +4,10 @@ of those fail until the shard has made them again, so `status` must not say mean
 from erasure_rig import query, secrets, send, until
 from group import verdict
 from history_rig import enroll
+from previous_release import restores_in_place
 from stores_rig import Bucket, Fleet
+
+restores_in_place()
 
 store, group = Bucket(), Fleet().found()
 group.must("archive", "set", store.url, "--after", "1s")

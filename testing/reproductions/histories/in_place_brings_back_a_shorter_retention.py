@@ -31,7 +31,7 @@ if not (is_bare or is_paused):
 
 group.return_to_cold_copy()
 options = ["--revoked", "/dev/null"] if is_bare else []
-said = group.run_from(group.dir, "restore", "--in-place", "--yes", *options)
+said = group.restore(*options)
 assert not said.returncode
 group.await_health()
 # A blackout ages nothing, so the group must run for that long.

@@ -5,7 +5,10 @@ which is revoked at the same time in a founding site."""
 import shutil
 
 from group import verdict
+from previous_release import restores_in_place
 from restore_rig import Fleet
+
+restores_in_place()
 
 group = Fleet([1] * 5).found().with_archive()
 group.take_cold_copy()

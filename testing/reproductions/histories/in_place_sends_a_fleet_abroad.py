@@ -9,7 +9,10 @@ import sys
 import time
 
 from group import noise, verdict
+from previous_release import restores_in_place
 from stores_rig import Bucket, Fleet
+
+restores_in_place()
 
 group = Fleet([2, 2, 1, 2, 2, 1], ["eu"] * 3 + ["us"] * 3).found()
 stores = {"eu": Bucket(), "us": Bucket()}

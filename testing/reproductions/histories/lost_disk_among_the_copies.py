@@ -10,7 +10,10 @@ import subprocess as sp
 import sys
 
 from group import verdict
+from previous_release import restores_in_place
 from restore_rig import Fleet, wait_for
+
+restores_in_place()
 
 group = Fleet([1] * 5).found()
 vans = [f"van{site}" for site in range(1, 6)]

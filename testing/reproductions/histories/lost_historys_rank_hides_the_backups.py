@@ -10,7 +10,10 @@ import time
 
 from erasure_rig import until
 from group import verdict
+from previous_release import restores_in_place
 from restore_rig import Fleet
+
+restores_in_place()
 
 g = Fleet([1] * 5).found().with_archive(after="1day")
 for n in ("stolen", "van"):

@@ -7,8 +7,11 @@ import shutil
 
 from erasure_rig import until
 from group import verdict
+from previous_release import restores_in_place
 from reader import Reader
 from restore_rig import Fleet
+
+restores_in_place()
 
 group = Fleet([1] * 5).found().with_archive("1day")
 group.enroll("van")

@@ -6,8 +6,11 @@ import shutil
 
 from erasure_rig import until
 from group import verdict
+from previous_release import restores_in_place
 from reader import Reader
 from restore_rig import Fleet
+
+restores_in_place()
 
 RESTORE = ("restore", "--in-place", "--yes", "--revoked", "/dev/null")
 

@@ -6,7 +6,10 @@ control: the van's home is an older site."""
 import sys
 
 from group import verdict
+from previous_release import restores_in_place
 from restore_rig import Fleet
+
+restores_in_place()
 
 group = Fleet([1] * 5).found().with_archive()
 group.take_cold_copy()

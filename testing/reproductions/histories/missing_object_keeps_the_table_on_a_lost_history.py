@@ -11,7 +11,10 @@ import pyarrow.parquet as parquet
 from deltalake import DeltaTable
 
 from group import verdict
+from previous_release import restores_in_place
 from restore_rig import Fleet, wait_for
+
+restores_in_place()
 
 group = Fleet([1] * 5).found().with_archive()
 group.enroll("van")

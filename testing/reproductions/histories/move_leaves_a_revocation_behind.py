@@ -27,18 +27,17 @@ group.lose_every_disk()
 shutil.rmtree(backups)
 
 group.return_to_cold_copy()
-until(lambda: "restore --in-place" in str(group.status().get("advice")), 120, "the advice to restore")
-restore, stores = ("restore", "--in-place", "--yes"), ["--from", second]
+until(lambda: "restore --disk" in str(group.status().get("advice")), 120, "the advice to restore")
+stores = ["--from", second]
 if "next-only" not in sys.argv:
-    assert is_refused(refusal := group.run(*restore), f"moved to file://{second}")
+    assert is_refused(refusal := group.restore("--from", first), f"moved to file://{second}")
     stores += ["--from", first] * (f"--from file://{first}" in refusal.stderr)
     # A next store that has lost its backups cannot show that the first one's are the latest.
-    assert is_refused(group.run(*restore, "--from", second, "--from", first), "out of date")
+    assert is_refused(group.restore("--from", second, "--from", first), "out of date")
 shutil.move(copied, backups)
-if "next-only" in sys.argv and (refusal := group.run(*restore, *stores, timeout=300)).returncode:
-    assert is_refused(refusal, f"give --from file://{first} too")
-    stores += ["--from", first]
-group.must(*restore, *stores, timeout=300)
+if (done := group.restore(*stores)).returncode:
+    assert "next-only" in sys.argv and is_refused(done, f"give --from file://{first} too")
+    group.must_restore(*stores, "--from", first)
 read = group.query("stolen")
 said = group.run("send", "stolen", "--to", group.addresses(1)[0], "--patience", 90, input="x\n").stderr
 verdict(read != ([], 0) or "has been revoked" not in said, f"the van reads as {read}, and is told: {said}")

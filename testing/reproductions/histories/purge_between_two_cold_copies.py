@@ -12,7 +12,10 @@ import time
 from erasure_rig import files_with, query, secrets, send, told, until
 from group import verdict
 from history_rig import enroll
+from previous_release import restores_in_place
 from restore_rig import Fleet
+
+restores_in_place()
 
 mode = sys.argv[1]
 group = Fleet([1] * 5).found().with_archive("1day")

@@ -9,7 +9,10 @@ import subprocess as sp
 from erasure_rig import query, secrets, send, told, until
 from group import verdict
 from history_rig import enroll
+from previous_release import restores_in_place
 from restore_rig import Fleet
+
+restores_in_place()
 
 group = Fleet([1] * 5).found().with_archive("1day")
 part = enroll(group, "van")

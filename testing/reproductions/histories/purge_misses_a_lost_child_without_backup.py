@@ -9,6 +9,9 @@ import shutil
 from erasure_rig import await_archiving, files_with, lake_of, restored, secrets, send, take_cold_copy
 from group import verdict
 from history_rig import enroll, new_group
+from previous_release import restores_in_place
+
+restores_in_place()
 
 group = new_group()
 enroll(group, "van")

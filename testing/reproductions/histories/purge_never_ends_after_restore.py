@@ -20,6 +20,9 @@ from erasure_rig import (
 )
 from group import verdict
 from history_rig import enroll, new_group
+from previous_release import restores_in_place
+
+restores_in_place()
 
 group = new_group(sites=[2, 1, 1, 1, 1])
 enroll(group, "van")

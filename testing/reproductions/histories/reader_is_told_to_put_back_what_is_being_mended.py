@@ -4,7 +4,10 @@ makes that again by itself, so no reader may be told meanwhile to put it back fr
 from erasure_rig import query, secrets, send, until
 from group import verdict
 from history_rig import enroll
+from previous_release import restores_in_place
 from stores_rig import Bucket, Fleet
+
+restores_in_place()
 
 store, group = Bucket(), Fleet().found()
 group.must("archive", "set", store.url, "--after", "1s")

@@ -9,8 +9,11 @@ import sys
 
 from erasure_rig import until
 from group import verdict
+from previous_release import restores_in_place
 from reader import Reader
 from restore_rig import Fleet, wait_for
+
+restores_in_place()
 
 ALL = [1, 2, 3, 4, 5]
 

@@ -58,14 +58,16 @@ signs = lambda: [it["rolled_back"] for it in group.status().get("shards", [])]
 until(lambda: signs() == ["behind_backup"] * 5 or is_served(), 120, "every shard's sign, or an ack")
 if is_served():
     verdict(True, f"the revoked van is acknowledged, and a1 a2 a3 are read as {group.query('van')}")
-assert "run `wrenfield restore --in-place`" in str(group.status()["advice"])
+assert "`wrenfield restore --disk`" in str(group.status()["advice"])
 os.mkdir(empty := f"{group.root}/empty")
 for change in (["off"], ["set", empty, "--yes"]):
     said = group.run("archive", *change)
     if not said.returncode or "later backups or footprints" not in said.stderr:
         verdict(True, f"on the snapshots, `archive {change[0]}` says: {said.stdout}{said.stderr}")
 
-group.must("restore", "--in-place", "--yes", *options)
+group.must_restore(*options)
 assert group.report("van", ["b1"], patience=120)
-read, is_accepted = group.query("van"), is_served()
+# The store may have counted the reports that are lost, and a read of them is then refused.
+whole, read, is_accepted = group.query("van"), group.query("van", "--skip-lost"), is_served()
+assert whole == read or "--skip-lost" in whole[1], whole
 verdict(is_accepted or read != (["a1", "b1"], 0), f"restored; van gives {read}; stolen saves: {is_accepted}")

@@ -12,7 +12,10 @@ import sys
 
 from erasure_rig import files_with, must_erase_now, secrets, send, until
 from group import verdict
+from previous_release import restores_in_place
 from restore_rig import Fleet
+
+restores_in_place()
 
 group = Fleet([1] * 5).found().with_archive()
 group.take_cold_copy()

@@ -13,7 +13,10 @@ import sys
 import time
 
 from group import verdict
+from previous_release import restores_in_place
 from rig import Rig
+
+restores_in_place()
 
 group, everyone = Rig([1] * 5).found(), range(1, 6)
 lake = f"{group.root}/lake"

@@ -8,7 +8,10 @@ import shutil
 import sys
 
 from group import verdict
+from previous_release import restores_in_place
 from restore_rig import Fleet, Restored
+
+restores_in_place()
 
 group = home = Fleet([1] * 5).found().with_archive()
 a, b = group.lake, f"{group.root}/later"

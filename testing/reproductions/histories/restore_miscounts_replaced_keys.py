@@ -1,4 +1,4 @@
-"""One `restore --in-place` gives a vehicle an ended key back, or drops its revocation, after eight or nine replacements.
+"""One `restore --disk` gives a vehicle an ended key back, or drops its revocation, after eight or nine replacements.
 
 Arguments: parent|since [control].
 
@@ -37,7 +37,7 @@ assert saves(last) and not saves(first)
 group.take_cold_copy() if mode == "parent" else group.must("revoke", "van")
 group.await_backups()
 group.return_to_cold_copy()
-print(group.must("restore", "--in-place", "--yes").splitlines()[0])
+group.must_restore()
 group.await_health()
 print(group.must("vehicle", "van"))
 old, new = saves(first), saves(last)

@@ -26,6 +26,9 @@ from erasure_rig import (
 )
 from group import verdict
 from history_rig import new_group, one_van_a_part
+from previous_release import restores_in_place
+
+restores_in_place()
 
 group = new_group()
 van, leaver, early = one_van_a_part(group)

@@ -21,6 +21,9 @@ from erasure_rig import (
 )
 from group import verdict
 from history_rig import new_group
+from previous_release import restores_in_place
+
+restores_in_place()
 
 group = new_group()
 ids = {

@@ -6,7 +6,10 @@ those. Control: --no-split."""
 import sys
 
 from group import verdict
+from previous_release import restores_in_place
 from restore_rig import Fleet, Restored
+
+restores_in_place()
 
 old = Fleet([1] * 5).found().with_archive()
 old.enroll("van"), old.enroll("stolen")

@@ -6,6 +6,7 @@ control: there is no archive, so no backup is under the new root.
 retired: the cure has been finished, with new keys for all and `root retire --stolen`."""
 
 import os
+import shutil
 import sys
 
 from group import verdict
@@ -50,10 +51,13 @@ before = reads(ours), reads(theirs)
 print("ours, the thief's:", before)
 assert before[0] == 200 != before[1]
 group.return_to_cold_copy()
-restore = ["restore", "--in-place", "--yes", *(["--revoked", "/dev/null"] if is_control else [])]
-is_asked = "--keep-records" in (said := group.run_from(group.dir, *restore)).stderr
+options = ["--revoked", "/dev/null"] if is_control else []
+ours, theirs = (shutil.copytree(it, f"{group.root}/reader{nth}") for nth, it in enumerate((ours, theirs)))
+# The new group has an admin of its own.
+os.environ.pop("WRENFIELD_CREDENTIALS", None)
+is_asked = "--keep-records" in (said := group.restore(*options)).stderr
 if is_asked:
-    said = group.run_from(group.dir, *restore, "--stolen")
+    said = group.restore(*options, "--stolen")
 assert not said.returncode
 group.await_health()
 after = reads(ours), reads(theirs)

@@ -9,7 +9,10 @@ import sys
 from erasure_rig import count_in, secrets, send, until
 from group import verdict
 from history_rig import enroll
+from previous_release import restores_in_place
 from stores_rig import Bucket, Fleet
+
+restores_in_place()
 
 store, group = Bucket(), Fleet().found()
 group.must("archive", "set", store.url, "--after", "1s")

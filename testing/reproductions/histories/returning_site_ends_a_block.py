@@ -8,7 +8,10 @@ control: its tracker was never replaced."""
 import sys
 
 from group import verdict
+from previous_release import restores_in_place
 from restore_rig import Fleet
+
+restores_in_place()
 
 group = Fleet([1] * 5).found().with_archive()
 group.take_cold_copy()

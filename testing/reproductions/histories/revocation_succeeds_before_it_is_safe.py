@@ -69,9 +69,9 @@ for command in [*COMMANDS[:3], ("confirm", "replaced")]:
 wait_for("the API's success", lambda: revoke_by_api() == (200, {"waiting_for": []}))
 
 group.return_to_cold_copy()
-wait_for("the advice to restore", lambda: "restore --in-place" in str(group.status().get("advice")))
+wait_for("the advice to restore", lambda: "restore --disk" in str(group.status().get("advice")))
 expect(not group.report("stolen", ["x"], patience=3), "the snapshots serve the revoked van")
-group.must("restore", "--in-place", "--yes", timeout=300)
+group.must_restore("--from", s3.URL, "--group", group.id, "--trust-clock")
 group.await_health()
 expect_all_in_force("after the restore")
 said = group.run("enroll", "unborn")

@@ -11,6 +11,9 @@ import time
 from erasure_rig import advice, files_with, lake_of, query, restored, secrets, send, take_cold_copy, told
 from group import verdict
 from history_rig import enroll, new_group
+from previous_release import restores_in_place
+
+restores_in_place()
 
 group = new_group()
 enroll(group, "van")

@@ -13,7 +13,10 @@ import shutil
 import sys
 
 from group import verdict
+from previous_release import restores_in_place
 from restore_rig import Fleet
+
+restores_in_place()
 
 mode, control = sys.argv[1], "control" in sys.argv
 group = Fleet([1] * 5).found().with_archive()

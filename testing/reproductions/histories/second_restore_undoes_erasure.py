@@ -14,6 +14,9 @@ from erasure_rig import (
 )
 from group import is_refused, verdict
 from history_rig import enroll, new_group
+from previous_release import restores_in_place
+
+restores_in_place()
 
 group = new_group()
 enroll(group, "van")

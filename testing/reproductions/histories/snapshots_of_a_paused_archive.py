@@ -1,6 +1,6 @@
 """In one maintenance window the operator pauses the archive, snapshots the stopped servers' disks, copies the
 store, and moves to the copy. A van has been revoked meanwhile. Every disk goes back to its snapshot. The group must
-serve nobody until `restore --in-place`.
+serve nobody until `restore --disk`.
 
 off: the archive is turned off instead of moved.
 interrupted: the move got no further than its note, and there is only a blackout. The group must go on."""
@@ -59,6 +59,10 @@ until(lambda: sign in group.run("status").stdout or is_served(), 120, "a sign, o
 if is_served():
     verdict(True, "with no restore, the revoked van is acknowledged")
 open(revoked := f"{group.root}/revoked", "w").write("stolen")
-group.must("restore", "--in-place", "--yes", *(["--revoked", revoked] if is_off else ["--from", group.lake]))
+if is_off:
+    # The refusal says so, since the group had no later store.
+    assert "turned its archive off" in group.restore("--revoked", revoked).stderr
+    os.remove(f"{group.lake}/group-{group.id}/left")
+group.must_restore(*(["--revoked", revoked] if is_off else ["--from", group.lake]))
 reports, is_accepted = group.report("van", ["b1"], patience=90), is_served()
 verdict(is_accepted or not reports, f"restored; the van reports: {reports}; the revoked one: {is_accepted}")

@@ -1,5 +1,5 @@
 """The archive is paused, and the stopped servers' disks are snapshotted. The group runs on, still paused, and a van is
-revoked. Every disk goes back to its snapshot. The group must serve nobody until `restore --in-place`.
+revoked. Every disk goes back to its snapshot. The group must serve nobody until `restore --disk`.
 A mere blackout in the pause must stop nothing, before the restore or after it."""
 
 from erasure_rig import until
@@ -24,7 +24,7 @@ until(lambda: "later backups" in group.run("status").stdout or is_served(), 120,
 if is_served():
     verdict(True, f"the revoked van is acknowledged, and a1 and a2 are read as {group.query('van')}")
 open(revoked := f"{group.root}/revoked", "w").write("stolen")
-group.must("restore", "--in-place", "--yes", "--revoked", revoked)
+group.must_restore("--revoked", revoked)
 assert group.report("van", ["b1"], patience=120)
 group.stop()
 group.start(*group.copied)

@@ -20,7 +20,7 @@ is_noticed = lambda: any(it["rolled_back"] == "behind_backup" for it in group.st
 until(lambda: is_noticed() or is_served(), 120, "the parent's sign, or an ack")
 if is_served():
     verdict(True, "the revoked van is acknowledged")
-assert "run `wrenfield restore --in-place`" in str(group.status()["advice"])
-group.must("restore", "--in-place", "--yes", timeout=300)
+assert "`wrenfield restore --disk`" in str(group.status()["advice"])
+group.must_restore()
 said = group.run("send", "stolen", "--to", group.addresses(1)[0], "--patience", 90, input="x\n").stderr
 verdict("has been revoked" not in said, f"after the restore, the van is told: {said}")

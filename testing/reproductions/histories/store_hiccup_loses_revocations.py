@@ -1,6 +1,6 @@
 """Follows "Go back to a cold copy" to the letter, with snapshots, an archive, and no vehicle in reach
 until the end. The archive's folder is mounted 3 s after the servers have started. The shards do not ask it
-again, go on, and replace the backups that had the later revocations. `restore --in-place` then says that
+again, go on, and replace the backups that had the later revocations. `restore --disk` then says that
 it has repeated them. Control: --mounted."""
 
 import os
@@ -29,6 +29,6 @@ if "--mounted" not in sys.argv:
     os.rename(f"{group.lake}.unmounted", group.lake)
 time.sleep(60)  # The operator walks to the machine with the root key.
 group.show("before the restore")
-print(group.must("restore", "--in-place", "--yes"))
+group.must_restore()
 accepted = [n for n in SITES if group.report(f"stolen{n}", ["thief"], patience=4)]
 verdict(accepted, f"{len(accepted)} of 5 revoked vehicles are accepted after the restore")

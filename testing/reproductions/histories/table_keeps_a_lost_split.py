@@ -18,7 +18,10 @@ import deltalake
 import pyarrow.parquet as parquet
 
 from group import verdict
+from previous_release import restores_in_place
 from rig import Rig
+
+restores_in_place()
 
 group, everyone = Rig([1] * 5).found(), range(1, 6)
 lake = f"{group.root}/lake"

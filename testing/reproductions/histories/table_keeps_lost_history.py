@@ -18,7 +18,10 @@ import time
 import pyarrow.parquet as pq
 
 from group import verdict
+from previous_release import restores_in_place
 from rig import Rig
+
+restores_in_place()
 
 group = Rig([1] * 5).found()
 lake, everyone = f"{group.root}/lake", range(1, 6)

@@ -46,9 +46,9 @@ def flagged():
     """The vehicles that are flagged. Every way of reading must agree."""
     listed = {json.loads(it)["name"] for it in group.must("vehicles", "--flagged", "--json").splitlines()}
     rows = {it.split()[0]: it for it in group.must("vehicles").splitlines()}
-    lines = map(json.loads, group.must("feed").splitlines())
+    lines = map(json.loads, group.must("feed", "--skip-lost").splitlines())
     in_feed = {it["name"] for it in lines if it.get("perhaps_incomplete")}
-    export = group.run("export", f"{group.root}/all.parquet")
+    export = group.run("export", f"{group.root}/all.parquet", "--skip-lost")
     rows_exported = pyarrow.parquet.read_table(f"{group.root}/all.parquet").to_pylist()
     in_export = {it["name"] for it in rows_exported if it.get("perhaps_incomplete")}
     expect(("perhaps incomplete" in export.stderr) == bool(listed), f"`export` says: {export.stderr}")
@@ -82,14 +82,14 @@ expect("one vehicle may be faulty" in advice(), f"after one alarm, `status` says
 assert all(group.report(name, ["a4"], patience=90) for name in ("cab", "idle"))
 expect(flagged() == ["cab", "van"], "the sessions that lost reports are not the ones that are flagged")
 print(advice(), group.must("vehicle", "van"), sep="\n")
-expect(re.search("2 vehicles.*restore --in-place --revoked FILE", advice()), "`status` advises no restore")
+expect(re.search("2 vehicles.*restore --disk.*--revoked", advice()), "`status` advises no restore")
 counts = re.findall(r"^wrenfield_shard_alarms_unexplained\{.* (\d+)$", get("/metrics")[1], re.M)
 expect(sum(map(int, counts)) == 2, f"the metrics count {counts}")
 
 group.with_archive()
 until(lambda: alarms_in_the_table() == {sessions["van"], sessions["cab"]}, 90, "the table's alarms")
 
-group.must("restore", "--in-place", "--revoked", os.devnull, "--yes", timeout=300)
+group.must_restore("--revoked", os.devnull)
 expect("accounts for that" in advice(), f"after the restore, `status` says: {advice()}")
 group.must("clear-alarm", "cab")
 expect(flagged() == ["van"], "clearing one alarm did not leave just the other")

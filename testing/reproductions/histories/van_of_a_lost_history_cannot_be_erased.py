@@ -7,7 +7,10 @@ import sys
 
 from erasure_rig import files_with, query, secrets, send, told
 from group import verdict
+from previous_release import restores_in_place
 from restore_rig import Fleet
+
+restores_in_place()
 
 group = Fleet([1] * 5).found().with_archive()
 group.enroll("old")

@@ -64,7 +64,7 @@ def claim_network():
 
 def spread_for(sites):
     """A plan's first line. Cases choose servers by their numbers, and so count on voters in the five nearest sites."""
-    return 'spread = "nearest"\n' if len(sites) > 5 else ""
+    return 'spread = "nearest"\n' if len(sites) > 5 and not Group.restorer else ""
 
 
 class Group:
@@ -72,6 +72,10 @@ class Group:
     numbered from 1. Commands and servers run `binary`, except for the servers that `installed` lists."""
 
     binary, installed = BINARY, MappingProxyType({})
+    # After a restore, the rig's server 1 is the new group's server `renumbered` + 1.
+    renumbered = 0
+    # See previous_release.restores_in_place.
+    restorer = None
 
     def __init__(self, sites, flush_bytes=None, binary=BINARY, **tuning):
         self.binary, self.installed = binary, {}
@@ -101,7 +105,7 @@ class Group:
         return f"{self.root}/data{server}"
 
     def config(self, server):
-        return f"{self.dir}/servers/{server}/server.toml"
+        return f"{self.dir}/servers/{server + self.renumbered}/server.toml"
 
     @staticmethod
     def edit(path, pattern, replacement):
@@ -113,14 +117,20 @@ class Group:
             self.edit(self.config(server), rf"{key} = .*", f"{key} = {value}")
 
     def command(self, *args):
-        return [self.binary, "--dir", self.dir, *map(str, args)]
+        is_restorers = self.restorer and (args[0] == "init" or "--in-place" in args)
+        return [self.restorer if is_restorers else self.binary, "--dir", self.dir, *map(str, args)]
 
     def server_command(self, server):
         return [self.installed.get(server, self.binary), "server", "--config", self.config(server)]
 
     def run(self, *args, input=None, timeout=120):
         try:
-            return sp.run(self.command(*args), capture_output=True, text=True, input=input, timeout=timeout)
+            options = {"capture_output": True, "text": True, "input": input, "timeout": timeout}
+            done = sp.run(self.command(*args), **options)
+            if self.restorer and "`declare-wiped` needs the group's upgrade to be finalised" in done.stderr:
+                # The purge is over. To finalise would shut out the restorer, which asks about no other place.
+                return sp.run([self.restorer, *self.command(*args)[1:]], **options)
+            return done
         except sp.TimeoutExpired:
             return sp.CompletedProcess(args, TIMED_OUT, "", "timed out")
 
@@ -153,6 +163,40 @@ class Group:
         for server in servers:
             shutil.rmtree(self.data(server))
         self.start(*servers)
+
+    def must_restore(self, *options, **sources):
+        if (done := self.restore(*options, **sources)).returncode:
+            sys.exit(f"set-up failed: restore: {done.stderr}")
+        return done
+
+    def restore(self, *options, disks=None, old_dir=None):
+        """Stops the servers, and restores from `disks`, or else theirs, and from the group's `lake` unless a store is given.
+        Unless that is refused, the new group takes this one's place: its folder, addresses and data directories."""
+        self.kill(*self.servers)
+        if disks is None:
+            disks = sorted(map(os.path.dirname, glob.glob(f"{self.root}/data[0-9]*/wrenfield-v*")))
+        if not {"--from", "--to"} & set(options):
+            os.makedirs(new := f"{self.root}/new-lake", exist_ok=True)
+            options += ("--from", self.lake) if getattr(self, "lake", None) else ("--to", new)
+        own, self.dir = self.dir, f"{self.root}/restored"
+        sources = ["--old-dir", old_dir or own, *(["--disk", *disks] if disks else [])]
+        done = self.run("restore", *sources, *options, "--yes", timeout=300)
+        self.dir = own
+        print("$ restore", *options, "->", done.returncode, done.stdout, done.stderr, flush=True)
+        if done.returncode:
+            return done
+        self.former = tempfile.mkdtemp(dir=self.root)
+        for path in self.dir, *glob.glob(f"{self.root}/data[0-9]*"), *glob.glob(f"{self.root}/run[0-9]*"):
+            shutil.move(path, self.former)
+        os.rename(f"{self.root}/restored", self.dir)
+        if os.path.exists(vehicles := f"{self.former}/group/vehicles"):
+            shutil.copytree(vehicles, f"{self.dir}/vehicles", dirs_exist_ok=True)
+        ids = sorted(map(int, os.listdir(f"{self.dir}/servers")))
+        self.renumbered, self.count = ids[0] - 1, len(ids)
+        for server in range(1, self.count + 1):
+            self.tune(server)
+        self.found()
+        return done
 
     def add(self, site):
         self.count += 1

@@ -4,6 +4,8 @@ import subprocess as sp
 import sys
 from pathlib import Path
 
+from group import Group
+
 SCRIPT = Path(__file__).resolve().parents[3] / "scripts/previous-release"
 NO_HISTORY = 77
 
@@ -17,3 +19,9 @@ def previous(part="wrenfield"):
     if done.returncode:
         sys.exit(f"set-up failed: cannot build the previous release: {done.stderr}")
     return done.stdout.strip()
+
+
+def restores_in_place():
+    """For cases about a group that 0.1.0 has restored in place, which today's servers must go on serving. That release then
+    founds every group, and runs `restore --in-place`. Today's runs the servers and every other command."""
+    Group.restorer = previous()

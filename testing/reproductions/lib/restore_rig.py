@@ -169,7 +169,10 @@ class Restored(Fleet):
     """The group that `restore` founds on other addresses, from the archive of `old`. `said` is that
     command's outcome."""
 
-    def __init__(self, old, *options, sites=(1,) * 5, first=None):
+    def __init__(self, old, *options, sites=(1,) * 5, first=None, is_careless=False):
+        # Most cases leave the old group running, as one that is only cut off would be.
+        if old.servers and not is_careless and "--rehearse" not in options:
+            options += ("--despite-running",)
         self.root, self.tuning, self.servers, self.shim, self.lake = (
             tempfile.mkdtemp(),
             old.tuning,

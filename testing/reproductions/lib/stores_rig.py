@@ -238,6 +238,7 @@ class Restored(Fleet):
         self.said = self.run(
             "restore",
             "--trust-clock",  # That of a Bucket stands still.
+            *["--despite-running"] * bool(old.servers and "--rehearse" not in options),
             "--old-dir",
             old.dir,
             *sources,

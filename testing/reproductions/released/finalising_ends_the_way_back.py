@@ -92,7 +92,8 @@ group.await_health()
 assert group.query("van") == (sent, 0)
 
 group.return_to_cold_copy()
-group.must("restore", "--in-place", "--revoked", "/dev/null", "--yes", timeout=300)
+del group.config
+group.must_restore("--revoked", "/dev/null")
 group.await_health()
 assert "nothing is left to do" in group.must("upgrade", "--finalise")
 assert all(glob.glob(os.path.join(group.data(it), "wrenfield-v3.*")) for it in group.servers)

@@ -37,10 +37,12 @@ signs = lambda: [it["rolled_back"] for it in group.status().get("shards", [])]
 wait_for("every shard's sign, or an ack", lambda: signs() == ["behind_backup"] * 5 or is_served())
 if is_served():
     verdict(True, f"the revoked van is acknowledged, and a1 a2 a3 are read as {group.query('van')}")
-assert "run `wrenfield restore --in-place`" in str(group.status()["advice"])
+assert "`wrenfield restore --disk`" in str(group.status()["advice"])
 
 open(revoked := f"{group.root}/revoked", "w").write("stolen")
-group.must("restore", "--in-place", "--revoked", revoked, "--yes")
+group.must_restore("--revoked", revoked)
 assert group.report("van", ["b1"], patience=120)
-read, is_accepted = group.query("van"), is_served()
+# The store may have counted the reports that are lost, and a read of them is then refused.
+whole, read, is_accepted = group.query("van"), group.query("van", "--skip-lost"), is_served()
+assert whole == read or "--skip-lost" in whole[1], whole
 verdict(is_accepted or read != (["a1", "b1"], 0), f"restored; van gives {read}; stolen saves: {is_accepted}")

@@ -1,6 +1,6 @@
 //! Tells the backups of a group's present history from those that a lost one has left.
 //!
-//! After `restore --in-place`, each shard soon replaces the lost history's backup with its own. But a shard that began
+//! After a restore in place by release 0.1.0, each shard soon replaces the lost history's backup with its own. But a shard that began
 //! after the copies were taken no longer exists, so its last backup stays for good.
 
 use std::collections::{BTreeMap, BTreeSet};

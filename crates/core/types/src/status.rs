@@ -168,7 +168,7 @@ pub struct LogStatus {
     pub history: HistoryStatus,
     /// `None` unless the replica leads a shard.
     pub evidence: Option<ShardEvidence>,
-    /// Set while it waits for `wrenfield restore --in-place`.
+    /// Set while it waits for `wrenfield restore`.
     pub rolled_back: Option<Rollback>,
     /// A few of the vehicles that it has turned away in the last minute, the latest first.
     pub turned_away: Vec<TurnedAway>,

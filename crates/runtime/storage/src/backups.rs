@@ -79,25 +79,6 @@ pub fn read_before(
     read_last(store, group, shard, |it| it.series < history)
 }
 
-/// The last backup of each history before that of `latest`, as far back as the history `first`.
-pub fn read_earlier(
-    store: &Store,
-    latest: &Backup,
-    first: HistoryRank,
-) -> Result<Vec<Backup>, Error> {
-    let began = |it: &Backup| it.group.signed.history_rank().min(it.rank.series);
-    let (mut found, mut end) = (Vec::new(), began(latest));
-    while end > first
-        && let Some(backup) = read_last(store, latest.group.id, latest.shard, |it| {
-            (first..end).contains(&it.series)
-        })?
-    {
-        end = began(&backup);
-        found.push(backup);
-    }
-    Ok(found)
-}
-
 fn read_last(
     store: &Store,
     group: u64,

@@ -173,7 +173,7 @@ impl Storage {
         };
         if saved.is_a_copy {
             tracing::warn!(
-                "the data directory is a copy, so it counts as empty until it has caught up; if most servers' are, the group waits for `wrenfield restore --in-place`"
+                "the data directory is a copy, so it counts as empty until it has caught up; if most servers' are, the group waits for `wrenfield restore --disk`"
             );
         }
         data_dir.sync_replica_folders()?;

@@ -11,13 +11,15 @@
 //! Copies of a group's disks cannot tell a disaster from a rehearsal, and the running group may be out of their reach.
 //! But both can reach the store. So can others, so claims and the note are tagged.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, time::Duration};
 
 use archive::{Error, Store};
 use directory::{Archive, Directory, HistoryRank, Roots, ServerId};
 use keys::{StoreKey, StoreTag};
 use server::Backup;
 
+/// A running group looks for a roll call about twice a second, and each of a small one's servers does in two.
+pub const ROLL_CALL_LASTS: Duration = Duration::from_secs(6);
 const CLAIM: &str = "claim";
 
 /// The histories that have claimed a store, in order, each with its claim's number. The group's first needs no claim.
@@ -103,7 +105,8 @@ pub fn probe_path(group: u64, token: u64, server: ServerId) -> String {
     format!("group-{group:016x}/probe-{token:016x}-{server}")
 }
 
-pub(crate) struct RollCall {
+/// Asks whether any server of a group is still running. Those of any other `history` answer.
+pub struct RollCall {
     pub group: u64,
     pub history: u64,
     pub token: u64,
@@ -151,6 +154,11 @@ impl RollCall {
                 "another command is claiming it too".into(),
             ));
         }
+        self.answered(store)
+    }
+
+    /// Likewise, though another call may have cut this one short.
+    pub fn answered(&self, store: &Store) -> Result<Vec<ServerId>, Error> {
         store.delete(&Self::path(self.group))?;
         let answers = store.list(&self.answers())?;
         for answer in &answers {

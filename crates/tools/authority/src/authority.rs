@@ -239,11 +239,6 @@ impl Authority {
         )
     }
 
-    /// The key of the last series that was signed here, whether or not any server took it.
-    pub fn last_series(&self) -> Result<KeyId, Error> {
-        files::read_json(&self.paths().last_series())
-    }
-
     /// The secret of a series after `in_use`, and after every one signed here. It is noted before anyone sees
     /// it, since a command that is interrupted may yet have reached servers that are then lost.
     ///
@@ -272,13 +267,6 @@ impl Authority {
         let series = self.root.set_terms(series, terms);
         self.note_cure(series.handshake.store_certificate())?;
         Ok(series)
-    }
-
-    /// Vehicles cannot tell which servers have a key. So spare machines get none that a vehicle would move to.
-    pub fn for_servers_only(&self, series: SeriesSecret) -> SeriesSecret {
-        let SeriesSecret { handshake, secret } = series;
-        let handshake = handshake.for_servers_only(&self.root.for_handshakes());
-        SeriesSecret { handshake, secret }
     }
 
     /// Call this once the group uses `key`. Vehicles enrolled from then on never trust an older one.

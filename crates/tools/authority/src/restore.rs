@@ -249,3 +249,20 @@ pub struct Draft {
     credentials: CredentialList,
     reserved: Vec<wire::Prefix>,
 }
+
+impl Draft {
+    /// Keeps `count` more prefixes, after all that are known, from any site that is added later. A site that no source
+    /// knows of may have had one, and a vehicle's certificate does not say whose its prefix is.
+    pub fn skip_prefixes(&mut self, count: u16) {
+        let roots = self.founding.layout.roots().map(ShardId::prefix);
+        let next = roots
+            .chain(self.reserved.iter().copied())
+            .max()
+            .map_or(0, |it| it.0 + 1);
+        (self.reserved).extend(
+            (next..wire::Prefix::LIMIT)
+                .take(count.into())
+                .map(wire::Prefix),
+        );
+    }
+}

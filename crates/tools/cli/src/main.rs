@@ -20,7 +20,6 @@ mod overview;
 mod page;
 mod purging;
 mod readers;
-mod rehearsal;
 mod roll_call;
 mod safety;
 mod selection;

@@ -118,7 +118,10 @@ impl Reach {
         let has_moved = |it: &Placement| {
             it.revision > 0 && region.is_none_or(|region| region == layout.region_of(it.home))
         };
-        self.directory.has_lost_a_history() || self.placements().into_values().any(has_moved)
+        // The servers of the group that this was restored from count as removed, and were never members.
+        !layout.members.contains_key(&server)
+            || self.directory.has_lost_a_history()
+            || self.placements().into_values().any(has_moved)
     }
 
     fn is_clean(&self, server: ServerId, disk: &WipedLog) -> bool {

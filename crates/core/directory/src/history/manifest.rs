@@ -482,6 +482,43 @@ impl Manifest {
         })
     }
 
+    /// For a restore that is about to write the local segments again. It has made two of `flush`, so one segment ends with the
+    /// first of those, and the next begins with the second.
+    pub fn split_after(&mut self, flush: u64) {
+        let mut segments = ChunkedVec::default();
+        let shift = |it: &mut u64| *it += u64::from(*it > flush);
+        for mut segment in self.segments().iter().copied() {
+            let id = segment.id;
+            if id.flushes().contains(&flush) {
+                let term = id.term ^ self.mark_at(id.last) ^ self.mark_at(flush);
+                let id = SegmentId {
+                    last: flush,
+                    term,
+                    ..id
+                };
+                segments.push(Segment { id, ..segment });
+                (segment.id.first, segment.id.last) = (flush + 1, segment.id.last + 1);
+            } else {
+                shift(&mut segment.id.first);
+                shift(&mut segment.id.last);
+            }
+            segments.push(segment);
+        }
+        for cut in &mut self.cuts {
+            shift(&mut cut.flush);
+            shift(&mut cut.settled);
+        }
+        (self.segments, self.flushes, self.compacting) = (segments, self.flushes + 1, None);
+    }
+
+    /// For a new group. A restore has written the next segment to be archived again, from the disks.
+    pub fn refill(&mut self, segment: Segment) {
+        let next = self.next_to_archive().map(|it| it.id);
+        if let Some(id) = next.filter(|it| it.flushes() == segment.id.flushes()) {
+            self.change(id, |it| *it = segment);
+        }
+    }
+
     /// For a new group, which has the archive and none of the disks. Every other segment is lost, and so are the
     /// `missing` objects. Those segments count as archived, since no server need hold anything of them.
     /// The other objects go by the names of their `copies`.

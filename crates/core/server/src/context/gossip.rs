@@ -331,38 +331,4 @@ mod tests {
             assert_eq!(gossip.directory().history(), 7);
         }
     }
-
-    /// A thief has taken these from a spare machine, and put them into the running group's directory.
-    #[test]
-    #[should_panic(expected = "revoked: true, abandoned: true")]
-    fn known_issue_322_what_the_root_signed_in_a_rehearsal_stays_there() {
-        let (root, mut stolen) = (wire::RootKey::from_seed(&[1; 32]), founding());
-        let holder = directory::Identity::Admin("tester".into());
-        let revocation = directory::Credential {
-            holder: holder.clone(),
-            serial: 0,
-            key: root.public(),
-            root: 0,
-            revoked: true,
-            limits: None,
-        };
-        let recoveries = directory::UnsafeRecoveries {
-            servers: [ServerId(2)].into(),
-            count: 1,
-            ..Default::default()
-        };
-        let (group, signed) = (stolen.group, &mut stolen.signed);
-        (signed.credentials).insert(directory::Signed::new(revocation, group, &root));
-        signed.unsafe_recoveries = Some(directory::Signed::new(recoveries, group, &root));
-
-        let mut gossip = Gossip::new(founding(), None, Vec::new());
-        _ = gossip.hear(&founding().merged(&stolen), Vec::new(), true);
-        let ours = gossip.directory();
-        let revoked = ours.signed.credentials.get(&holder).is_some();
-        let abandoned = ours.layout.unsafe_recoveries.count > 0;
-        assert!(
-            !revoked && !abandoned,
-            "revoked: {revoked}, abandoned: {abandoned}"
-        );
-    }
 }

@@ -109,9 +109,7 @@ impl Backup {
 impl Backup<Flush> {
     /// Brings every session up to date, which is a pass over the memtable. It is not for the loop.
     pub fn make(self, key: &StoreKey) -> Backup {
-        let Ok(checkpoint) = self
-            .checkpoint
-            .make(|_| Ok::<_, std::convert::Infallible>(()));
+        let checkpoint = self.checkpoint.make_quietly();
         Backup {
             shard: self.shard,
             rank: self.rank,
@@ -125,6 +123,11 @@ impl Backup<Flush> {
 }
 
 impl GroupRecord {
+    /// Orders one group's records.
+    pub fn recency(&self) -> impl Ord + use<> {
+        (self.key.root_number(), self.key.date, self.version)
+    }
+
     pub fn of(directory: &Directory) -> Self {
         Self {
             id: directory.group,

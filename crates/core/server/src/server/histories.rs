@@ -162,7 +162,7 @@ impl Server {
         }
     }
 
-    /// For `wrenfield restore --in-place`.
+    /// For `restore --in-place` of release 0.1.0.
     pub fn disk_past(&self) -> DiskPast {
         let ms_since = |at| self.cx.now.saturating_sub(at).as_millis() as u64;
         DiskPast {

@@ -24,6 +24,7 @@ use crate::{Failure, OpenError, Tuning, list};
 /// A release reads this number in the mark's name before it touches anything, and stops if it does not know it.
 const FORMATS: FormatNumbers<u32> = FormatNumbers([2, 3]);
 const MARK_PREFIX: &str = "wrenfield-v";
+pub const DIRECTORY_FILE: &str = "directory";
 
 /// A data directory that this process has locked. The lock ends with the last clone.
 #[derive(Clone)]
@@ -281,7 +282,7 @@ impl DataDir {
     }
 
     pub(crate) fn directory_file(&self) -> PathBuf {
-        self.path.join("directory")
+        self.path.join(DIRECTORY_FILE)
     }
 }
 
@@ -316,6 +317,18 @@ fn lock_folder(
 
 fn owner_name(group: u64, server: ServerId) -> String {
     format!("group-{group:016x}.server-{}", server.0)
+}
+
+/// The group and the server that a data directory is marked as belonging to.
+pub fn owner_of(path: &Path) -> Result<Option<(u64, ServerId)>, Failure> {
+    let parse = |name: String| {
+        let (group, server) = name.strip_prefix("group-")?.split_once(".server-")?;
+        Some((
+            u64::from_str_radix(group, 16).ok()?,
+            ServerId(server.parse().ok()?),
+        ))
+    };
+    Ok(owner(path)?.and_then(|(_, name)| parse(name)))
 }
 
 fn mark_in(path: &Path, version: GroupVersion, owner: &str) -> PathBuf {

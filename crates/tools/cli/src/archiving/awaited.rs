@@ -126,8 +126,8 @@ impl Backups {
             }
             Self::Shut => {
                 return consent.ask(
-                    "A restore has shut the group, and has yet to open it. Unless a thief keeps it from ending, run \
-                     `wrenfield restore --in-place` again first. Otherwise that will need --trust-earlier-backups.",
+                    "A restore in place has shut the group, and was never finished. Stop it and run `wrenfield restore --disk` \
+                     first, since afterwards that will need --trust-earlier-backups.",
                 );
             }
             Self::MayBeOnSnapshots => {
@@ -140,7 +140,7 @@ impl Backups {
             }
         };
         consent.ask(&format!(
-            "{sign}. Unless a thief has made it seem so, run `wrenfield restore --in-place` first. Otherwise this may not \
+            "{sign}. Unless a thief has made it seem so, stop them and run `wrenfield restore --disk`. Otherwise this may not \
              end, that will need --trust-earlier-backups, and to forget the archive would undo revocations and erasures."
         ))
     }
@@ -159,7 +159,7 @@ pub fn refuse_if_gone_back(status: &GroupStatus) -> anyhow::Result<()> {
     ensure!(
         signs(status).all(|it| it != Rollback::BehindBackup),
         "the archive has later backups or footprints than the servers' disks, so to change it now would undo revocations \
-         and lose reports in silence. Go back to the latest disks, or run `wrenfield restore --in-place` first. If \
+         and lose reports in silence. Go back to the latest disks, or stop the servers and run `wrenfield restore --disk`. If \
          `wrenfield archive` shows a thief's store, run `wrenfield recover`"
     );
     Ok(())

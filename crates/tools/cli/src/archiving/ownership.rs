@@ -1,15 +1,14 @@
 //! Has a group take a store for its present history, or note that it is leaving one. See [`storage::ownership`].
 
-use std::{thread, time::Duration};
+use std::thread;
 
 use anyhow::bail;
 use api::{ArchiveProbe, ProbeStep, Probed};
 use directory::{Archive, Layout, Region};
+use storage::ownership::ROLL_CALL_LASTS;
 
 use crate::{group::Group, text};
 
-/// A running group looks for a roll call about twice a second, and each of a small one's servers does in two.
-const ROLL_CALL_LASTS: Duration = Duration::from_secs(6);
 /// A store that so many cannot reach is down, and each may take seconds to say so.
 const MAX_SERVERS_ASKED: usize = 3;
 

@@ -34,11 +34,7 @@ impl Confirm {
              `wrenfield archive set` names one"
         );
         ensure!(
-            seen.signed
-                .restoration
-                .as_ref()
-                .is_none_or(|it| it.value.is_open)
-                && !seen.signed.is_a_rehearsal(),
+            !seen.signed.is_still_a_copy(),
             "this group is a rehearsal, or half restored, so it writes nothing to its store"
         );
         ensure!(

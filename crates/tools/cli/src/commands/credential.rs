@@ -20,7 +20,7 @@ use crate::{
     group::{Group, PROBE_TIMEOUT, Target, find_server, local_members},
     harm,
     overview::Overview,
-    rehearsal, survey, text, times,
+    survey, text, times,
 };
 
 /// A server answers within 4 s, even with the control group down.
@@ -137,7 +137,6 @@ impl Credential {
                 let list =
                     read_credential_list(&file.unwrap_or_else(|| paths.credential_list()))?.into();
                 let mut audience = Audience::find(&target, paths)?;
-                audience.refuse_a_rehearsal(paths)?;
                 audience.ask_before_publishing(&list, &consent)?;
                 audience.publish(&list).map(drop)
             }
@@ -206,13 +205,6 @@ impl Issue {
                 || GroupVersion::needed_by(&holder) <= version && scope == Default::default(),
             api::Refusal::NotFinalised
         );
-        // A roll reaches a rehearsal only as that becomes the real group, which may need this key first.
-        if (is_server || earlier.is_some())
-            && !is_rolling
-            && let Ok(audience) = &audience
-        {
-            audience.refuse_a_rehearsal(paths)?;
-        }
         let folder = self.out.unwrap_or_else(|| paths.credential_folder(&holder));
         check_is_free(&folder, &holder)?;
         if let Identity::Server(id) = holder {
@@ -393,7 +385,6 @@ impl Revoke {
             file.display()
         );
         let records = records.into();
-        audience.refuse_a_rehearsal(paths)?;
         audience.ask_before_publishing(&records, &self.consent)?;
         let is_recorded = audience
             .publish(&records)
@@ -403,7 +394,7 @@ impl Revoke {
         ensure!(
             is_recorded || authority.is_ok() || !audience.is_on_copies(),
             "{holder} is refused for now, but the servers are on copies of their disks, and forget that if they all \
-             restart before `wrenfield restore --in-place`. Repeat this after that, or beside the root key"
+             restart, and no restore will know of it. Repeat this after `wrenfield restore`, or beside the root key"
         );
         println!("revoked {holder}");
 
@@ -450,10 +441,6 @@ impl Audience {
             directory,
             servers,
         })
-    }
-
-    fn refuse_a_rehearsal(&self, paths: &Paths) -> anyhow::Result<()> {
-        (self.directory.iter()).try_for_each(|seen| rehearsal::refuse(&self.group, seen, paths))
     }
 
     fn is_on_copies(&self) -> bool {

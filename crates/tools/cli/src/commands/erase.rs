@@ -40,13 +40,6 @@ impl Erase {
     pub fn run(self, paths: &Paths) -> anyhow::Result<()> {
         let (mut group, name) = (self.target.connect(paths)?, &self.name);
         let directory = group.latest_directory()?;
-        let is_rehearsed = directory.signed.is_a_rehearsal();
-        if is_rehearsed {
-            eprintln!(
-                "This is a rehearsal, so it erases only the reports that these servers have. If they take the real \
-                 group's place, repeat it then, for the reports that were saved after the copies."
-            );
-        }
         // A group that is founded from the archive numbers its servers after the former group's.
         if !group
             .ask(Client::directory)?
@@ -55,15 +48,11 @@ impl Erase {
             .contains_key(&ServerId(1))
         {
             eprintln!(
-                "note: if this group was restored from the archive, the former group's folder there may have reports of \
+                "note: if this group was restored, the former group's folder there may have reports of \
                  {name}, even if this group knows of none. No erasure reaches that, so delete it, as `restore` said"
             );
         }
         if let Some(session) = of_a_lost_site(&mut group, paths, name)? {
-            ensure!(
-                !is_rehearsed,
-                "nothing was erased, since the reports of {name} are only in the archive, which a rehearsal does not change"
-            );
             return self.erase_in_a_lost_site(&mut group, session);
         }
         let session = match name.as_session() {
@@ -97,7 +86,7 @@ impl Erase {
         );
         let count = summary.reports.saturating_sub(summary.erased);
         let reports = text::count(count, "report");
-        let may_have_uncounted = count == 0 && directory.has_lost_a_history() && !is_rehearsed;
+        let may_have_uncounted = count == 0 && directory.has_lost_a_history();
         if may_have_uncounted {
             self.consent.ask(&format!(
                 "This destroys any reports of {name} (session {session}) that a restore or an unsafe recovery has left \
@@ -242,7 +231,5 @@ fn of_a_lost_site(
 /// Whether a lost history may have known a session that neither the group nor the files here do.
 fn may_be_forgotten(group: &mut Group, session: SessionId) -> anyhow::Result<bool> {
     let directory = group.latest_directory()?;
-    Ok(directory.has_lost_a_history()
-        && !directory.signed.is_a_rehearsal()
-        && directory.layout.shard_of(session).is_some())
+    Ok(directory.has_lost_a_history() && directory.layout.shard_of(session).is_some())
 }

@@ -6,7 +6,6 @@ use anyhow::{Context, anyhow, ensure};
 use api::{FreshRekey, Refusal, Registration};
 use authority::{Authority, Name, Paths};
 use directory::{Member, ServerId, Statements};
-use keys::SeriesSecret;
 use wire::{KeyId, Prefix, PublicKey, SessionId};
 
 use super::register::check_names_are_free;
@@ -74,10 +73,11 @@ pub fn rekey_fresh_at(
     signed: Statements,
     cut_off: &BTreeMap<ServerId, Member>,
 ) -> anyhow::Result<u16> {
-    let (last, removed) = prepare_series(authority, group, KeyId::default())?;
+    let (last, removed) = prepare_series(authority, group)?;
     let in_use = Survey::take(authority, group)?.signed(authority);
+    refuse_a_half_restored(authority, &in_use)?;
     let rekey = FreshRekey {
-        secret: keep_rehearsing(authority, &in_use, authority.curing_series(last)?),
+        secret: authority.curing_series(last)?,
         removed,
         signed,
     };
@@ -87,44 +87,27 @@ pub fn rekey_fresh_at(
     Ok(rekey.secret.series())
 }
 
-/// A rehearsal stays one. Both the folder and the group must say so, since a spare machine could give the running group
-/// its series, and an operator could use one folder for both.
-pub fn keep_rehearsing(
-    authority: &Authority,
-    in_use: &Statements,
-    series: SeriesSecret,
-) -> SeriesSecret {
-    if !(authority.handshake_key().is_for_servers_only()
-        && in_use.series.is_some_and(|it| it.is_for_servers_only()))
-    {
-        return series;
-    }
-    println!(
-        "this group is a rehearsal, or half restored, so no vehicle will move to its new key; to have it serve the real \
-         ones, run `wrenfield restore --in-place`"
+/// Real vehicles would move to a new series, so none is for what release 0.1.0 has left of a restore in place. Both the folder
+/// and the group must say that it is, since a spare machine could give the running group its series.
+pub fn refuse_a_half_restored(authority: &Authority, in_use: &Statements) -> anyhow::Result<()> {
+    ensure!(
+        !(authority.handshake_key().is_for_servers_only()
+            && in_use.series.is_some_and(|it| it.is_for_servers_only())),
+        "this group is a rehearsal in place, or half restored; stop it, and run `wrenfield restore` on the copies of its disks"
     );
-    authority.for_servers_only(series)
+    Ok(())
 }
 
-/// What the next series must follow, which is the group's and `also`, and the servers that must not be given it.
-pub fn prepare_series(
+/// What the next series must follow, and the servers that must not be given it.
+fn prepare_series(
     authority: &Authority,
     group: &mut Group,
-    also: KeyId,
 ) -> anyhow::Result<(KeyId, BTreeSet<ServerId>)> {
     let survey = Survey::take(authority, group)?;
     let in_use = survey.signed(authority).key_id();
     let removed = survey.removals(authority, "recover")?;
     survey.keep_from_the_removed(authority, group)?;
-    let latest = if also.is_after(in_use) && also.root_number() == in_use.root_number() {
-        KeyId {
-            series: also.series.max(in_use.series),
-            ..also
-        }
-    } else {
-        in_use
-    };
-    Ok((latest, removed))
+    Ok((in_use, removed))
 }
 
 /// Stop accepting a vehicle's reports, for good. Those already saved can still be read

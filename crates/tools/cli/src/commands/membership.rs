@@ -150,7 +150,7 @@ impl Add {
         }
         if self.resume.is_some() && directory.signed.restoration.is_some() {
             println!(
-                "if it ran before the last `restore --in-place`, and had no part in that, first move its data aside"
+                "if it ran before the group was restored in place, and had no part in that, first move its data aside"
             );
         }
         tell_router(paths, |router| {

@@ -132,8 +132,8 @@ impl Recover {
         roll.check_nothing_is_hearsay(authority.plan(), self.vouch.as_deref())?;
         self.ask_before_giving_up(&roll, [&earlier, &replicas], &signed)?;
 
+        super::keys::refuse_a_half_restored(&authority, &signed)?;
         let secret = authority.curing_series(signed.key_id())?;
-        let secret = super::keys::keep_rehearsing(&authority, &signed, secret);
         let series = secret.series();
         let recovery = layout.place_as_found([&earlier, &replicas], &signed, series);
         let replaced = recovery
@@ -236,13 +236,13 @@ impl Recover {
             sign if is_settled => sign.ask_before_a_cure(&self.consent).map(|()| false),
             Backups::Later => bail!(
                 "the archive has later backups than the servers' disks, so to recover now would undo revocations and \
-                 erasures. The group was not changed; run `wrenfield restore --in-place` first. If `wrenfield archive` \
+                 erasures. The group was not changed; stop it, and run `wrenfield restore --disk`. If `wrenfield archive` \
                  shows a thief's store, repeat this with --archive and yours, or with --forget-archive if you have none"
             ),
             Backups::OnCopies => bail!(
                 "the servers have been started on copies of their data directories, so a recovery could not end. The \
-                 group was not changed; run `wrenfield restore --in-place` first. If a thief has made that fail, repeat \
-                 this with --archive and your store, or with --forget-archive if you have none, and then restore"
+                 group was not changed; stop it, and run `wrenfield restore --disk`. If a thief has made it seem so, repeat \
+                 this with --archive and your store, or with --forget-archive if you have none"
             ),
         }
     }

@@ -103,7 +103,7 @@ impl Root {
 
 impl Roll {
     fn run(self, paths: &Paths) -> anyhow::Result<()> {
-        let (mut must_wait, mut seen) = (false, Statements::default());
+        let mut seen = Statements::default();
         let names_a_successor = self.next.as_ref().is_some_and(|it| it.exists());
         let group = match survey::look(&self.target, paths, &self.key) {
             // This is how such a folder comes to know them. It must not make up a successor that the group never had.
@@ -114,7 +114,6 @@ impl Roll {
         if let Some(mut group) = group {
             seen = group.latest_directory()?.signed;
             Authority::check_roll(paths, &self.key, self.next.as_deref(), &seen)?;
-            must_wait = self.ask_if_a_rehearsal(paths, &seen)?;
         }
         let roll = || Authority::roll(paths.dir(), &self.key, self.next.as_deref());
         let mut authority = match roll() {
@@ -150,14 +149,10 @@ impl Roll {
         }
         check_is_the_latest(&authority, &[seen])?;
 
-        if must_wait {
-            println!(
-                "the rehearsal has not been told, and `wrenfield restore --in-place` without --rehearse will tell it"
-            );
-            return Ok(());
-        }
         if self.awaits_a_restore(paths)? {
-            println!("the group is waiting for `wrenfield restore --in-place`, which will tell it");
+            println!(
+                "the group is waiting for `wrenfield restore`, which will found the next under this root"
+            );
             return Ok(());
         }
         let series = self
@@ -235,30 +230,12 @@ impl Roll {
         }
     }
 
-    /// Vehicles follow a rollover wherever they hear of it, and never go back. Returns whether the group must not be told.
-    fn ask_if_a_rehearsal(&self, paths: &Paths, seen: &Statements) -> anyhow::Result<bool> {
-        let is_open = seen.restoration.as_ref().is_some_and(|it| it.value.is_open);
-        if !(is_open && seen.is_still_a_copy()) {
-            return Ok(false);
-        }
-        // The group's word is not enough, since a thief could then keep it from being told.
-        let is_certain = Authority::is_rehearsing(paths)?;
-        self.consent.ask(if is_certain {
-            "These servers are a rehearsal, and a roll cannot be tried on them, since real vehicles would follow it. This \
-             would change only the folder, which is then of use only to have them take the real group's place."
-        } else {
-            "These servers say that they are a rehearsal. A real vehicle that reached them would follow this roll, and no \
-             other group could serve it again. Go on only if they are the real group."
-        })?;
-        Ok(is_certain)
-    }
-
     fn tell_group(&self, authority: &mut Authority, paths: &Paths) -> anyhow::Result<u16> {
         let mut group = self.target.connect(paths)?;
         // Every server is asked, since a revocation may not have reached them all.
         let survey = Survey::take(authority, &mut group)?;
         check_is_the_latest(authority, &survey.statements())?;
-        // It may have been out of reach at first.
+        // Real vehicles would follow a rollover wherever they heard of it.
         ensure!(
             !(Authority::is_rehearsing(paths)? && survey.latest().signed.is_still_a_copy()),
             "it is a rehearsal, or half restored"

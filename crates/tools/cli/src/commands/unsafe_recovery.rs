@@ -16,7 +16,7 @@ use crate::{
     consent::Consent,
     group::{Group, PROBE_TIMEOUT, Target, find_server},
     overview::reports_in,
-    rehearsal, survey, text,
+    survey, text,
 };
 
 /// Several times what a leader takes to notice that it has lost its quorum.
@@ -67,7 +67,6 @@ impl UnsafeRecovery {
         let mut authority = Authority::open(paths.dir())?;
         let mut group = survey::reach(&mut authority, &self.target, paths)?;
         let directory = settled_directory(&mut group)?;
-        rehearsal::refuse(&group, &directory, paths)?;
         let mut layout = directory.layout.clone();
         // It is about to be signed again, and a stolen server could have added to it.
         ensure!(
@@ -135,9 +134,8 @@ impl UnsafeRecovery {
         }
         ensure!(
             self.on_copies || !are_on_copies(&group, &layout),
-            "the servers that are left are on copied disks, as spare machines are, and were told nothing. Try this in a \
-             rehearsal from the archive. If they are all that is left of the real group, give --on-copies, and run \
-             `wrenfield restore --in-place` while this waits for repair"
+            "the servers that are left are on copied disks, and were told nothing. If those are all that is left of the group, \
+             stop them and give them to `wrenfield restore`. If a thief has only made it seem so, give --on-copies"
         );
         self.consent.ask(&format!(
             "Servers {} may have the only copies of some of {}. Abandoning them loses those reports for good, so \
@@ -158,8 +156,9 @@ impl UnsafeRecovery {
         let mut group = group.refusing_servers(layout.removed.iter().copied());
         authority.note_cure(&directory.store_certificate)?;
         let signed = authority.verified(&directory.signed);
+        super::keys::refuse_a_half_restored(&authority, &signed)?;
         let secret = authority.fresh_series(signed.key_id())?;
-        let secret = super::keys::keep_rehearsing(&authority, &signed, secret);
+
         let unsafe_recovery = api::UnsafeRecovery {
             unsafe_recoveries: authority.sign(layout.unsafe_recoveries.clone()),
             secret,

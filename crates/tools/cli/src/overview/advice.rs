@@ -168,7 +168,7 @@ impl Overview {
                 return format!(
                     "After a blackout or an unsafe recovery, the archive cannot be asked what the logs have lost, so nothing \
                      is served: {logs}. They go on as soon as their leaders can read and write the store. If it is gone for good, \
-                     run `wrenfield restore --in-place --revoked FILE` after a blackout, and then `wrenfield archive set` with another. \
+                     stop the servers and run `wrenfield restore --disk` with --store-is-lost. \
                      If the store has a note that the group was leaving it, they need the next store too, and the leaders' logs say what to do."
                 );
             }
@@ -179,7 +179,7 @@ impl Overview {
                      of one shard's are on copies, and `status` will then say so."
                 );
             }
-            Some(Rollback::Shut) => "A restore has shut the group, and has yet to open it",
+            Some(Rollback::Shut) => "A restore in place has shut the group, and was never finished",
             Some(Rollback::BehindBackup) => {
                 "The archive has later backups or footprints than the disks have logs"
             }
@@ -187,7 +187,7 @@ impl Overview {
         };
         format!(
             "{sign}, so nothing is served: {logs}. To go on would lose reports in silence, and accept vehicles that were revoked. \
-             Go back to the latest disks if you have them. Otherwise run `wrenfield restore --in-place`."
+             Go back to the latest disks if you have them. Otherwise stop the servers, and give their disks to `wrenfield restore --disk`."
         )
     }
 

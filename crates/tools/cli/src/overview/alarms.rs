@@ -27,10 +27,10 @@ impl Overview {
 
         let restore = match self.archive {
             Some(_) => {
-                "run `wrenfield restore --in-place`, which ends the lost history's keys and cursors"
+                "stop the servers and give their disks to `wrenfield restore --disk`, which ends the lost history's keys and cursors"
             }
             None => {
-                "run `wrenfield restore --in-place --revoked FILE`, with the vehicles that were revoked or given a new \
+                "stop the servers and give their disks to `wrenfield restore --disk`, with --revoked for the vehicles that were revoked or given a new \
                  key since those, and repeat any erasure since"
             }
         };

@@ -98,11 +98,16 @@ fn a_cold_copy_from_before_a_purge_revives_nothing_and_loses_no_other_vehicles_r
     group.run("erase van --now --yes");
 
     group.return_to_cold_copy();
-    group.run("restore --in-place --yes");
+    let former = format!(
+        "lake/group-{:016x}",
+        group.api(1).directory().unwrap().group
+    );
+    group.restore("--from lake");
+    fs::remove_dir_all(group.path(former)).unwrap();
 
     assert_eq!(group.query("van"), [] as [String; 0]);
     wait_until("the copies to be purged", || {
-        (1..=6).all(|id| {
+        (7..=12).all(|id| {
             needles
                 .found_in(&group.paths.data_dir(ServerId(id)))
                 .is_empty()

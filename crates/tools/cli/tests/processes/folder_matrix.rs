@@ -8,7 +8,7 @@ use std::{collections::BTreeSet, fs, process::Command};
 
 use api::{Health, Identity, PublicDirectory};
 use authority::{Authority, ServerPlan};
-use directory::{Credential, Restoration, ServerId, Statements};
+use directory::{Credential, ServerId};
 use wire::ShardId;
 
 use crate::rig::{INITIAL_VOTERS, ManualGroup, Process, wait_for, wait_until};
@@ -31,14 +31,13 @@ const WAYS_ON: [(&str, &str); 4] = [
 ];
 
 /// The cells that stop if the group's root has been replaced since the stale folder was copied.
-const NEED_THE_ROOT: [&str; 8] = [
+const NEED_THE_ROOT: [&str; 7] = [
     "stale: rekey",
     "stale: recover",
     "stale: credential issue reader analyst",
     "stale: credential issue server",
     "stale: enroll",
     "stale: enroll bike",
-    "stale: restore",
     "stale: add",
 ];
 
@@ -95,7 +94,6 @@ impl Row {
             Self::replace_a_servers_key,
             Self::enroll,
             Self::replace_a_vehicles_key,
-            Self::restore_in_place,
             Self::add,
             Self::roll,
         ] {
@@ -124,13 +122,6 @@ impl Row {
     fn recover(&mut self, folder: &str) {
         let plans = format!("--plan {PROVISIONER}/plan.toml --plan {LIVE}/authority/plan.toml");
         self.begin_a_series(folder, &format!("recover {plans} --reinstate"));
-    }
-
-    fn restore_in_place(&mut self, folder: &str) {
-        self.begin_a_series(
-            folder,
-            "restore --in-place --revoked /dev/null --skip-prefixes 0 --yes",
-        );
     }
 
     fn roll(&mut self, folder: &str) {
@@ -505,48 +496,4 @@ fn after_a_recover_that_reached_one_server() {
         let _begun = wait_for("it to begin", || row.group.api(2).recover(&recover).ok());
     };
     Row::check(change, &[]);
-}
-
-/// No vehicle is served meanwhile, so this row has only the commands that begin a series.
-#[test]
-fn after_a_restore_in_place_that_left_the_group_shut() {
-    let mut row = Row::begin();
-    let (authority, signed) = (row.authority(), row.directory().signed);
-    let secret = authority.fresh_series(signed.key_id()).unwrap();
-    let secret = authority.for_servers_only(secret);
-    let key = *secret.handshake_key();
-    let restoration = Restoration {
-        history: 1,
-        key: key.id(),
-        is_open: false,
-        is_rehearsal: false,
-        copied_in: signed.history_rank(),
-        unsafe_recoveries: 0,
-        eras: Default::default(),
-    };
-    let shut = api::FreshRekey {
-        secret,
-        removed: BTreeSet::new(),
-        signed: Statements {
-            restoration: Some(authority.sign(restoration)),
-            series: Some(key),
-            ..Statements::default()
-        },
-    };
-    wait_until("the group to shut", || {
-        let progress = row.group.api(WITNESS).rekey_fresh(&shut);
-        progress.is_ok_and(|it| it.is_done())
-    });
-
-    let plans = format!("--plan {PROVISIONER}/plan.toml --plan {LIVE}/authority/plan.toml");
-    for line in ["rekey --fresh", &format!("recover {plans} --reinstate")] {
-        row.copy_folder("stale", "here");
-        row.begin_a_series("stale", &format!("{line} --yes"));
-        row.group.wait_for_advice("restore --in-place");
-    }
-    row.copy_folder("stale", "here");
-    row.start(ROLL).succeeds();
-    row.restore_in_place("stale");
-    assert_eq!(row.directory().signed.root_number(), 1);
-    row.assert_has_lost_nothing();
 }

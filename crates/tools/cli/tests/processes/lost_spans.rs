@@ -1,4 +1,4 @@
-//! Reads by date, after a restore in place has lost reports.
+//! Reads by date, after a restore from the disks has lost reports.
 
 use crate::rig::{Group, assert_mentions};
 
@@ -8,7 +8,7 @@ fn date(group: &Group) -> u64 {
 }
 
 #[test]
-fn every_read_by_date_of_reports_that_a_restore_in_place_lost_is_refused_until_it_skips_them() {
+fn every_read_by_date_of_reports_that_a_restore_from_disks_lost_is_refused_until_it_skips_them() {
     let mut group = Group::new();
     let mut van = group.enroll("van");
     let session = van.vehicle.session();
@@ -23,7 +23,7 @@ fn every_read_by_date_of_reports_that_a_restore_in_place_lost_is_refused_until_i
     group.take_cold_copy();
     let lost = report(&group);
     group.return_to_cold_copy();
-    let said = group.run("restore --in-place --revoked /dev/null --yes");
+    let said = group.restore("--to new-lake --revoked /dev/null");
     report(&group);
     let end = date(&group) + 1000;
 

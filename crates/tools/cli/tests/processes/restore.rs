@@ -1,6 +1,6 @@
 //! Every disk is lost, and the operator follows the guide to disaster recovery.
 
-use std::{env, fs, path::PathBuf};
+use std::{env, fs};
 
 use directory::ServerId;
 use vehicle::Outbox;
@@ -87,6 +87,8 @@ fn restore_beside_the_old_group(url: &str, credentials: &str) {
         "restore --from {url} --store-credentials archive.env --old-dir {} --plan plan.toml",
         old.paths.dir().display()
     );
+    assert_mentions(&new.refuse(&restore), &["still running", "--rehearse"]);
+    let restore = format!("{restore} --despite-running");
     assert_mentions(&new.refuse(&restore), &["REPORTS UNTIL", "--yes"]);
     assert!(!new.paths.dir().exists());
     let said = new.run(&format!("{restore} --yes"));
@@ -184,64 +186,6 @@ fn a_rehearsal_from_the_archive_has_the_reports_and_serves_only_its_own_vehicles
 }
 
 #[test]
-fn a_rehearsal_in_place_is_given_nothing_that_would_end_a_key_or_a_server_of_the_real_group() {
-    let mut group = Group::new();
-    group.run("credential issue reader billing");
-    group.take_cold_copy();
-    group.return_to_cold_copy();
-    group.run("restore --in-place --rehearse --revoked /dev/null --yes");
-
-    for command in [
-        "credential revoke billing",
-        "credential issue reader billing --replace",
-        "credential issue server 1 --yes",
-        "credential publish",
-        "unsafe-recover 3 4 5 --yes",
-    ] {
-        let said = group.refuse(command);
-        assert_mentions(&said, &["a rehearsal in place", "without --rehearse"]);
-    }
-    let records = group.api(1).directory().unwrap().signed.credentials;
-    assert!(records.iter().all(|it| !it.revoked && it.serial == 0));
-    group.run("credential issue reader tester");
-
-    group.run("restore --in-place --revoked /dev/null --yes");
-    group.run("credential revoke billing");
-}
-
-#[test]
-fn the_running_groups_vehicles_refuse_the_handshake_key_of_a_rehearsal_in_place() {
-    let mut group = Group::new();
-    let mut van = group.enroll("van");
-    let known = group.api(1).directory().unwrap().handshake_key;
-    group.take_cold_copy();
-    group.return_to_cold_copy();
-
-    let rehearsal = "restore --in-place --rehearse --revoked /dev/null --yes";
-    for (nth, command) in [rehearsal, "rekey --fresh", "recover --yes"]
-        .iter()
-        .enumerate()
-    {
-        group.run(command);
-
-        let offered = *authority::Authority::open(group.paths.dir())
-            .unwrap()
-            .handshake_key();
-        assert!(
-            !offered.id().is_after(known.id()) || offered.verify_after(&known).is_err(),
-            "a vehicle would take the rehearsal's key"
-        );
-        group
-            .enroll(&format!("tester-{nth}"))
-            .report(group.router());
-    }
-    assert_is_not_heard(&mut van, group.router());
-
-    group.run("restore --in-place --revoked /dev/null --yes");
-    van.flush(group.router());
-}
-
-#[test]
 fn a_group_is_restored_from_a_folder_while_the_old_one_runs() {
     let lake = tempfile::tempdir().unwrap();
     restore_beside_the_old_group(&lake.path().display().to_string(), "");
@@ -275,13 +219,19 @@ fn a_cold_copy_waits_for_the_root_key_and_gets_its_revocations_back_from_the_arc
 
     group.return_to_cold_copy();
     assert_is_not_heard(&mut van, group.server(1));
-    group.run("restore --in-place --yes");
+    group.restore("--from lake");
 
     van.flush(group.router());
-    assert_eq!(group.query("van"), ["report 0", "report 2"]);
+    // The store counts report 1, and may have archived it.
+    let read = group.query("van --skip-lost");
+    let is_whole = read == ["report 0", "report 1", "report 2"];
+    assert!(
+        is_whole
+            || read == ["report 0", "report 2"] && group.refuse("query van").contains("abandoned")
+    );
     new_device.report(group.router());
     later.report(group.router());
-    assert_mentions(&group.run("feed"), &["\"later\""]);
+    assert_mentions(&group.run("feed --skip-lost"), &["\"later\""]);
     assert_is_not_heard(&mut stolen, group.router());
     assert_is_not_heard(&mut old_device, group.router());
     assert_mentions(
@@ -325,8 +275,9 @@ fn after_a_fresh_rekey_no_restore_believes_a_backup_under_a_stolen_servers_key()
     group.resume("--vehicles 0");
     group.return_to_cold_copy();
     group.copy(&forged, &genuine);
-    assert_mentions(&group.refuse("restore --in-place --yes"), &refusal);
-    group.run("restore --in-place --yes --trust-earlier-backups");
+    let command = group.restoring("--from lake");
+    assert_mentions(&group.refuse(&command), &refusal);
+    group.restore("--from lake --trust-earlier-backups");
     van.report(group.router());
 }
 
@@ -338,87 +289,17 @@ fn with_no_archive_a_cold_copy_opens_only_once_the_operator_has_said_who_was_rev
     group.run("revoke stolen");
     group.return_to_cold_copy();
 
-    assert_mentions(&group.refuse("restore --in-place --yes"), &["--revoked"]);
     assert_is_not_heard(&mut stolen, group.server(1));
+    let command = group.restoring("--to new-lake");
+    assert_mentions(&group.refuse(&command), &["--revoked"]);
     fs::write(group.path("revoked"), "stolen\n").unwrap();
-    group.run("restore --in-place --revoked revoked --yes");
+    group.restore("--to new-lake --revoked revoked");
 
     van.report(group.router());
     assert_is_not_heard(&mut stolen, group.router());
     group.stop();
     group.resume("--vehicles 0");
     van.report(group.router());
-}
-
-fn folder_in(group: &Group, store: &str) -> PathBuf {
-    let id = group.api(1).directory().unwrap().group;
-    group.path(format!("{store}/group-{id:016x}"))
-}
-
-fn files_in(folder: PathBuf) -> Vec<PathBuf> {
-    let Ok(entries) = fs::read_dir(&folder) else {
-        return Vec::from_iter(folder.is_file().then_some(folder));
-    };
-    let mut files = Vec::from_iter(entries.flatten().flat_map(|it| files_in(it.path())));
-    files.sort();
-    files
-}
-
-/// Spare machines have the running group's addresses, so this test takes each side of the roll call in turn.
-#[test]
-fn a_rehearsal_cannot_take_the_running_groups_store_and_changes_nothing_in_it() {
-    let mut group = Group::with("--vehicles 0 --archive lake --archive-after 1s");
-    let mut van = group.enroll("van");
-    van.report(group.router());
-    wait_until_archived(&group);
-    group.take_cold_copy();
-    wait_for_backups(&group, || {});
-    let folder = folder_in(&group, "lake");
-    let (roll_call, answers) = (folder.join("roll-call"), folder.join("answers"));
-    fs::write(&roll_call, "77 1").unwrap();
-    wait_until("every server to answer", || {
-        files_in(answers.clone())
-            .iter()
-            .filter(|it| !it.to_string_lossy().contains('#'))
-            .count()
-            == 6
-    });
-    fs::remove_file(&roll_call).unwrap();
-    fs::remove_dir_all(&answers).unwrap();
-
-    group.return_to_cold_copy();
-    let before = files_in(folder.clone());
-    let mut restore = group.start("restore --in-place --yes", "");
-    wait_until("a roll call", || roll_call.exists());
-    let token: u64 = fs::read_to_string(&roll_call)
-        .unwrap()
-        .split_once(' ')
-        .unwrap()
-        .1
-        .parse()
-        .unwrap();
-    fs::create_dir_all(answers.join(format!("{token:016x}"))).unwrap();
-    fs::write(answers.join(format!("{token:016x}/9")), "").unwrap();
-    assert_mentions(&restore.fails(), &["still running", "--rehearse"]);
-    let shut_with = group.api(1).directory().unwrap().handshake_key;
-    assert!(shut_with.verify(&shut_with.root).is_err());
-
-    group.run("restore --in-place --rehearse --yes");
-    group.enroll("tester").report(group.router());
-    assert_eq!(group.query("van"), ["report 0"]);
-    assert_eq!(group.query("tester"), ["report 0"]);
-    group.run("erase van --yes");
-    group.run("retain 1s --yes");
-    wait_until("status to say whose the store is", || {
-        group.status()["advice"]
-            .to_string()
-            .contains("belongs to history")
-    });
-    assert_eq!(files_in(folder.clone()), before);
-
-    // Nobody answers now, so it was no rehearsal after all.
-    group.run(&format!("archive set {}", group.path("lake").display()));
-    wait_for_backups(&group, || {});
 }
 
 #[test]
@@ -438,13 +319,14 @@ fn a_cold_copy_takes_its_revocations_from_the_store_that_the_group_had_moved_to(
     wait_for_backups(&group, || {});
 
     group.return_to_cold_copy();
+    let command = group.restoring("");
     assert_mentions(
-        &group.refuse("restore --in-place --yes"),
+        &group.refuse(&format!("{command} --from lake")),
         &["out of date", &next.display().to_string(), "--from"],
     );
     // A list of revocations is no way round that, since it has no erasures.
     let refuse = |options: &str| {
-        let said = group.refuse(&format!("restore --in-place --yes {options}"));
+        let said = group.refuse(&format!("{command} {options}"));
         assert_mentions(&said, &[&next.display().to_string(), "--from"]);
         assert!(!said.contains("--revoked"), "{said}");
     };
@@ -456,11 +338,8 @@ fn a_cold_copy_takes_its_revocations_from_the_store_that_the_group_had_moved_to(
     fs::rename(&backups, group.path("aside")).unwrap();
     refuse("--from lake --from other");
     fs::rename(group.path("aside"), &backups).unwrap();
-    refuse("--revoked /dev/null");
-    group.run(&format!(
-        "restore --in-place --from {} --yes",
-        next.display()
-    ));
+    refuse("--from lake --revoked /dev/null");
+    group.restore("--from next");
 
     van.report(group.router());
     assert_is_not_heard(&mut stolen, group.router());

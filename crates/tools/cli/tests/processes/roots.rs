@@ -141,11 +141,11 @@ fn a_restored_group_has_none_of_the_lost_ones_keys_and_serves_a_vehicle_that_saw
     assert_eq!(known_to(&van).series, 2);
 
     wait_to_be_after(known_to(&van));
-    group.run("restore --in-place --revoked /dev/null --yes");
+    group.restore("--to new-lake --revoked /dev/null");
     van.report(group.router());
 
     let key = known_to(&van);
-    assert!(key.series == lost[1].series && lost.iter().all(|it| it.public != key.public));
+    assert!(key.id().is_after(lost[1].id()) && lost.iter().all(|it| it.public != key.public));
     assert!(
         van.acks.iter().any(|ack| ack.renumbered.is_some()),
         "the vehicle is told of the loss"
@@ -170,7 +170,7 @@ fn a_group_restored_from_before_a_rollover_rolls_again_to_the_successor_that_veh
         &["root-2.key exists", "--next"],
     );
     group.run("root roll safe/root-1.key --next safe/root-2.key");
-    group.run("restore --in-place --revoked /dev/null --yes");
+    group.restore("--to new-lake --revoked /dev/null");
     van.report(group.router());
     assert_eq!(group.query("van"), ["report 0", "report 2"]);
 }

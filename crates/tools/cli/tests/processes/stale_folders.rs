@@ -11,7 +11,6 @@ use crate::rig::{INITIAL_VOTERS, ManualGroup, assert_mentions, wait_until};
 
 const PROVISIONER: &str = "wrenfield-group/credentials/ops.provisioner";
 const ROLL: &str = "root roll wrenfield-group/successor/root-1.key";
-const RESTORE: &str = "restore --in-place --revoked revoked --yes";
 
 fn running() -> ManualGroup {
     let group = ManualGroup::init();
@@ -72,22 +71,6 @@ fn take_cold_copy(group: &mut ManualGroup) {
     group.kill(&INITIAL_VOTERS);
     copy(group, "wrenfield-group/servers", "copies");
     group.start(&INITIAL_VOTERS);
-}
-
-/// The authority's folder and the admin's stay as they are. The servers that were `added` are left with empty disks.
-fn return_to_cold_copy(group: &mut ManualGroup, added: &[u16]) {
-    group.kill(&[&INITIAL_VOTERS, added].concat());
-    for id in INITIAL_VOTERS {
-        copy(
-            group,
-            &format!("copies/{id}"),
-            &format!("wrenfield-group/servers/{id}"),
-        );
-        fs::remove_file(group.shell.proof_file(id)).unwrap();
-    }
-    for &id in added {
-        fs::remove_dir_all(group.paths.data_dir(ServerId(id))).unwrap();
-    }
 }
 
 #[test]
@@ -358,20 +341,6 @@ fn an_unsafe_recovery_signs_nothing_that_a_thief_has_added_to_the_earlier_ones()
 }
 
 #[test]
-fn a_restore_in_place_takes_a_servers_key_that_is_later_than_the_folders() {
-    let mut group = running();
-    group.shell.run("credential issue server 4 --yes");
-    copy(&group, "wrenfield-group/authority", "backup");
-    group.shell.run("credential issue server 4 --yes");
-    group.kill(&[4]);
-    group.start(&[4]);
-    copy(&group, "backup", "wrenfield-group/authority");
-
-    group.shell.run(RESTORE);
-    assert_has_lost_nothing(&group);
-}
-
-#[test]
 fn a_backup_that_repeats_a_roll_names_no_successor_of_its_own() {
     let group = running();
     copy(&group, "wrenfield-group/authority", "backup");
@@ -548,93 +517,6 @@ fn a_roll_takes_the_group_back_from_a_thief_who_has_replaced_every_key() {
 }
 
 #[test]
-fn a_copy_is_restored_though_its_servers_and_its_admin_have_been_replaced_since() {
-    let mut group = running();
-    take_cold_copy(&mut group);
-    for id in 1..=3 {
-        group.shell.run(&add(&group, id + 5, &format!("s{id}")));
-        group.start(&[id + 5]);
-        group.shell.run(&format!("remove {id}"));
-    }
-    copy(&group, "wrenfield-group/admin", "old-admin");
-    group
-        .shell
-        .run("credential issue admin operator --replace --out new-admin");
-    return_to_cold_copy(&mut group, &[6, 7, 8]);
-    // The rig asks each server whether it has started, so it needs the admin of that time.
-    fs::remove_file(group.paths.admin().join("revoked.txt")).unwrap();
-    group.start(&INITIAL_VOTERS);
-    copy(&group, "new-admin", "wrenfield-group/admin");
-
-    assert_mentions(
-        &group.shell.refuse(RESTORE),
-        &["--in-place --reinstate 1,2,3"],
-    );
-    assert!(directory(&group).signed.restoration.is_none());
-    group.shell.run(&format!("{RESTORE} --reinstate 1,2,3"));
-    assert_has_lost_nothing(&group);
-    group.shell.refuse("query van --credentials old-admin");
-}
-
-#[test]
-fn sites_that_a_restore_has_lost_get_their_own_prefixes_back_with_their_revocations() {
-    let mut group = running();
-    take_cold_copy(&mut group);
-    let give_a_shard = |group: &mut ManualGroup, id: u16| {
-        group.start(&[id]);
-        wait_until("a shard", || {
-            group
-                .shell
-                .start(&format!("add --resume {id}"), "")
-                .wait()
-                .success()
-        });
-    };
-    let prefixes = |group: &ManualGroup| {
-        let claims = directory(group).signed.prefixes;
-        Vec::from_iter(
-            claims
-                .iter()
-                .filter(|it| it.is_confirmed)
-                .map(|it| (it.prefix, it.home)),
-        )
-    };
-    for id in [6, 7] {
-        group
-            .shell
-            .run(&add(&group, id, &format!("s{id} --location {id},0")));
-        give_a_shard(&mut group, id);
-    }
-    for name in ["cab", "stolen"] {
-        group.shell.run(&format!("enroll {name} --home s6"));
-    }
-    wait_until("both claims", || prefixes(&group).len() == 2);
-    let before = prefixes(&group);
-    copy(&group, "wrenfield-group/authority", "backup");
-    return_to_cold_copy(&mut group, &[6, 7]);
-    group.start(&INITIAL_VOTERS);
-
-    fs::write(group.shell.path("revoked"), "stolen").unwrap();
-    assert_mentions(&group.shell.run(RESTORE), &["site s6 was added after"]);
-    for id in [7, 6] {
-        give_a_shard(&mut group, id);
-    }
-    // This copy of the folder has only the lost history's claims.
-    copy(&group, "backup", "wrenfield-group/authority");
-    wait_until("a roll that is dated after the restore", || {
-        group.shell.start(ROLL, "").wait().success()
-    });
-    assert_eq!(prefixes(&group), before);
-
-    let send = |name| {
-        let line = format!("send {name} --to {} --patience 100", group.addresses(5)[0]);
-        group.shell.start(&line, "hello\n")
-    };
-    send("cab").succeeds();
-    assert_mentions(&send("stolen").fails(), &["revoked"]);
-}
-
-#[test]
 fn a_server_that_will_never_run_is_removed_before_the_bootstrap() {
     let mut group = ManualGroup::init();
     group.kill(&[1]);
@@ -676,7 +558,7 @@ fn a_restored_server_that_was_started_without_its_first_checkpoints_takes_them_l
 }
 
 #[test]
-fn a_removal_and_a_blocked_name_that_only_the_archive_knows_of_outlive_a_restore_in_place() {
+fn a_removal_and_a_blocked_name_that_only_the_archive_knows_of_outlive_a_restore() {
     let mut group = running();
     let lake = group.shell.path("lake");
     fs::create_dir(&lake).unwrap();
@@ -696,41 +578,26 @@ fn a_removal_and_a_blocked_name_that_only_the_archive_knows_of_outlive_a_restore
                 .is_some_and(|it| it.group.blocked_names.count() == 1)
         })
     });
-    return_to_cold_copy(&mut group, &[6]);
-    group.start(&INITIAL_VOTERS[1..]);
+    group.kill(&[1, 2, 3, 4, 5, 6]);
 
-    group.shell.run("restore --in-place --yes");
-    let seen = directory(&group);
-    assert!(seen.layout.removed.contains(&ServerId(1)));
-    assert_eq!(seen.blocked_names.count(), 1);
-    assert_mentions(&group.shell.run(&add(&group, 7, "s1")), &["added server 7"]);
-}
-
-#[test]
-fn a_copy_whose_servers_key_has_been_replaced_since_is_restored_once_it_has_the_new_one() {
-    let mut group = running();
-    take_cold_copy(&mut group);
-    group
-        .shell
-        .run("credential issue server 1 --out new-key --yes");
-    return_to_cold_copy(&mut group, &[]);
-    // The rig asks each server whether it has started, and must not refuse the old key.
-    fs::remove_file(group.paths.admin().join("revoked.txt")).unwrap();
-    group.start(&INITIAL_VOTERS);
+    let disks = INITIAL_VOTERS
+        .map(|id| format!("copies/{id}/data"))
+        .join(" ");
+    let restore =
+        format!("--dir new restore --old-dir wrenfield-group --from lake --yes --disk {disks}");
     assert_mentions(
-        &group.shell.refuse(RESTORE),
-        &["server 1", "latest key.pem"],
+        &group.shell.refuse(&restore),
+        &["had removed server 1", "--trust-removed-disks"],
     );
-
-    group.kill(&[1]);
-    for file in ["key.pem", "cert.pem"] {
-        copy(
-            &group,
-            &format!("new-key/{file}"),
-            &format!("wrenfield-group/servers/1/{file}"),
-        );
-    }
-    group.start(&[1]);
-    group.shell.run(RESTORE);
-    assert_has_lost_nothing(&group);
+    let restore = format!("{restore} --trust-removed-disks");
+    assert_mentions(
+        &group.shell.refuse(&restore),
+        &["server 6", "was added", "--plan"],
+    );
+    group.shell.run(&format!(
+        "{restore} --plan wrenfield-group/authority/plan.toml"
+    ));
+    let new = Authority::open(group.shell.path("new")).unwrap();
+    assert!((1..=6).all(|id| new.directory().layout.removed.contains(&ServerId(id))));
+    assert_eq!(new.directory().blocked_names.count(), 1);
 }

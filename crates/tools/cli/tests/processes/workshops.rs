@@ -180,7 +180,7 @@ fn what_a_stolen_workshop_did_is_undone_and_a_restore_forgets_none_of_it() {
     fs::rename(new.paths.plan(), new.path("plan.toml")).unwrap();
     fs::remove_dir_all(new.paths.dir()).unwrap();
     new.run(&format!(
-        "restore --from {store} --old-dir {} --plan plan.toml --yes",
+        "restore --from {store} --old-dir {} --plan plan.toml --despite-running --yes",
         old.paths.dir().display()
     ));
     new.resume("--vehicles 0");

@@ -62,6 +62,22 @@ impl Calendar {
         &self.blackouts
     }
 
+    /// The first position after the start of a blackout that only one of two logs has had.
+    pub fn parting(&self, other: &Self) -> Option<GroupTime> {
+        let only_in = |ours: &Self, theirs: &Self| {
+            // The oldest are joined, so only their end can be compared.
+            let joined = theirs.blackouts.first().map(|it| it.end);
+            let is_theirs =
+                |end| Some(end) <= joined || theirs.blackouts.iter().any(|it| it.end == end);
+            let first = ours.blackouts.iter().find(|it| !is_theirs(it.end))?;
+            Some(GroupTime(first.start.0 + 1))
+        };
+        only_in(self, other)
+            .into_iter()
+            .chain(only_in(other, self))
+            .min()
+    }
+
     /// Where the era of the entry at `position` began. `None` if that is so long ago that eras have been joined.
     pub fn era_at(&self, position: GroupTime) -> Option<GroupTime> {
         let begun = self.blackouts.partition_point(|it| it.start < position);

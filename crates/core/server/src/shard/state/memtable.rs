@@ -10,7 +10,7 @@ use keys::GroupTime;
 use wire::ShardId;
 
 use super::{
-    SessionSnapshot,
+    Effects, SessionSnapshot, State,
     entry::Records,
     flush::{Flush, PendingSnapshot},
 };
@@ -115,6 +115,17 @@ impl Memtable {
 
     pub fn has_reports_since_flush(&self) -> bool {
         self.pushed.reports > self.last_flush().reports
+    }
+
+    /// Whether the entry that has just been applied to `state`, and pushed here, ends a flush.
+    pub fn ends_a_flush(&self, state: &State, effects: &Effects) -> bool {
+        let State {
+            ledger, timeline, ..
+        } = state;
+        effects.checkpoint
+            || effects.flush
+                && (self.has_reports_since_flush() || timeline.would_expire(ledger.expire_before))
+            || self.is_due_for_a_flush(state.time, ledger.flush_extra_eighths)
     }
 
     pub fn is_due_for_a_flush(&self, time: GroupTime, extra_eighths: u8) -> bool {

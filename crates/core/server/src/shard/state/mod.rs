@@ -344,7 +344,7 @@ pub fn released_by(entry: &[u8]) -> Vec<SegmentId> {
 }
 
 /// Whether a peer's entry, once decompressed, can be read to its end and has its records in order.
-fn is_readable(entry: &[u8]) -> bool {
+pub(crate) fn is_readable(entry: &[u8]) -> bool {
     Records::of(entry).is_some_and(|mut records| {
         // Commands have no session, so they come first.
         records.by_ref().map(|it| it.session()).is_sorted() && records.rest.is_empty()

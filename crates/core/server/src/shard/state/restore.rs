@@ -3,10 +3,14 @@
 //! Sessions stay as they were, so counts, keys and revocations go on, and a replay is still refused. The reports that
 //! had yet to be archived are given up, just as an unsafe recovery gives up history: a read that needs them says so.
 
-use std::{collections::BTreeMap, ops::Range, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+    sync::Arc,
+};
 
 use directory::{
-    Bucket, Child, Directory, GivenUp, LogPosition, Milestone, Object, REPLICAS, ServerId,
+    Bucket, Child, Directory, GivenUp, LogPosition, Milestone, Object, REPLICAS, Segment, ServerId,
 };
 use keys::{ClockOffset, GroupTime, WallTime};
 use replication::Checkpointed;
@@ -14,8 +18,12 @@ use types::KeyRecord;
 use wire::{SessionId, ShardId};
 
 use super::{
-    Checkpoint, Ledger, SessionSnapshot, Stage, State, Unknown, mail::Change, session_snapshot,
+    Checkpoint, Ledger, SessionSnapshot, Stage, State, Unknown,
+    entry::{Draft, Record},
+    mail::Change,
+    session_snapshot,
 };
+use crate::Flush;
 
 /// A shard that is being restored.
 pub(crate) struct Restored {
@@ -115,6 +123,110 @@ impl Restored {
         }
         if self.state.manifest.erasures.count() > known {
             Arc::make_mut(&mut self.state.manifest).begin_purge();
+        }
+    }
+
+    /// Those of `sessions` that are its own.
+    pub fn revoke(&mut self, sessions: impl Iterator<Item = SessionId>) {
+        let mut draft = Draft::after(self.state.time, self.state.calendar.offset());
+        for session in sessions.filter(|it| self.state.stage.has_had(*it)) {
+            draft.push(&Record::Revoke { session });
+        }
+        if !draft.is_empty() {
+            self.checkpoint =
+                Flush::new(vec![draft.finish()], self.checkpoint.clone()).make_quietly();
+        }
+    }
+
+    /// Takes on the erasures of another source, which this may not have gone on from. Returns the sessions that it has
+    /// revoked, and those whose key only it has replaced, since ours may be a thief's.
+    pub fn take_endings_of(&mut self, other: &State, sessions: &Checkpoint) -> Vec<SessionId> {
+        let erasures = other.manifest.erasures.all().iter();
+        self.erase(&erasures.map(|it| (it.session, it.below)).collect());
+        let ours = BTreeMap::from_iter(
+            key_records_at(&self.checkpoint).map(|it| (it.session, it.key_serial)),
+        );
+        let is_ended = |it: &KeyRecord| {
+            it.revoked || it.key_serial > ours.get(&it.session).copied().unwrap_or(0)
+        };
+        key_records_at(sessions)
+            .filter(is_ended)
+            .map(|it| it.session)
+            .collect()
+    }
+
+    /// For reports that the log of `theirs` may have had at `positions`, and that no source gives.
+    pub fn lose_the_dates_at(&mut self, theirs: &State, positions: Range<GroupTime>) {
+        let at = positions.start.min(self.state.time);
+        self.state.unknown.push(Unknown {
+            positions: at..at,
+            ..theirs.span_of_dates(positions)
+        });
+    }
+
+    /// Any of them may have been a return to snapshots, which nothing records.
+    pub fn doubt_every_blackout(&mut self) {
+        let blackouts = self
+            .state
+            .calendar
+            .blackouts()
+            .iter()
+            .filter(|it| it.start > GroupTime(0));
+        let spans = Vec::from_iter(blackouts.map(|it| self.state.span_of_dates(it.clone())));
+        self.state.unknown.extend(spans);
+    }
+
+    /// Ends a segment at each position up to which some disk has its reports, so that what one disk lacks costs none of
+    /// those. Returns its checkpoint.
+    pub fn end_segments_at(self, ends: &BTreeSet<GroupTime>) -> Checkpoint {
+        let Self {
+            mut state,
+            checkpoint,
+            last,
+            ..
+        } = self;
+        let until = ends.last().copied().unwrap_or_default();
+        // The flush that is lost then begins where the disks end, and not at their last report.
+        if until > state.timeline.end && state.stage.children().is_none() {
+            state.timeline.add_reports(GroupTime(until.0 - 1));
+        }
+        if state.timeline.last_flush_end() < state.timeline.end.min(until) {
+            state.flush(last);
+        }
+        for &end in ends {
+            let timeline = &state.timeline;
+            let has_it = |it: &Segment| {
+                timeline.start_of(it.id.first) < end && end < timeline.end_of(it.id.last)
+            };
+            if state.manifest.local().iter().any(has_it) {
+                let flush = state.timeline.split_at(end);
+                Arc::make_mut(&mut state.manifest).split_after(flush);
+            }
+        }
+        Checkpoint {
+            flushes: state.manifest.flushes(),
+            state: state.encode(),
+            ..checkpoint
+        }
+    }
+
+    #[must_use]
+    pub fn refilled_with(mut self, segments: &[Segment]) -> Self {
+        let manifest = Arc::make_mut(&mut self.state.manifest);
+        segments.iter().for_each(|it| manifest.refill(*it));
+        self
+    }
+
+    /// Whether this, as shard `id`, goes on from `parent` and not from a fork of that.
+    pub fn is_child_of(&self, parent: &Self, id: ShardId) -> bool {
+        match parent.state.stage.closed_to() {
+            Some(children) => (children.iter()).all(|it| {
+                it.id != id
+                    || self.last.index == 0
+                    || Some(it.log_number) == self.state.ledger.log_number
+            }),
+            None => (parent.state.calendar.parting(&self.state.calendar))
+                .is_none_or(|it| parent.state.time < it),
         }
     }
 

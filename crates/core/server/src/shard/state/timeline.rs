@@ -53,6 +53,20 @@ impl Timeline {
         self.flush_ends.remove_first(expired);
     }
 
+    /// Makes two of the flush that has position `at`, and returns the first, which ends there. Later ones are renumbered.
+    pub fn split_at(&mut self, at: GroupTime) -> u64 {
+        let (place, mut ends) = (self.places_until(at), ChunkedVec::default());
+        let (first, _) = self.ends()[place];
+        for (nth, &(flush, end)) in self.ends().iter().enumerate() {
+            if nth == place {
+                ends.push((first, at));
+            }
+            ends.push((flush + u64::from(nth >= place), end));
+        }
+        self.flush_ends = ends;
+        first
+    }
+
     /// `flushes` must be those of one segment.
     pub fn join(&mut self, flushes: Range<u64>) {
         let (first, last) = (self.place_of(flushes.start), self.place_of(flushes.end - 1));

@@ -151,7 +151,7 @@ impl State {
         Some(self.span_of_dates(self.calendar.blackouts().first()?.clone()))
     }
 
-    fn span_of_dates(&self, Range { start, end }: Range<GroupTime>) -> Unknown {
+    pub(super) fn span_of_dates(&self, Range { start, end }: Range<GroupTime>) -> Unknown {
         Unknown {
             positions: end..end,
             overrun: self.calendar.date_of(start)..self.calendar.date_of(end),

@@ -16,6 +16,8 @@ use super::{BINARY, Process, Route, Shell, Van, is_running, signal, wait_for, wa
 pub struct Group {
     pub up: Process,
     pub paths: Paths,
+    /// After a restore, the rig's server 1 is the new group's server `renumbered + 1`.
+    renumbered: u16,
     shell: Shell,
 }
 
@@ -31,6 +33,7 @@ impl Group {
         let mut group = Self {
             up: shell.start(&format!("up {flags}"), ""),
             paths,
+            renumbered: 0,
             shell,
         };
         group.wait_until_ready();
@@ -69,8 +72,37 @@ impl Group {
         wait_until("the group to ask for a restore", || {
             let mut status = self.start("status", "");
             status.wait();
-            status.stdout().contains("restore --in-place")
+            status.stdout().contains("restore --disk")
         });
+    }
+
+    /// Stops the group, and gives the command that restores it from its disks into `restored`.
+    pub fn restoring(&mut self, flags: &str) -> String {
+        if is_running(self.up.pid()) {
+            self.stop();
+        }
+        fs::create_dir_all(self.path("new-lake")).unwrap();
+        let disk = |id| self.paths.data_dir(ServerId(self.renumbered + id));
+        let disks = Vec::from_iter((1..=6).map(|id| disk(id).display().to_string()));
+        format!(
+            "--dir restored restore --old-dir wrenfield-group --disk {} {flags} --yes",
+            disks.join(" ")
+        )
+    }
+
+    /// Runs that, and starts the new group in this one's place. Returns what the command said.
+    pub fn restore(&mut self, flags: &str) -> String {
+        let command = self.restoring(flags);
+        let said = self.run(&command);
+        fs::rename(
+            self.paths.dir(),
+            self.path(format!("former-{}", self.renumbered)),
+        )
+        .unwrap();
+        fs::rename(self.path("restored"), self.paths.dir()).unwrap();
+        self.renumbered += 6;
+        self.resume("--vehicles 0");
+        said
     }
 
     pub fn copy(&self, from: &str, to: &str) {
@@ -256,7 +288,7 @@ impl Group {
     }
 
     pub fn listens(&self, id: u16) -> daemon::Listen {
-        daemon::Config::load(&self.paths.server_config(ServerId(id)))
+        daemon::Config::load(&self.paths.server_config(ServerId(self.renumbered + id)))
             .unwrap()
             .listen
     }

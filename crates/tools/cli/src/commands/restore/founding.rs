@@ -1,30 +1,39 @@
-//! Founds a new group from a lost one's backups and archived objects.
+//! Founds the new group, once the operator has seen what it would lack.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
     fs,
     path::Path,
+    time::UNIX_EPOCH,
 };
 
-use anyhow::{Context, anyhow, bail, ensure};
+use anyhow::{Context, ensure};
 use api::WallTime;
-use authority::{Authority, Bootstrap, Draft, OldAuthority, OldGroup, Paths, Plan};
-use directory::{Archive, Directory, Layout, Region, ServerId, Site};
+use authority::{Authority, Bootstrap, Draft, OldAuthority, Paths, Plan};
+use directory::{Archive, Directory, Layout, Region, Segment, ServerId};
 use indicatif::{ProgressBar, ProgressStyle};
 use server::{
-    Backup, GroupRecord,
+    GroupRecord,
     restore::{self, RestoreError, RestoredShard, Salvage},
 };
-use storage::backups;
 use wire::ShardId;
 
-use super::{Restore, Source, advise_readers, date, for_each_shard, now, read_backups, tags::Tags};
+use super::{
+    DISK_TASKS_AT_ONCE, Restore, Source, date, for_each, in_parallel, misfit, now,
+    running::check_has_stopped,
+    survey::{Base, Survey, old_group},
+};
 use crate::text;
 
 /// Holds the new group's id until that is founded, so that a second run finds the objects that the first has copied.
 const UNFINISHED_FILE: &str = "restoring";
 
-pub(super) fn run(args: &Restore, old_dir: &Path, paths: &Paths) -> anyhow::Result<()> {
+pub(super) fn run(
+    args: &Restore,
+    old_dir: &Path,
+    (from, to): (&[Source], &[(Region, Source)]),
+    paths: &Paths,
+) -> anyhow::Result<()> {
     // That file is written first, so with it whatever else is there is an earlier run's.
     let is_unfinished = paths.dir().join(UNFINISHED_FILE).exists();
     let is_free = match Authority::open(paths.dir()).and_then(|it| it.bootstrap()) {
@@ -36,35 +45,10 @@ pub(super) fn run(args: &Restore, old_dir: &Path, paths: &Paths) -> anyhow::Resu
         "{} already holds a group; give --dir a new directory for the restored one",
         paths.dir().display()
     );
-    let (old, sources) = (OldAuthority::open(old_dir)?, args.sources([].into_iter())?);
-    let old_id = args.group.map_or_else(|| find_group(&old, &sources), Ok)?;
-    let mut found = read_backups(&sources, old_id, &old.roots())?;
-    let backups = || found.values().map(|(backup, _)| backup);
-    let record = restore::latest(backups())
-        .with_context(|| format!("there is no backup of group {old_id:016x} there"))?
-        .group
-        .clone();
-    ensure!(
-        old.is_of(&old_group(&record)),
-        "group {old_id:016x} does not have the root key in {}",
-        old_dir.display()
-    );
-
-    let mut tags = Tags {
-        group: old_id,
-        roots: old.roots(),
-        cure: old.cure(old_id)?,
-        trusts_earlier: args.trust_earlier_backups,
-    };
-    tags.check(backups())?;
-    // A lost history's are never replaced, and a thief's must have no say in which shards are lost.
-    found.retain(|shard, (it, _)| {
-        record.layout.shards.contains_key(shard)
-            || !tags.has_ended(it)
-            || record.key.rank() < tags.cure
-    });
-    tags.check_none_has_ended(found.values().map(|(backup, _)| backup))?;
-    server::pedigree::retain_present(&mut found, |(backup, _)| backup);
+    let old = OldAuthority::open(old_dir)?;
+    let mut survey = Survey::take(args, (&old, old_dir), from, to)?;
+    let (record, stores) = (survey.record.clone(), survey.stores.clone());
+    let old_id = record.id;
 
     let last_server = record.layout.members.keys().chain(&record.layout.removed);
     let plan = args.plan.as_deref().map(Plan::load).transpose()?;
@@ -77,55 +61,61 @@ pub(super) fn run(args: &Restore, old_dir: &Path, paths: &Paths) -> anyhow::Resu
     }
     let mut draft = old.draft(&old_group(&record), plan, args.stolen)?;
     args.settle(&draft.foreign)?;
-    let stores = stores_by_region(&found)?;
-    for (shard, (backup, source)) in &mut found {
-        let layout = &backup.group.layout;
-        *source = stores[layout.region_of(layout.shards[shard].placement.home)];
-    }
-    let backups = || found.values().map(|(backup, _)| backup);
     take_settings(&mut draft.founding, &record, &stores);
+    let added = old.added_roots()?;
+    let mut revoked =
+        super::revoked::sessions(args, old_dir, &survey, &added, &mut draft.founding)?;
+    let refills = survey.shards.values().filter_map(|it| it.refill.as_ref());
+    revoked.extend(refills.flat_map(|it| &it.ended));
+    let plan_shards = |salvage: &_, date, layout: &mut _| {
+        restore::restore(salvage, &added, &revoked, date, layout).map_err(|error| match error {
+            RestoreError::Layout(error) => error.into(),
+            RestoreError::Misfit(shard) => misfit(shard),
+        })
+    };
 
     // Tried once before anything is copied, since that may take hours.
-    let whole = |(backup, _): &(Backup, _)| Salvage {
-        backup: backup.clone(),
-        copies: Vec::new(),
-        missing: Vec::new(),
-    };
-    let foreseen = found.iter().map(|(&shard, it)| (shard, whole(it)));
-    let added = old.added_roots()?;
-    let foreseen = restore_shards(
+    let foreseen = survey
+        .shards
+        .iter()
+        .map(|(&shard, it)| (shard, foresee(it)));
+    let foreseen = plan_shards(
         &foreseen.collect(),
-        &added,
         now(),
         &mut draft.founding.layout.clone(),
     )?;
-    let mut unknown = BTreeSet::from_iter(restore::roots_without_backup(backups()));
+    let mut unknown = BTreeSet::from_iter(restore::roots_without_backup(survey.backups()));
     unknown.extend((added.keys()).filter(|id| foreseen.get(id).is_some_and(|it| !it.has_backup)));
+    if !args.rehearse && !args.despite_running {
+        check_has_stopped(old_id, old_dir, from)?;
+    }
     args.consent
         .ask(&describe_loss(&foreseen, &unknown, &record))?;
 
     draft.founding.group = new_group_id(paths, draft.founding.group)?;
     let new_id = draft.founding.group;
-    let last_backup = backups().map(|it| it.date).max().unwrap_or_default();
+    let last_backup = survey.backups().map(|it| it.date).max().unwrap_or_default();
     let agreed_date =
         || super::clock::agreed_date(args, stores.values().copied(), new_id, last_backup);
     agreed_date()?;
-    let salvage = copy_objects(&found, draft.founding.group)?;
+    let salvage = copy_history(&survey, to, new_id)?;
     // A backup may have been replaced meanwhile.
-    let salvaged = || salvage.values().map(|it| &it.backup);
-    tags.check(salvaged())?;
-    tags.check_none_has_ended(salvaged())?;
-    let missing = salvage.values().map(|it| it.missing.len()).sum::<usize>();
-    if missing > 0 {
-        args.consent.ask(&format!(
-            "The store lacks {} that the backups name, or has them cut short. Their reports would be lost too.",
-            text::count(missing, "object")
-        ))?;
-    }
+    let salvaged = || {
+        salvage
+            .values()
+            .map(|it| &it.backup)
+            .filter(|it| it.tag.is_some())
+    };
+    survey.tags.check(salvaged())?;
+    survey.tags.check_none_has_ended(salvaged())?;
+    ask_about_what_is_lacking(args, &survey, &salvage)?;
     // Readers are given it in whole seconds. It must be after every lost report, and before every new one.
     let restored_at = WallTime(agreed_date()?.0.next_multiple_of(1000));
     std::thread::sleep(restored_at.since(now()));
-    let shards = restore_shards(&salvage, &added, restored_at, &mut draft.founding.layout)?;
+    let shards = plan_shards(&salvage, restored_at, &mut draft.founding.layout)?;
+    if survey.backed_up.is_empty() {
+        draft.skip_prefixes(args.skip_prefixes);
+    }
     for source in stores.values() {
         source.store.mark(new_id)?;
     }
@@ -149,8 +139,12 @@ pub(super) fn run(args: &Restore, old_dir: &Path, paths: &Paths) -> anyhow::Resu
     let dir = paths.dir().display();
     println!("restored group {old_id:016x} as group {new_id:016x}, in {dir}\n");
     println!("{}", table(&shards));
-    if record.retention.is_some() {
-        super::say_retention_is_off(record.retention);
+    // No source shows that the age was not raised after it, and what expires cannot be had back.
+    if let Some(retention) = record.retention {
+        println!(
+            "retention is now off, in case it had been raised; `wrenfield retain {}s` sets it as it was last known to be",
+            retention.age_s
+        );
     }
     println!(
         "Start each server from its folder in {dir}/servers, and run `wrenfield --dir {dir} bootstrap`."
@@ -163,18 +157,54 @@ pub(super) fn run(args: &Restore, old_dir: &Path, paths: &Paths) -> anyhow::Resu
         return Ok(());
     }
     println!(
-        "Withdraw the old group's routes, and never use the root key on it again. Once it has stopped for good, delete \
-         group-{old_id:016x}/ from the store, since no retention or erasure reaches that."
+        "Withdraw the old group's routes, and never use the root key on it again. Once the new one is healthy, wipe the old \
+         disks and delete group-{old_id:016x}/ from the store, since no retention or erasure reaches those."
     );
+    let since = humantime::format_rfc3339_millis(UNIX_EPOCH + restored_at.since(WallTime(0)));
     println!(
-        "If this is a rehearsal, delete group-{new_id:016x}/ instead when it is over. Until then the running group \
-         cannot finish an erasure. Without --rehearse, its vehicles trust these servers, so run `wrenfield rekey --fresh` there too."
+        "Sequence numbers that were lost are given out again, so the feed refuses every cursor from before now. A reader \
+         that had caught up should go on from {since}, as with `wrenfield feed --since {since} --skip-lost`. The span that \
+         may be lost runs on until the new servers begin, so it needs the flag until it has a cursor in each shard."
     );
-    advise_readers(restored_at, " --skip-lost");
-    println!(
-        "The span that may be lost runs on until the new servers begin, so it is told of that loss once. It needs the flag \
-         only until it has a cursor in each shard."
-    );
+    Ok(())
+}
+
+/// As it will be if the store has every object, and the disks every piece.
+fn foresee(base: &Base) -> Salvage {
+    let wanted = base.refill.iter().flat_map(|it| &it.wanted);
+    let archived = Some(Default::default());
+    Salvage {
+        backup: base.backup.clone(),
+        copies: Vec::new(),
+        missing: Vec::new(),
+        refilled: wanted.map(|(it, _)| Segment { archived, ..*it }).collect(),
+    }
+}
+
+fn ask_about_what_is_lacking(
+    args: &Restore,
+    survey: &Survey,
+    salvage: &BTreeMap<ShardId, Salvage>,
+) -> anyhow::Result<()> {
+    let missing = salvage.values().map(|it| it.missing.len()).sum::<usize>();
+    if missing > 0 {
+        args.consent.ask(&format!(
+            "The store lacks {} that the backups name, or has them cut short. Their reports would be lost too.",
+            text::count(missing, "object")
+        ))?;
+    }
+    let lacks_some = |(id, base): &(&ShardId, &Base)| {
+        let wanted = base.refill.iter().flat_map(|it| &it.wanted);
+        (wanted.zip(&salvage[id].refilled)).any(|((listed, _), made)| listed.lost != made.lost)
+    };
+    let lacking = Vec::from_iter(survey.shards.iter().filter(lacks_some).map(|it| it.0));
+    if !lacking.is_empty() {
+        args.consent.ask(&format!(
+            "The disks lack some of the earlier reports of shards {}, which would be lost too. Any three disks of a shard's \
+             five have them all, so give more if you can.",
+            text::list(lacking)
+        ))?;
+    }
     Ok(())
 }
 
@@ -203,68 +233,6 @@ fn check_plan_is_current(old: &Paths, layout: &Layout) -> anyhow::Result<()> {
     Ok(())
 }
 
-fn old_group(record: &GroupRecord) -> OldGroup<'_> {
-    OldGroup {
-        id: record.id,
-        roots: (record.root, record.successor),
-        signed: &record.signed,
-    }
-}
-
-/// The one group in the stores that has this root key. A group that was restored has it too, so there may be several.
-fn find_group(old: &OldAuthority, sources: &[Source]) -> anyhow::Result<u64> {
-    let mut found = BTreeMap::new();
-    for Source { url, store, .. } in sources {
-        for group in backups::groups(store).with_context(|| url.clone())? {
-            let latest = backups::latest(store, group)?;
-            // Another group's backup may be of a version that we cannot read.
-            let mut readable = latest
-                .into_keys()
-                .filter_map(|shard| backups::read(store, group, shard).ok()?);
-            if let Some(backup) = readable
-                .next()
-                .filter(|it| old.is_of(&old_group(&it.group)))
-            {
-                found.insert(group, backup.date);
-            }
-        }
-    }
-    let describe = |(id, last): (&u64, &_)| format!("{id:016x} (backed up at {})", date(*last));
-    match Vec::from_iter(found.keys())[..] {
-        [&only] => Ok(only),
-        [] => bail!(
-            "no group with this root key has a backup there; check --from and --old-dir, and that nobody has altered the backups"
-        ),
-        _ => bail!(
-            "several groups there have this root key, so choose one with --group: {}",
-            text::list(found.iter().map(describe))
-        ),
-    }
-}
-
-/// The new group uses the stores that the operator has named, and never one that only a backup does.
-fn stores_by_region<'a>(
-    found: &BTreeMap<ShardId, (Backup, &'a Source)>,
-) -> anyhow::Result<BTreeMap<Region, &'a Source>> {
-    let mut stores = BTreeMap::new();
-    for (shard, (backup, source)) in found {
-        let layout = &backup.group.layout;
-        let listed = layout.shards.get(shard);
-        let home = listed.ok_or_else(|| misfit(*shard))?.placement.home;
-        let region = layout.region_of(home);
-        // Of two that the region moved between, the later has a copy of every object.
-        let epoch = backup.group.archive.as_ref().map(|it| it.epoch);
-        let last = stores.entry(region.clone()).or_insert((epoch, *source));
-        if epoch > last.0 {
-            *last = (epoch, *source);
-        }
-    }
-    Ok(stores
-        .into_iter()
-        .map(|(region, it)| (region, it.1))
-        .collect())
-}
-
 fn take_settings(new: &mut Directory, old: &GroupRecord, stores: &BTreeMap<Region, &Source>) {
     // It can never be changed, and a stolen server may have written it.
     new.flush_bytes = old.flush_bytes.clamp(1 << 10, Directory::USUAL_FLUSH_BYTES);
@@ -281,24 +249,6 @@ fn take_settings(new: &mut Directory, old: &GroupRecord, stores: &BTreeMap<Regio
         archive.epoch = Directory::first_version_of(new.latest_series());
         new.archive = Some(archive);
     }
-}
-
-fn restore_shards(
-    salvage: &BTreeMap<ShardId, Salvage>,
-    added: &BTreeMap<ShardId, Site>,
-    date: WallTime,
-    layout: &mut Layout,
-) -> anyhow::Result<BTreeMap<ShardId, RestoredShard>> {
-    restore::restore(salvage, added, date, layout).map_err(|error| match error {
-        RestoreError::Layout(error) => error.into(),
-        RestoreError::Misfit(shard) => misfit(shard),
-    })
-}
-
-fn misfit(shard: ShardId) -> anyhow::Error {
-    anyhow!(
-        "the backup of shard {shard} does not fit with the others; to go on without it, move backups/{shard}/ out of the group's folder"
-    )
 }
 
 fn describe_loss(
@@ -366,26 +316,59 @@ fn new_group_id(paths: &Paths, fresh: u64) -> anyhow::Result<u64> {
     Ok(fresh)
 }
 
-fn copy_objects(
-    found: &BTreeMap<ShardId, (Backup, &Source)>,
+/// `new_stores` have none of the old group's objects.
+fn copy_history(
+    survey: &Survey,
+    new_stores: &[(Region, Source)],
     to: u64,
 ) -> anyhow::Result<BTreeMap<ShardId, Salvage>> {
-    let manifests = found.values().filter_map(|(backup, _)| backup.manifest());
-    let bytes = manifests.map(|it| it.objects().map(|(_, bytes)| bytes).sum::<u64>());
+    let manifests = survey.backups().filter_map(server::Backup::manifest);
     let style = ProgressStyle::with_template("copying {bytes} of {total_bytes}, {eta} to go")?;
-    let progress = ProgressBar::new(bytes.sum()).with_style(style);
-    let shards = found.iter().map(|(&shard, it)| (shard, it)).collect();
-    let salvage = for_each_shard(shards, |_, (backup, source)| {
-        let progress = |bytes| progress.inc(bytes);
-        Ok(storage::restore::salvage(
-            &source.store,
-            backup.clone(),
+    let bar = ProgressBar::new(manifests.map(|it| it.archived_bytes()).sum()).with_style(style);
+    let shards = || {
+        survey
+            .shards
+            .iter()
+            .map(|(&shard, it)| (shard, it))
+            .collect()
+    };
+    let copy = |_, base: &Base| match new_stores.iter().any(|it| it.1.url == base.store.url) {
+        true => Ok(Salvage {
+            missing: (base.backup.manifest().iter())
+                .flat_map(|it| it.objects())
+                .map(|it| it.0)
+                .collect(),
+            ..foresee(base)
+        }),
+        false => Ok(storage::restore::salvage(
+            &base.store.store,
+            base.backup.clone(),
             to,
-            progress,
-        )?)
-    });
-    progress.finish_and_clear();
-    salvage.context("cannot copy the archive; run this again to go on from there")
+            |it| bar.inc(it),
+        )?),
+    };
+    let refill = |shard, mut salvage: Salvage| {
+        let Base {
+            backup,
+            refill,
+            store,
+        } = &survey.shards[&shard];
+        if let Some(refill) = refill {
+            let progress = |bytes| (bar.inc_length(bytes), bar.inc(bytes)).0;
+            salvage.refilled = storage::restore::refill(
+                (&store.store, to),
+                backup,
+                refill,
+                &survey.disks,
+                progress,
+            )?;
+        }
+        Ok(salvage)
+    };
+    let salvage =
+        for_each(shards(), copy).and_then(|it| in_parallel(DISK_TASKS_AT_ONCE, it, refill));
+    bar.finish_and_clear();
+    salvage.context("cannot copy the history; run this again to go on from there")
 }
 
 fn write_servers(

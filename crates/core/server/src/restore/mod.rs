@@ -1,19 +1,26 @@
-//! Works out a new group's shards from another's [backups](Backup).
+//! Works out a new group's shards from another's [backups](Backup). A stopped server's disk is [merged](merge) into that form first.
 //!
 //! The backups are of different moments, so a split may show in some and not in others. Any sign of a split counts.
 //! A parent whose backup is from before it closed is closed, and a child that has no backup is made from its parent.
 //! A child that has been given up gets back from its parent the sessions that it has forgotten.
 //! An erasure that any backup has holds in every shard that its session has been in.
 
-use std::collections::BTreeMap;
+mod replay;
+mod sources;
+
+use std::collections::{BTreeMap, BTreeSet};
 
 use directory::{
-    Asked, Bucket, Child, Erasure, Layout, LayoutError, LogId, Milestone, Object, Phase, Shard,
-    Site, Stretch,
+    Asked, Bucket, Child, Erasure, Layout, LayoutError, LogId, Milestone, Object, Phase, Segment,
+    Shard, Site, Stretch,
 };
 use keys::WallTime;
 use wire::{Prefix, SessionId, ShardId};
 
+pub use self::{
+    replay::Replayed,
+    sources::{Holding, Place, Refill, merge, numbers_kept},
+};
 use crate::{
     Backup, Checkpoint,
     shard::state::{Stage, restore::Restored},
@@ -26,6 +33,8 @@ pub struct Salvage {
     pub copies: Vec<Object>,
     /// Objects that the backup names, and the store does not have.
     pub missing: Vec<Object>,
+    /// Its first local segments, as they have been written again from the disks.
+    pub refilled: Vec<Segment>,
 }
 
 pub struct RestoredShard {
@@ -50,20 +59,13 @@ pub enum RestoreError {
 
 /// The backup whose record of the group is the latest.
 pub fn latest<'a>(backups: impl IntoIterator<Item = &'a Backup>) -> Option<&'a Backup> {
-    let recency = |it: &&Backup| {
-        (
-            it.group.key.root_number(),
-            it.group.key.date,
-            it.group.version,
-        )
-    };
-    backups.into_iter().max_by_key(recency)
+    backups.into_iter().max_by_key(|it| it.group.recency())
 }
 
 /// The roots that the group is known to have had, and that have no backup.
 pub fn roots_without_backup<'a>(backups: impl Iterator<Item = &'a Backup> + Clone) -> Vec<ShardId> {
     let roots = backups.clone().flat_map(|it| it.group.layout.roots());
-    let mut roots = std::collections::BTreeSet::from_iter(roots);
+    let mut roots = BTreeSet::from_iter(roots);
     backups.for_each(|it| _ = roots.remove(&it.shard));
     roots.into_iter().collect()
 }
@@ -103,10 +105,12 @@ fn erased_in<'a>(backups: impl IntoIterator<Item = &'a Backup>) -> BTreeMap<Sess
 }
 
 /// Replaces the shards of a newly founded `layout`. There must be a backup. Reports may be lost up to `date`,
-/// and the new group takes none before it. `added` are roots that no backup need know of, with their homes.
+/// and the new group takes none before it. `added` are roots that no backup need know of, with their homes. The sessions in
+/// `revoked` are revoked, whether or not any backup has them.
 pub fn restore(
     salvage: &BTreeMap<ShardId, Salvage>,
     added: &BTreeMap<ShardId, Site>,
+    revoked: &BTreeSet<SessionId>,
     date: WallTime,
     layout: &mut Layout,
 ) -> Result<BTreeMap<ShardId, RestoredShard>, RestoreError> {
@@ -168,6 +172,7 @@ pub fn restore(
     let erased = erased_in(backups());
     for (id, (mut node, bucket, parent)) in nodes {
         node.erase(&erased);
+        node.revoke(revoked.iter().copied());
         // The group is new, so no other log has ever had this number under this id.
         let is_added = |id: ShardId| !id.is_root() || id.prefix().0 >= founding_prefixes;
         let log_number = |id: ShardId| is_added(id).then_some(id.0);
@@ -230,12 +235,21 @@ impl Tree<'_> {
         parent: Option<ShardId>,
     ) -> Result<(), RestoreError> {
         let mut node = match (self.salvage.get(&id), parent) {
-            (Some(Salvage { backup, .. }), _) => read(backup),
+            (Some(it), _) => read(&it.backup).refilled_with(&it.refilled),
             (None, Some(parent)) => self.nodes[&parent].0.child(parent, id, bucket),
             (None, None) => Restored::empty(id),
         };
         if let Some(parent) = parent {
             let above = &self.nodes[&parent].0;
+            // Disks may be of two forks, of which only one split this parent.
+            let has_disks = |id| {
+                self.salvage
+                    .get(&id)
+                    .is_some_and(|it: &Salvage| !it.refilled.is_empty())
+            };
+            if (has_disks(parent) || has_disks(id)) && !node.is_child_of(above, id) {
+                return Err(RestoreError::Misfit(id));
+            }
             node.descend_from(above);
             let own_layout = self.salvage.get(&id).map(|it| &it.backup.group.layout);
             if own_layout.is_some_and(|it| it.has_given_up(LogId::Shard(id))) {

@@ -1,4 +1,6 @@
-//! The parts of a restore from the archive that touch a store or a disk. [`server::restore`] decides the rest.
+//! The parts of a restore that touch a store or a disk. [`server::restore`] decides the rest.
+
+mod disks;
 
 use std::{
     collections::BTreeMap,
@@ -13,6 +15,7 @@ use server::{Backup, Checkpoint, restore::Salvage};
 use wire::ShardId;
 use xxhash_rust::xxh3::xxh3_64;
 
+pub use self::disks::{StoppedDisk, refill};
 use crate::{
     DataDir, Failure,
     archive::{copies, vouchers},
@@ -58,6 +61,7 @@ pub fn salvage(
                 backup,
                 copies,
                 missing,
+                refilled: Vec::new(),
             });
         }
         // A store that is not mounted lacks everything, and may be back by now.
@@ -65,7 +69,8 @@ pub fn salvage(
         // An object that both backups name has not been swept, but lost.
         let explains = |later: &Backup| {
             let manifest = later.manifest().expect("it was read");
-            missing.iter().any(|it| manifest.checksum_of(*it).is_none())
+            // One that has no tag was made with the disks, and no stored one can take its place.
+            backup.tag.is_some() && missing.iter().any(|it| manifest.checksum_of(*it).is_none())
         };
         match backups::read(store, from, shard)?.filter(explains) {
             Some(later) => backup = later,
@@ -77,10 +82,17 @@ pub fn salvage(
                     backup,
                     copies,
                     missing,
+                    refilled: Vec::new(),
                 });
             }
         }
     }
+}
+
+/// So that no name is written twice.
+fn new_upload() -> u32 {
+    let now = host::time::date().duration_since(UNIX_EPOCH);
+    (xxh3_64(&now.unwrap_or_default().as_nanos().to_le_bytes()) as u32).max(1)
 }
 
 /// Has the store copy one shard's objects. It writes no name twice, since a request that seemed to fail may arrive
@@ -155,10 +167,7 @@ impl<'a> Copier<'a> {
             host::thread::sleep(Duration::from_millis(pause_ms));
             let mut copy = original;
             if self.is_resumed || pause_ms > 0 {
-                let now = host::time::date()
-                    .duration_since(UNIX_EPOCH)
-                    .unwrap_or_default();
-                copy.upload = (xxh3_64(&now.as_nanos().to_le_bytes()) as u32).max(1);
+                copy.upload = new_upload();
             }
             let copied = self.store.copy(&source, &copy.path(self.to, self.shard));
             why = match copied.and_then(|()| self.check(original, copy, checksum)) {

@@ -1,0 +1,170 @@
+//! Works out what a stopped server's replica of a shard would hold, had it applied its whole log.
+
+use std::{ops::Range, sync::Arc};
+
+use bytes::Bytes;
+use directory::{LogPosition, ManifestChange, Milestone, Segment};
+use keys::GroupTime;
+use replication::SavedLog;
+use wire::ShardId;
+
+use crate::{
+    Backup, Checkpoint, GroupRecord, Rank, decompress, is_readable_checkpoint,
+    shard::state::{Memtable, Stage, State, is_readable},
+};
+
+/// One disk's replica of a shard.
+pub struct Replayed {
+    /// The caller's number for that disk.
+    pub(super) disk: usize,
+    pub(super) group: Arc<GroupRecord>,
+    pub(super) state: State,
+    /// As of the log's end.
+    pub(super) checkpoint: Checkpoint,
+    /// No entry with a later position than this revokes or erases anything, or replaces a key.
+    pub(super) ended_nothing_after: GroupTime,
+    /// Of the checkpoint on the disk.
+    pub(super) checkpointed: Milestone,
+    /// The reports from here on are in `entries`.
+    pub(super) logged_from: GroupTime,
+    pub(super) entries: Vec<Drafted>,
+    /// The segments that it has listed since its checkpoint, with their positions.
+    pub(super) segments: Vec<(Segment, Range<GroupTime>)>,
+    /// The entries up to this one are known to be committed.
+    pub(super) commit: u64,
+    /// Of its last entry, even if that is one of Raft's own.
+    pub(super) last_term: u64,
+}
+
+/// An entry that a leader drafted, as it was applied.
+#[derive(Clone)]
+pub(super) struct Drafted {
+    pub at: Milestone,
+    pub time: GroupTime,
+    pub bytes: Bytes,
+}
+
+impl Replayed {
+    /// `None` if the replica has nothing, or is of a child that has yet to open.
+    pub fn new(
+        disk: usize,
+        shard: ShardId,
+        checkpoint: Option<Checkpoint>,
+        log: &SavedLog,
+        group: Arc<GroupRecord>,
+    ) -> Option<Self> {
+        let checkpoint = checkpoint.filter(is_readable_checkpoint);
+        let mut state = checkpoint.as_ref().map_or(State::new(shard), State::at);
+        let mut memtable = Memtable::new(shard, group.flush_bytes, checkpoint.as_ref());
+        let checkpoint = checkpoint.unwrap_or_default();
+        let (checkpointed, logged_from) =
+            (checkpoint.at.milestone(), state.timeline.last_flush_end());
+        let (mut segments, mut entries) = (local_segments(&state), Vec::new());
+        let (mut last_term, mut ended_nothing_after) = (checkpointed.term, state.time);
+        for entry in entries_after(checkpointed, log) {
+            last_term = entry.term;
+            let Some(proposal) = replication::proposal_in(entry) else {
+                continue;
+            };
+            if !decompress(proposal).is_some_and(|it| is_readable(&it)) {
+                break;
+            }
+            let (bytes, effects) = state.apply(proposal);
+            let (term, index, time) = (entry.term, entry.index, state.time);
+            let at = Milestone { term, index };
+            if effects.backups > 0 {
+                ended_nothing_after = time;
+            }
+            memtable.push(bytes.clone());
+            if memtable.ends_a_flush(&state, &effects) {
+                let flushes = state.flush(at).flushes().end;
+                memtable.flush(Checkpoint {
+                    flushes,
+                    ..Checkpoint::default()
+                });
+            }
+            if effects.compact {
+                let manifest = Arc::make_mut(&mut state.manifest);
+                manifest.apply(ManifestChange::CompactBefore(manifest.flushes()));
+            }
+            entries.push(Drafted { at, time, bytes });
+        }
+        segments.extend(local_segments(&state));
+        let is_placed = group.layout.shards.contains_key(&shard);
+        (is_placed && state.stage != Stage::Importing && state.time > GroupTime(0)).then(|| Self {
+            checkpoint: Checkpoint {
+                flushes: state.manifest.flushes(),
+                state: state.encode(),
+                ..memtable.as_if_flushed(checkpoint).make_quietly()
+            },
+            ended_nothing_after,
+            commit: log.hard_state.commit,
+            disk,
+            group,
+            state,
+            checkpointed,
+            logged_from,
+            entries,
+            segments,
+            last_term,
+        })
+    }
+
+    /// Its last entry that a leader drafted.
+    pub(super) fn last(&self) -> Milestone {
+        self.entries.last().map_or(self.checkpointed, |it| it.at)
+    }
+
+    /// Whether its log has that very entry. Logs that went on from one snapshot give out the same terms.
+    pub(super) fn logs(&self, at: Milestone, time: GroupTime) -> bool {
+        let place = self
+            .entries
+            .binary_search_by_key(&at.index, |it| it.at.index);
+        place.is_ok_and(|it| (self.entries[it].at, self.entries[it].time) == (at, time))
+    }
+
+    /// The backup that its leader would have made, but for the tag.
+    pub(super) fn as_backup(&self, shard: ShardId) -> Backup {
+        let Self { state, .. } = self;
+        Backup {
+            shard,
+            rank: Rank {
+                series: state.ledger.series_rank(),
+                position: LogPosition {
+                    generation: 0,
+                    term: self.last_term,
+                    index: self.last().index,
+                },
+                time: state.time,
+            },
+            date: state.calendar.date_of(state.time),
+            group: GroupRecord::clone(&self.group),
+            checkpoint: self.checkpoint.clone(),
+            tag: None,
+        }
+    }
+}
+
+/// A log that does not lead on from the checkpoint was about to be replaced.
+fn entries_after(checkpoint: Milestone, log: &SavedLog) -> &[replication::Entry] {
+    let covered = log
+        .entries
+        .partition_point(|it| it.index <= checkpoint.index);
+    let (before, after) = log.entries.split_at(covered);
+    let leads_on = before.last().is_none_or(|it| it.term == checkpoint.term)
+        && after
+            .first()
+            .is_some_and(|it| it.index == checkpoint.index + 1);
+    if leads_on { after } else { &[] }
+}
+
+pub(super) fn local_segments(state: &State) -> Vec<(Segment, Range<GroupTime>)> {
+    let (timeline, local) = (&state.timeline, state.manifest.local().iter());
+    let with_positions = |it: &Segment| {
+        (
+            *it,
+            timeline.start_of(it.id.first)..timeline.end_of(it.id.last),
+        )
+    };
+    local.map(with_positions).collect()
+}

@@ -1,0 +1,264 @@
+//! Makes one state of a shard from its backup and its replicas on stopped servers' disks.
+//!
+//! One source is the *base*. The others are its ancestors, or have *forked* from it, as when snapshots ran on unnoticed.
+//! A fork gives its revocations and erasures, and its dates count as lost. So the choice between two forks decides which
+//! reports are kept, and never whether an answer is right. See journal/every-restore-a-new-group.md.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+};
+
+use bytes::Bytes;
+use directory::{Cut, Segment, Stretch};
+use keys::GroupTime;
+use wire::{SessionId, ShardId};
+
+use super::replay::{Drafted, Replayed, local_segments};
+use crate::{Backup, GroupRecord, shard::state::State};
+
+/// What the disks can give of the reports that a base has not archived.
+#[derive(Default)]
+pub struct Refill {
+    /// The segments to be written again, each with its positions.
+    pub wanted: Vec<(Segment, Range<GroupTime>)>,
+    pub holdings: Vec<Holding>,
+    /// The sessions that another source has ended. They are to be revoked in whichever shard has them now.
+    pub ended: Vec<SessionId>,
+}
+
+/// All of the base's reports at some positions, but for erased ones.
+pub struct Holding {
+    pub positions: Range<GroupTime>,
+    pub place: Place,
+}
+
+pub enum Place {
+    /// As that disk lists it. Its pieces may be on others.
+    Segment {
+        disk: usize,
+        segment: Segment,
+    },
+    Log(Vec<Bytes>),
+}
+
+/// `None` if there is no source.
+pub fn merge(
+    shard: ShardId,
+    backup: Option<Backup>,
+    replicas: &[Replayed],
+) -> Option<(Backup, Refill)> {
+    let stored = backup.map(|it| (State::at(&it.checkpoint), it));
+    let chosen = best_of(replicas)
+        .filter(|disk| (stored.iter()).all(|(state, it)| goes_on_from(disk, state, it)));
+    let mut base = match chosen {
+        Some(disk) => disk.as_backup(shard),
+        None => stored.as_ref()?.1.clone(),
+    };
+    let state = State::at(&base.checkpoint);
+    let mut restored = super::read(&base);
+
+    let mut ended = Vec::new();
+    let others = replicas.iter().map(|it| {
+        (
+            &it.state,
+            &*it.group,
+            &it.checkpoint,
+            it.ended_nothing_after,
+        )
+    });
+    // Only a backup is tagged, so no disk may undo what that has ended.
+    let outdone = stored.iter().filter(|_| chosen.is_some());
+    let outdone =
+        outdone.map(|(state, it)| (state, &it.group, &it.checkpoint, GroupTime(u64::MAX)));
+    for (theirs, group, sessions, ended_nothing_after) in others.chain(outdone) {
+        // The root key has accepted the loss of an earlier stretch, whose endings have been repeated since.
+        if stretch(theirs, group) < stretch(&state, &base.group) {
+            continue;
+        }
+        let forked_at = parting(theirs, &state).filter(|it| *it <= theirs.time);
+        // Most forks are only a few entries that were never committed. The base may since have ended an older revocation.
+        if ended_nothing_after >= forked_at.unwrap_or(GroupTime(u64::MAX)) {
+            ended.extend(restored.take_endings_of(theirs, sessions));
+        }
+        forked_at.inspect(|at| restored.lose_the_dates_at(theirs, *at..after(theirs.time)));
+    }
+    restored.doubt_every_blackout();
+
+    let mut holdings = Vec::new();
+    let mut ends = BTreeSet::new();
+    for replica in replicas {
+        let end = match chosen.is_some_and(|it| it.disk == replica.disk) {
+            true => after(state.time),
+            false => end_of_agreement(replica, (&state, &base), chosen, replicas),
+        };
+        ends.insert(end);
+        holdings.extend(holdings_of(replica, end));
+    }
+    let until = ends.last().copied().unwrap_or_default();
+    if chosen.is_none() && (1..state.timeline.end.0).contains(&until.0) {
+        // Snapshots of a running group may end within a millisecond.
+        restored.lose_the_dates_at(&state, GroupTime(until.0 - 1)..until);
+    }
+    (base.checkpoint, base.tag) = (restored.end_segments_at(&ends), None);
+    let mut wanted = local_segments(&State::at(&base.checkpoint));
+    wanted.retain(|(_, positions)| positions.end <= until);
+    for replica in replicas {
+        let log_number = |it: &GroupRecord| it.layout.shards.get(&shard).map(|it| it.log_number);
+        if log_number(&replica.group) == log_number(&base.group)
+            && replica.group.recency() > base.group.recency()
+        {
+            base.group = GroupRecord::clone(&replica.group);
+        }
+    }
+    Some((
+        base,
+        Refill {
+            wanted,
+            holdings,
+            ended,
+        },
+    ))
+}
+
+fn stretch(state: &State, group: &GroupRecord) -> Stretch {
+    (
+        group.signed.history_rank(),
+        state.ledger.unsafe_recoveries(),
+    )
+}
+
+fn after(time: GroupTime) -> GroupTime {
+    GroupTime(time.0 + 1)
+}
+
+/// The one that Raft would elect. But snapshots that serve nobody still hold elections, so a log that is only the start
+/// of another is left out first, whatever its term.
+fn best_of(replicas: &[Replayed]) -> Option<&Replayed> {
+    let stretch = |it: &Replayed| stretch(&it.state, &it.group);
+    let is_start_of = |short: &Replayed, long: &Replayed| {
+        let last = short.last();
+        stretch(short) <= stretch(long)
+            && last.index < long.last().index
+            && (last.index <= long.checkpointed.index || long.logs(last, short.state.time))
+    };
+    (replicas.iter())
+        .filter(|it| !replicas.iter().any(|other| is_start_of(it, other)))
+        .max_by_key(|it| (stretch(it), it.last_term, it.last().index))
+}
+
+/// Whether a disk has all that the backup has, or the root key has accepted the loss of that.
+fn goes_on_from(disk: &Replayed, stored: &State, backup: &Backup) -> bool {
+    let order = stretch(&disk.state, &disk.group).cmp(&stretch(stored, &backup.group));
+    let has_it_all = disk.last().index > backup.rank.position.index
+        && disk.last_term >= backup.rank.position.term
+        && parting(&disk.state, stored).is_none_or(|it| stored.time < it);
+    order.is_gt() || order.is_eq() && has_it_all
+}
+
+/// The first position at which two logs may differ, apart from entries that were never committed. Logs part only where
+/// every server has stopped, or at a cut, and each remembers both. `None` if they have had just the same of those.
+fn parting(a: &State, b: &State) -> Option<GroupTime> {
+    if a.ledger.log_number != b.ledger.log_number {
+        return Some(GroupTime(0));
+    }
+    let only_in = |ours: &State, theirs: &State| {
+        let is_theirs = |it: &Cut| {
+            (theirs.manifest.cuts.iter())
+                .any(|other| (other.at, other.recovery) == (it.at, it.recovery))
+        };
+        (ours.manifest.cuts.iter())
+            .find(|it| !is_theirs(it))
+            .map(|it| it.end)
+    };
+    let partings = [
+        only_in(a, b),
+        only_in(b, a),
+        a.calendar.parting(&b.calendar),
+    ];
+    partings.into_iter().flatten().min()
+}
+
+/// The replica has just the base's reports before this position.
+fn end_of_agreement(
+    replica: &Replayed,
+    (state, base): (&State, &Backup),
+    chosen: Option<&Replayed>,
+    replicas: &[Replayed],
+) -> GroupTime {
+    let limit = parting(&replica.state, state)
+        .unwrap_or(GroupTime(u64::MAX))
+        .min(after(state.time));
+    let ends_an_era =
+        |time| time == state.time || state.calendar.blackouts().iter().any(|it| it.start == time);
+    let is_in_the_base = |&&Drafted { at, time, .. }: &&Drafted| {
+        time < limit
+            && (at.term == base.rank.position.term && at.index <= base.rank.position.index
+                || ends_an_era(time)
+                || (replicas.iter()).any(|it| at.index <= it.commit && it.logs(at, time))
+                || chosen.is_some_and(|it| it.logs(at, time)))
+    };
+    let end = replica.entries.iter().rfind(is_in_the_base).map(|last| {
+        let is_in_its_millisecond =
+            |it: &Drafted| it.time == last.time && it.at.index > last.at.index;
+        let is_split = (replicas.iter()).any(|it| it.entries.iter().any(is_in_its_millisecond));
+        if is_split {
+            last.time
+        } else {
+            after(last.time)
+        }
+    });
+    end.unwrap_or_default().max(replica.logged_from).min(limit)
+}
+
+fn holdings_of(replica: &Replayed, end: GroupTime) -> impl Iterator<Item = Holding> {
+    let agreed = replica
+        .segments
+        .iter()
+        .filter(move |(_, positions)| positions.end <= end);
+    let segments = agreed.map(|(segment, positions)| Holding {
+        positions: positions.clone(),
+        place: Place::Segment {
+            disk: replica.disk,
+            segment: *segment,
+        },
+    });
+    let entries = replica.entries.iter().take_while(|it| it.time < end);
+    segments.chain([Holding {
+        positions: replica.logged_from..end,
+        place: Place::Log(entries.map(|it| it.bytes.clone()).collect()),
+    }])
+}
+
+impl Refill {
+    /// Opens enough holdings to cover `positions`, in order. `None` if those that open leave a gap.
+    pub fn cover<T>(
+        &self,
+        positions: &Range<GroupTime>,
+        mut open: impl FnMut(&Holding) -> Option<T>,
+    ) -> Option<Vec<T>> {
+        let (mut from, mut opened) = (positions.start, Vec::new());
+        while from < positions.end {
+            let mut fitting = Vec::from_iter(
+                self.holdings
+                    .iter()
+                    .filter(|it| it.positions.contains(&from)),
+            );
+            fitting.sort_by_key(|it| std::cmp::Reverse(it.positions.end.min(positions.end)));
+            let (end, next) = fitting
+                .into_iter()
+                .find_map(|it| Some((it.positions.end, open(it)?)))?;
+            opened.push(next);
+            from = end;
+        }
+        Some(opened)
+    }
+}
+
+/// The sequence numbers of each session's reports that belong in a refilled segment of `base`.
+pub fn numbers_kept(base: &Backup) -> BTreeMap<SessionId, Range<u64>> {
+    let manifest = base.manifest().expect("it was read");
+    let kept =
+        |(id, position): (_, wire::Position)| (id, manifest.erasures.below(id)..position.next);
+    crate::positions_at(&base.checkpoint).map(kept).collect()
+}

@@ -1,0 +1,242 @@
+//! Reads stopped servers' data directories as sources of a restore. Nothing in them is changed.
+
+use std::{
+    collections::BTreeMap,
+    convert::Infallible,
+    ops::{ControlFlow, Range},
+    path::{Path, PathBuf},
+    sync::Arc,
+};
+
+use archive::{Error, Store};
+use bytes::Bytes;
+use directory::{
+    Description, Durable, Holders, LogId, PARTS, Piece, PieceId, Pieces, Segment, ServerId,
+};
+use host::fs::File;
+use keys::GroupTime;
+use segments::{CheckedPiece, FIRST_KEY, Part, Source, Writer};
+use server::{
+    Backup, GroupRecord, SavedDirectory, reports_in,
+    restore::{Holding, Place, Refill, Replayed, numbers_kept},
+};
+use wire::{SessionId, ShardId};
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::{
+    Failure, OpenError,
+    disk::{checkpoint_files, checksummed, data_dir},
+    log::Log,
+    pieces::flush::for_history,
+};
+
+/// The data directory of a server that is not running. No server can start on it while this lives.
+pub struct StoppedDisk {
+    pub path: PathBuf,
+    pub group: u64,
+    pub server: ServerId,
+    /// `None` if its file is missing or damaged.
+    pub record: Option<Arc<GroupRecord>>,
+    /// The last that it knows of.
+    pub cure: keys::SeriesRank,
+    _lock: File,
+}
+
+impl StoppedDisk {
+    pub fn open(path: &Path) -> Result<Self, OpenError> {
+        let lock = data_dir::lock_for_reading(path)?;
+        let (group, server) =
+            data_dir::owner_of(path)?.ok_or_else(|| OpenError::NotADataDir(path.to_owned()))?;
+        let saved = checksummed::peek::<SavedDirectory>(&path.join(data_dir::DIRECTORY_FILE));
+        let saved =
+            saved.filter(|it| it.directory.group == group && it.directory.layout.is_well_formed());
+        Ok(Self {
+            path: path.to_owned(),
+            group,
+            server,
+            cure: saved
+                .as_ref()
+                .map(|it| it.directory.cure())
+                .unwrap_or_default(),
+            record: saved.map(|it| Arc::new(GroupRecord::of(&it.directory))),
+            _lock: lock,
+        })
+    }
+
+    /// Its replicas, as disk `number`. `record` stands in for its own. A log that cannot be read is left out, and
+    /// `on_damage` is told why.
+    pub fn replay(
+        &self,
+        number: usize,
+        record: &Arc<GroupRecord>,
+        on_damage: impl FnOnce(Failure),
+    ) -> Result<Vec<(ShardId, Replayed)>, Failure> {
+        let logs = Log::peek(&data_dir::log_folder(&self.path)).map_err(on_damage);
+        let mut logs = BTreeMap::from_iter(logs.unwrap_or_default());
+        for log in data_dir::replica_folders(&self.path)? {
+            logs.entry(log).or_default();
+        }
+        let replay = |(log, saved)| {
+            let LogId::Shard(shard) = log else {
+                return None;
+            };
+            let checkpoint = checkpoint_files::peek(&self.folder_of(shard));
+            let record = self.record.as_ref().unwrap_or(record).clone();
+            Some((
+                shard,
+                Replayed::new(number, shard, checkpoint, &saved, record)?,
+            ))
+        };
+        Ok(logs.into_iter().filter_map(replay).collect())
+    }
+
+    fn folder_of(&self, shard: ShardId) -> PathBuf {
+        data_dir::replica_folder(&self.path, LogId::Shard(shard))
+    }
+}
+
+/// Writes the segments that `refill` wants as objects of the group `to`, and reads each back. Returns them as they are
+/// to be listed. A part that the disks do not have is listed as lost. `progress` is told of each object's length.
+pub fn refill(
+    (store, to): (&Store, u64),
+    base: &Backup,
+    refill: &Refill,
+    disks: &[StoppedDisk],
+    progress: impl Fn(u64),
+) -> Result<Vec<Segment>, Error> {
+    let (shard, manifest) = (base.shard, base.manifest().expect("it was read"));
+    let reader = Reader {
+        shard,
+        disks,
+        kept: numbers_kept(base),
+    };
+    let write = |(listed, positions): &(Segment, Range<GroupTime>)| {
+        let (mut segment, mut checksums) = (*listed, [0; PARTS]);
+        let mut parts = [Description::default(); PARTS];
+        segment.id.purged = manifest
+            .erasures
+            .to_purge_from(segment.id.first)
+            .max(segment.id.purged);
+        segment.uploads = [super::new_upload(); PARTS];
+        // The new group names its own, and no server holds any of an archived segment.
+        let holders = Holders::among([ServerId(0); _], Default::default(), None);
+        segment.durable = Some(Durable { parts, holders });
+        for piece in (Pieces::PARTS - listed.lost).iter() {
+            let id = PieceId {
+                segment: segment.id,
+                piece,
+            };
+            let inputs = refill.cover(positions, |it| reader.open(it, id));
+            let Some((bytes, description)) =
+                inputs.and_then(|it| reader.merge(&it, positions, id).ok())
+            else {
+                segment.lost = segment.lost | piece.into();
+                continue;
+            };
+            (parts[piece.index()], checksums[piece.index()]) = (description, xxh3_64(&bytes));
+            segment.durable = Some(Durable { parts, holders });
+            let (object, length) = segment.object(piece).expect("it is not lost");
+            upload(store, &object.path(to, shard), &bytes)?;
+            progress(length);
+        }
+        segment.archived = Some(checksums);
+        Ok(segment)
+    };
+    refill.wanted.iter().map(write).collect()
+}
+
+fn upload(store: &Store, path: &str, bytes: &[u8]) -> Result<(), Error> {
+    let mut upload = store.upload(path);
+    upload.write(bytes)?;
+    upload.finish()?;
+    if store.checksum(path, drop)? != xxh3_64(bytes) {
+        store.delete(path)?;
+        return Err(Error::Unavailable(format!("it garbled {path}")));
+    }
+    Ok(())
+}
+
+struct Reader<'a> {
+    shard: ShardId,
+    disks: &'a [StoppedDisk],
+    kept: BTreeMap<SessionId, Range<u64>>,
+}
+
+impl Reader<'_> {
+    /// One part of a holding, for the making of `output`. Every byte of it has been checked.
+    fn open(&self, holding: &Holding, output: PieceId) -> Option<Part<'static>> {
+        let piece = output.piece;
+        let (source, id) = match &holding.place {
+            Place::Log(entries) => (self.encode(entries, output).ok()?, output),
+            Place::Segment { segment, .. } if segment.lost.contains(piece) => return None,
+            Place::Segment { disk, segment } => {
+                let id = PieceId {
+                    segment: segment.id,
+                    piece,
+                };
+                let source = match segment.durable {
+                    Some(Durable { parts, .. }) => {
+                        self.find(id, &parts).or_else(|| self.derive(id, &parts))?
+                    }
+                    // With no fingerprint, another disk's file of that name might be of a fork.
+                    None => self.checked(&self.disks[*disk], id)?.0,
+                };
+                (source, id)
+            }
+        };
+        Part::open(source, self.shard, id).ok()
+    }
+
+    fn checked(&self, disk: &StoppedDisk, id: PieceId) -> Option<(Source<'static>, Description)> {
+        let source = || segments::source_in(&disk.folder_of(self.shard), id).ok();
+        let piece = CheckedPiece::open(source()?, self.shard, id).ok()?;
+        piece.verify(&mut |_| Ok(())).ok()?;
+        Some((source()?, piece.description()))
+    }
+
+    fn find(&self, id: PieceId, parts: &[Description; PARTS]) -> Option<Source<'static>> {
+        let mut found = self.disks.iter().filter_map(|disk| self.checked(disk, id));
+        Some(found.find(|it| it.1 == id.piece.description(parts))?.0)
+    }
+
+    fn derive(&self, id: PieceId, parts: &[Description; PARTS]) -> Option<Source<'static>> {
+        let others = (Pieces::ALL - id.piece.into()).iter();
+        let found =
+            others.filter_map(|piece| Some((piece, self.find(PieceId { piece, ..id }, parts)?)));
+        let known = Vec::from_iter(found.take(PARTS)).try_into().ok()?;
+        Some(segments::derive(self.shard, id, parts, known, false))
+    }
+
+    fn encode(&self, entries: &[Bytes], id: PieceId) -> Result<Source<'static>, segments::Error> {
+        let reports = entries.iter().flat_map(|it| reports_in(it));
+        let mut reports = Vec::from_iter(reports.filter(|it| Piece::of(it.session) == id.piece));
+        reports.sort_unstable_by_key(|it| it.key());
+        let mut writer = Writer::new(Vec::new(), Path::new(""))?;
+        for report in reports {
+            writer.push(for_history(report))?;
+        }
+        Ok(Box::new(Bytes::from(writer.finish(self.shard, id)?.0)))
+    }
+
+    /// The inputs are in order of position, and may overlap.
+    fn merge(
+        &self,
+        inputs: &[Part<'_>],
+        positions: &Range<GroupTime>,
+        id: PieceId,
+    ) -> Result<(Vec<u8>, Description), segments::Error> {
+        let (mut writer, mut last) = (Writer::new(Vec::new(), Path::new(""))?, None);
+        let ControlFlow::Continue(()) = segments::interleave(inputs, FIRST_KEY, |report| {
+            let key = Some((report.session, report.seq));
+            if key > last
+                && positions.contains(&GroupTime(report.position_ms))
+                && (self.kept.get(&report.session)).is_some_and(|it| it.contains(&report.seq))
+            {
+                last = key;
+                writer.push(report)?;
+            }
+            Ok(ControlFlow::<Infallible>::Continue(()))
+        })?;
+        Ok(writer.finish(self.shard, id)?)
+    }
+}

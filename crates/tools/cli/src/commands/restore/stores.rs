@@ -1,0 +1,171 @@
+//! Reads the backups in a restore's stores, and refuses stores that a later one has outdated.
+
+use std::{
+    collections::BTreeMap,
+    fs,
+    path::{Path, PathBuf},
+};
+
+use anyhow::{Context, bail, ensure};
+use archive::Store;
+use server::Backup;
+use storage::{
+    backups,
+    ownership::{End, Move},
+};
+use wire::ShardId;
+
+use super::for_each;
+use crate::text;
+
+/// One region's store.
+pub(super) struct Source {
+    pub url: String,
+    pub store: Store,
+    pub credentials: Option<String>,
+}
+
+impl Source {
+    /// `credentials` is a file like archive.env. Without one, they come from the environment.
+    pub fn open(url: String, credentials: Option<&PathBuf>) -> anyhow::Result<Self> {
+        let read = |file: &PathBuf| {
+            fs::read_to_string(file).with_context(|| format!("cannot read {}", file.display()))
+        };
+        Ok(Self {
+            store: Store::new(&url, credentials.map_or(Path::new(""), |it| it))?,
+            credentials: (credentials.map(read).transpose()?)
+                .or_else(archive::credentials_in_environment),
+            url,
+        })
+    }
+
+    /// A folder that is not mounted, or the wrong bucket, looks like a store that has nothing.
+    fn check_is_there(&self, group: u64) -> anyhow::Result<()> {
+        let found = self.store.ping(group, storage::restore::PING_TIMEOUT);
+        found.with_context(|| {
+            format!(
+                "cannot use {}. Run this again once it is back. If it is lost for good, give --from only for the others, \
+                 and if it is a whole copy that lacks only its marker, make an empty file of that name",
+                self.url
+            )
+        })
+    }
+}
+
+/// Each shard's latest backup, and the source that has it.
+pub(super) fn read_backups<'a>(
+    sources: &'a [Source],
+    group: u64,
+    roots: &directory::Roots,
+) -> anyhow::Result<BTreeMap<ShardId, (Backup, &'a Source)>> {
+    let mut listed = Vec::new();
+    // Twice, since a store may be away for a listing, and back when it is checked.
+    for source in sources.iter().chain(sources) {
+        let latest = backups::latest(&source.store, group).with_context(|| source.url.clone())?;
+        source.check_is_there(group)?;
+        listed.extend(
+            latest
+                .into_iter()
+                .map(|(shard, rank)| (rank, shard, source)),
+        );
+    }
+    // A store that the group has left may still have an earlier one.
+    listed.sort_by_key(|(rank, ..)| *rank);
+    let listed = BTreeMap::from_iter(listed.into_iter().map(|(_, shard, source)| (shard, source)));
+    let found = for_each(listed, |shard, source| {
+        let backup = backups::read(&source.store, group, shard)?;
+        Ok((backup.context("its backup has just been deleted")?, source))
+    })?;
+    check_none_was_left(sources, group, roots, &found)?;
+    check_none_is_a_mere_copy(sources, group, roots, &found)?;
+    sources.iter().try_for_each(|it| it.check_is_there(group))?;
+    Ok(found)
+}
+
+/// The backups in a store that the group has left lack every later revocation and erasure.
+fn check_none_was_left(
+    sources: &[Source],
+    group: u64,
+    roots: &directory::Roots,
+    found: &BTreeMap<ShardId, (Backup, &Source)>,
+) -> anyhow::Result<()> {
+    let backups = found.values().map(|(backup, _)| backup);
+    let is_complete =
+        !found.is_empty() && server::restore::roots_without_backup(backups).is_empty();
+    for Source { url, store, .. } in sources {
+        let Some(note) = Move::read(store, End::Left, group, roots).with_context(|| url.clone())?
+        else {
+            continue;
+        };
+        let taken = found.values().filter(|(_, source)| source.url == *url);
+        let taken = Vec::from_iter(taken.map(|(backup, _)| backup));
+        let next = sources.iter().find(|it| it.url == note.other);
+        let is_followed = next.is_some();
+        // A store that was left before its first backup must still send the operator to the next.
+        let is_beside_the_point =
+            taken.is_empty() && (note.other.is_empty() || is_complete || is_followed);
+        // The next store may not have a later backup of every shard, and then these are the latest.
+        let was_restored = taken.iter().any(|it| note.is_from_a_later_history_than(it));
+        if is_beside_the_point
+            || was_restored && is_followed
+            || taken.iter().any(|it| note.is_before(it))
+        {
+            continue;
+        }
+        // The next store began as a copy, and lacks whatever was backed up here between that and the move.
+        if let Some(next) = next {
+            let copied = backups::latest(&next.store, group).with_context(|| next.url.clone())?;
+            if (taken.iter()).all(|it| copied.contains_key(&it.shard.prefix().root())) {
+                continue;
+            }
+        }
+        let out_of_date = |went: &str| {
+            format!(
+                "the backups in {url} are out of date, since the group then {went}. If there are no later ones, delete \
+                 {} there, and afterwards repeat every later revocation and erasure",
+                End::Left.path(group)
+            )
+        };
+        match note.other.as_str() {
+            "" => bail!(out_of_date("turned its archive off")),
+            to if was_restored => bail!(out_of_date(&format!(
+                "was restored in place and went on with {to}, which you should check and give as --from too"
+            ))),
+            to => bail!(out_of_date(&format!(
+                "moved to {to}, which you should check and give as --from, together with --from {url}"
+            ))),
+        }
+    }
+    Ok(())
+}
+
+/// A store begins as a copy of the last, and lacks what was backed up there while it was being copied.
+fn check_none_is_a_mere_copy(
+    sources: &[Source],
+    group: u64,
+    roots: &directory::Roots,
+    found: &BTreeMap<ShardId, (Backup, &Source)>,
+) -> anyhow::Result<()> {
+    let latest = server::restore::latest(found.values().map(|(backup, _)| backup));
+    let is_listed = |shard| latest.is_some_and(|it| it.group.layout.shards.contains_key(shard));
+    for Source { url, store, .. } in sources {
+        let note = Move::read(store, End::Arrived, group, roots).with_context(|| url.clone())?;
+        let Some(note) = note.filter(|note| sources.iter().all(|it| it.url != note.other)) else {
+            continue;
+        };
+        let copied = found.iter().filter(|(shard, (backup, source))| {
+            source.url == *url && is_listed(shard) && !note.is_before(backup)
+        });
+        let copied = Vec::from_iter(copied.map(|(shard, _)| shard));
+        ensure!(
+            copied.is_empty(),
+            "the backups of shards {} in {url} were only copied there, so they may lack revocations and erasures. Check \
+                 {from}, which the group moved from, and give --from {from} too. If that is gone for good, delete {} in \
+                 {url}, and afterwards repeat every revocation and erasure since the copy was begun",
+            text::list(copied),
+            End::Arrived.path(group),
+            from = note.other,
+        );
+    }
+    Ok(())
+}

@@ -1,0 +1,319 @@
+//! Reads every source of a restore once, and decides what each shard goes on from. It changes nothing.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    path::Path,
+    sync::Arc,
+};
+
+use anyhow::{Context, bail, ensure};
+use authority::{OldAuthority, OldGroup, Paths};
+use directory::{Archive, Region};
+use server::{
+    Backup, GroupRecord,
+    restore::{self, Refill},
+};
+use storage::{OpenError, backups, restore::StoppedDisk};
+use wire::ShardId;
+
+use super::{
+    Restore, date, for_each,
+    stores::{Source, read_backups},
+    tags::Tags,
+};
+use crate::text;
+
+pub(super) struct Survey<'a> {
+    /// The latest of the lost group's, with all that its root signed for any source.
+    pub record: GroupRecord,
+    pub shards: BTreeMap<ShardId, Base<'a>>,
+    /// The new group uses the stores that the operator has named, and never one that only a source does.
+    pub stores: BTreeMap<Region, &'a Source>,
+    pub disks: Vec<StoppedDisk>,
+    /// The shards that a store has a backup of.
+    pub backed_up: BTreeSet<ShardId>,
+    pub tags: Tags,
+}
+
+/// What one shard goes on from.
+pub(super) struct Base<'a> {
+    pub backup: Backup,
+    /// `None` if no disk has the shard.
+    pub refill: Option<Refill>,
+    pub store: &'a Source,
+}
+
+impl<'a> Survey<'a> {
+    pub fn take(
+        args: &Restore,
+        (old, old_dir): (&OldAuthority, &Path),
+        sources: &'a [Source],
+        new_stores: &'a [(Region, Source)],
+    ) -> anyhow::Result<Self> {
+        let disks = open_disks(args)?;
+        let group = choose_group(args, old, sources, &disks)?;
+        let mut found = read_backups(sources, group, &old.roots())?;
+        let on_disks = Vec::from_iter(disks.iter().filter_map(|it| it.record.as_deref()));
+        let records = (found.values().map(|(it, _)| &it.group)).chain(on_disks.iter().copied());
+        let mut record = (records.max_by_key(|it| it.recency()).cloned()).with_context(|| {
+            format!("there is no backup of group {group:016x} there, and no disk has its directory")
+        })?;
+        for it in on_disks.iter().copied().chain([&record]) {
+            ensure!(
+                old.is_of(&old_group(it)),
+                "group {group:016x} does not have the root key in {}",
+                old_dir.display()
+            );
+        }
+
+        let mut tags = Tags {
+            group,
+            roots: old.roots(),
+            cure: (disks.iter().map(|it| it.cure)).fold(old.cure(group)?, Ord::max),
+            trusts_earlier: args.trust_earlier_backups,
+        };
+        tags.check(found.values().map(|(backup, _)| backup))?;
+        // A lost history's are never replaced, and a thief's must have no say in which shards are lost.
+        found.retain(|shard, (it, _)| {
+            record.layout.shards.contains_key(shard)
+                || !tags.has_ended(it)
+                || record.key.rank() < tags.cure
+        });
+        tags.check_none_has_ended(found.values().map(|(backup, _)| backup))?;
+        // These spread from server to server, so the latest directory need not have them all.
+        for it in on_disks
+            .into_iter()
+            .chain(found.values().map(|(it, _)| &it.group))
+        {
+            record.signed.merge(&it.signed);
+            record.blocked_names.merge(&it.blocked_names);
+        }
+
+        let mut removed = BTreeSet::from_iter(Paths::new(old_dir).read_plan()?.retired());
+        removed.extend(&record.layout.removed);
+        let suspect = BTreeSet::from_iter(
+            disks
+                .iter()
+                .map(|it| it.server)
+                .filter(|it| removed.contains(it)),
+        );
+        ensure!(
+            suspect.is_empty() || args.trust_removed_disks,
+            "the group had removed {}, and nothing can check what a disk says. Leave out any disk that a thief may have had, \
+             and for the others give --trust-removed-disks",
+            text::servers(&Vec::from_iter(suspect))
+        );
+        let mut replicas = replay(&disks, &record)?;
+        let shards = BTreeSet::from_iter(found.keys().chain(replicas.keys()).copied());
+        let inputs = shards.into_iter().map(|id| {
+            let backup = found.get(&id).map(|it| it.0.clone());
+            (id, (backup, replicas.remove(&id)))
+        });
+        let mut bases = for_each(inputs.collect(), |id, (backup, replicas)| {
+            match replicas {
+                Some(replicas) => {
+                    restore::merge(id, backup, &replicas).map(|(it, refill)| (it, Some(refill)))
+                }
+                None => backup.map(|it| (it, None)),
+            }
+            .context("it has no source")
+        })?;
+        ensure!(
+            !bases.is_empty(),
+            "neither the disks nor the stores have any shard of group {group:016x}"
+        );
+        server::pedigree::retain_present(&mut bases, |(backup, _)| backup);
+        found.retain(|id, _| bases.contains_key(id));
+
+        let mut stores = stores_by_region(&found, sources, &record)?;
+        let forgotten = (record.archive.iter().flat_map(Archive::stores))
+            .filter(|it| !stores.contains_key(&it.0));
+        let in_use = record.layout.regions_in_use();
+        let forgotten = Vec::from_iter(
+            forgotten
+                .filter(|it| in_use.contains(&&it.0))
+                .map(|it| it.1.escape_debug()),
+        );
+        ensure!(
+            forgotten.is_empty() || disks.is_empty() || args.store_is_lost,
+            "the group kept its archive in {}, which has its older reports, and may have later revocations and erasures \
+             than the disks. Check that, and give it as --from. If it is lost for good, give --store-is-lost",
+            text::list(&forgotten)
+        );
+        for (region, store) in new_stores {
+            ensure!(
+                stores.insert(region.clone(), store).is_none(),
+                "{region} goes on with the store that it has, so give it no --to"
+            );
+        }
+        let with_its_store = |(id, (backup, refill))| {
+            let region = region_of(&backup)?;
+            let store = *stores.get(region).with_context(|| {
+                let named = region.0.as_ref().map_or(String::new(), |it| format!("{it}="));
+                format!(
+                    "the disks' reports go into the new group's archive, so give it a store, as --to {named}URL. That may \
+                     be a folder that all its servers share"
+                )
+            })?;
+            anyhow::Ok((
+                id,
+                Base {
+                    backup,
+                    refill,
+                    store,
+                },
+            ))
+        };
+        Ok(Self {
+            shards: bases
+                .into_iter()
+                .map(with_its_store)
+                .collect::<Result<_, _>>()?,
+            backed_up: found.into_keys().collect(),
+            record,
+            stores,
+            disks,
+            tags,
+        })
+    }
+
+    pub fn backups(&self) -> impl Iterator<Item = &Backup> + Clone {
+        self.shards.values().map(|it| &it.backup)
+    }
+}
+
+pub(super) fn old_group(record: &GroupRecord) -> OldGroup<'_> {
+    OldGroup {
+        id: record.id,
+        roots: (record.root, record.successor),
+        signed: &record.signed,
+    }
+}
+
+fn open_disks(args: &Restore) -> anyhow::Result<Vec<StoppedDisk>> {
+    let open = |path: &std::path::PathBuf| {
+        let disk = StoppedDisk::open(path).map_err(|error| match error {
+            OpenError::InUse(_) => anyhow::anyhow!(
+                "a server is running on {}; stop it, or give a copy",
+                path.display()
+            ),
+            error => error.into(),
+        })?;
+        ensure!(
+            !(disk.record.iter()).any(|it| it.signed.is_a_rehearsal()),
+            "{} has been used for a rehearsal in place; give the copy that it was made from",
+            path.display()
+        );
+        Ok(disk)
+    };
+    args.disk.iter().map(open).collect()
+}
+
+fn replay(
+    disks: &[StoppedDisk],
+    record: &GroupRecord,
+) -> anyhow::Result<BTreeMap<ShardId, Vec<restore::Replayed>>> {
+    let (record, mut replicas) = (Arc::new(record.clone()), BTreeMap::<_, Vec<_>>::new());
+    let replayed = super::in_parallel(
+        super::DISK_TASKS_AT_ONCE,
+        disks.iter().enumerate().collect(),
+        |number, disk| {
+            let path = disk.path.display();
+            let warn = |why| eprintln!("going on without the log in {path}: {why}");
+            (disk.replay(number, &record, warn))
+                .with_context(|| format!("cannot read {path}; mend it, or leave it out"))
+        },
+    )?;
+    for (shard, replica) in replayed.into_values().flatten() {
+        replicas.entry(shard).or_default().push(replica);
+    }
+    Ok(replicas)
+}
+
+/// The one group among the sources that has this root key. One that was restored from it has that too, and knows of later
+/// revocations, so of several the operator must choose.
+fn choose_group(
+    args: &Restore,
+    old: &OldAuthority,
+    sources: &[Source],
+    disks: &[StoppedDisk],
+) -> anyhow::Result<u64> {
+    let mut found = BTreeMap::from_iter(
+        disks
+            .iter()
+            .map(|it| (it.group, format!("on {}", it.path.display()))),
+    );
+    let group = match args.group {
+        Some(group) => group,
+        None => {
+            for Source { url, store, .. } in sources {
+                for group in backups::groups(store).with_context(|| url.clone())? {
+                    // Another group's backup may be of a version that we cannot read.
+                    let mut readable = (backups::latest(store, group)?.into_keys())
+                        .filter_map(|shard| backups::read(store, group, shard).ok()?);
+                    if let Some(backup) = readable
+                        .next()
+                        .filter(|it| old.is_of(&old_group(&it.group)))
+                    {
+                        found.insert(group, format!("backed up at {}", date(backup.date)));
+                    }
+                }
+            }
+            match Vec::from_iter(found.keys())[..] {
+                [&only] => only,
+                [] => bail!(
+                    "no group with this root key has a backup there; check --from and --old-dir, and that nobody has altered the backups"
+                ),
+                _ => bail!(
+                    "several groups there have this root key, so choose one with --group: {}",
+                    text::list(found.iter().map(|(id, how)| format!("{id:016x} ({how})")))
+                ),
+            }
+        }
+    };
+    match disks.iter().find(|it| it.group != group) {
+        Some(it) => bail!(
+            "{} is a disk of group {:016x}, and not of {group:016x}",
+            it.path.display(),
+            it.group
+        ),
+        None => Ok(group),
+    }
+}
+
+fn region_of(backup: &Backup) -> anyhow::Result<&Region> {
+    let layout = &backup.group.layout;
+    let listed = layout.shards.get(&backup.shard);
+    Ok(layout.region_of(
+        listed
+            .ok_or_else(|| super::misfit(backup.shard))?
+            .placement
+            .home,
+    ))
+}
+
+fn stores_by_region<'a>(
+    found: &BTreeMap<ShardId, (Backup, &'a Source)>,
+    sources: &'a [Source],
+    record: &GroupRecord,
+) -> anyhow::Result<BTreeMap<Region, &'a Source>> {
+    // Of two that a region moved between, the later has a copy of every object.
+    let mut by_epoch = Vec::from_iter(found.values());
+    by_epoch.sort_by_key(|(it, _)| {
+        (
+            it.group.signed.history_rank(),
+            it.group.archive.as_ref().map(|it| it.epoch),
+        )
+    });
+    let mut stores = BTreeMap::new();
+    for (backup, source) in by_epoch {
+        stores.insert(region_of(backup)?.clone(), *source);
+    }
+    // One may have no backup yet.
+    for (region, url) in record.archive.iter().flat_map(Archive::stores) {
+        if let Some(source) = sources.iter().find(|it| it.url == *url) {
+            stores.entry(region).or_insert(source);
+        }
+    }
+    Ok(stores)
+}
