@@ -146,6 +146,14 @@ pub fn show_names_to_std(folder: impl AsRef<Path>) -> io::Result<()> {
     at(folder.as_ref(), |it| it.show_names_to_std(folder.as_ref()))
 }
 
+/// For a library that is about to sync `folder` with `std::fs`. A simulation would not see that, so it syncs it now.
+pub fn expect_sync_by_std(folder: impl AsRef<Path>) -> io::Result<()> {
+    match crate::scheduler::simulated() {
+        Some(_) => File::open(folder)?.sync_all(),
+        None => Ok(()),
+    }
+}
+
 pub fn read(path: impl AsRef<Path>) -> io::Result<Vec<u8>> {
     read_all(&File::open(path)?)
 }

@@ -5,10 +5,14 @@
 //! look at the fuse before believing that the engine has written anything.
 //!
 //! Every sync, cut and deletion passes through here, so this is also where [`SyncedLengths`] is kept true.
+//!
+//! A shard's replicas fill their files together, so no quorum hides the time that it takes to begin the next. The
+//! engine would spend five to seven syncs on that, and on a slow disk is held to one or two.
 
 use std::{
-    collections::BTreeSet,
+    collections::{BTreeMap, BTreeSet},
     io::{self, ErrorKind, Read, Seek, SeekFrom, Write},
+    mem,
     path::{Path, PathBuf},
     sync::{
         Arc,
@@ -88,6 +92,10 @@ pub struct Files {
     pub fuse: Arc<Fuse>,
     /// `None` where the log is only looked at.
     pub synced: Option<Arc<Mutex<SyncedLengths>>>,
+    /// The lengths that the writer has synced, and the next change of the record takes up. Its lock is held for a whole sync.
+    pub unrecorded: Arc<Mutex<BTreeMap<PathBuf, Prefix>>>,
+    pub is_recovered: Arc<AtomicBool>,
+    pub is_disk_slow: Arc<AtomicBool>,
     /// As the log is opened. No other file may lose synced bytes, since later ones would then follow a hole.
     pub newest: Option<PathBuf>,
     /// Likewise, the files that the engine has yet to open.
@@ -105,11 +113,28 @@ pub struct Spares {
     deleted: BTreeSet<PathBuf>,
     /// None is reused as it is.
     are_shunned: bool,
+    /// To reuse one takes more syncs in a row than to make a new file, so a slow disk passes them over.
+    passed_over: Vec<PathBuf>,
 }
 
 impl Files {
     pub fn shun_spares(&self, are_shunned: bool) {
         lock(&self.spares).are_shunned = are_shunned;
+    }
+
+    pub fn delete_spares_passed_over(&self) {
+        let passed_over = mem::take(&mut lock(&self.spares).passed_over);
+        for path in passed_over {
+            // A wipe may have come first.
+            if self.fuse.guard(&path, || fs::exists(&path)) == Some(true) {
+                self.delete_file(&path);
+            }
+        }
+    }
+
+    fn delete_file(&self, path: &Path) {
+        self.record(|synced| synced.forget(path));
+        self.fuse.guard(path, || fs::remove_file(path));
     }
 
     /// Does nothing if the engine has just taken it.
@@ -130,18 +155,21 @@ impl Files {
         self.fuse.guard(path, || file?.set_len(0));
     }
 
-    /// Changes the record of synced lengths, unless the disk has failed.
+    /// Changes the record of synced lengths and brings it up to date, unless the disk has failed.
     pub fn record(&self, change: impl FnOnce(&mut SyncedLengths) -> Result<(), Failure>) {
         if let Some(synced) = self.synced.as_ref().filter(|_| !self.fuse.is_blown()) {
-            let outcome = change(&mut lock(synced));
+            let mut synced = lock(synced);
+            let unrecorded = mem::take(&mut *lock(&self.unrecorded));
+            for (path, prefix) in unrecorded {
+                synced.set(&path, prefix);
+            }
+            let outcome = change(&mut synced).and_then(|()| synced.save_if_changed());
             outcome.unwrap_or_else(|failure| self.fuse.blow(failure));
         }
     }
 
     fn is_recovered(&self) -> bool {
-        self.synced
-            .as_ref()
-            .is_some_and(|synced| lock(synced).is_recovered())
+        self.is_recovered.load(Ordering::SeqCst)
     }
 
     /// The engine takes a failed read for the end of the log, and would cut off what a later read could get. So
@@ -174,11 +202,15 @@ impl Files {
         path: &Path,
         change: impl FnOnce() -> io::Result<T>,
     ) -> io::Result<T> {
-        let folder = path.parent().expect("the engine's files are in its folder");
         let changed = self.fuse.guard(path, || {
-            change().and_then(|done| File::open(folder)?.sync_all().map(|()| done))
+            change().and_then(|done| File::open(folder_of(path))?.sync_all().map(|()| done))
         });
-        changed.ok_or_else(|| io::Error::other("the log takes no more changes"))
+        changed.ok_or_else(no_more_changes)
+    }
+
+    /// Whether only [`Log::write`](super::Log::write) adds to this file now. Its caller sees to the record.
+    fn is_the_writers(&self, path: &Path) -> bool {
+        self.is_recovered() && path.extension().is_some_and(|it| it == "raftlog")
     }
 
     fn handle(&self, file: File, path: &Path, permission: Permission) -> LogFile {
@@ -188,8 +220,17 @@ impl Files {
             permission,
             files: self.clone(),
             written: Mutex::default(),
+            skips_a_sync: AtomicBool::new(false),
         }
     }
+}
+
+fn folder_of(path: &Path) -> &Path {
+    path.parent().expect("the engine's files are in its folder")
+}
+
+fn no_more_changes() -> io::Error {
+    io::Error::other("the log takes no more changes")
 }
 
 impl FileSystem for Files {
@@ -208,11 +249,15 @@ impl FileSystem for Files {
                 .truncate(true)
                 .open(path)
         };
-        Ok(self.handle(
-            self.change_names(path, create)?,
-            path,
-            Permission::ReadWrite,
-        ))
+        let file = if self.is_the_writers(path) {
+            // It gets no entry before the engine has synced the folder, and the writer is shielded if that fails.
+            let create =
+                || create().and_then(|it| fs::expect_sync_by_std(folder_of(path)).map(|()| it));
+            self.fuse.guard(path, create).ok_or_else(no_more_changes)?
+        } else {
+            self.change_names(path, create)?
+        };
+        Ok(self.handle(file, path, Permission::ReadWrite))
     }
 
     fn open<P: AsRef<Path>>(&self, path: P, permission: Permission) -> io::Result<LogFile> {
@@ -226,7 +271,7 @@ impl FileSystem for Files {
             .flatten();
         let is_writable = writable.is_some();
         let file = self.handle(writable.unwrap_or(readable), path, permission);
-        if is_writable {
+        if is_writable && !self.is_recovered() {
             // A killed process leaves unsynced entries in the page cache, and all that is recovered
             // is taken to be durable.
             file.sync()?;
@@ -235,8 +280,7 @@ impl FileSystem for Files {
     }
 
     fn delete<P: AsRef<Path>>(&self, path: P) -> io::Result<()> {
-        self.record(|synced| synced.forget(path.as_ref()));
-        self.fuse.guard(path.as_ref(), || fs::remove_file(&path));
+        self.delete_file(path.as_ref());
         Ok(())
     }
 
@@ -248,9 +292,12 @@ impl FileSystem for Files {
     fn reuse<P: AsRef<Path>>(&self, from: P, to: P) -> io::Result<()> {
         let mut spares = lock(&self.spares);
         match spares.deleted.remove(from.as_ref()) {
-            false if !spares.are_shunned => return self.rename(from, to),
-            false => self.delete(from)?,
             true => {}
+            false if spares.are_shunned => self.delete(from)?,
+            false if self.is_disk_slow.load(Ordering::Relaxed) => {
+                spares.passed_over.push(from.as_ref().to_owned())
+            }
+            false => return self.rename(from, to),
         }
         self.create(to).map(drop)
     }
@@ -282,10 +329,13 @@ pub struct LogFile {
     files: Files,
     /// Up to where the last write ended, if there has been one. The engine only appends.
     written: Mutex<Option<Prefix>>,
+    /// It has not changed since its last sync, or has only a header, which its first entries will take along.
+    skips_a_sync: AtomicBool,
 }
 
 impl LogFile {
     fn set_len(&self, bytes: usize) {
+        self.skips_a_sync.store(false, Ordering::SeqCst);
         self.files
             .fuse
             .guard(&self.path, || self.file.set_len(bytes as u64));
@@ -323,7 +373,7 @@ impl Handle for LogFile {
             }
         });
         if self.files.synced.is_some() && self.files.fuse.is_blown() {
-            return Err(io::Error::other("the log takes no more changes"));
+            return Err(no_more_changes());
         }
         if self.permission == Permission::ReadOnly
             || is_damage && self.files.newest.as_ref() != Some(&self.path)
@@ -347,6 +397,10 @@ impl Handle for LogFile {
     }
 
     fn sync(&self) -> io::Result<()> {
+        let is_the_writers = self.files.is_the_writers(&self.path);
+        if self.skips_a_sync.swap(false, Ordering::SeqCst) {
+            return Ok(());
+        }
         // After a failed sync Linux marks the unwritten pages clean, and the next recovery would read them
         // from the cache as if they were on the disk.
         self.files.fuse.guard(&self.path, || {
@@ -355,8 +409,12 @@ impl Handle for LogFile {
                 .inspect_err(|_| self.file.forget_cached())
         });
         let written = *lock(&self.written);
-        if let Some(written) = written {
-            self.files.record(|synced| synced.set(&self.path, written));
+        if let Some(written) = written.filter(|_| !self.files.fuse.is_blown()) {
+            lock(&self.files.unrecorded).insert(self.path.clone(), written);
+        }
+        self.skips_a_sync.store(is_the_writers, Ordering::SeqCst);
+        if !is_the_writers && written.is_some() {
+            self.files.record(|_| Ok(()));
         }
         Ok(())
     }
@@ -409,16 +467,20 @@ impl Write for Cursor {
             path,
             files,
             written,
+            skips_a_sync,
             ..
         } = &*self.file;
+        let is_a_header = self.offset == 0 && files.is_the_writers(path);
+        skips_a_sync.store(is_a_header, Ordering::SeqCst);
         let known = *lock(written);
         let mut prefix = known.unwrap_or(Prefix::EMPTY);
-        if known.is_none() {
+        if known.is_none() && !is_a_header {
             // What came before was synced as the file was opened. Recovery must not record this as durable
             // until it has been synced too.
             files.record(|synced| {
                 prefix = synced.prefix(path, self.offset);
-                synced.set(path, prefix)
+                synced.set(path, prefix);
+                Ok(())
             });
         }
         prefix.extend(bytes);
@@ -429,12 +491,7 @@ impl Write for Cursor {
         });
         // The engine leaves the header of a queue's first file unsynced, perhaps until it closes. The scrubber would
         // have no checksum for it meanwhile, yet the start after that would insist on it.
-        if self.offset == 0
-            && files
-                .synced
-                .as_ref()
-                .is_some_and(|synced| !lock(synced).is_recovered())
-        {
+        if self.offset == 0 && files.synced.is_some() && !files.is_recovered() {
             self.file.sync()?;
         }
         self.offset += bytes.len() as u64;

@@ -90,6 +90,7 @@ impl Log {
     }
 
     /// Writes and syncs `batch`, leaving it empty for reuse. Returns its length in bytes.
+    /// It counts only after the next [`Self::record`].
     fn write(&self, batch: &mut raft_engine::LogBatch) -> Result<usize, Failure> {
         let _writing = lock(&self.writing);
         self.files.fuse.shield(|| self.engine.write(batch, true))
@@ -112,6 +113,7 @@ impl Log {
 
     fn purge(&self) -> Result<(), Failure> {
         let _purging = lock(&self.purging);
+        self.files.delete_spares_passed_over();
         // The engine caches the last block that each thread read by its place alone, and simulated servers
         // share a thread. A simulation stands still during the purge, so the record must be free before it.
         self.record(|_| Ok(()))?;

@@ -7,7 +7,7 @@ use std::{
     collections::{BTreeMap, BTreeSet},
     io::ErrorKind,
     path::{Path, PathBuf},
-    sync::Arc,
+    sync::{Arc, atomic::Ordering},
 };
 
 use directory::LogId;
@@ -95,6 +95,7 @@ impl Log {
             .map(|file| Ok((file.as_path(), length_of(file)?)))
             .collect::<Result<_, Failure>>()?;
         log.record(|synced| synced.finish_recovery(lengths))?;
+        log.files.is_recovered.store(true, Ordering::SeqCst);
         Ok(log)
     }
 

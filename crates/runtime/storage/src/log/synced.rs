@@ -5,7 +5,7 @@
 //! turns out shorter than that is damaged.
 //!
 //! The record is synced after the log and before the write counts. Synced together, either could reach the disk
-//! first, and a power cut would look like damage.
+//! first, and a power cut would look like damage. But the log's next write may overlap it.
 //!
 //! There are two copies, written in turn, so a power cut always leaves one. A
 //! [critical](replication::LogWrite::is_critical) write goes in both.
@@ -62,6 +62,7 @@ pub struct SyncedLengths {
     copies: [(PathBuf, File); 2],
     /// While the log is being recovered, the record stays as it was found, and lengths are gathered here.
     recovering: Option<BTreeMap<String, Prefix>>,
+    is_saved: bool,
 }
 
 impl SyncedLengths {
@@ -99,6 +100,7 @@ impl SyncedLengths {
             record,
             copies: [older, newer],
             recovering: Some(BTreeMap::new()),
+            is_saved: true,
         })
     }
 
@@ -142,10 +144,6 @@ impl SyncedLengths {
         self.record.is_damaged
     }
 
-    pub fn is_recovered(&self) -> bool {
-        self.recovering.is_none()
-    }
-
     /// Call before anything damaged is cut or set aside, since that destroys the evidence.
     pub fn mark_damaged(&mut self) -> Result<(), Failure> {
         if std::mem::replace(&mut self.record.is_damaged, true) {
@@ -168,12 +166,12 @@ impl SyncedLengths {
         self.save_both()
     }
 
-    /// That much of `file` is durable.
-    pub fn set(&mut self, file: &Path, prefix: Prefix) -> Result<(), Failure> {
+    /// That much of `file` is durable. The next save records it.
+    pub fn set(&mut self, file: &Path, prefix: Prefix) {
         let name = name_of(file);
         if let Some(gathered) = &mut self.recovering {
             gathered.insert(name.to_owned(), prefix);
-            return Ok(());
+            return;
         }
         let is_distrusted = self
             .record
@@ -189,11 +187,11 @@ impl SyncedLengths {
             .files
             .insert(name.to_owned(), prefix)
             .unwrap_or(Prefix::EMPTY);
-        if before == prefix {
-            Ok(())
-        } else {
-            self.save()
-        }
+        self.is_saved &= before == prefix;
+    }
+
+    pub fn save_if_changed(&mut self) -> Result<(), Failure> {
+        if self.is_saved { Ok(()) } else { self.save() }
     }
 
     /// Call before the engine deletes or reuses `file`.
@@ -235,6 +233,7 @@ impl SyncedLengths {
             .and_then(|()| file.sync_data())
             .map_err(Failure::writing(path))?;
         self.copies.reverse();
+        self.is_saved = true;
         Ok(())
     }
 }

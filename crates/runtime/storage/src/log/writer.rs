@@ -1,13 +1,13 @@
-//! The threads that write the log, trim it, scrub it and wipe it.
+//! The threads that write the log, record its length, trim it, scrub it and wipe it.
 
-use std::sync::Arc;
+use std::sync::{Arc, atomic::Ordering};
 
 use directory::LogId;
-use host::sync::mpsc;
+use host::sync::{Mutex, mpsc};
 use server::{Done, LogBatch, LogChange};
 
 use super::{Log, add_change, add_provenance, synced::SyncedLengths};
-use crate::{Failure, Threads, shared::Shared, wipe};
+use crate::{Failure, Threads, lock, shared::Shared, wipe};
 
 /// Batches that piled up behind a slow sync are merged into writes of about this size at most.
 const MAX_WRITE_BYTES: usize = 8 << 20;
@@ -41,9 +41,19 @@ impl LogWriter {
         threads.spawn("wipe", move || {
             wipe::keep_wiping(&log, &shared).unwrap_or_else(|it| shared.fail(it))
         });
+        let (log, shared) = writer.clone();
+        let recorder = Arc::new(Recorder::default());
+        let (wake, wakes) = mpsc::sync_channel(1);
+        let recording = (recorder.clone(), wake);
+        threads.spawn("log-record", move || {
+            wakes
+                .iter()
+                .try_for_each(|()| recorder.record(&log, &shared))
+                .unwrap_or_else(|failure| shared.fail(failure));
+        });
         let (log, shared) = writer;
         threads.spawn("log", move || {
-            keep_writing(&log, &shared, &waiting, &purge)
+            keep_writing(&log, &shared, &waiting, recording, &purge)
                 .unwrap_or_else(|failure| shared.fail(failure));
         });
         Self {
@@ -58,10 +68,40 @@ impl LogWriter {
     }
 }
 
+/// Makes the second sync of each write, which is that of the record of synced lengths, and then lets the write count.
+#[derive(Default)]
+struct Recorder {
+    /// The last batch that has had its first sync, and whether any that wait with it is critical.
+    waiting: Mutex<Option<(u64, bool)>>,
+    /// So that batches count in order.
+    recording: Mutex<()>,
+}
+
+impl Recorder {
+    fn add(&self, number: u64, is_critical: bool) {
+        let mut waiting = lock(&self.waiting);
+        *waiting = Some((number, is_critical || waiting.is_some_and(|(_, it)| it)));
+    }
+
+    fn record(&self, log: &Log, shared: &Shared) -> Result<(), Failure> {
+        let _recording = lock(&self.recording);
+        let Some((number, is_critical)) = lock(&self.waiting).take() else {
+            return Ok(());
+        };
+        log.record(match is_critical {
+            true => SyncedLengths::save_both,
+            false => SyncedLengths::save_if_changed,
+        })?;
+        shared.done(Done::Synced(number));
+        Ok(())
+    }
+}
+
 fn keep_writing(
     log: &Log,
     shared: &Shared,
     waiting: &mpsc::Receiver<LogBatch>,
+    (recorder, wake_recorder): (Arc<Recorder>, mpsc::SyncSender<()>),
     purge: &mpsc::SyncSender<()>,
 ) -> Result<(), Failure> {
     let file_bytes = shared.data_dir.tuning().log_file_bytes;
@@ -99,13 +139,19 @@ fn keep_writing(
             wipe::note_move(shared);
         }
         bytes_since_purge += shared.io_pacer.time_write(|| log.write(&mut merged))? as u64;
-        if is_critical {
-            log.record(SyncedLengths::save_both)?;
-        }
         if has_move {
             wipe::note_move(shared);
         }
-        shared.done(Done::Synced(number));
+        recorder.add(number, is_critical);
+        // On a slow disk the next write overlaps the second sync. On a quick one, a wake-up would cost more.
+        let is_disk_slow = shared.io_pacer.was_last_sync_slow();
+        log.files
+            .is_disk_slow
+            .store(is_disk_slow, Ordering::Relaxed);
+        match is_disk_slow {
+            true => drop(wake_recorder.try_send(())),
+            false => recorder.record(log, shared)?,
+        }
 
         // The engine copies a lingering entry forward on the tenth purge that it holds up. Purging by
         // volume, not by time, makes that mean the same at any load, and lets an idle server sleep.

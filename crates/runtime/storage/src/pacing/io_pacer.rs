@@ -32,17 +32,20 @@ struct Syncs {
 }
 
 impl IoPacer {
-    /// A write to the log is two syncs: its own, and that of the record of synced lengths.
     pub fn time_write<T>(&self, write: impl FnOnce() -> T) -> T {
         let began = Instant::now();
         lock(&self.0).under_way_since = Some(began);
         let outcome = write();
         let mut syncs = lock(&self.0);
-        (syncs.last_took, syncs.under_way_since) = (began.elapsed() / 2, None);
+        (syncs.last_took, syncs.under_way_since) = (began.elapsed(), None);
         if syncs.last_took >= SLOW_SYNC {
             syncs.last_felt = Some(Instant::now());
         }
         outcome
+    }
+
+    pub fn was_last_sync_slow(&self) -> bool {
+        lock(&self.0).last_took >= SLOW_SYNC
     }
 
     /// Backlogs are refused until the flushes catch up, so compactions should leave them the disk.
