@@ -10,11 +10,18 @@ use std::time::Duration;
 /// The lag that bulk may cause. It is under the buffers of most routers, and what makes a link count as slow.
 pub const BULK_LAG: Duration = Duration::from_millis(40);
 
+/// The same, for bulk that vehicles are being kept waiting for.
+pub const CATCHING_UP_LAG: Duration = Duration::from_millis(150);
+
 /// What a flow has before it knows its path.
 const FIRST_MESSAGES: usize = 2;
 /// Whatever the lag, each round adds this part of the geometric mean of the limit and a message. That is relatively more
 /// for a small flow, so those that share a queue even out and none stops. It is little, since hundreds may share one.
 const GROWTH: f64 = 1.0 / 8.0;
+/// Fresh work waits behind a whole burst at every hop. So unless its round trip is short, a flow spends its limit in this many.
+const BURSTS: usize = 3;
+/// Over a round trip they may come to this much of the limit, so that it is the limit which holds a flow back.
+const PACE: f64 = 1.25;
 /// With no answer for this long, no fresh work shares the path.
 const ALONE_AFTER: Duration = Duration::from_millis(250);
 /// If no round trip has been near the base for half of this, either the path has changed or the queue has never emptied.
@@ -29,10 +36,12 @@ pub struct Credit {
     message: usize,
     /// See [`Self::doubling`].
     may_double: bool,
+    /// See [`Self::through_syncs`].
+    waits_for_syncs: bool,
     limit: usize,
     spent: usize,
-    /// The last message's length, and when it was sent.
-    last_spent: (usize, Duration),
+    /// By how many bytes it was ahead of its pace, and when.
+    ahead: (usize, Duration),
     answered_at: Duration,
     base: Duration,
     near_base_at: Duration,
@@ -70,9 +79,10 @@ impl Credit {
             target,
             message,
             may_double: false,
+            waits_for_syncs: false,
             limit: FIRST_MESSAGES * message,
             spent: 0,
-            last_spent: Default::default(),
+            ahead: Default::default(),
             answered_at: Duration::ZERO,
             base: Duration::MAX,
             near_base_at: Duration::ZERO,
@@ -93,6 +103,16 @@ impl Credit {
         }
     }
 
+    /// For a flow whose answers wait for a disk. Credit grows only once a round, and if syncs are slow it would
+    /// take a minute to fill such a path. So it begins with as many times more as the path's lag varies by.
+    #[must_use]
+    pub fn through_syncs(self) -> Self {
+        Self {
+            waits_for_syncs: true,
+            ..self
+        }
+    }
+
     /// How many bytes may be on their way, when it is not resting.
     pub fn limit(&self) -> usize {
         self.limit
@@ -100,19 +120,41 @@ impl Credit {
 
     /// While this is not zero, a message of any length may be sent.
     pub fn left(&self, now: Duration) -> usize {
-        // A message that is longer than the limit uses it up for several round trips. But only answers can raise the
-        // limit, so a flow that has stopped getting them sends again.
-        let (bytes, at) = self.last_spent;
-        let free_at = || {
-            let round_trip = self.base + self.last.0;
-            (at + round_trip * bytes as u32 / self.limit as u32).min(self.answered_at + ALONE_AFTER)
+        if self.rest.is_some() {
+            return 1_usize.saturating_sub(self.spent);
+        }
+        // Only answers raise the pace, so a flow that has stopped getting them sends again.
+        let ahead = match now < self.answered_at + ALONE_AFTER {
+            true => self.ahead_of_pace(now),
+            false => self.spent,
         };
-        let limit = match self.rest {
-            _ if bytes > self.limit && now < free_at() => 0,
-            Some(_) => 1,
-            None => self.limit,
-        };
-        limit.saturating_sub(self.spent)
+        let burst = (self.limit / self.bursts()).max(self.limit.min(FIRST_MESSAGES * self.message));
+        (self.limit.saturating_sub(self.spent)).min(burst.saturating_sub(ahead))
+    }
+
+    fn bursts(&self) -> usize {
+        let fitting = 2.0 * self.round_trip().div_duration_f64(BULK_LAG);
+        (fitting as usize).clamp(1, if self.may_double { 1 } else { BURSTS })
+    }
+
+    fn round_trip(&self) -> Duration {
+        self.base.saturating_add(self.last.0)
+    }
+
+    fn ahead_of_pace(&self, now: Duration) -> usize {
+        let (bytes, at) = self.ahead;
+        let rounds = now.saturating_sub(at).div_duration_f64(self.round_trip());
+        let ahead = bytes.saturating_sub((PACE * self.limit as f64 * rounds) as usize);
+        // A message far longer than the limit takes many rounds to pay for, unless it has left no queue.
+        match self.last.0 <= self.target {
+            true => ahead.min(self.spent + self.message),
+            false => ahead,
+        }
+    }
+
+    /// For a flow whose rank has changed.
+    pub fn set_target(&mut self, target: Duration) {
+        self.target = target;
     }
 
     /// Whether a message may go beyond the limit, because others that are on their way are of no use without it.
@@ -123,7 +165,10 @@ impl Credit {
     /// For bytes that are being sent.
     pub fn spend(&mut self, bytes: usize, now: Duration) {
         if bytes > 0 {
-            self.last_spent = (bytes.min(self.message), now);
+            self.ahead = (
+                self.ahead_of_pace(now).min(self.spent + self.limit) + bytes,
+                now,
+            );
         }
         self.spent += bytes;
         self.round.most_spent = self.round.most_spent.max(self.spent);
@@ -149,6 +194,7 @@ impl Credit {
         round.reported_lag = round.reported_lag.min(reported_lag);
         if sent_at >= self.last.1 {
             let round = std::mem::replace(round, Round::with(self.spent));
+            self.ahead = (self.ahead_of_pace(now), now);
             self.end_round(&round, now);
         }
     }
@@ -164,18 +210,32 @@ impl Credit {
         (time + self.phase).as_secs() / REST_EVERY.as_secs()
     }
 
+    fn first_limit(&self) -> usize {
+        let times = match self.waits_for_syncs {
+            true => varies_by(self.base).div_duration_f64(BULK_LAG).max(1.0),
+            false => 1.0,
+        };
+        ((FIRST_MESSAGES * self.message) as f64 * times) as usize
+    }
+
     fn end_round(&mut self, round: &Round, now: Duration) {
+        let is_first = self.base == Duration::MAX;
         self.base = self.base.min(round.round_trip);
+        if is_first {
+            self.limit = self.first_limit();
+        }
         let lag = (round.round_trip - self.base).max(round.reported_lag);
-        self.last = (lag, now);
-        // No distance takes a second. Such a path is waiting for slow syncs, and may just miss one, so it varies by as much again.
-        let varies_by = self.base.mul_f64(self.base.as_secs_f64().min(1.0));
-        let target = self.target.max(varies_by);
+        let (last_lag, _) = std::mem::replace(&mut self.last, (lag, now));
+        let target = self.target.max(varies_by(self.base));
         if lag <= target / 4 {
             (self.near_base_at, self.rest) = (now, None);
         }
+        // No bulk causes such lag for long, and this flow has as good as rested. So its path has probably changed.
+        let is_strange = round.most_spent <= self.first_limit() + self.message
+            && round.round_trip > self.base + 3 * target.max(CATCHING_UP_LAG);
+        let noticeable = self.target.max(varies_by(round.round_trip)) / 8;
         if let Some((least, rounds)) = &mut self.rest {
-            *rounds = match round.round_trip + target / 8 < *least {
+            *rounds = match round.round_trip + noticeable < *least {
                 true => REST_ROUNDS,
                 false => *rounds - 1,
             };
@@ -184,27 +244,38 @@ impl Credit {
                 (self.base, self.near_base_at, self.rest) = (*least, now, None);
                 // Whatever cut its credit, that was not a queue of its making.
                 if lag > 2 * target {
-                    self.limit = self.limit.max(FIRST_MESSAGES * self.message);
+                    self.limit = self.limit.max(self.first_limit());
                 }
             }
-        } else if self.cycle_at(now) > self.cycle_at(self.near_base_at + REST_EVERY / 2) {
-            self.rest = Some((round.round_trip, REST_ROUNDS + 1));
+        } else if is_strange
+            || self.cycle_at(now) > self.cycle_at(self.near_base_at + REST_EVERY / 2)
+        {
+            self.rest = Some((round.round_trip, REST_ROUNDS + u8::from(!is_strange)));
             // It will be spent all at once afterwards.
             self.limit = self.limit.div_ceil(2);
         } else {
-            // By Little's law this ratio would meet the target exactly. Its effect is seen a round late, hence the root.
+            // By Little's law this ratio would meet the target exactly. Its effect is seen two rounds late, and a
+            // reported lag later still, so to go there at once would swing. It hurries only if the queue is long, or stays empty.
             let ratio = (self.base + target).div_duration_f64(self.base + lag);
-            let factor = match self.may_double && ratio > 1.0 {
-                true => ratio.min(2.0),
-                false => ratio.sqrt().clamp(0.5, 1.4),
+            let factor = if self.may_double && ratio > 1.0 {
+                ratio.min(2.0)
+            } else if ratio < 0.5 || lag.max(last_lag) <= target / 4 {
+                ratio.sqrt().clamp(0.5, 1.4)
+            } else {
+                ratio.sqrt().sqrt()
             };
             let scaled = self.limit as f64 * factor;
             // Credit that has not been used has not been shown to be harmless.
-            let shown = (2 * round.most_spent).max(FIRST_MESSAGES * self.message);
+            let shown = ((self.bursts() + 1) * round.most_spent).max(self.first_limit());
             let growth = GROWTH * (self.limit as f64 * self.message as f64).sqrt();
             self.limit = ((scaled + growth) as usize).min(shown.max(self.limit / 8 * 7));
         }
     }
+}
+
+/// No distance takes a second. Such a path is waiting for slow syncs, and may just miss one, so it varies by as much again.
+fn varies_by(base: Duration) -> Duration {
+    base.mul_f64(base.as_secs_f64().min(1.0))
 }
 
 #[cfg(test)]

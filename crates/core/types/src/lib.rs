@@ -26,7 +26,7 @@ mod workshop;
 
 pub use alarms::{Alarm, AlarmStatus};
 pub use counters::{Counters, Dropped};
-pub use credit::{BULK_LAG, Credit};
+pub use credit::{BULK_LAG, CATCHING_UP_LAG, Credit};
 pub use evidence::{Census, Check, HeardFrom, ProbeRefusal, Scrub, ShardEvidence, Spread};
 pub use feed::{
     BadCursor, Batch, BatchedReport, Cursor, FeedPage, Flagged, LoggedReport, PartlyRead, ReportKey,

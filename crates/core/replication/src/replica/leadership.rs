@@ -264,6 +264,7 @@ impl Replica {
             }
             Body::HeartbeatReply { round } => {
                 follower.answered_round = follower.answered_round.max(round);
+                follower.feed.on_heartbeat_reply(round, now);
                 self.count_rounds();
                 self.resend_if_stalled(from);
             }

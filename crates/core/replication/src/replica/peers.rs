@@ -75,12 +75,16 @@ impl Replica {
                 heard_at: now,
             },
         );
+        let was_known = known.is_some();
         if let Some(known) = known.filter(|known| known.incarnation == header.from) {
             self.detector
                 .hear(header.body, now.saturating_sub(known.heard_at));
         } else {
             self.forget_voter(from);
             self.forget_follower(from);
+            if was_known {
+                self.on_peer_restarted();
+            }
         }
         self.election.hear(from);
         match header.body {

@@ -86,6 +86,14 @@ impl Replica {
         }
     }
 
+    /// To stand down just as a voter comes back would only add an election.
+    pub(super) fn wait_for_a_newcomers_answer(&mut self) {
+        if let Some(leadership) = &mut self.leadership {
+            let ticks = &mut leadership.read_index.unanswered_ticks;
+            *ticks = (*ticks).min(UNANSWERED_TICKS / 2);
+        }
+    }
+
     /// Neither a read nor a new leader's lease waits for the next tick.
     pub(super) fn send_round_if_awaited(&mut self, now: Duration) {
         if self
@@ -109,6 +117,9 @@ impl Replica {
             read: rounds.next_read.take(),
         });
         self.round = rounds.sent;
+        for follower in leadership.followers.values_mut().filter(|it| it.is_live()) {
+            follower.feed.on_heartbeat(self.round, now);
+        }
         self.raft.send_heartbeats();
         self.collect();
         // The last voter left gets no replies.

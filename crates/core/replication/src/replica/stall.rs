@@ -52,7 +52,7 @@ impl Replica {
                 < self.log().last().min(self.commit() + 1)
     }
 
-    fn live_claim(&self, leadership: &Leadership, server: ServerId) -> Claim {
+    pub(super) fn live_claim(&self, leadership: &Leadership, server: ServerId) -> Claim {
         match leadership.followers.get(&server) {
             Some(follower) if follower.is_live() => Claim {
                 reached: follower.acked,

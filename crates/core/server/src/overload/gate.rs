@@ -8,7 +8,7 @@ use std::{
     time::Duration,
 };
 
-use types::{BULK_LAG, Credit};
+use types::{BULK_LAG, CATCHING_UP_LAG, Credit};
 use wire::{MAX_DATAGRAM_BYTES, SessionId, ShortSeq};
 
 use super::Waitlist;
@@ -35,7 +35,7 @@ pub(crate) struct Terms {
 impl Terms {
     /// After a failover many come at once, and a refusal would cost them far longer than the queue does.
     pub const CATCHING_UP: Self = Self {
-        target: Duration::from_millis(150),
+        target: CATCHING_UP_LAG,
         fresh_bytes_a_byte: 2,
         places: (1024, 4.0),
     };
@@ -65,7 +65,7 @@ pub(crate) struct Gate {
 impl Gate {
     pub fn new(terms: Terms) -> Self {
         Self {
-            credit: Credit::new(terms.target, MAX_DATAGRAM_BYTES),
+            credit: Credit::new(terms.target, MAX_DATAGRAM_BYTES).through_syncs(),
             waitlist: Waitlist::default(),
             terms,
             earned: 0,
@@ -135,6 +135,16 @@ impl Gate {
         self.turns.retain(|it| *it != session);
         self.packets -= queue.len();
         queue.into_iter().map(|(.., (id, _))| id).collect()
+    }
+
+    /// The same, for the sessions that have waited so long that a slow commit would be too late for their vehicles.
+    pub fn evict_overdue(&mut self, now: Duration) -> Vec<u64> {
+        let is_overdue = |(came, ..): &(Duration, _, _)| now >= *came + 2 * LONGEST_WAIT;
+        let overdue = (self.queues).extract_if(.., |_, it| it.front().is_some_and(is_overdue));
+        let ids = Vec::from_iter(overdue.flat_map(|(_, it)| it).map(|(.., (id, _))| id));
+        self.turns.retain(|it| self.queues.contains_key(it));
+        self.packets -= ids.len();
+        ids
     }
 
     pub fn earn(&mut self, fresh_bytes: usize) {

@@ -14,8 +14,8 @@ use crate::{
     overload::{Class, Gate, Terms},
 };
 
-/// Outlasts a failover. What is older is left to vehicles' retries, which do not all come at once.
-const KEEP_FOR: Duration = Duration::from_millis(1500);
+/// Outlasts a failover. Mere silence sends no older batch again, but leaves it to its vehicles' retries.
+const REPEAT_FOR: Duration = Duration::from_millis(1500);
 /// A leader answers batches in order, but for the packets that it holds behind a gap. It holds none for this long.
 const HELD_AT_MOST: Duration = Duration::from_millis(250);
 
@@ -49,7 +49,7 @@ struct Batch<B> {
 }
 
 struct Sent {
-    /// Its bytes are gone once it is too old to be sent again.
+    /// It has no bytes if there was no memory for them.
     batch: Batch<Bytes>,
     first_at: Duration,
     last_at: Duration,
@@ -219,7 +219,9 @@ impl Lane {
         let is_idle =
             now >= self.last_sent_at + timeout + (2 * self.round_trip).min(GIVE_UP_AFTER / 2);
         let keep = |sent: &mut Sent| {
-            if now >= sent.first_at + KEEP_FOR {
+            // Any other is kept, since retries are being dropped on the strength of it.
+            if is_idle && now >= sent.first_at + REPEAT_FOR || now >= sent.first_at + GIVE_UP_AFTER
+            {
                 sent.batch.bytes = Bytes::new();
             }
             if is_idle || now >= sent.first_at + GIVE_UP_AFTER {

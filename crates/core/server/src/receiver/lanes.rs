@@ -191,6 +191,12 @@ impl Lanes {
         }
     }
 
+    /// Takes out the packets that have waited too long for credit, and returns their ids.
+    pub fn evict_overdue(&mut self, now: Duration) -> Vec<u64> {
+        let gates = self.by_shard.values_mut().flat_map(|lane| &mut lane.gates);
+        gates.flat_map(|gate| gate.evict_overdue(now)).collect()
+    }
+
     /// The lanes that have had a batch unanswered since before `time`.
     pub fn owed_since(&self, time: Duration) -> impl Iterator<Item = (ShardId, &Lane)> {
         let lanes = self.by_shard.iter().map(|(&shard, lane)| (shard, &**lane));
