@@ -22,11 +22,16 @@ fn reporting(seed: u64, servers_a_site: u16, flush_bytes: usize) -> World {
         log_file_bytes: 4 << 20,
         ..Shape::calm(SITES.into(), servers_a_site, VEHICLES)
     };
+    reporting_as(seed, shape)
+}
+
+fn reporting_as(seed: u64, shape: Shape) -> World {
+    let vehicles = shape.vehicles;
     let mut world = World::new(seed, shape);
     world.is_reading = false;
     world.run_until_whole(seconds(20));
     world.route_vehicles_home();
-    (0..VEHICLES).for_each(|index| world.push_reports(index, 1));
+    (0..vehicles).for_each(|index| world.push_reports(index, 1));
     world.run_until_acked(seconds(10));
     world.is_reporting = true;
     world.run_for(seconds(3));
@@ -35,6 +40,12 @@ fn reporting(seed: u64, servers_a_site: u16, flush_bytes: usize) -> World {
 
 fn narrow_every_site(world: &mut World, bytes_per_s: u32) {
     (1..=SITES).for_each(|site| world.inflict(Fault::NarrowSite(SiteId(site), Some(bytes_per_s))));
+}
+
+fn slow_every_disk(world: &mut World) {
+    for id in world.servers() {
+        world.inflict(Fault::SlowDisk(id, Duration::from_millis(1200)));
+    }
 }
 
 fn bytes_sent(world: &mut World) -> u64 {
@@ -124,9 +135,7 @@ fn acks_never_stop_when_every_disk_is_slow_and_retries_cross_no_link() {
     bytes_sent(&mut world);
     world.run_for(seconds(20));
     let (usual, began) = (bytes_sent(&mut world), world.now());
-    for id in world.servers() {
-        world.inflict(Fault::SlowDisk(id, Duration::from_millis(1200)));
-    }
+    slow_every_disk(&mut world);
 
     world.run_for(seconds(20));
 
@@ -137,4 +146,117 @@ fn acks_never_stop_when_every_disk_is_slow_and_retries_cross_no_link() {
     assert!(worst(&waits) <= seconds(7));
     // Pings add a little. Retries would double it.
     assert!(sent <= usual * 11 / 10);
+}
+
+/// A shard's replicas fill their files together, so no quorum hides the syncs that it takes to begin the next.
+#[test]
+fn nor_do_they_stop_while_slow_disks_move_on_to_new_log_files() {
+    // The backlogs fill enough files that some are reused.
+    for backlog in [0, 100] {
+        let shape = Shape {
+            periods_ms: &[5000],
+            log_file_bytes: 128 << 10,
+            flush_bytes: 256 << 10,
+            ..Shape::calm(SITES.into(), 1, VEHICLES)
+        };
+        let mut world = reporting_as(9, shape);
+        (0..VEHICLES).for_each(|index| world.inflict(Fault::Backlog(index, backlog)));
+        world.run_until_acked(seconds(60));
+        world.run_for(seconds(5));
+        let began = world.now();
+        slow_every_disk(&mut world);
+
+        world.run_for(seconds(20));
+
+        world.run_until_acked(seconds(20));
+        let waits = world.p99_by_second(began);
+        // Five syncs, and these vehicles may first hold a report for 2 s behind one that is unanswered.
+        assert!(worst(&waits) <= seconds(8), "{backlog}: {waits:.1?}");
+    }
+}
+
+#[test]
+fn vehicles_that_were_kept_waiting_catch_up_on_slow_disks() {
+    let mut world = reporting(10, 1, 32 << 20);
+    slow_every_disk(&mut world);
+    let servers = world.servers();
+    (servers.iter()).for_each(|&id| world.inflict(Fault::Pause(id)));
+    world.run_for(seconds(1));
+    (0..VEHICLES).for_each(|index| world.push_reports(index, 40));
+    world.run_for(seconds(2));
+    (servers.iter()).for_each(|&id| world.inflict(Fault::Resume(id)));
+
+    world.run_until_acked(seconds(90));
+}
+
+/// Bug 486.
+#[test]
+fn a_follower_that_commits_wait_for_catches_up_at_its_links_pace_and_not_its_disks() {
+    let mut world = reporting(8, 1, 32 << 20);
+    let behind = [4, 5].map(ServerId);
+    for id in behind {
+        world.inflict(Fault::Kill(id));
+    }
+    (0..VEHICLES).for_each(|index| world.inflict(Fault::Backlog(index, 300)));
+    world.run_until_acked(seconds(60));
+    narrow_every_site(&mut world, 2_500_000);
+    for id in behind {
+        world.inflict(Fault::Restart(id, OnDisk::Kept));
+        world.inflict(Fault::SlowDisk(id, Duration::from_millis(300)));
+    }
+    world.run_for(seconds(2));
+
+    world.inflict(Fault::Terminate(ServerId(3)));
+    let began = world.now();
+    world.run_for(seconds(5));
+    world.run_until_acked(seconds(60));
+
+    let waits = world.p99_by_second(began);
+    println!("{waits:.1?}");
+    assert!(worst(&waits) <= seconds(5), "{waits:?}");
+}
+
+/// Meanwhile their retries were dropped, since the first tries were on their way.
+#[test]
+fn reports_that_waited_for_a_quorum_are_saved_as_soon_as_there_is_one() {
+    let shape = Shape {
+        periods_ms: &[5000],
+        converge: Duration::from_millis(200),
+        ..Shape::calm(SITES.into(), 3, VEHICLES)
+    };
+    let mut world = reporting_as(11, shape);
+    world.inflict(Fault::CutPower(ServerId(7)));
+    world.run_for(seconds(6));
+    for down in [1100, 1300, 1500].map(Duration::from_millis) {
+        let (began, two) = (world.now(), [4, 10].map(ServerId));
+        two.into_iter()
+            .for_each(|id| world.inflict(Fault::Kill(id)));
+        world.run_for(down);
+        (two.into_iter()).for_each(|id| world.inflict(Fault::Restart(id, OnDisk::Kept)));
+        world.run_for(seconds(5));
+
+        let waits = world.p99_by_second(began);
+        assert!(worst(&waits) <= down + seconds(1) * 3 / 4, "{waits:?}");
+    }
+}
+
+/// Its entries would leave the candidate behind its voters, and the shard with no leader for a whole timeout.
+#[test]
+fn a_leader_that_resumes_amid_the_election_of_its_successor_does_not_spoil_it() {
+    for ms in (300..450).step_by(10) {
+        let shape = Shape {
+            periods_ms: &[200],
+            delay_a_site: Duration::from_millis(4),
+            ..Shape::calm(SITES.into(), 1, 100)
+        };
+        let mut world = reporting_as(12, shape);
+        let began = world.now();
+        world.inflict(Fault::Pause(ServerId(1)));
+        world.run_for(Duration::from_millis(ms));
+        world.inflict(Fault::Resume(ServerId(1)));
+        world.run_for(seconds(2));
+
+        let waits = world.p99_by_second(began);
+        assert!(worst(&waits) <= seconds(1) * 3 / 4, "{ms}: {waits:?}");
+    }
 }
