@@ -17,7 +17,7 @@ pub const CATCHING_UP_LAG: Duration = Duration::from_millis(150);
 const FIRST_MESSAGES: usize = 2;
 /// Whatever the lag, each round adds this part of the geometric mean of the limit and a message. That is relatively more
 /// for a small flow, so those that share a queue even out and none stops. It is little, since hundreds may share one.
-const GROWTH: f64 = 1.0 / 8.0;
+const GROWTH: f64 = 1.0 / 12.0;
 /// Fresh work waits behind a whole burst at every hop. So unless its round trip is short, a flow spends its limit in this many.
 const BURSTS: usize = 3;
 /// Over a round trip they may come to this much of the limit, so that it is the limit which holds a flow back.
@@ -120,16 +120,14 @@ impl Credit {
 
     /// While this is not zero, a message of any length may be sent.
     pub fn left(&self, now: Duration) -> usize {
-        if self.rest.is_some() {
-            return 1_usize.saturating_sub(self.spent);
-        }
         // Only answers raise the pace, so a flow that has stopped getting them sends again.
         let ahead = match now < self.answered_at + ALONE_AFTER {
             true => self.ahead_of_pace(now),
             false => self.spent,
         };
         let burst = (self.limit / self.bursts()).max(self.limit.min(FIRST_MESSAGES * self.message));
-        (self.limit.saturating_sub(self.spent)).min(burst.saturating_sub(ahead))
+        let limit = if self.rest.is_some() { 1 } else { self.limit };
+        (limit.saturating_sub(self.spent)).min(burst.saturating_sub(ahead))
     }
 
     fn bursts(&self) -> usize {
@@ -243,7 +241,7 @@ impl Credit {
             if *rounds == 0 {
                 (self.base, self.near_base_at, self.rest) = (*least, now, None);
                 // Whatever cut its credit, that was not a queue of its making.
-                if lag > 2 * target {
+                if lag > 2 * target && round.reported_lag <= target {
                     self.limit = self.limit.max(self.first_limit());
                 }
             }
@@ -393,6 +391,6 @@ mod tests {
     fn a_reported_lag_cuts_credit_but_never_to_nothing() {
         let mut credit = Credit::new(BULK_LAG, STEP);
         (0..100).for_each(|nth| credit.on_answer(nth * MS, 5000 * MS, (nth + 1) * MS));
-        assert_eq!(credit.left(100 * MS), STEP / 16);
+        assert_eq!(credit.left(100 * MS), STEP / 36);
     }
 }

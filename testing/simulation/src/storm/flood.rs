@@ -57,8 +57,9 @@ pub(super) fn run(world: &mut World, rng: &mut ChaCha8Rng, tally: &mut Tally) {
     let link_seconds = rng.random_range(3..8);
     let reports = link_seconds * bytes_per_s / BYTES_A_REPORT / away.len() as u64;
     (away.into_iter()).for_each(|index| world.inflict(Fault::Backlog(index, reports)));
-    // A third of the link is in use, and one vehicle cannot always fill the rest.
-    world.run_until_acked(ACKED_WITHIN + Duration::from_secs(10 * link_seconds));
+    // Tiny flushes can be slower than the links. And syncs that vary widely pass for lag, which leaves a vehicle
+    // a packet in every few round trips. So this asks only that the queue ends. `tests/flow.rs` asks for full links.
+    world.run_until_acked(ACKED_WITHIN + Duration::from_secs(reports / 10));
     world.run_until_acked(ACKED_WITHIN);
 
     let wait = longest_since(world, began);
