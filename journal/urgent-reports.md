@@ -27,6 +27,6 @@ A packet of one report is a conditional write: the shard saves it only if the se
 On the vehicle's rig, the wait from the link's return is at most two round trips in each of 24 cases. They are 8 or 30 hours away, the link lost in calm or in mid-backlog, with or without a reboot, and the report made before or after.
 
 In one drill of `workloads/urgent.toml`, on a machine so busy that the driver ran 0.6 s late, 461 urgent reports waited 147 ms at the median and 942 ms at p99, while their backlogs took 22 s. Every check held.
-The longest wait, 4.7 s, is in a run with a crash and with links that go again; we did not trace it.
+The longest wait, 4.7 s, is in a run with a crash and with links that go again; we did not trace it. A second run, with times of making, gave 130 ms, 961 ms and at most 1.2 s.
 
 The first run of the rig's test took three round trips in one case. A test for a narrow path had been left pending through 30 hours away, and kept a long urgent report out of the opening packet. A link's return now ends such a test.

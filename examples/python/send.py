@@ -59,7 +59,7 @@ def deliver(vehicle, link, urgent_prefix=None):
                 sources.remove(sys.stdin)
             *lines, unfinished_line = (unfinished_line + (chunk or b"\n")).split(b"\n")
             for line in filter(None, lines):
-                vehicle.push(line, urgent=bool(urgent_prefix) and line.startswith(urgent_prefix))
+                vehicle.push(line, bool(urgent_prefix) and line.startswith(urgent_prefix), time.monotonic())
             if not chunk:
                 vehicle.send_now()
 

@@ -8,7 +8,20 @@ import lz4.block
 from cryptography.hazmat.primitives.ciphers.aead import AESGCMSIV
 
 from handshake import Credentials, Handshake, HandshakeKey
-from wire import DECLARATION, PACKED, PACKING, Epoch, Extra, Grant, KeyId, Outcome, Position, number
+from wire import (
+    DECLARATION,
+    OVERTAKEN_BY,
+    PACKED,
+    PACKING,
+    Dated,
+    Epoch,
+    Extra,
+    Grant,
+    KeyId,
+    Outcome,
+    Position,
+    number,
+)
 
 DOCUMENT = Path(__file__).parents[2] / "docs" / "protocol.md"
 
@@ -83,6 +96,15 @@ class Vectors(unittest.TestCase):
             self.assertEqual(body[:3], b"\x00\x05" + PACKED)
             plain = b"".join(b"\x00\x1e" + report for report in reports)
             self.assertEqual(lz4.block.decompress(body[3:], uncompressed_size=len(plain)), plain)
+
+    def test_ages_are_the_documents(self):
+        grant = Grant.parse(self.handshake.open_welcome(self.vectors["later welcome"])[1:], now=0)
+        reports = [Dated(it) for it in (b"gate", b"yard", b"dock")]
+        for report, made in zip(reports, (0, 5, 5), strict=True):
+            report.made = made
+        extras = [Extra(OVERTAKEN_BY, b"\x03")]
+        packet = grant.seal_packet(8, Epoch(258, 18), Position(8), reports, False, extras, now=3600)
+        self.assertEqual(packet.datagram, self.vectors["packet 8"])
 
     def test_acks_say_what_the_document_says(self):
         packets = self.packets()

@@ -76,6 +76,7 @@ class Vehicle:
         self.held = deque(held)  # not yet acknowledged, oldest first
         self.urgent = deque(urgent)  # likewise, and they go first
         self._urgent_was_sent = bool(self.urgent)  # the oldest of them
+        self._newest = None  # the sequence number and time of the last that was saved
         self.position = position  # before the oldest report held
         self.revoked = False
         self.mismatches = 0  # rule 4: the application should hear of these
@@ -102,9 +103,13 @@ class Vehicle:
         self._between_handshakes_s = BETWEEN_HANDSHAKES_S
         self._may_answer_cookie = self._may_heed_busy = False
 
-    def push(self, report, urgent=False):
+    def push(self, report, urgent=False, now=None):
+        """Given `now`, the group learns when it was made. Use a clock that runs on through reboots."""
         if not 1 <= len(report) <= wire.MAX_REPORT_BYTES:
             raise ValueError(f"a report is 1 to 1,024 bytes, not {len(report)}")
+        if now is not None:
+            report = wire.Dated(report)
+            report.made = now
         (self.urgent if urgent else self.held).append(report)
         self._kept_back += self._hold_s > 0
         if urgent:
@@ -175,12 +180,14 @@ class Vehicle:
         else:
             reports, is_urgent = self._reports(now)
             sent = len(reports) - is_urgent
+            if reports and not is_urgent:
+                extras = self._overtaken_by(start.next + sent - 1, reports[-1])
         request = self._request() if ticket.opened_at is not None and not self.due() else []
         extras = extras or request
         is_retry = self._held_and_sent > 0 or self._urgent_was_sent or ticket.opened_at is None
         self._urgent_was_sent |= is_urgent
         packet = ticket.grant.seal_packet(
-            ticket.packets_sent, ticket.epoch(now), start, reports, is_retry, extras
+            ticket.packets_sent, ticket.epoch(now), start, reports, is_retry, extras, now
         )._replace(ack_key_ends=now + ACK_KEY_LIFE_S)
         ticket.packets_sent += 1  # rule 1
         ticket.remembered.append(packet)
@@ -211,6 +218,12 @@ class Vehicle:
             return self._declares
         return [*self._declares, Extra(wire.ACKNOWLEDGED, bytes(self.position))]
 
+    def _overtaken_by(self, seq, report):
+        if not self._newest or not self.ticket.grant.features & wire.AGES:
+            return []
+        is_older = isinstance(report, wire.Dated) and report.made <= self._newest[1]
+        return [Extra(wire.OVERTAKEN_BY, (seq - self._newest[0]).to_bytes(4, "big"))] if is_older else []
+
     def _opening_report(self, now):
         """Rule 9 lets an urgent report open a ticket, from a position that the held reports lead to."""
         if not self.urgent or self._match(self.ticket.grant.position) is None:
@@ -220,7 +233,7 @@ class Vehicle:
 
     def _one_packet_of(self, count, now, *more):
         reports = self.ticket.grant.one_packet_of(
-            chain(islice(self.held, count), more), self._path.max_bytes(now)
+            chain(islice(self.held, count), more), self._path.max_bytes(now) - 6 * bool(self._newest), now
         )
         is_too_long = reports and wire.PACKET_OVERHEAD_BYTES + len(reports[0]) > SHORT_BYTES
         return [] if self._path.is_testing and is_too_long else reports
@@ -293,7 +306,7 @@ class Vehicle:
         opening = self.ticket.opened_at is None
         saved = self._match(theirs, self.urgent[0]) if self._urgent_was_sent else None
         if is_urgent := saved is not None:
-            self.urgent.popleft()
+            self._newest = (theirs.next - 1, getattr(self.urgent.popleft(), "made", -inf))
         else:
             saved = self._match(theirs)
         self._urgent_was_sent &= not is_urgent and not opening
@@ -307,7 +320,7 @@ class Vehicle:
             if self.position is not None:
                 self.mismatches += 1
                 self.group_was_behind = theirs.next <= self.position.next
-            self.position, self._held_and_sent = theirs, 0
+            self.position, self._held_and_sent, self._newest = theirs, 0, None
         elif theirs.next >= self.position.next:  # rule 5
             self._drop_ticket()
         if opening:

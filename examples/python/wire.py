@@ -26,8 +26,9 @@ POSITION_BYTES = 21
 FRAMED = 0x20
 EXTRA = 0x80
 PACKED = b"\x7f"
-PACKING = 0x01  # a feature
-FILLER, DECLARATION, ACKNOWLEDGED = 0, 1, 3
+PACKING, AGES = 0x01, 0x02  # features
+MAX_AGE_S = 2**23 - 1
+FILLER, DECLARATION, ACKNOWLEDGED, OVERTAKEN_BY = 0, 1, 3, 5
 FIRST_APPLICATION_EXTRA = 64
 OVER_QUOTA, DISKS_FULL = 1, 2
 UNKNOWN_OUTCOME_RETRY_S = 1.0
@@ -74,6 +75,27 @@ def kind_of(datagram):
 
 def number(data):
     return int.from_bytes(data, "big")
+
+
+class Dated(bytes):
+    """A report that knows when it was made, on the clock that `now` is read from."""
+
+    made: float
+
+
+def age_of(report, now):
+    """In whole seconds, or 0 if that is not known."""
+    age = int(now - report.made) if isinstance(report, Dated) and now is not None else 0
+    return age if 0 <= age <= MAX_AGE_S else 0
+
+
+def frames_of(reports, now):
+    last_age = 0
+    for report in reports:
+        step, last_age = age_of(report, now) - last_age, age_of(report, now)
+        step_bytes = max(step, ~step).bit_length() // 8 + 1 if step else 0
+        prefix = (2048 * step_bytes + len(report)).to_bytes(2, "big")
+        yield prefix + step.to_bytes(step_bytes, "big", signed=True) + report
 
 
 class Position(NamedTuple):
@@ -216,33 +238,35 @@ class Grant:
         name = epoch.period.to_bytes(4, "big") + bytes([epoch.step % 16])
         return hashlib.sha256(self.secret + label + name + detail).digest()
 
-    def seal_packet(self, packet_number, epoch, start, reports, padded, extras=()):
+    def seal_packet(self, packet_number, epoch, start, reports, padded, extras=(), now=None):
         """Reports that follow the position `start`. Never give the same packet number twice (rule 1)."""
         room = (PADDED_PACKET_BYTES if padded or not reports else MIN_PACKET_BYTES) - PACKET_OVERHEAD_BYTES
-        framed = bool(extras) or len(reports) != 1 or len(reports[0]) < room
-        if framed:
-            head, frames = b"".join(map(bytes, extras)), self._frames(reports)
+        now = now if self.features & AGES else None
+        if is_framed := bool(
+            extras or len(reports) != 1 or len(reports[0]) < room or age_of(reports[0], now)
+        ):
+            head, frames = b"".join(map(bytes, extras)), self._frames(reports, now)
             while frames.startswith(PACKED) and len(head + frames) < room:  # nothing may follow a block
                 head += bytes(Extra(FILLER, b""))
             rest = (head + frames).ljust(room, b"\0")
         else:
             rest = reports[0]
         datagram = self.seal_body(
-            packet_number, epoch, framed, (start.next % 65536).to_bytes(2, "big") + rest
+            packet_number, epoch, is_framed, (start.next % 65536).to_bytes(2, "big") + rest
         )
         return Packet(packet_number, epoch, start.next, start.after(*reports) if reports else None, datagram)
 
-    def _frames(self, reports):
-        plain = b"".join(len(report).to_bytes(2, "big") + report for report in reports)
+    def _frames(self, reports, now):
+        plain = b"".join(frames_of(reports, now if self.features & AGES else None))
         if self.features & PACKING and 1 < len(reports) and len(plain) <= MAX_UNPACKED_BYTES:
             return min(plain, PACKED + lz4.block.compress(plain, store_size=False), key=len)
         return plain
 
-    def one_packet_of(self, reports, max_bytes):
+    def one_packet_of(self, reports, max_bytes, now=None):
         """As many of the leading reports as a packet of that length holds, but at least one."""
         room, taken = max_bytes - PACKET_OVERHEAD_BYTES, []
         for report in islice(reports, MAX_REPORTS_A_PACKET):
-            if taken and len(self._frames([*taken, report])) > room:
+            if taken and len(self._frames([*taken, report], now)) > room:
                 break
             taken.append(report)
         return taken

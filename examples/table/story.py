@@ -5,6 +5,7 @@ import itertools
 import json
 import random
 import re
+import socket
 import subprocess
 import sys
 import tempfile
@@ -151,6 +152,29 @@ def it_has_what_the_feed_has():
     print(f"each reader found all {len(saved)} of the feed's reports")
 
 
+def it_says_when_a_late_report_was_made():
+    run("enroll", "latecomer")
+    with socket.socket(type=socket.SOCK_DGRAM) as nowhere:
+        nowhere.bind(("127.0.0.1", 0))
+        away = [
+            WRENFIELD,
+            "send",
+            "latecomer",
+            "--patience",
+            "4",
+            "--to",
+            f"127.0.0.1:{nowhere.getsockname()[1]}",
+        ]
+        assert subprocess.run(away, input=b"latecomer says 0", capture_output=True).returncode
+    send("latecomer", [])
+    made_ms = json.loads(run("query", "latecomer", "--format", "json"))[0]["made_ms"]
+    wait_until("the table has it", lambda: has("latecomer", [0]))
+    for read in READERS:
+        assert read(table, *EVERYTHING).filter(session=session_of("latecomer"))["made_ms"].item() == made_ms
+        assert read(table, "made_ms", made_ms, made_ms).filter(session=session_of("latecomer")).height == 1
+    print("each reader found when a late report was made")
+
+
 def leave_an_overtaken_upload():
     """A second copy of the van's first reports, which the sweep will spare for an hour."""
     session = session_of("van")
@@ -250,6 +274,7 @@ with beside(read_all_the_time):
         run("revoke", "leaver")
         wait_until("it has those from after the split", lambda: has("van", range(1500)))
         it_has_what_the_feed_has()
+        it_says_when_a_late_report_was_made()
         wait_until("its first version has gone", lambda: f"_delta_log/{0:020}.json" not in stored())
 
     erased_reports_leave_every_version()

@@ -105,14 +105,19 @@ wrenfield_status wrenfield_init(wrenfield_vehicle *vehicle, const wrenfield_cred
 /* On WRENFIELD_OK the report is in flash, and stays there until the group has proved that it has it. */
 wrenfield_status wrenfield_push(wrenfield_vehicle *vehicle, const uint8_t *report, size_t length);
 
+/* The same, and the group learns that the report was made at `now_ms`, however long it waits. Time while the
+ * device is off counts only if wrenfield_set_date is called before the first push of each boot. */
+wrenfield_status wrenfield_push_at(wrenfield_vehicle *vehicle, uint64_t now_ms, const uint8_t *report, size_t length);
+
 /* Urgent reports have a range of flash of their own, so that a full backlog cannot keep one out. Only the flash
  * and `context` of this platform are used. Once it has been used, call this straight after every wrenfield_init,
  * or some reports may be saved twice. */
 wrenfield_status wrenfield_init_urgent(wrenfield_vehicle *vehicle, const wrenfield_platform *flash);
 
-/* As wrenfield_push, but the report goes at once, and is saved ahead of any backlog. Several go in order, one in each
+/* As wrenfield_push_at, but the report goes at once, and is saved ahead of any backlog. Several go in order, one in each
  * round trip. Without wrenfield_init_urgent it gives WRENFIELD_FULL. */
-wrenfield_status wrenfield_push_urgent(wrenfield_vehicle *vehicle, const uint8_t *report, size_t length);
+wrenfield_status wrenfield_push_urgent(wrenfield_vehicle *vehicle, uint64_t now_ms, const uint8_t *report,
+                                       size_t length);
 
 /* Lets each report wait in flash for up to `span_ms`, so that several share a packet and an ack, which saves data.
  * At first none waits. wrenfield_send_now ends the wait of those that are held, as before the power goes off. */
@@ -198,7 +203,8 @@ void wrenfield_check_for_commands(wrenfield_vehicle *vehicle);
 /* Whether the inbox has nothing to send or to wait for. */
 bool wrenfield_inbox_is_idle(const wrenfield_vehicle *vehicle);
 
-/* Gives the true date, as from GNSS. The inbox then rejects a command that has expired, whatever a server says. */
+/* Gives the true date, as from GNSS. The inbox then rejects a command that has expired, whatever a server says.
+ * With no inbox it only dates reports, and any clock that runs while the device is off will do. */
 void wrenfield_set_date(wrenfield_vehicle *vehicle, uint64_t now_ms, uint64_t ms_since_1970);
 
 /* You define this. It is called only on a bug in the library, and must not return: reset the device. */

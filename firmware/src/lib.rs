@@ -121,6 +121,23 @@ pub unsafe extern "C" fn wrenfield_push(
     vehicle.logic.push(report).into()
 }
 
+/// # Safety
+/// `report` must point to `length` bytes.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn wrenfield_push_at(
+    vehicle: &mut Vehicle,
+    now_ms: u64,
+    report: *const u8,
+    length: usize,
+) -> Status {
+    // SAFETY: the caller has promised it.
+    let report = unsafe { slice_at(report, length) };
+    vehicle
+        .logic
+        .push_at(report, Duration::from_millis(now_ms))
+        .into()
+}
+
 /// Takes up a second range of flash, for urgent reports.
 #[unsafe(no_mangle)]
 pub extern "C" fn wrenfield_init_urgent(vehicle: &mut Vehicle, flash: &Platform) -> Status {
@@ -134,12 +151,16 @@ pub extern "C" fn wrenfield_init_urgent(vehicle: &mut Vehicle, flash: &Platform)
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn wrenfield_push_urgent(
     vehicle: &mut Vehicle,
+    now_ms: u64,
     report: *const u8,
     length: usize,
 ) -> Status {
     // SAFETY: the caller has promised it.
     let report = unsafe { slice_at(report, length) };
-    vehicle.logic.push_urgent(report).into()
+    vehicle
+        .logic
+        .push_urgent(report, Duration::from_millis(now_ms))
+        .into()
 }
 
 /// Lets reports wait for others to share their packet.

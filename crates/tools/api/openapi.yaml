@@ -270,6 +270,11 @@ paths:
                   The same JSON without `reports`, as one line. Then the reports, end to end: session (8 bytes), sequence
                   number (8), time received (8) and length (2), all little-endian, and the payload. With `names=true` a second line
                   comes before the reports, which has `SESSION=NAME` and a space for each of their vehicles that has a name.
+            application/vnd.wrenfield.feed.v2:
+              schema:
+                description: |
+                  The same. But if a length's top bit is set, the payload follows the seconds by which the report was made
+                  before it was received (4 bytes), and 4 bytes that are for the servers' own use.
         "410":
           $ref: "#/components/responses/Problem"
           description: Reports after the cursor have expired unread. `refusal` says where the history now starts.
@@ -1096,6 +1101,10 @@ components:
         missing:
           description: Why `latest` was asked for and is not given, if it has any reports. Only `unavailable` is worth asking again.
           enum: [expired, erased, lost, unavailable]
+        newest: { $ref: "#/components/schemas/Report", description: "An urgent report that was made after `latest`, and has overtaken it. If there is none, `latest` is the newest." }
+        newest_missing:
+          description: Why `newest` is not given, if there is one.
+          enum: [expired, erased, lost, unavailable]
     RunningHash: { type: string, pattern: "^[0-9a-f]{32}$", description: "Zeros at first. Then the first 16 bytes of the SHA-256 of the last one and the next report." }
     Outcomes:
       type: array
@@ -1128,6 +1137,7 @@ components:
       properties:
         seq: { type: integer }
         received_ms: { $ref: "#/components/schemas/Time" }
+        made_ms: { $ref: "#/components/schemas/Time", description: "When its vehicle says that it was made. It is left out unless that is before `received_ms`." }
         payload: { type: string, contentEncoding: base64 }
   responses:
     Progress:

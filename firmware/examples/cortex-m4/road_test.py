@@ -136,12 +136,14 @@ assert tracker.handshakes == 1, "a flap or a rekey cost a handshake"
 
 tracker.has_coverage = False
 tracker.queue(1)
-time.sleep(3)
+time.sleep(4)
 tracker.modem.sendall(b"\xc0")
 assert tracker.wait_for("due"), "it would have waited for its next retry"
 assert tracker.wait_for("seconds") >= 2**32 // 100, "its clock went back as the board's counter wrapped"
 tracker.has_coverage = True
 tracker.report(1)
+late = json.loads(command("query", vehicle, "--last", "2", "--format", "json"))[0]
+assert 2000 <= late["received_ms"] - late["made_ms"] <= 1000 * TIMEOUT_S, "it did not say when that was made"
 
 # An urgent report overtakes a backlog, even across a reset.
 tracker.has_coverage = False

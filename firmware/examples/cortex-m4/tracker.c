@@ -80,8 +80,8 @@ static void on_console_byte(uint8_t byte) {
         length = 0;
     } else if (byte == '\n') {
         /* A line that is too long is refused, as an empty one is. */
-        wrenfield_status status = (report[0] == '!' ? wrenfield_push_urgent : wrenfield_push)(
-            &vehicle, report, length > sizeof report ? 0 : length);
+        wrenfield_status status = (report[0] == '!' ? wrenfield_push_urgent : wrenfield_push_at)(
+            &vehicle, board_now_ms(), report, length > sizeof report ? 0 : length);
         console_say(status == WRENFIELD_OK ? "queued" : "warning", status);
         length = 0;
     } else if (length < sizeof report) {

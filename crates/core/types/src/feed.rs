@@ -10,7 +10,7 @@ use std::{collections::BTreeSet, fmt, str::FromStr};
 use bytes::{Buf, BufMut, Bytes};
 use keys::{GroupTime, WallTime};
 use serde::{Deserialize, Serialize};
-use wire::{SessionId, ShardId};
+use wire::{Making, SessionId, ShardId};
 
 use crate::Names;
 
@@ -27,6 +27,8 @@ pub struct LoggedReport<'a> {
     pub position: GroupTime,
     /// The same moment as a date.
     pub received: WallTime,
+    /// What its vehicle said of when it was made.
+    pub making: Making,
     /// The vehicle's bytes, as it sent them.
     pub payload: &'a [u8],
 }
@@ -222,6 +224,7 @@ impl FeedPage {
 
 /// Reports end to end, so that a page crosses the group, and leaves by HTTP, as one piece of memory.
 /// Each is its session (8 bytes), sequence number (8), date (8), length (2) and payload; little-endian.
+/// If the length's top bit is set, the two fields of its [`Making`] (4 each) come before the payload.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Batch(pub Bytes);
 
@@ -233,9 +236,13 @@ pub struct BatchedReport<'a> {
     pub seq: u64,
     /// The date at which its shard accepted it. Dates can step back, so do not order by it.
     pub received: WallTime,
+    /// What its vehicle said of when it was made.
+    pub making: Making,
     /// The vehicle's bytes, as it sent them.
     pub payload: &'a [u8],
 }
+
+const HAS_MAKING: u16 = 1 << 15;
 
 impl Batch {
     /// Appends a report to the bytes of a batch.
@@ -243,27 +250,48 @@ impl Batch {
         out.put_u64_le(report.session.0);
         out.put_u64_le(report.seq);
         out.put_u64_le(report.received.0);
-        out.put_u16_le(report.payload.len() as u16);
+        if report.making == Making::default() {
+            out.put_u16_le(report.payload.len() as u16);
+        } else {
+            out.put_u16_le(HAS_MAKING | report.payload.len() as u16);
+            out.put_u32_le(report.making.age_s);
+            out.put_u32_le(report.making.overtaken_by);
+        }
         out.extend_from_slice(report.payload);
     }
 
     /// Drops the reports that are not wanted. If all are, nothing is copied.
     pub fn retain(&mut self, is_wanted: impl Fn(&BatchedReport<'_>) -> bool) {
-        if self.iter().all(|it| is_wanted(&it)) {
-            return;
+        if !self.iter().all(|it| is_wanted(&it)) {
+            *self = Self::of(self.iter().filter(is_wanted), self.0.len());
         }
-        let mut kept = Vec::with_capacity(self.0.len());
-        for it in self.iter().filter(is_wanted) {
+    }
+
+    /// Leaves the form that the first release had.
+    pub fn forget_makings(&mut self) {
+        let making = Making::default();
+        if self.iter().any(|it| it.making != making) {
+            *self = Self::of(
+                self.iter().map(|it| BatchedReport { making, ..it }),
+                self.0.len(),
+            );
+        }
+    }
+
+    fn of<'a>(reports: impl Iterator<Item = BatchedReport<'a>>, most_bytes: usize) -> Self {
+        let mut kept = Vec::with_capacity(most_bytes);
+        for it in reports {
             let report = LoggedReport {
                 session: it.session,
                 seq: it.seq,
                 position: GroupTime(0),
                 received: it.received,
+                making: it.making,
                 payload: it.payload,
             };
             Self::put(&report, &mut kept);
         }
-        self.0 = kept.into();
+        Self(kept.into())
     }
 
     /// Its reports in order. It stops at one that is cut short.
@@ -278,11 +306,17 @@ impl Batch {
                 WallTime(rest.try_get_u64_le().ok()?),
                 rest.try_get_u16_le().ok()?,
             );
+            let mut making = Making::default();
+            if length & HAS_MAKING != 0 {
+                making.age_s = rest.try_get_u32_le().ok()?;
+                making.overtaken_by = rest.try_get_u32_le().ok()?;
+            }
             Some(BatchedReport {
+                making,
                 session,
                 seq,
                 received,
-                payload: rest.split_off(..usize::from(length))?,
+                payload: rest.split_off(..usize::from(length & !HAS_MAKING))?,
             })
         })
     }

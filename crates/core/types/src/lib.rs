@@ -52,4 +52,5 @@ pub use storage::{
 };
 pub use throttle::Throttle;
 pub use vehicles::{LatestReport, ListedVehicle, Missing, VehicleCursor, VehiclePage};
+pub use wire::Making;
 pub use workshop::{ListedReplacement, Replacement, TrackerKey, WorkshopRefusal, WorkshopRequest};

@@ -318,6 +318,9 @@ pub struct Report {
     pub position: GroupTime,
     /// The date at which its shard accepted it. Dates can step back, so do not order by it.
     pub received: WallTime,
+    /// What its vehicle said of when it was made.
+    #[serde(default, with = "directory::since_v2::hint")]
+    pub making: wire::Making,
     /// The vehicle's bytes, as it sent them.
     pub payload: Bytes,
 }

@@ -64,13 +64,17 @@ pub struct ListedVehicle {
     pub summary: Summary,
     /// The last of the reports that `summary` counts. `None` if there are none, or it was not asked for.
     pub latest: Option<Result<LatestReport, Missing>>,
+    /// The urgent report that has [overtaken](wire::Making::overtaken_by) `latest`, if one has.
+    #[serde(default, with = "directory::since_v2::hint")]
+    pub newest: Option<Result<LatestReport, Missing>>,
 }
 
 impl ListedVehicle {
-    /// Of its latest report, or 0 if that is not here.
+    /// Of those of its reports that are here.
     pub fn payload_bytes(&self) -> usize {
         self.latest
             .iter()
+            .chain(&self.newest)
             .flatten()
             .map(|it| it.payload.len())
             .sum()
@@ -82,8 +86,16 @@ impl ListedVehicle {
 pub struct LatestReport {
     /// The date at which its shard accepted it.
     pub received: WallTime,
+    /// What its vehicle said of when it was made.
+    #[serde(default, with = "directory::since_v2::hint")]
+    pub making: wire::Making,
     /// The vehicle's bytes, as it sent them.
     pub payload: Bytes,
+}
+
+impl LatestReport {
+    /// More than any report is dated after its making by the delay of its packet.
+    pub const MAX_ERROR_MS: u64 = 60_000;
 }
 
 /// Why a vehicle's latest report is not given. An older one is never given in its place.

@@ -200,7 +200,7 @@ fn the_documents_vectors_are_what_the_code_makes() {
     }
 
     let later = Welcome::Granted(Grant {
-        features: Features::PACKING,
+        features: Features(0x03),
         ..grant.clone()
     });
     let greeted = responder.greet(&hello, Secret::new([7; 32])).unwrap();
@@ -223,6 +223,14 @@ fn the_documents_vectors_are_what_the_code_makes() {
     packer.finish();
     let (length, _) = writer.seal(header(7), false, &epoch.packet_key(&grant.secret));
     rows.push(row("packet 7", &buffer[..length]));
+
+    let mut writer = PacketWriter::new(&mut buffer, 8);
+    for (report, age_s) in [("gate", 3600), ("yard", 3595), ("dock", 3595)] {
+        assert!(writer.push_aged(report.as_bytes(), age_s));
+    }
+    writer.attach(&ExtrasBuf::overtaken_by(3).iter());
+    let (length, _) = writer.seal(header(8), false, &epoch.packet_key(&grant.secret));
+    rows.push(row("packet 8", &buffer[..length]));
 
     let vectors = rows.concat();
     assert!(

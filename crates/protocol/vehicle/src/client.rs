@@ -3,7 +3,7 @@
 use std::{
     io::{self, ErrorKind},
     net::{SocketAddr, ToSocketAddrs},
-    time::{Duration, Instant},
+    time::{Duration, Instant, SystemTime},
 };
 
 use wire::{BadCredentials, Credentials, MAX_DATAGRAM_BYTES, PrivateKey, Secret};
@@ -123,9 +123,32 @@ impl<O: Outbox<Error = io::Error>, K: PrivateKey> Client<O, K> {
         self.inbox.as_deref_mut()
     }
 
-    /// Puts a report in the outbox. Reports pushed together share packets.
+    /// Puts a report in the outbox, as made now. Reports pushed together share packets.
     pub fn push(&mut self, report: &[u8]) -> Result<(), PushError<io::Error>> {
-        self.vehicle.push(report)
+        let now = self.now();
+        self.vehicle.push_at(report, now)
+    }
+
+    /// See [`Vehicle::push_all`].
+    pub fn push_all(
+        &mut self,
+        reports: impl IntoIterator<Item = impl AsRef<[u8]>>,
+    ) -> (usize, Result<(), PushError<io::Error>>) {
+        let now = self.now();
+        self.vehicle.push_all(reports, now)
+    }
+
+    /// See [`Vehicle::push_urgent`].
+    pub fn push_urgent(&mut self, report: &[u8]) -> Result<(), PushError<io::Error>> {
+        let now = self.now();
+        self.vehicle.push_urgent(report, now)
+    }
+
+    /// It tells the vehicle the date too, since that goes on through a sleep or a restart.
+    fn now(&mut self) -> Duration {
+        let (now, date) = (self.started.elapsed(), SystemTime::UNIX_EPOCH.elapsed());
+        self.vehicle.set_date(date.unwrap_or_default(), now);
+        now
     }
 
     /// See [`Vehicle::link_is_back`].
@@ -175,6 +198,7 @@ impl<O: Outbox<Error = io::Error>, K: PrivateKey> Client<O, K> {
 
     /// Sends what is due, then waits at most `wait` for one datagram, and says what that meant.
     pub fn step(&mut self, wait: Duration) -> Result<Option<Event>, ClientError> {
+        self.now();
         let (rng, mut buffer) = (&mut rand::rng(), [0; MAX_DATAGRAM_BYTES]);
         while let Some(transmit) = match (&mut self.inbox, self.started.elapsed()) {
             (Some(inbox), now) => inbox.poll_transmit(&mut self.vehicle, now, rng, &mut buffer),

@@ -141,8 +141,12 @@ impl Outbox for DiskOutbox {
     type Error = io::Error;
 
     fn push(&mut self, report: &[u8]) -> Result<(), PushError<io::Error>> {
+        self.push_dated(report, 0)
+    }
+
+    fn push_dated(&mut self, report: &[u8], made: u32) -> Result<(), PushError<io::Error>> {
         PushError::check(report, self.len(), self.capacity)?;
-        self.change(|outbox| match outbox.push(report) {
+        self.change(|outbox| match outbox.push_dated(report, made) {
             Ok(()) => Ok(Ok(())),
             Err(PushError::Length(length)) => Ok(Err(PushError::Length(length))),
             Err(PushError::Full) => Ok(Err(PushError::Full)),
@@ -167,6 +171,10 @@ impl Outbox for DiskOutbox {
 
     fn with_report<R>(&self, index: usize, read: impl FnOnce(&[u8]) -> R) -> Option<R> {
         self.outbox.with_report(index, read)
+    }
+
+    fn with_dated_report<R>(&self, index: usize, read: impl FnOnce(&[u8], u32) -> R) -> Option<R> {
+        self.outbox.with_dated_report(index, read)
     }
 
     fn discard_holes(&mut self) -> io::Result<usize> {

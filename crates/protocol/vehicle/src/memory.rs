@@ -9,7 +9,7 @@ use crate::{Outbox, PushError};
 /// An outbox that dies with its process. It holds no memory while empty.
 #[derive(Clone)]
 pub struct MemoryOutbox {
-    reports: VecDeque<Box<[u8]>>,
+    reports: VecDeque<(Box<[u8]>, u32)>,
     capacity: usize,
     position: Option<Position>,
     handshake_key: Option<Box<SignedHandshakeKey>>,
@@ -31,8 +31,12 @@ impl Outbox for MemoryOutbox {
     type Error = io::Error;
 
     fn push(&mut self, report: &[u8]) -> Result<(), PushError<io::Error>> {
+        self.push_dated(report, 0)
+    }
+
+    fn push_dated(&mut self, report: &[u8], made: u32) -> Result<(), PushError<io::Error>> {
         PushError::check(report, self.len(), self.capacity)?;
-        self.reports.push_back(report.into());
+        self.reports.push_back((report.into(), made));
         Ok(())
     }
 
@@ -41,7 +45,12 @@ impl Outbox for MemoryOutbox {
     }
 
     fn with_report<R>(&self, index: usize, read: impl FnOnce(&[u8]) -> R) -> Option<R> {
-        Some(read(&self.reports[index]))
+        self.with_dated_report(index, |report, _| read(report))
+    }
+
+    fn with_dated_report<R>(&self, index: usize, read: impl FnOnce(&[u8], u32) -> R) -> Option<R> {
+        let (report, made) = &self.reports[index];
+        Some(read(report, *made))
     }
 
     fn position(&self) -> Option<Position> {

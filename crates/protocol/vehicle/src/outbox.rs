@@ -13,6 +13,11 @@ pub trait Outbox {
     /// returns, since it may then be sent.
     fn push(&mut self, report: &[u8]) -> Result<(), PushError<Self::Error>>;
 
+    /// The same, keeping with it a time in seconds for [`Outbox::with_dated_report`], if it can.
+    fn push_dated(&mut self, report: &[u8], _made: u32) -> Result<(), PushError<Self::Error>> {
+        self.push(report)
+    }
+
     /// Runs `pushes`, whose reports need be durable only once this returns. Storage that is slow to sync does so once.
     fn together<T>(&mut self, pushes: impl FnOnce(&mut Self) -> T) -> Result<T, Self::Error> {
         Ok(pushes(self))
@@ -29,6 +34,11 @@ pub trait Outbox {
     /// Shows `read` the report that is `index` places from the front. `None` is a *hole*: storage has
     /// lost the report, but it keeps its place, since the group may have it.
     fn with_report<R>(&self, index: usize, read: impl FnOnce(&[u8]) -> R) -> Option<R>;
+
+    /// The same, with the report's time, or 0.
+    fn with_dated_report<R>(&self, index: usize, read: impl FnOnce(&[u8], u32) -> R) -> Option<R> {
+        self.with_report(index, |report| read(report, 0))
+    }
 
     /// Removes the holes at the front and counts them. The position stays, so later reports move up. It must
     /// be durable before this returns.

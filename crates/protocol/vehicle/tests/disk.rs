@@ -256,8 +256,20 @@ fn reports_that_share_a_sync_are_all_kept_up_to_the_one_that_is_refused() {
     let credentials = RootKey::from_seed(&[1; 32]).enroll(SessionId(7), Secret::new([3; _]), key());
     let mut vehicle = wrenfield_vehicle::Vehicle::new(credentials, open(&directory, 3).unwrap());
 
-    let pushed = vehicle.push_all([1, 2, 3, 4].map(report));
+    let pushed = vehicle.push_all([1, 2, 3, 4].map(report), std::time::Duration::from_secs(9));
     assert!(matches!(pushed, (3, Err(PushError::Full))));
     let outbox = boot(&file_in(directory.path())).unwrap();
     assert_eq!(contents(&outbox), reports([1, 2, 3]));
+}
+
+#[test]
+fn a_reports_time_outlives_the_process_and_leaves_room_for_the_longest() {
+    let directory = tempdir().unwrap();
+    let mut outbox = open(&directory, 10).unwrap();
+    outbox.push_dated(&[7; 1024], 1_800_000_000).unwrap();
+    outbox.push(b"no time").unwrap();
+
+    let outbox = boot(&file_in(directory.path())).unwrap();
+    let read = [0, 1].map(|it| outbox.with_dated_report(it, |report, made| (report.len(), made)));
+    assert_eq!(read, [Some((1024, 1_800_000_000)), Some((7, 0))]);
 }

@@ -31,6 +31,7 @@ impl<'a> Extra<'a> {
     const FALLING_BEHIND: u8 = 2;
     const ACKNOWLEDGED: u8 = 3;
     const AGE: u8 = 4;
+    const OVERTAKEN_BY: u8 = 5;
 
     /// A vehicle's declaration, as big-endian bits. It goes in the packet that commits a ticket and not in the
     /// hello, since only that packet is known to be fresh, and changes anything in the shard.
@@ -100,6 +101,13 @@ impl<'a> Extras<'a> {
         })
     }
 
+    /// What [`ExtrasBuf::overtaken_by`] says, or 0.
+    pub fn overtaken_by(&self) -> u32 {
+        let extra = self.clone().find(|it| it.kind == Extra::OVERTAKEN_BY);
+        let bytes = extra.iter().flat_map(|it| it.value.iter().take(4));
+        bytes.fold(0, |number, byte| number << 8 | u32::from(*byte))
+    }
+
     /// As they are encoded.
     pub fn bytes(&self) -> &'a [u8] {
         self.0
@@ -166,6 +174,14 @@ impl ExtrasBuf {
         let length = value.iter().rposition(|it| *it > 0).map_or(0, |at| at + 1);
         let head = [EXTRA + Extra::AGE, length as u8];
         Self(head.iter().chain(&value[..length]).copied().collect())
+    }
+
+    /// Says [how far back](crate::Making::overtaken_by) a newer report is than the packet's last. It takes at most 6 bytes.
+    pub fn overtaken_by(places: u32) -> Self {
+        let bytes = places.to_be_bytes();
+        let value = &bytes[places.leading_zeros() as usize / 8..];
+        let head = [EXTRA + Extra::OVERTAKEN_BY, value.len() as u8];
+        Self(head.iter().chain(value).copied().collect())
     }
 
     /// Whether it holds no extra.

@@ -20,6 +20,7 @@ mod handshake_key;
 mod hex_bytes;
 mod identity;
 mod mail;
+mod making;
 mod noise;
 mod packet;
 mod pass;
@@ -53,6 +54,7 @@ pub use mail::{
     Handled, MAX_RESULT_BYTES, MailReply, MailRequest, PIECE_OVERHEAD_BYTES, Piece, Receipt,
     SealedMail, Waiting,
 };
+pub use making::Making;
 pub use packet::{
     Body, Header, PACKET_OVERHEAD_BYTES, Packer, PacketWriter, Plaintext, Reports,
     SHORT_PACKET_BYTES, SealedPacket, ShortSeq,

@@ -23,8 +23,10 @@ pub struct Features(pub u8);
 impl Features {
     /// A packet's reports may be [packed](crate::Packer).
     pub const PACKING: Self = Self(0x01);
+    /// Reports may have [ages](crate::Making).
+    pub const AGES: Self = Self(0x02);
     /// All that this library knows.
-    pub const ALL: Self = Self(Self::PACKING.0);
+    pub const ALL: Self = Self(Self::PACKING.0 | Self::AGES.0);
 
     /// Whether it includes all of `others`.
     pub fn has(self, others: Self) -> bool {

@@ -23,6 +23,7 @@ const SCHEMA: &str = "message report {
     required int64 received (TIMESTAMP(MILLIS, true));
     required binary payload;
     required boolean perhaps_incomplete;
+    required int64 made (TIMESTAMP(MILLIS, true));
 }";
 
 /// What DuckDB gives to each of its threads. It is all that is held in memory.
@@ -36,6 +37,7 @@ pub struct Export<W: Write + Send> {
     name_levels: Vec<i16>,
     seqs: Vec<i64>,
     received_ms: Vec<i64>,
+    made_ms: Vec<i64>,
     payloads: Vec<ByteArray>,
     flags: Vec<bool>,
 }
@@ -46,6 +48,7 @@ impl<W: Write + Send> Export<W> {
             .set_dictionary_enabled(false)
             .set_column_encoding("session".into(), Encoding::DELTA_BYTE_ARRAY)
             .set_column_encoding("name".into(), Encoding::DELTA_BYTE_ARRAY)
+            .set_column_encoding("made".into(), Encoding::DELTA_BINARY_PACKED)
             .set_column_encoding("seq".into(), Encoding::DELTA_BINARY_PACKED)
             .set_column_encoding("received".into(), Encoding::DELTA_BINARY_PACKED);
         let parquet = SerializedFileWriter::new(
@@ -60,6 +63,7 @@ impl<W: Write + Send> Export<W> {
             name_levels: vec![],
             seqs: vec![],
             received_ms: vec![],
+            made_ms: vec![],
             payloads: vec![],
             flags: vec![],
         })
@@ -70,7 +74,7 @@ impl<W: Write + Send> Export<W> {
         session: SessionId,
         name: Option<&str>,
         seq: u64,
-        received_ms: u64,
+        [made_ms, received_ms]: [u64; 2],
         payload: bytes::Bytes,
         perhaps_incomplete: bool,
     ) -> Result<()> {
@@ -79,6 +83,7 @@ impl<W: Write + Send> Export<W> {
         self.name_levels.push(name.is_some().into());
         self.seqs.push(seq.cast_signed());
         self.received_ms.push(received_ms.cast_signed());
+        self.made_ms.push(made_ms.cast_signed());
         self.payloads.push(payload.into());
         self.flags.push(perhaps_incomplete);
         if self.seqs.len() == ROW_GROUP_ROWS {
@@ -104,6 +109,7 @@ impl<W: Write + Send> Export<W> {
         write_column::<Int64Type, _>(&mut row_group, &mut self.received_ms, None)?;
         write_column::<ByteArrayType, _>(&mut row_group, &mut self.payloads, None)?;
         write_column::<BoolType, _>(&mut row_group, &mut self.flags, None)?;
+        write_column::<Int64Type, _>(&mut row_group, &mut self.made_ms, None)?;
         row_group.close().map(drop)
     }
 }

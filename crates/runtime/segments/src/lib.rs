@@ -48,6 +48,7 @@ pub struct Report<P> {
     pub position_ms: u64,
     /// Its date, in milliseconds since 1970. This steps back when wrong clocks are put right.
     pub received_ms: u64,
+    pub making: wire::Making,
     pub payload: P,
 }
 

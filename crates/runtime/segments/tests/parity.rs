@@ -143,6 +143,7 @@ fn remnants_give_every_piece_wherever_three_are_damaged_and_never_a_wrong_byte()
         for seq in 0..250 + 30 * piece.index() as u64 {
             let payload: [u8; 64] = rng.random();
             let report = Report {
+                making: Default::default(),
                 session: SessionId(1),
                 seq,
                 position_ms: seq,

@@ -55,6 +55,7 @@ fn owned(
         seq,
         position_ms,
         received_ms,
+        making,
         payload,
     }: Report<&[u8]>,
 ) -> Report<Bytes> {
@@ -63,6 +64,7 @@ fn owned(
         seq,
         position_ms,
         received_ms,
+        making,
         payload: Bytes::copy_from_slice(payload),
     }
 }
@@ -103,17 +105,25 @@ impl Shard {
                 seq: *next,
                 position_ms,
                 received_ms,
+                // Every other segment has the columns for it.
+                making: wire::Making {
+                    age_s: (flush % 2 * (at % 9000)) as u32,
+                    overtaken_by: (flush % 2 * (at % 7)) as u32,
+                },
                 payload: Bytes::from(payload),
             });
             *next += 1;
         }
         log.sort_by_key(|report| (report.session, report.seq));
-        let mut writer = Writer::create(self.path.path()).unwrap();
+        let file =
+            std::io::BufWriter::new(wrenfield_segments::NewFile::create(self.path.path()).unwrap());
+        let mut writer = Writer::with_makings(file, self.path.path(), flush % 2 == 1).unwrap();
         for &Report {
             session,
             seq,
             position_ms,
             received_ms,
+            making,
             ref payload,
         } in &log
         {
@@ -123,6 +133,7 @@ impl Shard {
                     seq,
                     position_ms,
                     received_ms,
+                    making,
                     payload,
                 })
                 .unwrap();
@@ -238,6 +249,7 @@ fn an_ordinary_parquet_reader_sees_every_report_and_only_what_gains_is_compresse
                 seq: row.get_long(1).unwrap() as u64,
                 position_ms: (row.get_long(2).unwrap() - row.get_long(3).unwrap()) as u64,
                 received_ms: row.get_long(2).unwrap() as u64,
+                making: Default::default(),
                 payload: Bytes::copy_from_slice(row.get_bytes(4).unwrap().data()),
             });
         assert!(rows.eq(shard.sent[0].iter().cloned()));

@@ -83,6 +83,9 @@ pub struct Report {
     /// The date at which its shard accepted it. Dates can step back, so do not order by it.
     #[serde(rename = "received_ms")]
     pub received: WallTime,
+    /// When its vehicle says that it was made, if that is earlier.
+    #[serde(rename = "made_ms", default, skip_serializing_if = "Option::is_none")]
+    pub made: Option<WallTime>,
     /// The vehicle's bytes, as it sent them. In JSON they are base64.
     #[serde(with = "as_base64")]
     pub payload: Bytes,
@@ -90,15 +93,11 @@ pub struct Report {
 
 impl From<types::Page> for Page {
     fn from(page: types::Page) -> Self {
-        let convert = |types::Report {
-                           seq,
-                           received,
-                           payload,
-                           ..
-                       }| Report {
-            seq,
-            received,
-            payload,
+        let convert = |it: types::Report| Report {
+            seq: it.seq,
+            received: it.received,
+            made: it.making.earlier_ms(it.received.0).map(WallTime),
+            payload: it.payload,
         };
         Self {
             reports: page.reports.into_iter().map(convert).collect(),
@@ -438,6 +437,7 @@ mod tests {
     fn a_report_keeps_the_json_that_readers_rely_on() {
         let json = r#"{"seq":3,"received_ms":1800000000000,"payload":"/wBoaQ=="}"#;
         let report = Report {
+            made: None,
             seq: 3,
             received: WallTime(1_800_000_000_000),
             payload: b"\xff\0hi"[..].into(),

@@ -359,7 +359,7 @@ impl Client {
         let request = || {
             self.request(Method::GET, &format!("feed/{cursor}"))
                 .query(&query)
-                .header(ACCEPT, feed::BINARY_PAGE)
+                .header(ACCEPT, [feed::BINARY_PAGE_V2, feed::BINARY_PAGE].join(", "))
         };
         self.read((QueryKind::Feed, Some(cursor.shard)), request, |body| {
             feed::decode_binary(body, cursor, query.names == Some(true))
@@ -847,6 +847,7 @@ mod tests {
     #[test]
     fn the_newest_reports_are_no_more_than_were_asked_for_though_the_vehicle_goes_on() {
         let report = |seq| Report {
+            made: None,
             seq,
             received: WallTime(0),
             payload: Bytes::new(),

@@ -16,6 +16,8 @@ use crate::{
 /// A page in this form is its [`FeedPosition`] as one line of JSON, and then a [`Batch`]. If names were asked for,
 /// they come between the two, as a line of `SESSION=NAME` with a space after each.
 pub const BINARY_PAGE: &str = "application/vnd.wrenfield.feed.v1";
+/// The same, but its reports may say when they were made. Every page of the first form is one of this.
+pub const BINARY_PAGE_V2: &str = "application/vnd.wrenfield.feed.v2";
 
 /// The query string of a call for the cursors to begin a feed with.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -81,6 +83,8 @@ pub struct FeedReport<'a> {
     name: Option<&'a str>,
     seq: u64,
     received_ms: WallTime,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    made_ms: Option<u64>,
     #[serde(with = "as_base64")]
     payload: &'a [u8],
     #[serde(skip_serializing_if = "std::ops::Not::not")]
@@ -119,6 +123,7 @@ impl<'a> FeedReport<'a> {
             name: page.name_of(report.session),
             seq: report.seq,
             received_ms: report.received,
+            made_ms: report.making.earlier_ms(report.received.0),
             payload: report.payload,
             perhaps_incomplete: page.is_perhaps_incomplete(report.session),
         })

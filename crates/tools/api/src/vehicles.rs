@@ -2,7 +2,7 @@
 
 use keys::WallTime;
 use serde::{Deserialize, Serialize};
-use types::{Missing, Name, VehicleCursor};
+use types::{LatestReport, Missing, Name, VehicleCursor};
 use wire::SessionId;
 
 use crate::{Report, bodies::as_text};
@@ -62,6 +62,12 @@ pub struct ListedVehicle {
     /// Why that is not given, if there is one.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub missing: Option<Missing>,
+    /// An urgent report that was made after `latest`, and has overtaken it. If there is none, `latest` is the newest.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub newest: Option<Report>,
+    /// Why that is not given, if there is one.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub newest_missing: Option<Missing>,
 }
 
 impl From<types::VehiclePage> for VehiclePage {
@@ -79,8 +85,22 @@ impl From<types::ListedVehicle> for ListedVehicle {
             session,
             summary,
             latest,
+            newest,
         }: types::ListedVehicle,
     ) -> Self {
+        let last = latest.as_ref().and_then(|it| it.as_ref().ok());
+        let made_ms = |it: &LatestReport| it.making.made_ms(it.received.0);
+        // A vehicle whose clock or numbers have gone back may point at an old report.
+        let is_newer =
+            |it: &LatestReport| Some(made_ms(it) + LatestReport::MAX_ERROR_MS) >= last.map(made_ms);
+        let newest = newest.filter(|it| it.as_ref().map_or(true, is_newer));
+        let places_back = last.map_or(0, |it| it.making.overtaken_by);
+        let report = |it: LatestReport, places_back: u32| Report {
+            seq: summary.reports.saturating_sub(1 + u64::from(places_back)),
+            received: it.received,
+            made: it.making.earlier_ms(it.received.0).map(WallTime),
+            payload: it.payload,
+        };
         Self {
             name: summary.name,
             session,
@@ -92,11 +112,11 @@ impl From<types::ListedVehicle> for ListedVehicle {
             perhaps_incomplete: summary.perhaps_incomplete,
             alarm: summary.alarm,
             missing: latest.as_ref().and_then(|it| it.as_ref().err().copied()),
-            latest: latest.and_then(Result::ok).map(|it| Report {
-                seq: summary.reports.saturating_sub(1),
-                received: it.received,
-                payload: it.payload,
-            }),
+            latest: latest.and_then(Result::ok).map(|it| report(it, 0)),
+            newest_missing: newest.as_ref().and_then(|it| it.as_ref().err().copied()),
+            newest: newest
+                .and_then(Result::ok)
+                .map(|it| report(it, places_back)),
         }
     }
 }

@@ -36,9 +36,14 @@ const COLUMNS: &[Column] = &[
     Column::required("received_ms", "long"),
     Column::required("clock_offset_ms", "long"),
     Column::required("payload", "binary"),
+    // An object in which every report was fresh lacks it.
+    Column {
+        nullable: true,
+        ..Column::required("made_ms", "long")
+    },
 ];
 /// Never the payload, since the log would then keep parts of reports that have been erased.
-const COLUMNS_TO_SKIP_BY: [&str; 2] = ["session", "received_ms"];
+const COLUMNS_TO_SKIP_BY: [&str; 3] = ["session", "received_ms", "made_ms"];
 /// Far sooner than a hold [lapses](backups::HOLD_LASTS).
 const RENEW_HOLD_AFTER: Duration = Duration::from_secs(3600);
 const MAX_HOLD_TRIES: usize = 5;

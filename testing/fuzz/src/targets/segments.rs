@@ -31,6 +31,7 @@ pub static VALID: LazyLock<Vec<u8>> = LazyLock::new(|| {
 
 fn report(seq: u64) -> Report<&'static [u8]> {
     Report {
+        making: Default::default(),
         session: SESSION,
         seq,
         position_ms: seq,

@@ -13,6 +13,8 @@ pub struct CountingOutbox<'a> {
     workload: &'a Workload,
     vehicle: Vehicle,
     counters: Range<u64>,
+    /// Of the newest. The others are taken to be a period apart.
+    made: u32,
     position: Option<Position>,
     handshake_key: Option<Box<SignedHandshakeKey>>,
 }
@@ -23,6 +25,7 @@ impl<'a> CountingOutbox<'a> {
             workload,
             vehicle,
             counters: 0..0,
+            made: 0,
             position: None,
             handshake_key: None,
         }
@@ -55,6 +58,20 @@ impl Outbox for CountingOutbox<'_> {
         );
         self.counters.end += 1;
         Ok(())
+    }
+
+    fn push_dated(&mut self, report: &[u8], made: u32) -> Result<(), PushError<io::Error>> {
+        self.made = made * u32::from(self.group().times);
+        self.push(report)
+    }
+
+    fn with_dated_report<R>(&self, index: usize, read: impl FnOnce(&[u8], u32) -> R) -> Option<R> {
+        let earlier = || self.group().period * (self.len() - 1 - index) as u32;
+        let made = match self.made {
+            0 => 0,
+            newest => newest.saturating_sub(earlier().as_secs() as u32),
+        };
+        self.with_report(index, |report| read(report, made))
     }
 
     fn len(&self) -> usize {

@@ -24,6 +24,8 @@ pub struct Group {
     pub content: Content,
     /// How long a report may wait for others to share its packet.
     pub hold: Duration,
+    /// Whether its reports say when they were made.
+    pub times: bool,
     /// A vehicle starts, with no session, at a uniform time between these. `None`: it has shaken hands
     /// before time 0.
     pub start: Option<[Duration; 2]>,
@@ -84,6 +86,7 @@ impl Group {
             hold: keys
                 .optional("hold_s")?
                 .map_or(Duration::ZERO, |Seconds(it)| it),
+            times: keys.optional("times")?.unwrap_or(false),
             start,
         })
     }

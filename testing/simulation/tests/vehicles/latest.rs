@@ -12,7 +12,10 @@ use super::{
 };
 
 /// In the fleet's order. `between_pages` is called before each.
-fn list_with(world: &mut World, mut between_pages: impl FnMut(&mut World)) -> Vec<ListedVehicle> {
+pub fn list_with(
+    world: &mut World,
+    mut between_pages: impl FnMut(&mut World),
+) -> Vec<ListedVehicle> {
     let acked = Vec::from_iter((0..VEHICLES).map(|nth| world.acked(nth)));
     let mut cursors = Vec::from_iter(
         world

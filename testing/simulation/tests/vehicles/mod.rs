@@ -3,6 +3,7 @@
 mod between;
 mod erased;
 mod latest;
+mod made;
 mod names;
 
 use std::time::Duration;

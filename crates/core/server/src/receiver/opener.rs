@@ -117,7 +117,8 @@ fn open_packet(
         Err(Unopened::Malformed(_)) => return Arrival::Dropped(Dropped::Malformed),
     };
     let (start, reports) = (batch.runs.len(), body.reports.len() as u8);
-    let run_bytes = Run::append(body.reports.clone(), &mut batch.runs).0.len();
+    let run = Run::append_made(body.made_reports(), &mut batch.runs);
+    let (run_bytes, has_makings) = (run.0.len(), run.has_makings());
     let to_answer = ToAnswer {
         session,
         generation,
@@ -147,7 +148,7 @@ fn open_packet(
         to_answer,
         age,
         supports,
-        is_of_v2: body.is_packed,
+        is_of_v2: body.is_packed || has_makings,
         is_falling_behind,
         acknowledged,
         mail,

@@ -26,7 +26,7 @@ use core::cell::Cell;
 use checkpoint::{Checkpoint, Checkpoints, NO_DOUBT};
 #[cfg(feature = "std")]
 pub(crate) use record::OVERHEAD_BYTES;
-use record::{Kind, Place, Record, Records, Span, Written};
+use record::{DATE_BYTES, Kind, MAX_BODY_BYTES, Place, Record, Records, Span, Written};
 use scan::Scan;
 use wire::{Position, SessionId, SignedHandshakeKey, VehicleCertificate};
 
@@ -235,7 +235,7 @@ impl<F: Flash> FlashOutbox<F> {
             self.is_head_erased = false;
         }
         // What was written badly may yet be read one day, so no other report may have its serial.
-        self.back += u64::from(was_tried && kind == Kind::Report);
+        self.back += u64::from(was_tried && kind != Kind::Mark);
         match (is_readable, was_tried) {
             (true, _) => Ok(()),
             (false, true) => Err(FlashError::NotWritten.into()),
@@ -325,7 +325,7 @@ impl<F: Flash> FlashOutbox<F> {
     }
 
     /// The serial of the oldest report that can be read, or else of the next to come.
-    #[inline(never)] // As for `with_report`.
+    #[inline(never)] // As for `with_dated_report`.
     fn first_readable(&self) -> u64 {
         let buffer = &mut [0; _];
         self.records
@@ -346,24 +346,43 @@ impl<F: Flash> Outbox for FlashOutbox<F> {
     type Error = FlashError;
 
     fn push(&mut self, report: &[u8]) -> Result<(), PushError<FlashError>> {
+        self.push_dated(report, 0)
+    }
+
+    fn push_dated(&mut self, report: &[u8], made: u32) -> Result<(), PushError<FlashError>> {
         PushError::check(report, self.len(), usize::MAX)?;
         if self.is_back_a_guess {
             self.doubt_what_follows_a_hole()?;
         }
-        self.append(Kind::Report, report)
+        if made == 0 {
+            return self.append(Kind::Report, report);
+        }
+        let body = &mut [0; MAX_BODY_BYTES][..DATE_BYTES + report.len()];
+        body[..DATE_BYTES].copy_from_slice(&made.to_le_bytes());
+        body[DATE_BYTES..].copy_from_slice(report);
+        self.append(Kind::DatedReport, body)
     }
 
     fn len(&self) -> usize {
         (self.back - self.state.front) as usize
     }
 
-    #[inline(never)] // Its buffer must not be on the stack of a caller that goes on to check a signature.
     fn with_report<R>(&self, index: usize, read: impl FnOnce(&[u8]) -> R) -> Option<R> {
+        self.with_dated_report(index, |report, _| read(report))
+    }
+
+    #[inline(never)] // Its buffer must not be on the stack of a caller that goes on to check a signature.
+    fn with_dated_report<R>(&self, index: usize, read: impl FnOnce(&[u8], u32) -> R) -> Option<R> {
         let (serial, buffer) = (self.state.front + index as u64, &mut [0; _]);
         for record in self.copies(serial) {
             if let Some(report) = self.records.body(&record, buffer) {
                 self.cursor.set((serial, record.place));
-                return Some(read(report));
+                return Some(
+                    match report.split_first_chunk().filter(|_| record.has_date) {
+                        Some((made, report)) => read(report, u32::from_le_bytes(*made)),
+                        None => read(report, 0),
+                    },
+                );
             }
         }
         None

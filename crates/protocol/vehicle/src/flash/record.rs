@@ -23,8 +23,11 @@ const READS: usize = 3;
 /// How much is read at a time where there is no record to go by.
 const PIECE_BYTES: usize = 128;
 
+pub const DATE_BYTES: usize = 4;
+pub const MAX_BODY_BYTES: usize = DATE_BYTES + MAX_REPORT_BYTES;
+
 pub type Buffer =
-    [u8; (MAX_REPORT_BYTES + OVERHEAD_BYTES).next_multiple_of(MAX_WRITE_BYTES as usize)];
+    [u8; (MAX_BODY_BYTES + OVERHEAD_BYTES).next_multiple_of(MAX_WRITE_BYTES as usize)];
 
 #[derive(Clone, Copy, PartialEq)]
 pub enum Kind {
@@ -35,6 +38,8 @@ pub enum Kind {
     /// Its body is the number of the sector that the ring came from.
     Start,
     Checkpoint,
+    /// Its body is a time and then a report. It is read as a [`Kind::Report`] that [has a date](Record::has_date).
+    DatedReport,
 }
 
 #[derive(Clone, Copy, Default, PartialEq)]
@@ -60,6 +65,7 @@ impl Span {
 #[derive(Clone, Copy)]
 pub struct Record {
     pub kind: Kind,
+    pub has_date: bool,
     pub serial: u64,
     length: usize,
     pub place: Place,
@@ -210,7 +216,7 @@ impl<F: Flash> Records<F> {
 
         let is_durable = match kind {
             Kind::Mark | Kind::Start => true,
-            Kind::Report => self.flash.sync_report(),
+            Kind::Report | Kind::DatedReport => self.flash.sync_report(),
             Kind::Checkpoint => self.flash.sync(),
         };
         let pieces = buffer[..body.len() + OVERHEAD_BYTES]
@@ -272,18 +278,27 @@ impl<F: Flash> Records<F> {
     }
 
     fn parse(&self, header: &[u8], place: Place) -> Option<Record> {
-        let kinds = [Kind::Report, Kind::Mark, Kind::Start, Kind::Checkpoint];
+        let kinds = [
+            Kind::Report,
+            Kind::Mark,
+            Kind::Start,
+            Kind::Checkpoint,
+            Kind::Report,
+        ];
         let kind = *kinds.get(usize::from(header[0]).checked_sub(1)?)?;
         let word = u64::from_be_bytes(*header.first_chunk()?);
         let (length, serial) = (usize::from((word >> 40) as u16), word % (1 << 40));
         let record = Record {
             kind,
+            has_date: header[0] == Kind::DatedReport as u8,
             serial,
             length,
             place,
             end: self.end(place, length),
         };
-        (length <= MAX_REPORT_BYTES && self.has_room(place, length)).then_some(record)
+        (length <= MAX_REPORT_BYTES + DATE_BYTES * usize::from(record.has_date)
+            && self.has_room(place, length))
+        .then_some(record)
     }
 
     /// A write that was cut off before its checksum was never promised to anyone, so it is no loss.

@@ -16,11 +16,16 @@ const AWAY_WORTH_TELLING: u8 = 15;
 /// More than an opening packet's extras take.
 const OPENING_EXTRAS_BYTES: usize = 32;
 
+/// The most that a lone report's time adds, and that [`ExtrasBuf::overtaken_by`] does.
+const TIME_BYTES: usize = 6;
+
 /// What a packet has been given.
 struct Filled {
     end: Position,
     /// Whether its last report is the urgent one.
     is_urgent: bool,
+    /// When the last of the outbox's was made, or 0.
+    made: u32,
 }
 
 impl<O: Outbox, K: PrivateKey> Vehicle<O, K> {
@@ -81,6 +86,7 @@ impl<O: Outbox, K: PrivateKey> Vehicle<O, K> {
         });
         let told_age = age.map(ExtrasBuf::age).unwrap_or_default();
         let room = limit
+            - TIME_BYTES * usize::from(self.times.urgent.is_some())
             - told_age.iter().bytes().len()
             - Extras::FALLING_BEHIND.bytes().len()
                 * usize::from(is_falling_behind(self, start.next));
@@ -92,19 +98,29 @@ impl<O: Outbox, K: PrivateKey> Vehicle<O, K> {
         };
 
         let mut writer = PacketWriter::new(out, start.next).within(room);
-        let mut filled = self.fill(&mut writer, start, unsent.end, longest);
+        let mut filled = self.fill(&mut writer, start, unsent.end, longest, now);
         if !is_opening && self.has_urgent() && !filled.is_urgent {
             // They do not all fit before it, so it overtakes those that have not been sent.
             writer = PacketWriter::new(out, start.next).within(room);
-            filled = self.fill(&mut writer, start, unsent.end.min(self.sent_end), longest);
+            filled = self.fill(
+                &mut writer,
+                start,
+                unsent.end.min(self.sent_end),
+                longest,
+                now,
+            );
             let has_number = filled.end.next < self.keys.as_ref()?.seq_limit();
             let can_follow = filled.end.next == self.sent_end && has_number;
-            if !filled.is_urgent && (!can_follow || self.with_urgent(|_| ()).is_none()) {
+            if !filled.is_urgent && (!can_follow || self.with_urgent(|_, _| ()).is_none()) {
                 self.close(now);
                 return None;
             }
         }
-        let Filled { end, is_urgent } = filled;
+        let Filled {
+            end,
+            is_urgent,
+            made,
+        } = filled;
         let (reports, outbox_end) = (
             (end.next - start.next) as u8,
             end.next - u64::from(is_urgent),
@@ -127,6 +143,12 @@ impl<O: Outbox, K: PrivateKey> Vehicle<O, K> {
         let mut writer = writer.within(limit);
         if is_opening {
             self.attach_opening_extras(&mut writer);
+        }
+        if !is_urgent
+            && self.may_use(Features::AGES)
+            && let places @ 1.. = self.times.overtaken_by(end.next.saturating_sub(1), made)
+        {
+            writer.attach(&ExtrasBuf::overtaken_by(places).iter());
         }
         if is_falling_behind(self, end.next) {
             writer.attach(&Extras::FALLING_BEHIND);
@@ -202,19 +224,29 @@ impl<O: Outbox, K: PrivateKey> Vehicle<O, K> {
         start: Position,
         until: u64,
         longest: usize,
+        now: Duration,
     ) -> Filled {
         let may_pack = self.may_use(Features::PACKING)
             && start.next + 1 < until + u64::from(self.has_urgent());
-        let (front, mut end) = (self.held().start, start);
-        let mut take_all = |push: &mut dyn FnMut(&[u8]) -> bool| {
-            let mut take =
-                |end: Position, it: &[u8]| (it.len() <= longest && push(it)).then(|| end.after(it));
+        let (front, mut end, mut last_made) = (self.held().start, start, 0);
+        // On a narrow path a report goes without its time, sooner than not at all.
+        let longest_dated = match self.may_use(Features::AGES) {
+            true => longest.min(self.flight.path.limit(now) - PACKET_OVERHEAD_BYTES),
+            false => 0,
+        };
+        let mut take_all = |push: &mut dyn FnMut(&[u8], u32) -> bool| {
+            let mut take = |end: Position, it: &[u8], made| {
+                let age_s = self.times.age_of(made, now)
+                    * u32::from(it.len() + TIME_BYTES <= longest_dated);
+                (it.len() <= longest && push(it, age_s)).then(|| (end.after(it), made))
+            };
             while end.next < until {
+                let index = (end.next - front) as usize;
                 match self
                     .outbox
-                    .with_report((end.next - front) as usize, |it| take(end, it))
+                    .with_dated_report(index, |it, made| take(end, it, made))
                 {
-                    Some(Some(after)) => end = after,
+                    Some(Some(taken)) => (end, last_made) = taken,
                     Some(None) => return None,
                     None => {
                         self.hole = end.next;
@@ -227,19 +259,20 @@ impl<O: Outbox, K: PrivateKey> Vehicle<O, K> {
                 .as_ref()
                 .is_some_and(|it| end.next < it.seq_limit());
             let is_next = self.stage == Stage::Opening || end.next >= self.sent_end && has_number;
-            is_next.then(|| self.with_urgent(|it| take(end, it))?)?
+            is_next.then(|| Some(self.with_urgent(|it, made| take(end, it, made))??.0))?
         };
         let after_urgent = if may_pack {
             let mut packer = Packer::new(writer);
-            let after_urgent = take_all(&mut |report| packer.push(report));
+            let after_urgent = take_all(&mut |report, age_s| packer.push_aged(report, age_s));
             packer.finish();
             after_urgent
         } else {
-            take_all(&mut |report| writer.push(report))
+            take_all(&mut |report, age_s| writer.push_aged(report, age_s))
         };
         Filled {
             end: after_urgent.unwrap_or(end),
             is_urgent: after_urgent.is_some(),
+            made: last_made,
         }
     }
 

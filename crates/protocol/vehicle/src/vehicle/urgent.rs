@@ -11,7 +11,7 @@ use core::{borrow::BorrowMut, time::Duration};
 
 use wire::{Position, PrivateKey};
 
-use super::{Stage, Vehicle};
+use super::{Stage, Times, Vehicle};
 use crate::{
     Outbox, PushError,
     collections::{Boxed, boxed},
@@ -27,15 +27,17 @@ pub(super) struct Urgent<O> {
 }
 
 impl<O: Outbox> Urgent<O> {
-    /// Erases the front report, which took the session to `end`.
-    fn release(&mut self, end: Position) -> Result<(), O::Error> {
-        let not_the_sessions = Position {
-            hash: [0; _],
-            ..end
-        };
-        self.outbox.release(1, not_the_sessions)?;
+    /// Erases the front report, which took the session to `end`, and gives its time.
+    fn release(&mut self, end: Position) -> Result<u32, O::Error> {
+        let made = self
+            .outbox
+            .with_dated_report(0, |_, made| made)
+            .unwrap_or(0);
+        self.outbox.release(1, Times::note(end, made))?;
         self.is_in_doubt = false;
-        self.outbox.number_from(not_the_sessions)
+        self.outbox
+            .number_from(Times::note(end, made))
+            .map(|()| made)
     }
 }
 
@@ -63,13 +65,14 @@ impl<O: Outbox, K: PrivateKey> Vehicle<O, K> {
     /// Stores a report that goes at once, and before any backlog. It is saved within two round trips of the link's
     /// return, whatever the outbox holds. Its sequence number is then lower than those of the older reports that it has overtaken.
     /// Several go in order, one a round trip. It is refused as full if there is no [outbox for it](Self::set_urgent_outbox).
-    pub fn push_urgent(&mut self, report: &[u8]) -> Result<(), PushError<O::Error>> {
-        let was_waiting = self.has_urgent();
+    pub fn push_urgent(&mut self, report: &[u8], now: Duration) -> Result<(), PushError<O::Error>> {
+        let (was_waiting, made) = (self.has_urgent(), self.date(now));
+        self.times.urgent_pushed = self.times.at(now);
         let pushed = self
             .urgent_mut()
             .ok_or(PushError::Full)?
             .outbox
-            .push(report);
+            .push_dated(report, made);
         if self.has_urgent() {
             self.hold.end();
             self.connect();
@@ -109,9 +112,9 @@ impl<O: Outbox, K: PrivateKey> Vehicle<O, K> {
     }
 
     /// `None` if there is none, or it cannot be read.
-    pub(super) fn with_urgent<R>(&self, read: impl FnOnce(&[u8]) -> R) -> Option<R> {
+    pub(super) fn with_urgent<R>(&self, read: impl FnOnce(&[u8], u32) -> R) -> Option<R> {
         let outbox = self.urgent_outbox().filter(|it| !it.is_empty())?;
-        outbox.with_report(0, read)
+        outbox.with_dated_report(0, read)
     }
 
     /// Call it on a welcome. An urgent report opens the ticket only from a position that the vehicle can account for.
@@ -141,7 +144,8 @@ impl<O: Outbox, K: PrivateKey> Vehicle<O, K> {
             return Ok(false);
         };
         let count = (end.next - 1 - front) as usize;
-        let is_saved = match before.map(|before| self.with_urgent(|it| before.after(it) == end)) {
+        let is_saved = match before.map(|before| self.with_urgent(|it, _| before.after(it) == end))
+        {
             Some(Some(is_saved)) if is_saved => true,
             // No hash can be taken across a hole, so the last may be of either kind. Both are kept, and one is saved twice.
             None if is_opening && count <= self.outbox.countable() => false,
@@ -158,14 +162,14 @@ impl<O: Outbox, K: PrivateKey> Vehicle<O, K> {
         self.sent_end = self.sent_end.max(end.next);
         let is_durable = self.outbox.number_from(end);
         if let Some(urgent) = self.urgent_mut().filter(|_| is_saved) {
-            urgent.release(end)?;
+            self.times.urgent = Some((end.next - 1, urgent.release(end)?));
         }
         is_durable.map(|()| true)
     }
 
     /// Call it on an opening position, which settles all that was sent. Says how many urgent reports storage has lost.
     pub(super) fn settle_urgent(&mut self) -> Result<usize, O::Error> {
-        let is_hole = self.has_urgent() && self.with_urgent(|_| ()).is_none();
+        let is_hole = self.has_urgent() && self.with_urgent(|_, _| ()).is_none();
         let Some(urgent) = self.urgent_mut() else {
             return Ok(0);
         };

@@ -59,6 +59,8 @@ pub struct Group {
 #[derive(Clone, Default)]
 pub struct Session {
     pub saved: Vec<Vec<u8>>,
+    /// For each of those, when it was made in seconds, and how far back a newer one is.
+    pub made: Vec<(f64, u32)>,
     pub revoked: bool,
     position: Position,
     generation: Generation,
@@ -66,7 +68,8 @@ pub struct Session {
 }
 
 impl Session {
-    fn save(&mut self, Body { first, reports, .. }: Body<'_>) -> Outcome {
+    fn save(&mut self, body: Body<'_>, now: Duration) -> Outcome {
+        let Body { first, reports, .. } = &body;
         let next = self.position.next;
         let first = if reports.len() == 0 {
             Some(next)
@@ -76,7 +79,9 @@ impl Session {
         let Some(already_saved) = first.and_then(|first| next.checked_sub(first)) else {
             return Outcome::Gap;
         };
-        for report in reports.skip(already_saved as usize) {
+        for (making, report) in body.made_reports().skip(already_saved as usize) {
+            let made = now.as_secs_f64() - f64::from(making.age_s);
+            self.made.push((made, making.overtaken_by));
             self.position = self.position.after(report);
             self.saved.push(report.to_vec());
         }
@@ -343,10 +348,10 @@ impl Group {
         } else if session.revoked {
             Outcome::Revoked
         } else if opened.generation == session.generation {
-            session.save(opened.body)
+            session.save(opened.body, now)
         } else if opened.generation.succeeds(session.generation) {
             (session.generation, session.opened_at) = (opened.generation, session.position.next);
-            session.save(opened.body)
+            session.save(opened.body, now)
         } else {
             Outcome::Superseded
         };

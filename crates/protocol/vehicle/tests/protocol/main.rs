@@ -19,5 +19,6 @@ mod radio_bill;
 mod radios;
 mod rekeys;
 mod roots;
+mod times;
 mod urgent;
 mod world;

@@ -146,7 +146,7 @@ fn it_is_refused_with_no_outbox_of_its_own_and_taken_though_the_other_is_full() 
     world.reboot_with(MemoryOutbox::new(1));
     world.push(10);
     assert!(matches!(
-        world.vehicle.push_urgent(b"SOS"),
+        world.vehicle.push_urgent(b"SOS", world.now),
         Err(PushError::Full)
     ));
 

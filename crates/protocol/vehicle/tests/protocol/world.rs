@@ -80,6 +80,8 @@ pub struct World {
     pub vehicle: Vehicle<MemoryOutbox>,
     pub pushed: Vec<Vec<u8>>,
     pushed_urgent: Vec<Vec<u8>>,
+    /// Of the reports that were pushed with a time.
+    pub made_at: BTreeMap<Vec<u8>, Duration>,
     pub sent: Vec<Transmission>,
     pub received: Vec<Vec<u8>>,
     pub events: Vec<Event>,
@@ -103,6 +105,7 @@ impl World {
             group,
             pushed: Vec::new(),
             pushed_urgent: Vec::new(),
+            made_at: BTreeMap::new(),
             sent: Vec::new(),
             received: Vec::new(),
             events: Vec::new(),
@@ -138,9 +141,18 @@ impl World {
         self.waiting.push_back((self.now, report.to_vec()));
     }
 
+    pub fn push_dated(&mut self, length: usize) {
+        let report: Vec<u8> = (0..length).map(|_| self.rng.random()).collect();
+        self.vehicle.push_at(&report, self.now).unwrap();
+        self.made_at.insert(report.clone(), self.now);
+        self.pushed.push(report.clone());
+        self.waiting.push_back((self.now, report));
+    }
+
     /// It must be unlike every report that is not urgent.
     pub fn push_urgent(&mut self, report: &[u8]) {
-        self.vehicle.push_urgent(report).unwrap();
+        self.made_at.insert(report.to_vec(), self.now);
+        self.vehicle.push_urgent(report, self.now).unwrap();
         self.pushed_urgent.push(report.to_vec());
     }
 

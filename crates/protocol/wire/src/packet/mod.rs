@@ -10,12 +10,13 @@ mod packer;
 
 use core::fmt;
 
+use arrayvec::ArrayVec;
 pub use packer::Packer;
 
 use crate::{
     Buffer, Epoch, Extras, LONG_ACK_BYTES, MAX_DATAGRAM_BYTES, MAX_REPORT_BYTES,
-    MAX_REPORTS_PER_PACKET, MAX_UNPACKED_BYTES, MIN_PACKET_BYTES, Malformed, Secret, Tag, Ticket,
-    Unreadable, datagram::PACKET, reader::Reader,
+    MAX_REPORTS_PER_PACKET, MAX_UNPACKED_BYTES, MIN_PACKET_BYTES, Making, Malformed, Secret, Tag,
+    Ticket, Unreadable, datagram::PACKET, reader::Reader,
 };
 
 /// What a packet adds to a lone report.
@@ -27,6 +28,8 @@ pub const SHORT_PACKET_BYTES: usize = MAX_DATAGRAM_BYTES / 2;
 const HEADER_BYTES: usize = 1 + 16 + 1 + 2;
 const REPORTS_AT: usize = HEADER_BYTES + 2;
 const PREFIX_BYTES: usize = 2;
+/// The two bits of a report's length from this one up count the bytes of the step in age that follows it.
+const STEP_BYTES_SHIFT: u32 = 11;
 
 /// Extras may come first, each report has a length before it, and zeros may follow the last.
 const FRAMED: u8 = 0b0010_0000;
@@ -147,6 +150,21 @@ pub struct Body<'a> {
     pub reports: Reports<'a>,
 }
 
+impl<'a> Body<'a> {
+    /// Its reports, each with what is said of its making.
+    pub fn made_reports(&self) -> impl Iterator<Item = (Making, &'a [u8])> + use<'a> {
+        let (mut reports, overtaken_by) = (self.reports.clone(), self.extras.overtaken_by());
+        core::iter::from_fn(move || {
+            let report = reports.next()?;
+            let making = Making {
+                age_s: reports.age_s.clamp(0, Making::MAX_AGE_S as i32) as u32,
+                overtaken_by: overtaken_by * u32::from(reports.left == 0),
+            };
+            Some((making, report))
+        })
+    }
+}
+
 /// The low 16 bits of a sequence number. Only the session's shard can supply the rest.
 ///
 /// A ticket is used for at most [`MAX_REPORTS_PER_TICKET`](crate::MAX_REPORTS_PER_TICKET) numbers from where
@@ -169,12 +187,14 @@ pub struct Reports<'a> {
     rest: &'a [u8],
     framed: bool,
     left: usize,
+    /// Of the report last given. No 255 steps can overflow it.
+    age_s: i32,
 }
 
 impl<'a> Reports<'a> {
     fn parse(bytes: &'a [u8], framed: bool) -> Result<Self, Malformed> {
         let (mut count, mut rest) = (0, Reader(bytes));
-        while let Some(report) = Self::split(&mut rest, framed) {
+        while let Some((_, report)) = Self::split(&mut rest, framed) {
             count += 1;
             if report.len() > MAX_REPORT_BYTES || count > MAX_REPORTS_PER_PACKET {
                 return Err(Malformed::BadReports);
@@ -187,23 +207,29 @@ impl<'a> Reports<'a> {
             rest: bytes,
             framed,
             left: count,
+            age_s: 0,
         })
     }
 
-    /// Takes one report off the front, or leaves `rest` as it was.
-    fn split(rest: &mut Reader<'a>, framed: bool) -> Option<&'a [u8]> {
+    /// Takes one report and its step in age off the front, or leaves `rest` as it was.
+    fn split(rest: &mut Reader<'a>, framed: bool) -> Option<(i32, &'a [u8])> {
         let mut fields = Reader(rest.0);
-        let length = if framed {
-            fields.u16().ok()?.into()
-        } else {
-            fields.0.len()
-        };
+        let (mut length, mut step) = (fields.0.len(), 0);
+        if framed {
+            let prefix = usize::from(fields.u16().ok()?);
+            let step_bytes = prefix >> STEP_BYTES_SHIFT & 3;
+            length = prefix - (step_bytes << STEP_BYTES_SHIFT);
+            if let [first, others @ ..] = fields.slice(step_bytes).ok()? {
+                let more = |step: i32, byte: &u8| step << 8 | i32::from(*byte);
+                step = others.iter().fold(first.cast_signed().into(), more);
+            }
+        }
         let report = fields
             .slice(length)
             .ok()
             .filter(|report| !report.is_empty())?;
         *rest = fields;
-        Some(report)
+        Some((step, report))
     }
 }
 
@@ -212,7 +238,8 @@ impl<'a> Iterator for Reports<'a> {
 
     fn next(&mut self) -> Option<&'a [u8]> {
         let mut rest = Reader(self.rest);
-        let report = Self::split(&mut rest, self.framed)?;
+        let (step, report) = Self::split(&mut rest, self.framed)?;
+        self.age_s += step;
         (self.rest, self.left) = (rest.0, self.left - 1);
         Some(report)
     }
@@ -231,13 +258,22 @@ impl fmt::Debug for Reports<'_> {
     }
 }
 
-/// What goes before a report in a framed packet.
-fn frame(report: &[u8]) -> [u8; PREFIX_BYTES] {
+/// What goes before a report in a framed packet, given its age and that of the one before it.
+fn frame(report: &[u8], age_s: u32, last_age_s: u32) -> ArrayVec<u8, { PREFIX_BYTES + 3 }> {
     assert!(
-        (1..=MAX_REPORT_BYTES).contains(&report.len()),
-        "a report is empty or too long"
+        (1..=MAX_REPORT_BYTES).contains(&report.len()) && age_s <= Making::MAX_AGE_S,
+        "a report is empty, too long or too old"
     );
-    (report.len() as u16).to_be_bytes()
+    let step = age_s as i32 - last_age_s as i32;
+    let step_bytes = match step {
+        0 => 0,
+        -0x80..0x80 => 1,
+        -0x8000..0x8000 => 2,
+        _ => 3,
+    };
+    let prefix = (report.len() | step_bytes << STEP_BYTES_SHIFT) as u16;
+    let step = step.to_be_bytes().into_iter().skip(4 - step_bytes);
+    prefix.to_be_bytes().into_iter().chain(step).collect()
 }
 
 /// Builds a packet in the caller's buffer.
@@ -247,6 +283,8 @@ pub struct PacketWriter<'a> {
     end: usize,
     count: usize,
     has_extras: bool,
+    /// Of the last report.
+    age_s: u32,
     /// 0 if it is not packed.
     saved_by_packing: usize,
 }
@@ -261,6 +299,7 @@ impl<'a> PacketWriter<'a> {
             end: REPORTS_AT,
             count: 0,
             has_extras: false,
+            age_s: 0,
             saved_by_packing: 0,
         }
     }
@@ -279,18 +318,23 @@ impl<'a> PacketWriter<'a> {
     /// If the report is empty or longer than [`MAX_REPORT_BYTES`].
     #[must_use]
     pub fn push(&mut self, report: &[u8]) -> bool {
-        let (start, end) = (
-            self.end + PREFIX_BYTES,
-            self.end + PREFIX_BYTES + report.len(),
-        );
+        self.push_aged(report, 0)
+    }
+
+    /// The same for one that was made so long ago, under a ticket that [allows it](crate::Features::AGES).
+    #[must_use]
+    pub fn push_aged(&mut self, report: &[u8], age_s: u32) -> bool {
+        let frame = frame(report, age_s, self.age_s);
+        let start = self.end + frame.len();
+        let end = start + report.len();
         if self.count > 0
             && (end + Tag::BYTES > self.max_bytes || self.count == MAX_REPORTS_PER_PACKET)
         {
             return false;
         }
-        self.buffer[self.end..start].copy_from_slice(&frame(report));
+        self.buffer[self.end..start].copy_from_slice(&frame);
         self.buffer[start..end].copy_from_slice(report);
-        (self.end, self.count) = (end, self.count + 1);
+        (self.end, self.count, self.age_s) = (end, self.count + 1, age_s);
         true
     }
 
@@ -325,7 +369,7 @@ impl<'a> PacketWriter<'a> {
         } else {
             MIN_PACKET_BYTES - Tag::BYTES
         };
-        let is_packed = self.is_packed();
+        let (is_packed, has_age) = (self.is_packed(), self.age_s > 0);
         // Nothing may follow a block.
         while is_packed && self.end < min_end {
             self.max_bytes = MAX_DATAGRAM_BYTES;
@@ -339,7 +383,7 @@ impl<'a> PacketWriter<'a> {
             ..
         } = self;
         let mut first_byte = PACKET | (header.ticket.seed % Ticket::SEED_NUMBERS);
-        if count == 1 && !has_extras && !is_packed && end - PREFIX_BYTES >= min_end {
+        if count == 1 && !has_extras && !is_packed && !has_age && end - PREFIX_BYTES >= min_end {
             buffer.copy_within(REPORTS_AT + PREFIX_BYTES..end, REPORTS_AT);
             end -= PREFIX_BYTES;
         } else {
@@ -457,6 +501,7 @@ mod tests {
             let (max_bytes, longest) =
                 (rng.random_range(256..=1200), 1 << rng.random_range(0..=10));
             let (mut report, noise) = (vec![0; 1024], rng.random::<f64>().powi(4));
+            let shift = rng.random_range(0..2) * 31;
             let mut writer = PacketWriter::new(&mut buffer, 0).within(max_bytes);
             let (mut packer, mut taken) = (Packer::new(&mut writer), Vec::new());
             for _ in 0..1 << rng.random_range(0..10) {
@@ -468,10 +513,12 @@ mod tests {
                         *byte
                     };
                 }
-                if !packer.push(report) {
+                let age_s =
+                    rng.random_range(0..=Making::MAX_AGE_S) >> rng.random_range(0..32) >> shift;
+                if !packer.push_aged(report, age_s) {
                     break;
                 }
-                taken.push(report.to_vec());
+                taken.push((age_s, report.to_vec()));
             }
             packer.finish();
             let header = Header {
@@ -481,14 +528,20 @@ mod tests {
             };
             let (length, _) = writer.seal(header, true, &key);
 
-            let plain_bytes =
-                taken.iter().map(|it| it.len() + 2).sum::<usize>() + PACKET_OVERHEAD_BYTES;
+            let plain_bytes = taken
+                .iter()
+                .map(|it| it.1.len() + if shift == 0 { 5 } else { 2 })
+                .sum::<usize>()
+                + PACKET_OVERHEAD_BYTES;
             assert!((LONG_ACK_BYTES..=plain_bytes.max(LONG_ACK_BYTES + 1)).contains(&length));
             assert!(length <= max_bytes || taken.len() == 1);
             let sealed = SealedPacket::parse(&buffer[..length]).unwrap();
             let body = sealed.open(&key, &mut scratch).unwrap();
             packed += usize::from(body.is_packed);
-            assert!(body.reports.eq(taken.iter().map(Vec::as_slice)));
+            let read = body
+                .made_reports()
+                .map(|(it, report)| (it.age_s, report.to_vec()));
+            assert!(read.eq(taken));
         }
         assert!((2000..4900).contains(&packed), "{packed}");
     }

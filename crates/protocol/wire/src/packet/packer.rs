@@ -27,17 +27,24 @@ impl<'w, 'a> Packer<'w, 'a> {
     /// As [`PacketWriter::push`]. Once it has refused one report it refuses all.
     #[must_use]
     pub fn push(&mut self, report: &[u8]) -> bool {
+        self.push_aged(report, 0)
+    }
+
+    /// As [`PacketWriter::push_aged`].
+    #[must_use]
+    pub fn push_aged(&mut self, report: &[u8], age_s: u32) -> bool {
+        let frame = frame(report, age_s, self.writer.age_s);
         let Self {
             writer, encoder, ..
         } = self;
         let room = writer.max_bytes.saturating_sub(REPORTS_AT + Tag::BYTES);
         let before = (encoder.plain.len(), encoder.progress.clone());
         self.is_full |= writer.count == MAX_REPORTS_PER_PACKET
-            || PREFIX_BYTES + report.len() > encoder.plain.remaining_capacity();
+            || frame.len() + report.len() > encoder.plain.remaining_capacity();
         if self.is_full {
             return false;
         }
-        for part in [&frame(report)[..], report] {
+        for part in [&frame[..], report] {
             encoder
                 .plain
                 .try_extend_from_slice(part)
@@ -51,6 +58,7 @@ impl<'w, 'a> Packer<'w, 'a> {
             encoder.progress = before.1;
         } else {
             (self.packed_bytes, writer.count) = (packed_bytes, writer.count + 1);
+            writer.age_s = age_s;
         }
         !self.is_full
     }

@@ -266,6 +266,7 @@ mod tests {
         let share = Shares::new(me.clone()).of(reader.holder());
         let access = Access::new(me, group.paths.read_founding_file().unwrap().into());
         let report = Report {
+            making: Default::default(),
             seq: 0,
             position: GroupTime(0),
             received: WallTime(0),

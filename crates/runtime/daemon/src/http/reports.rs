@@ -4,7 +4,10 @@ use std::{collections::VecDeque, ops::Range};
 
 use api::{
     Cursor, GroupTime, Page, ReportsQuery, Start, WallTime,
-    feed::{self, BINARY_PAGE, CursorText, Cursors, CursorsQuery, FeedQuery, JsonFeedPage},
+    feed::{
+        self, BINARY_PAGE, BINARY_PAGE_V2, CursorText, Cursors, CursorsQuery, FeedQuery,
+        JsonFeedPage,
+    },
 };
 use axum::{
     Extension, Json,
@@ -267,22 +270,27 @@ pub async fn feed_page(
     let cursor = cursor
         .parse()
         .map_err(|bad| Failure::new(StatusCode::BAD_REQUEST, bad))?;
-    let is_binary = accepts(&headers, BINARY_PAGE);
+    let binary = [BINARY_PAGE_V2, BINARY_PAGE]
+        .into_iter()
+        .find(|it| accepts(&headers, it));
     let request = Request::Query(Query::Feed {
         cursor,
         max_bytes: page_bytes.unwrap_or(u32::MAX),
-        names: names.unwrap_or(!is_binary),
+        names: names.unwrap_or(binary.is_none()),
         until: until_ms,
     });
-    let Answer::Feed(page) = caller
+    let Answer::Feed(mut page) = caller
         .call(|responder| Call::Ask(request, responder))
         .await??
     else {
         unreachable!("the feed was asked for")
     };
-    Ok(match is_binary {
-        true => ([(CONTENT_TYPE, BINARY_PAGE)], feed::encode_binary(&page)).into_response(),
-        false => Json(JsonFeedPage::from(&page)).into_response(),
+    if binary == Some(BINARY_PAGE) {
+        page.reports.forget_makings();
+    }
+    Ok(match binary {
+        Some(form) => ([(CONTENT_TYPE, form)], feed::encode_binary(&page)).into_response(),
+        None => Json(JsonFeedPage::from(&page)).into_response(),
     })
 }
 

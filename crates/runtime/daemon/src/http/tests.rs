@@ -289,6 +289,7 @@ fn a_client_follows_pages_but_does_not_chase_a_growing_session() {
             Start::Last(last) => end - last,
         };
         let report = |seq| Report {
+            making: Default::default(),
             seq,
             position: GroupTime(0),
             received: WallTime(seq),
@@ -331,6 +332,7 @@ fn a_query_that_has_had_its_first_page_outlasts_refusals_of_the_next() {
             return responder.answer(Err(Refusal::Overloaded { retry_after_ms: 0 }));
         }
         let report = Report {
+            making: Default::default(),
             seq,
             position: GroupTime(0),
             received: WallTime(0),
@@ -478,6 +480,7 @@ fn a_stream_spans_pages_and_keeps_to_the_range_that_was_asked_for() {
         };
         let (first, kept_from) = (asked.max(2), (asked < 2).then_some(2));
         let report = |seq| Report {
+            making: Default::default(),
             seq,
             position: GroupTime(0),
             received: WallTime(0),
@@ -545,6 +548,7 @@ fn a_stream_of_vehicles_follows_every_cursor_and_waits_out_an_overload() {
         };
         let summary = r#"{"reports":1,"erased":0,"connected":true,"revoked":false,"supports":0}"#;
         let vehicle = ListedVehicle {
+            newest: None,
             session,
             summary: serde_json::from_str(summary).unwrap(),
             latest: Some(Err(Missing::Lost)),
@@ -814,6 +818,7 @@ fn a_reader_that_stops_reading_is_refused_more_pages_until_it_lets_go() {
             panic!()
         };
         let report = Report {
+            making: Default::default(),
             seq: 0,
             position: GroupTime(0),
             received: WallTime(0),

@@ -27,12 +27,14 @@ use parquet::{
     },
 };
 use serde::{Deserialize, Serialize};
-use wire::SessionId;
+use wire::{Making, SessionId};
 
 use crate::{Key, Report};
 
 pub const COLUMNS: usize = 5;
 pub const PAYLOAD_COLUMN: usize = 4;
+/// These follow the others, in a part that has any report with a [`Making`].
+pub const MAKING_COLUMNS: usize = 2;
 
 /// The delta encoding puts one value in the page's header and pads the rest to whole blocks, so this
 /// wastes nothing. It is about 60 kB of typical reports, which is what one lookup reads.
@@ -47,17 +49,20 @@ const SAMPLE_BYTES: usize = 4 << 10;
 
 /// A position is `received_ms - clock_offset_ms`. The offset hardly ever changes, so it takes no room.
 /// Table formats need field ids, and have no unsigned integers. All of a shard's sessions have one sign.
-pub static SCHEMA: LazyLock<SchemaDescriptor> = LazyLock::new(|| {
-    schema(
-        "message report {
-            required int64 session = 1;
-            required int64 seq = 2;
-            required int64 received_ms = 3;
-            required int64 clock_offset_ms = 4;
-            required binary payload = 5;
-        }",
-    )
-});
+const FIELDS: &str = "
+    required int64 session = 1;
+    required int64 seq = 2;
+    required int64 received_ms = 3;
+    required int64 clock_offset_ms = 4;
+    required binary payload = 5;";
+const MAKING_FIELDS: &str = "
+    required int64 made_ms = 6;
+    required int64 overtaken_by = 7;";
+
+pub static SCHEMA: LazyLock<SchemaDescriptor> =
+    LazyLock::new(|| schema(&format!("message report {{ {FIELDS} }}")));
+pub static SCHEMA_WITH_MAKINGS: LazyLock<SchemaDescriptor> =
+    LazyLock::new(|| schema(&format!("message report {{ {FIELDS} {MAKING_FIELDS} }}")));
 
 /// Never in a file: see [`encode_payloads`].
 static LENGTHS: LazyLock<SchemaDescriptor> =
@@ -133,7 +138,7 @@ pub struct Chunk {
 }
 
 pub fn encode_numbers(column: usize, numbers: &[i64], codec: Codec) -> Result<Chunk> {
-    encode::<Int64Type>(SCHEMA.column(column), numbers, codec)
+    encode::<Int64Type>(SCHEMA_WITH_MAKINGS.column(column), numbers, codec)
 }
 
 /// A page of this encoding is its values' lengths as a page of integers, and then their bytes end to
@@ -224,6 +229,8 @@ pub struct Page {
     seqs: Vec<i64>,
     received_ms: Vec<i64>,
     clock_offsets_ms: Vec<i64>,
+    /// Empty if its part has no such columns.
+    makings: Vec<Making>,
     /// End to end, each from its place in `offsets` to the next.
     payloads: Bytes,
     offsets: Vec<usize>,
@@ -244,9 +251,28 @@ impl Page {
             seqs: decode::<Int64Type>(1, seqs, rows, codec)?,
             received_ms: decode::<Int64Type>(2, received_ms, rows, codec)?,
             clock_offsets_ms: decode::<Int64Type>(3, clock_offsets_ms, rows, codec)?,
+            makings: Vec::new(),
             payloads,
             offsets,
         })
+    }
+
+    pub(super) fn decode_makings(
+        &mut self,
+        columns: [Bytes; MAKING_COLUMNS],
+        codec: Codec,
+    ) -> Result<()> {
+        let ([made_ms, overtaken_by], rows) = (columns, self.seqs.len());
+        let [made_ms, overtaken_by] = [(0, made_ms), (1, overtaken_by)].map(|(nth, page)| {
+            host::thread::catch_panic(|| decode::<Int64Type>(COLUMNS + nth, page, rows, codec))
+                .unwrap_or_else(|| Err(ParquetError::General("a page makes no sense".into())))
+        });
+        let rows = self.received_ms.iter().zip(made_ms?).zip(overtaken_by?);
+        self.makings = Vec::from_iter(rows.map(|((received_ms, made_ms), overtaken_by)| Making {
+            age_s: (received_ms.wrapping_sub(made_ms) / 1000) as u32,
+            overtaken_by: overtaken_by as u32,
+        }));
+        Ok(())
     }
 
     pub fn key(&self, row: usize) -> Option<Key> {
@@ -265,18 +291,23 @@ impl Page {
             seq,
             position_ms,
             received_ms,
+            making: self.makings.get(row).copied().unwrap_or_default(),
             payload: &self.payloads[self.offsets[row]..self.offsets[row + 1]],
         })
     }
 }
 
 fn decode<T: DataType>(column: usize, page: Bytes, rows: usize, codec: Codec) -> Result<Vec<T::T>> {
-    values_in::<T>(SCHEMA.column(column), body_of(column, page, codec)?, rows)
+    values_in::<T>(
+        SCHEMA_WITH_MAKINGS.column(column),
+        body_of(column, page, codec)?,
+        rows,
+    )
 }
 
 /// The library is not left to decompress it, since it would go on for as long as the page's header claims, up to 2 GiB.
 fn body_of(column: usize, page: Bytes, codec: Codec) -> Result<Bytes> {
-    let page = pages_in(SCHEMA.column(column), page)?.get_next_page()?;
+    let page = pages_in(SCHEMA_WITH_MAKINGS.column(column), page)?.get_next_page()?;
     let page = page.ok_or_else(|| ParquetError::General("a page is missing".into()))?;
     let body = page.buffer();
     if codec == Codec::Plain {

@@ -8,10 +8,12 @@ use serde::{Deserialize, Serialize};
 use wire::{SessionId, ShardId};
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::columns::{COLUMNS, Codec};
+use super::columns::{COLUMNS, Codec, MAKING_COLUMNS};
 use crate::Key;
 
 pub const VERSION: u32 = 6;
+/// It has two more columns, and each row group's list of pages is followed by a list of their [`PageEntry::makings`].
+const VERSION_WITH_MAKINGS: u32 = 7;
 pub const MAGIC: &[u8; 4] = b"PAR1";
 
 /// The magic, then the version, the fields padded with zeros, and a checksum of all those. Every
@@ -28,6 +30,8 @@ pub struct Header {
     pub sessions: Extent,
     /// Where the row groups end, and the first of those blocks begins.
     pub indexes_offset: u64,
+    #[serde(skip)]
+    pub has_makings: bool,
 }
 
 /// A run of the file's bytes.
@@ -52,6 +56,19 @@ pub struct PageEntry {
     pub rows: u16,
     pub codec: Codec,
     pub columns: [Extent; COLUMNS],
+    #[serde(skip)]
+    pub makings: Option<[Extent; MAKING_COLUMNS]>,
+}
+
+impl PageEntry {
+    /// In the order of the file.
+    pub fn column(&self, nth: usize) -> Option<Extent> {
+        self.columns
+            .iter()
+            .chain(self.makings.iter().flatten())
+            .nth(nth)
+            .copied()
+    }
 }
 
 #[derive(Serialize, Deserialize)]
@@ -88,7 +105,12 @@ impl Header {
     }
 
     pub fn encode(&self) -> Vec<u8> {
-        let frame = [*MAGIC, VERSION.to_le_bytes()].concat();
+        let version = if self.has_makings {
+            VERSION_WITH_MAKINGS
+        } else {
+            VERSION
+        };
+        let frame = [*MAGIC, version.to_le_bytes()].concat();
         let mut bytes = postcard::to_extend(self, frame).expect("a Vec takes any length");
         bytes.resize(HEADER_BYTES - size_of::<u64>(), 0);
         bytes.extend(xxh3_64(&bytes).to_le_bytes());
@@ -104,7 +126,10 @@ impl Header {
             .split_first_chunk()
             .ok_or(BadHeader::Damaged)?;
         match u32::from_le_bytes(*version) {
-            VERSION => postcard::from_bytes(fields).map_err(|_| BadHeader::Damaged),
+            version @ (VERSION | VERSION_WITH_MAKINGS) => Ok(Self {
+                has_makings: version == VERSION_WITH_MAKINGS,
+                ..postcard::from_bytes(fields).map_err(|_| BadHeader::Damaged)?
+            }),
             unknown => Err(BadHeader::Version(unknown)),
         }
     }

@@ -14,7 +14,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::{
     Statistics,
-    columns::{COLUMNS, Page},
+    columns::{COLUMNS, MAKING_COLUMNS, Page},
     index::{
         BadHeader, Extent, HEADER_BYTES, Header, PageEntry, RowGroupEntry, SessionBlockEntry,
         SessionEntry,
@@ -129,6 +129,11 @@ impl<'a> Part<'a> {
 
     pub fn description(&self) -> Description {
         self.header.description()
+    }
+
+    /// Whether it has columns for what vehicles say of when reports were made.
+    pub fn has_makings(&self) -> bool {
+        self.header.has_makings
     }
 
     pub fn statistics(&self) -> Result<Statistics, Error> {
@@ -251,9 +256,9 @@ impl<'a> Part<'a> {
             .iter()
             .filter(|row_group| row_group.index.end() > offset)
         {
-            let pages: Vec<PageEntry> = self.read_index(row_group.index)?;
-            let columns =
-                (0..COLUMNS).flat_map(|column| pages.iter().map(move |page| page.columns[column]));
+            let pages = self.read_page_index(row_group.index)?;
+            let columns = (0..COLUMNS + MAKING_COLUMNS)
+                .flat_map(|column| pages.iter().filter_map(move |page| page.column(column)));
             if let stop @ ControlFlow::Break(_) =
                 send(&Vec::from_iter(columns.chain([row_group.index])))?
             {
@@ -270,15 +275,37 @@ impl<'a> Part<'a> {
     fn read_page(&self, entry: &PageEntry) -> Result<Page, Error> {
         // All are tried before any error is returned, so that a source which must fetch them can do so together.
         let read = entry.columns.map(|extent| self.read(extent));
+        let makings = entry.makings.map(|it| it.map(|extent| self.read(extent)));
         let mut columns: [Bytes; COLUMNS] = Default::default();
         for (column, read) in columns.iter_mut().zip(read) {
             *column = read?;
         }
-        Page::decode(columns, entry.rows.into(), entry.codec)
-            .map_err(|error| Error::damaged(self.id(), error))
+        let damaged = |error| Error::damaged(self.id(), error);
+        let mut page = Page::decode(columns, entry.rows.into(), entry.codec).map_err(damaged)?;
+        if let Some([made_ms, overtaken_by]) = makings {
+            let columns = [made_ms?, overtaken_by?];
+            page.decode_makings(columns, entry.codec).map_err(damaged)?;
+        }
+        Ok(page)
+    }
+
+    fn read_page_index(&self, extent: Extent) -> Result<Vec<PageEntry>, Error> {
+        if !self.has_makings() {
+            return self.read_index(extent);
+        }
+        let (mut pages, makings): (Vec<PageEntry>, Vec<_>) = self.read_value(extent)?;
+        pages
+            .iter_mut()
+            .zip(makings)
+            .for_each(|(page, it)| page.makings = Some(it));
+        Ok(pages)
     }
 
     fn read_index<T: DeserializeOwned>(&self, extent: Extent) -> Result<Vec<T>, Error> {
+        self.read_value(extent)
+    }
+
+    fn read_value<T: DeserializeOwned>(&self, extent: Extent) -> Result<T, Error> {
         postcard::from_bytes(&self.read(extent)?).map_err(|error| Error::damaged(self.id(), error))
     }
 
@@ -353,7 +380,7 @@ impl Pages<'_> {
         if start < index.end() && index.end() <= self.part.header.footer.end() {
             self.part.source.prefetch(start..index.end())?;
         }
-        self.part.read_index(index).map(Some)
+        self.part.read_page_index(index).map(Some)
     }
 }
 

@@ -53,8 +53,8 @@ mod tests {
     use crate::{Part, Report, Writer};
 
     /// Of a part with a row group for each of these sessions and dates.
-    fn length_and_statistics(reports: &[(u64, u64)]) -> (u64, Statistics) {
-        let writer = Writer::new(Vec::new(), Path::new("")).unwrap();
+    fn length_and_statistics(reports: &[(u64, u64)], has_makings: bool) -> (u64, Statistics) {
+        let writer = Writer::with_makings(Vec::new(), Path::new(""), has_makings).unwrap();
         let mut writer = writer.with_row_group_rows(1);
         for &(session, received_ms) in reports {
             let report = Report {
@@ -62,6 +62,7 @@ mod tests {
                 seq: 0,
                 position_ms: received_ms,
                 received_ms,
+                making: Default::default(),
                 payload: &[][..],
             };
             writer.push(report).unwrap();
@@ -76,16 +77,17 @@ mod tests {
 
     #[test]
     fn a_parts_length_says_whether_it_has_a_report() {
-        assert!(length_and_statistics(&[]).0 <= MAX_EMPTY_PART_BYTES);
-        assert!(length_and_statistics(&[(0, 0)]).0 > MAX_EMPTY_PART_BYTES);
+        assert!(length_and_statistics(&[], true).0 <= MAX_EMPTY_PART_BYTES);
+        assert!(length_and_statistics(&[(0, 0)], false).0 > MAX_EMPTY_PART_BYTES);
     }
 
     #[test]
     fn a_range_covers_every_row_group_and_is_signed_as_readers_see_it() {
         let reports = [(u64::MAX - 2, 5), (u64::MAX - 1, 9), (u64::MAX, 3)];
-        let (_, statistics) = length_and_statistics(&reports);
+        let (_, statistics) = length_and_statistics(&reports, true);
         assert_eq!(statistics.rows(), 3);
         assert_eq!(statistics.range_of("session"), Some(-3..=-1));
         assert_eq!(statistics.range_of("received_ms"), Some(3..=9));
+        assert_eq!(statistics.range_of("made_ms"), Some(3..=9));
     }
 }

@@ -13,13 +13,16 @@ use serde::Serialize;
 use wire::{SessionId, ShardId};
 
 use super::{
-    columns::{self, Codec, PAGE_ROWS, PAYLOAD_COLUMN, SCHEMA},
+    columns::{
+        self, COLUMNS, Codec, MAKING_COLUMNS, PAGE_ROWS, PAYLOAD_COLUMN, SCHEMA,
+        SCHEMA_WITH_MAKINGS,
+    },
     index::{
         Extent, HEADER_BYTES, Header, MAGIC, PageEntry, RowGroupEntry, SessionBlockEntry,
         SessionEntry,
     },
 };
-use crate::{Key, NewFile, Report, WriteError};
+use crate::{Key, NewFile, Part, Report, WriteError};
 
 /// Half a megabyte of typical reports, which stays in the processor's cache while it is encoded.
 pub const ROW_GROUP_ROWS: usize = 8 * PAGE_ROWS;
@@ -70,16 +73,20 @@ pub struct Writer<'a, S: Sink> {
     row_group_rows: usize,
     /// The open row group's sessions, sequence numbers, dates and clock offsets.
     numbers: [Vec<i64>; PAYLOAD_COLUMN],
+    makings: Option<[Vec<i64>; MAKING_COLUMNS]>,
     payloads: Vec<u8>,
     lengths: Vec<i32>,
 }
 
 impl<'a> Writer<'a, BufWriter<NewFile>> {
+    /// For reports that come from `inputs`.
+    pub fn create_for(folder: &'a Path, inputs: &[Part<'_>]) -> Result<Self, WriteError> {
+        let file = BufWriter::with_capacity(WRITE_BYTES, NewFile::create(folder)?);
+        Self::with_makings(file, folder, inputs.iter().any(Part::has_makings))
+    }
+
     pub fn create(folder: &'a Path) -> Result<Self, WriteError> {
-        Self::new(
-            BufWriter::with_capacity(WRITE_BYTES, NewFile::create(folder)?),
-            folder,
-        )
+        Self::create_for(folder, &[])
     }
 
     /// Returns the finished file, for the caller to commit.
@@ -95,8 +102,18 @@ impl<'a> Writer<'a, BufWriter<NewFile>> {
 
 impl<'a, S: Sink> Writer<'a, S> {
     pub fn new(sink: S, folder: &'a Path) -> Result<Self, WriteError> {
+        Self::with_makings(sink, folder, false)
+    }
+
+    /// Unless it `has_makings` it keeps none, and the previous release can read it.
+    pub fn with_makings(sink: S, folder: &'a Path, has_makings: bool) -> Result<Self, WriteError> {
+        let schema = if has_makings {
+            &SCHEMA_WITH_MAKINGS
+        } else {
+            &SCHEMA
+        };
         let mut parquet =
-            SerializedFileWriter::new(sink, SCHEMA.root_schema_ptr(), Codec::Plain.properties())
+            SerializedFileWriter::new(sink, schema.root_schema_ptr(), Codec::Plain.properties())
                 .map_err(failed(folder))?;
         parquet
             .write_all(&[0; HEADER_BYTES][MAGIC.len()..])
@@ -109,6 +126,7 @@ impl<'a, S: Sink> Writer<'a, S> {
             sessions: Vec::new(),
             row_group_rows: ROW_GROUP_ROWS,
             numbers: Default::default(),
+            makings: has_makings.then(Default::default),
             payloads: Vec::new(),
             lengths: Vec::new(),
         })
@@ -148,6 +166,11 @@ impl<'a, S: Sink> Writer<'a, S> {
         ]) {
             column.push(number.cast_signed());
         }
+        if let Some([made_ms, overtaken_by]) = &mut self.makings {
+            let age_ms = 1000 * i64::from(report.making.age_s);
+            made_ms.push(report.received_ms.cast_signed().wrapping_sub(age_ms));
+            overtaken_by.push(report.making.overtaken_by.into());
+        }
         self.payloads.extend_from_slice(report.payload);
         self.lengths.push(report.payload.len() as i32);
         if self.lengths.len() < self.row_group_rows {
@@ -179,6 +202,7 @@ impl<'a, S: Sink> Writer<'a, S> {
             footer,
             sessions,
             indexes_offset,
+            has_makings: self.makings.is_some(),
         };
         sink.overwrite_start(&header.encode())?;
         Ok((sink, header.description()))
@@ -196,6 +220,11 @@ impl<'a, S: Sink> Writer<'a, S> {
             codec,
         )?);
 
+        for (nth, numbers) in self.makings.iter_mut().flatten().enumerate() {
+            chunks.push(columns::encode_numbers(COLUMNS + nth, numbers, codec)?);
+            numbers.clear();
+        }
+
         let [sessions, seqs, ..] = &self.numbers;
         let mut pages: Vec<PageEntry> = (sessions.chunks(PAGE_ROWS).zip(seqs.chunks(PAGE_ROWS)))
             .map(|(sessions, seqs)| PageEntry {
@@ -206,6 +235,7 @@ impl<'a, S: Sink> Writer<'a, S> {
                 rows: sessions.len() as u16,
                 codec,
                 columns: Default::default(),
+                makings: None,
             })
             .collect();
         self.numbers.iter_mut().for_each(Vec::clear);
@@ -221,14 +251,21 @@ impl<'a, S: Sink> Writer<'a, S> {
                 "the columns' pages must line up"
             );
             for (page, at) in pages.iter_mut().zip(chunk.pages) {
-                page.columns[column] =
-                    Extent::of(&chunk.bytes[at.clone()], offset + at.start as u64);
+                let extent = match column.checked_sub(COLUMNS) {
+                    None => &mut page.columns[column],
+                    Some(nth) => &mut page.makings.get_or_insert_default()[nth],
+                };
+                *extent = Extent::of(&chunk.bytes[at.clone()], offset + at.start as u64);
             }
             offset += chunk.bytes.len() as u64;
             row_group.append_column(&chunk.bytes, chunk.closed)?;
         }
         row_group.close()?;
-        let index = self.write_index(&pages)?;
+        let makings = Vec::from_iter(pages.iter().filter_map(|it| it.makings));
+        let index = match self.makings {
+            Some(_) => self.write_index(&(&pages, makings))?,
+            None => self.write_index(&pages)?,
+        };
         self.root.push(RowGroupEntry {
             first: pages[0].first,
             index,
@@ -253,7 +290,7 @@ impl<'a, S: Sink> Writer<'a, S> {
         self.write_index(&blocks)
     }
 
-    fn write_index(&mut self, entries: &[impl Serialize]) -> io::Result<Extent> {
+    fn write_index(&mut self, entries: &impl Serialize) -> io::Result<Extent> {
         let bytes = postcard::to_stdvec(entries).expect("a Vec takes any length");
         let extent = Extent::of(&bytes, self.offset());
         self.parquet.write_all(&bytes)?;

@@ -531,7 +531,7 @@ impl Stray {
         let was_cut = (sweep.manifest.cuts.iter()).any(|it| is_lost || it.flush > id.segment.first);
         let voucher = Voucher::read(shared, connection, (shard, object), was_cut);
         let voucher = voucher.map_err(|_| segments::Error::Unavailable(id))?;
-        let mut writer = Writer::create(shared.data_dir.path())?;
+        let mut writer = Writer::create_for(shared.data_dir.path(), std::slice::from_ref(&part))?;
         let cut_at = sweep.manifest.cuts.last().map(|it| it.at);
         let mut taken = BTreeMap::new();
         let ControlFlow::Continue(()) = interleave(&[part], FIRST_KEY, |report| {

@@ -149,7 +149,11 @@ fn encode(
         .into_iter()
         .filter(|part| wanted.contains(*part))
     {
-        let writer = Writer::new(shared.buffers.take(typical_bytes), folder.path())?;
+        let writer = Writer::with_makings(
+            shared.buffers.take(typical_bytes),
+            folder.path(),
+            flush.has_makings(),
+        )?;
         writers[part.index()] =
             Some(writer.with_row_group_rows(shared.data_dir.tuning().row_group_rows));
     }
@@ -176,6 +180,7 @@ pub fn for_history(report: LoggedReport<'_>) -> segments::Report<&[u8]> {
         seq,
         position,
         received,
+        making,
         payload,
     } = report;
     segments::Report {
@@ -183,6 +188,7 @@ pub fn for_history(report: LoggedReport<'_>) -> segments::Report<&[u8]> {
         seq,
         position_ms: position.0,
         received_ms: received.0,
+        making,
         payload,
     }
 }

@@ -444,6 +444,7 @@ mod tests {
         let [real, forged] = [b"north", b"south"].map(|payload| {
             let mut writer = Writer::new(Vec::new(), Path::new("")).unwrap();
             let report = Report {
+                making: Default::default(),
                 session: SessionId(0),
                 seq: 0,
                 position_ms: 0,

@@ -403,6 +403,7 @@ impl<'a> Reader<'a> {
                         seq,
                         position,
                         received,
+                        making,
                         payload,
                         ..
                     } = as_logged(report);
@@ -411,6 +412,7 @@ impl<'a> Reader<'a> {
                         seq,
                         position,
                         received,
+                        making,
                         payload: Bytes::copy_from_slice(payload),
                     });
                     if next + 1 < seqs.end && *bytes < max_bytes {
@@ -517,6 +519,7 @@ fn as_logged(report: segments::Report<&[u8]>) -> LoggedReport<'_> {
         seq,
         position_ms,
         received_ms,
+        making,
         payload,
     } = report;
     LoggedReport {
@@ -524,6 +527,7 @@ fn as_logged(report: segments::Report<&[u8]>) -> LoggedReport<'_> {
         seq,
         position: GroupTime(position_ms),
         received: WallTime(received_ms),
+        making,
         payload,
     }
 }

@@ -84,6 +84,7 @@ mod tests {
         let mut writer = Writer::new(Vec::new(), Path::new("")).unwrap();
         for session in (0..2000).step_by(2).map(session) {
             let report = Report {
+                making: Default::default(),
                 session,
                 seq: 0,
                 position_ms: 0,

@@ -211,7 +211,8 @@ impl Reader<'_> {
         let reports = entries.iter().flat_map(|it| reports_in(it));
         let mut reports = Vec::from_iter(reports.filter(|it| Piece::of(it.session) == id.piece));
         reports.sort_unstable_by_key(|it| it.key());
-        let mut writer = Writer::new(Vec::new(), Path::new(""))?;
+        let has_makings = reports.iter().any(|it| it.making != Default::default());
+        let mut writer = Writer::with_makings(Vec::new(), Path::new(""), has_makings)?;
         for report in reports {
             writer.push(for_history(report))?;
         }
@@ -225,7 +226,9 @@ impl Reader<'_> {
         positions: &Range<GroupTime>,
         id: PieceId,
     ) -> Result<(Vec<u8>, Description), segments::Error> {
-        let (mut writer, mut last) = (Writer::new(Vec::new(), Path::new(""))?, None);
+        let has_makings = inputs.iter().any(Part::has_makings);
+        let mut writer = Writer::with_makings(Vec::new(), Path::new(""), has_makings)?;
+        let mut last = None;
         let ControlFlow::Continue(()) = segments::interleave(inputs, FIRST_KEY, |report| {
             let key = Some((report.session, report.seq));
             if key > last

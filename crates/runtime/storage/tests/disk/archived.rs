@@ -69,6 +69,7 @@ impl Archived {
                     let payload = &crate::group::payload(seq)[..200];
                     writer
                         .push(Report {
+                            making: Default::default(),
                             session,
                             seq,
                             position_ms: segment,

@@ -16,7 +16,7 @@ use crate::{
 
 /// Write every report acknowledged so far to a Parquet file, for DuckDB and the like
 ///
-/// Its columns are session (hex), name, seq, received (a timestamp), payload and perhaps_incomplete.
+/// Its columns are session (hex), name, seq, received (a timestamp), payload, perhaps_incomplete and made (a timestamp).
 #[derive(clap::Args)]
 pub struct Export {
     file: PathBuf,
@@ -25,6 +25,9 @@ pub struct Export {
     /// Leave out the reports received at this time or later. It takes the same forms as --since
     #[arg(long, value_name = "WHEN", value_parser = moment)]
     until: Option<api::WallTime>,
+    /// Have --since and --until go by when reports were made. All that was received since then is read
+    #[arg(long)]
+    made: bool,
     #[command(flatten)]
     target: Target,
 }
@@ -38,30 +41,36 @@ impl Export {
         let mut group = self.target.connect(paths)?;
         let layout = self.selection.layout(&mut group, Until::Now, None)?;
         let starts = self.selection.starts(&layout, &Saved::default())?;
-        let until = self.until.map_or(Until::Now, Until::Date);
+        // A report is never made after it is received, but may be long before.
+        let until = self
+            .until
+            .filter(|_| !self.made)
+            .map_or(Until::Now, Until::Date);
         let pages = self.selection.read(&group, &layout, &starts, until);
         for page in &pages.receiver {
             let page = page?;
-            let reports = &page.reports;
+            let (reports, mut exported) = (&page.reports, 0);
             // Where dates have stepped back, older ones can follow the first that was asked for.
-            let wanted = || {
-                reports
-                    .iter()
-                    .filter(|report| Some(report.received) >= self.selection.since)
-                    .filter(|report| self.until.is_none_or(|until| report.received < until))
-            };
-            for api::BatchedReport {
-                session,
-                seq,
-                received,
-                payload,
-            } in wanted()
-            {
-                let (name, payload) = (page.name_of(session), reports.0.slice_ref(payload));
+            for report in reports.iter() {
+                let (session, received) = (report.session, report.received);
+                let made = api::WallTime(report.making.made_ms(received.0));
+                let date = if self.made { made } else { received };
+                if Some(date) < self.selection.since || self.until.is_some_and(|it| date >= it) {
+                    continue;
+                }
+                let (name, payload) = (page.name_of(session), reports.0.slice_ref(report.payload));
                 let is_flagged = page.is_perhaps_incomplete(session);
-                export.push(session, name, seq, received.0, payload, is_flagged)?;
+                export.push(
+                    session,
+                    name,
+                    report.seq,
+                    [made.0, received.0],
+                    payload,
+                    is_flagged,
+                )?;
+                exported += 1;
             }
-            progress.inc(wanted().count() as u64);
+            progress.inc(exported);
         }
         export.finish()?.commit()?;
         progress.finish_and_clear();

@@ -27,7 +27,7 @@ const BATCH_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Give every saved report, each vehicle's in order, as lines of JSON
 ///
-/// Each line is {session, name, seq, received_ms, payload (base64)}. To carry on after a stop or a crash, use
+/// Each line is {session, name, seq, received_ms, made_ms (if earlier), payload (base64)}. To carry on after a stop or a crash, use
 /// --cursors with `>> FILE` or with --exec. No report is then skipped, though a crash repeats the last batch.
 #[derive(clap::Args)]
 pub struct Feed {

@@ -40,7 +40,7 @@ pub struct Query {
 enum Format {
     /// One payload a line: byte for byte to a file or a pipe, and with control characters escaped to a terminal
     Text,
-    /// An array of {seq, received_ms, payload (base64), text (if the payload is UTF-8)}
+    /// An array of {seq, received_ms, made_ms (if earlier), payload (base64), text (if the payload is UTF-8)}
     Json,
 }
 

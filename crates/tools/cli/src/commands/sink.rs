@@ -49,7 +49,7 @@ impl Sink {
 
 /// Deliver every saved report to a Kafka topic, exactly once and each vehicle's in order, until interrupted
 ///
-/// A record's key is the vehicle's session id, and its value is {session, name, seq, received_ms, payload (base64)}.
+/// A record's key is the vehicle's session id, and its value is {session, name, seq, received_ms, made_ms (if earlier), payload (base64)}.
 /// Consumers must set isolation.level=read_committed. The sink keeps its place in Kafka, so it may be killed, and
 /// run again anywhere. It needs the program wrenfield-kafka, which is built apart: see docs/kafka.md.
 #[derive(clap::Args)]

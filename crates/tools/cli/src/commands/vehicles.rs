@@ -26,6 +26,9 @@ use crate::{
 /// Shards that are read at once. Each reader has one page under way, and one waiting to be printed.
 const READERS: usize = 32;
 
+/// A report that was older than this when it came is shown with its date.
+const STALE_MS: u64 = 60_000;
+
 /// List every vehicle that has been registered or has connected, in no particular order
 ///
 /// Each line counts every report that its vehicle had acknowledged before the command began. If some latest
@@ -38,13 +41,17 @@ pub struct Vehicles {
     // journal/latest-reports.md.
     #[arg(long)]
     latest: bool,
+    /// The same, but the report that was made last, for a map. It differs while an urgent report is ahead of a backlog
+    #[arg(long, conflicts_with = "latest")]
+    newest: bool,
     /// List only those whose reports are perhaps incomplete, because of an alarm
     // It saves filtering the whole fleet's list, which is still read. Off by default, since it leaves vehicles out. Turn
     // it on when `status` tells of alarms. See journal/vehicles-raise-alarms.md.
     #[arg(long)]
     flagged: bool,
     /// Print lines of {name, session, reports, last_heard_ms, connected, revoked}. --latest adds `latest`:
-    /// {seq, received_ms, payload (base64)}, or `missing`: expired, erased, lost or unavailable. A flagged vehicle
+    /// {seq, received_ms, made_ms (if earlier), payload (base64)}, or `missing`: expired, erased, lost or unavailable.
+    /// --newest adds `newest` as well. A flagged vehicle
     /// has `perhaps_incomplete`, and `alarm`: {found, acknowledged, raised_ms}
     // It gives output that a program can parse. The gain was not measured. Off by default, since people read the plain
     // form more easily. Turn it on in scripts. See journal/latest-reports.md.
@@ -69,7 +76,11 @@ impl Vehicles {
         let given_up = Vec::from_iter(given_up.map(|it| log_of(&it)));
         let (mut out, mut unavailable) = (io::stdout().lock(), 0);
         if !self.json {
-            let last = if self.latest { "LATEST" } else { "" };
+            let last = match (self.latest, self.newest) {
+                (true, _) => "LATEST",
+                (_, true) => "NEWEST",
+                _ => "",
+            };
             out.write_all(
                 row(["NAME", "SESSION", "STATE", "REPORTS", "LAST HEARD", last]).as_bytes(),
             )?;
@@ -119,7 +130,7 @@ impl Vehicles {
         while let Some(cursor) = cursors.pop() {
             let query = VehiclesQuery {
                 cursor: Some(cursor),
-                latest: self.latest,
+                latest: self.latest || self.newest,
             };
             let fetch = |server: &api::Client| server.patient().vehicles(query);
             // Asking the group costs a second call, to check on the server first.
@@ -128,6 +139,9 @@ impl Vehicles {
                 cursors.extend(page.next);
                 page.vehicles
                     .retain(|it| it.perhaps_incomplete || !self.flagged);
+                for vehicle in page.vehicles.iter_mut().filter(|_| self.newest) {
+                    vehicle.newest = vehicle.newest.take().or_else(|| vehicle.latest.clone());
+                }
                 self.lines(&page.vehicles)
             });
             out.send(lines).ok()?;
@@ -143,7 +157,7 @@ impl Vehicles {
                     serde_json::to_writer(&mut lines, vehicle)?;
                     lines.push(b'\n');
                 }
-                false => lines.extend(for_people(vehicle).as_bytes()),
+                false => lines.extend(for_people(vehicle, self.newest).as_bytes()),
             }
         }
         let is_unread = |it: &&ListedVehicle| it.missing == Some(Missing::Unavailable);
@@ -151,18 +165,27 @@ impl Vehicles {
     }
 }
 
-fn for_people(vehicle: &ListedVehicle) -> String {
+fn for_people(vehicle: &ListedVehicle, wants_newest: bool) -> String {
     let state = match (vehicle.revoked, vehicle.connected) {
         (true, _) => "revoked",
         (false, true) => "in service",
         (false, false) => "never connected",
     };
-    let heard = vehicle.last_heard_ms.map_or("-".into(), |date| {
+    let text = |date: api::WallTime| {
         humantime::format_rfc3339_seconds(SystemTime::UNIX_EPOCH + Duration::from_millis(date.0))
             .to_string()
-    });
-    let latest = match (&vehicle.latest, vehicle.missing) {
-        (Some(report), _) => excerpt(report),
+    };
+    let heard = vehicle.last_heard_ms.map_or("-".into(), text);
+    let shown = if wants_newest {
+        &vehicle.newest
+    } else {
+        &vehicle.latest
+    };
+    let latest = match (shown, vehicle.missing) {
+        (Some(report), _) => match report.made.filter(|it| it.0 + STALE_MS < report.received.0) {
+            Some(made) => format!("(made {}) {}", text(made), excerpt(report)),
+            None => excerpt(report),
+        },
         (None, Some(why)) => format!("({why:?})").to_lowercase(),
         (None, None) => String::new(),
     };

@@ -146,6 +146,42 @@ fn an_urgent_line_is_saved_before_the_backlog_by_whichever_run_finds_the_group()
 }
 
 #[test]
+fn readers_are_told_when_a_report_was_made_and_which_is_the_newest() {
+    let group = Group::new();
+    group.run("enroll van");
+    let json = |line: &str| serde_json::from_str::<serde_json::Value>(&group.run(line)).unwrap();
+    let now_ms = || std::time::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64;
+    let nowhere = std::net::UdpSocket::bind("127.0.0.1:0").unwrap();
+    let away = format!(
+        "send van --to {} --patience 5",
+        nowhere.local_addr().unwrap()
+    );
+    let began = now_ms();
+    group.start(&away, "morning\n").fails();
+    let returned = now_ms();
+    group
+        .start(&format!("{away} --urgent !"), "!here\n")
+        .fails();
+    group.start("send van", "").succeeds();
+
+    let van = json("vehicles --newest --json");
+    let (latest, newest) = (&van["latest"], &van["newest"]);
+    assert_eq!((&latest["seq"], &newest["seq"]), (&1.into(), &0.into()));
+    let made = latest["made_ms"].as_u64().unwrap();
+    assert!(began <= made && made + 7000 <= latest["received_ms"].as_u64().unwrap());
+    assert!(newest["made_ms"].as_u64().unwrap() >= returned);
+    assert_mentions(&group.run("vehicles --newest"), &["!here"]);
+    assert_mentions(&group.run("vehicles --latest"), &["morning"]);
+
+    let field = format!("\"made_ms\":{made}");
+    assert_mentions(&group.run("query van --format json"), &[&field]);
+    assert_mentions(&group.run("feed"), &[&field]);
+    let export = format!("export day.parquet --since {made} --until {}", made + 1);
+    assert_mentions(&group.run(&export), &["0 reports"]);
+    assert_mentions(&group.run(&format!("{export} --made")), &["1 report"]);
+}
+
+#[test]
 fn send_keeps_all_of_its_input_while_out_of_coverage_and_counts_it_when_it_is_delivered() {
     let group = Group::new();
     group.run("enroll van");

@@ -15,7 +15,7 @@ use serde_json::json;
 
 use super::{
     Definition, File,
-    actions::{self, Action, Protocol},
+    actions::{self, Action},
     checkpoint,
 };
 
@@ -28,7 +28,7 @@ pub struct Log<'a> {
     store: &'a Store,
     definition: Definition,
     next_version: u64,
-    /// An earlier release may have made the table with fewer features. The next commit then adds them.
+    /// An earlier release may have made the table with fewer features and columns. The next commit then adds them.
     has_current_protocol: bool,
     /// Those of the latest version, by path.
     files: BTreeMap<String, File>,
@@ -138,10 +138,8 @@ impl<'a> Log<'a> {
     /// Makes one version of the whole change, unless another program has made that version first.
     pub fn commit(&mut self, added: Vec<File>, removed: Vec<String>) -> Result<()> {
         let mut lines = vec![actions::commit_info()];
-        if self.next_version == 0 {
+        if self.next_version == 0 || !self.has_current_protocol {
             lines.extend(self.definition.actions());
-        } else if !self.has_current_protocol {
-            lines.push(Protocol::action());
         } else if added.is_empty() && removed.is_empty() {
             return Ok(());
         }

@@ -128,5 +128,7 @@ fn boot(
     let hold = outbox.group().hold;
     let mut vehicle = vehicle::Vehicle::new(credentials, outbox);
     vehicle.hold_for(hold);
+    // Any date will do, if no backlog reaches back before 0.
+    vehicle.set_date(Duration::from_secs(1 << 30), Duration::ZERO);
     vehicle
 }

@@ -77,7 +77,7 @@ impl Worker<'_> {
         let report = self.world.workload.payload(member.number, counter, buffer);
         member
             .vehicle
-            .push(report)
+            .push_at(report, due.since(self.origin))
             .expect("a workload's report fits, and the outbox is never full");
 
         let lag = Time::now().since(due);
@@ -108,7 +108,10 @@ impl Worker<'_> {
             .map_or(0, |it| it.counters().end);
         let buffer = &mut [0; MAX_REPORT_BYTES];
         let report = workload.payload(member.number, counter, buffer);
-        member.vehicle.push_urgent(report).expect("it fits");
+        member
+            .vehicle
+            .push_urgent(report, due.since(self.origin))
+            .expect("it fits");
         self.record.vehicle(due, member.number, &Seen::UrgentDue);
         self.tally.due += 1;
         self.unacknowledged += 1;

@@ -3,6 +3,8 @@
 //! A moving vehicle's is nearly always in memory. For the rest, the second at which each was last heard names a segment
 //! or two, and one scan of a segment's part fetches all that the page needs of it. The segments are scanned together. Those from
 //! before a split are left for the parent, to which the page then goes. A page that is taking long is cut short, so each one makes progress.
+//!
+//! A latest report may say that an urgent one has overtaken it. That newest report is then sought in the same way.
 
 use std::{ops::Range, time::Duration};
 
@@ -59,6 +61,7 @@ pub(super) fn page_after(
             session: id,
             summary: state.summary(id, &session, index.name(id)),
             latest: None,
+            newest: None,
         })
     };
     let after = ids.last().copied();
@@ -82,8 +85,10 @@ struct Sought {
     /// In the page.
     place: usize,
     key: ReportKey,
-    /// The start of the second in which it was saved.
+    /// It was saved no earlier.
     saved_from: GroupTime,
+    /// The session's reports before this one are in an ancestor.
+    inherited: u64,
     /// Those that may hold it, and have yet to be scanned. The newest go first.
     flushes: Range<u64>,
     /// Why a segment that may have held it could not be read.
@@ -103,10 +108,36 @@ pub(super) enum Step {
     Finish(VehiclePage),
 }
 
-/// The key of a vehicle's latest report, if that has yet to be accounted for.
+/// The key of a vehicle's latest report or else of its newest, if that has yet to be accounted for.
 fn outstanding(vehicle: &ListedVehicle) -> Option<ReportKey> {
-    let seq = vehicle.summary.reports.checked_sub(1)?;
-    vehicle.latest.is_none().then_some((vehicle.session, seq))
+    let places_back = match (&vehicle.latest, &vehicle.newest) {
+        (None, _) => 0,
+        (Some(Ok(latest)), None) if latest.making.overtaken_by > 0 => latest.making.overtaken_by,
+        _ => return None,
+    };
+    let seq = vehicle
+        .summary
+        .reports
+        .checked_sub(1 + u64::from(places_back))?;
+    Some((vehicle.session, seq))
+}
+
+/// Accounts for the report that is [`outstanding`].
+fn settle(vehicle: &mut ListedVehicle, outcome: Result<LatestReport, Missing>) {
+    match vehicle.latest {
+        None => vehicle.latest = Some(outcome),
+        Some(_) => vehicle.newest = Some(outcome),
+    }
+}
+
+/// The earliest that the outstanding report was saved. One that is newer than the latest was saved after that was made.
+fn earliest(vehicle: &ListedVehicle, heard_from: GroupTime) -> GroupTime {
+    let latest = vehicle.latest.iter().flatten();
+    GroupTime(latest.fold(heard_from.0, |heard, it| {
+        it.making
+            .made_ms(heard)
+            .saturating_sub(LatestReport::MAX_ERROR_MS)
+    }))
 }
 
 impl Scans {
@@ -154,38 +185,43 @@ impl Search {
         } = *feed;
         let (timeline, mut sought) = (&state.timeline, Vec::new());
         for (place, vehicle) in page.vehicles.iter_mut().enumerate() {
-            let Some(key @ (id, seq)) = outstanding(vehicle) else {
-                continue;
-            };
-            let session = index.session(id).unwrap_or_default();
-            vehicle.latest = if seq < state.manifest.erasures.below(id) {
-                Some(Err(Missing::Erased))
-            } else if seq >= session.position.next {
-                // See `lineage::lost_with_the_log`.
-                Some(Err(Missing::Lost))
-            } else if let Some(report) = index.read(id, seq..seq + 1, memtable).0.pop() {
-                Some(Ok(LatestReport {
-                    received: report.received,
-                    payload: report.payload,
-                }))
-            } else if seq < index.inherited(id, memtable) {
-                // See `lineage::in_parent`.
-                timeline.has_expired_any().then_some(Err(Missing::Expired))
-            } else {
-                let saved_from = session.heard_from();
-                let end = memtable
-                    .flushes_written()
-                    .min(timeline.flush_after(session.heard_by()));
-                let flushes = timeline.flush_at(saved_from)..end;
-                sought.push(Sought {
-                    place,
-                    key,
-                    saved_from,
-                    flushes,
-                    obstacle: None,
-                });
-                None
-            };
+            while let Some(key @ (id, seq)) = outstanding(vehicle) {
+                let session = index.session(id).unwrap_or_default();
+                let outcome = if seq < state.manifest.erasures.below(id) {
+                    Err(Missing::Erased)
+                } else if seq >= session.position.next {
+                    // See `lineage::lost_with_the_log`.
+                    Err(Missing::Lost)
+                } else if let Some(report) = index.read(id, seq..seq + 1, memtable).0.pop() {
+                    Ok(LatestReport {
+                        received: report.received,
+                        making: report.making,
+                        payload: report.payload,
+                    })
+                } else if let inherited = index.inherited(id, memtable)
+                    && seq >= inherited
+                {
+                    let saved_from = earliest(vehicle, session.heard_from());
+                    let end = memtable
+                        .flushes_written()
+                        .min(timeline.flush_after(session.heard_by()));
+                    sought.push(Sought {
+                        place,
+                        key,
+                        saved_from,
+                        inherited,
+                        flushes: timeline.flush_at(saved_from)..end,
+                        obstacle: None,
+                    });
+                    break;
+                } else if timeline.has_expired_any() {
+                    // See `lineage::in_parent`.
+                    Err(Missing::Expired)
+                } else {
+                    break;
+                };
+                settle(vehicle, outcome);
+            }
         }
         Self {
             page,
@@ -199,6 +235,16 @@ impl Search {
     }
 
     pub fn step(mut self, state: &State, now: Duration) -> Step {
+        // A vehicle could point far back on purpose, and no page may wait for that.
+        if let Some(first) = self
+            .sought
+            .first_mut()
+            .filter(|it| it.place == 0 && now >= self.due + PAGE_TIMEOUT)
+            && self.page.vehicles[0].latest.is_some()
+            && outstanding(&self.page.vehicles[0]) == Some(first.key)
+        {
+            first.flushes.end = 0;
+        }
         self.give_up_on_the_unfound(state);
         self.cut_to_size();
         if now >= self.due {
@@ -225,21 +271,37 @@ impl Search {
     fn give_up_on_the_unfound(&mut self, state: &State) {
         let timeline = &state.timeline;
         self.sought.retain_mut(|it| {
-            let latest = &mut self.page.vehicles[it.place].latest;
+            let vehicle = &mut self.page.vehicles[it.place];
+            let Some(key @ (id, seq)) = outstanding(vehicle) else {
+                return false;
+            };
+            if std::mem::replace(&mut it.key, key) != key {
+                it.saved_from = earliest(vehicle, it.saved_from);
+                (it.flushes.start, it.obstacle) = (timeline.flush_at(it.saved_from), None);
+            }
+            let erasure = (seq < state.manifest.erasures.below(id)).then_some(Missing::Erased);
+            if seq < it.inherited && erasure.is_none() {
+                if timeline.has_expired_any() {
+                    settle(vehicle, Err(Missing::Expired));
+                }
+                return false;
+            }
             it.flushes.start = it.flushes.start.max(timeline.expired_flushes);
-            if latest.is_none() && it.flushes.is_empty() {
+            let is_in_vain = it.flushes.is_empty() || erasure.is_some();
+            if is_in_vain {
                 let expiry = (it.saved_from < timeline.starts).then_some(Missing::Expired);
-                let (id, seq) = it.key;
-                let erasure = (seq < state.manifest.erasures.below(id)).then_some(Missing::Erased);
                 let mut lost = state.manifest.lost_reports_in(0..u64::MAX);
                 let is_lost = lost.any(|it| it.lack.session == id && seq < it.lack.below);
-                *latest = Some(Err(erasure
-                    .or(it.obstacle)
-                    .or(expiry)
-                    .or(is_lost.then_some(Missing::Lost))
-                    .unwrap_or(Missing::Unavailable)));
+                settle(
+                    vehicle,
+                    Err(erasure
+                        .or(it.obstacle)
+                        .or(expiry)
+                        .or(is_lost.then_some(Missing::Lost))
+                        .unwrap_or(Missing::Unavailable)),
+                );
             }
-            latest.is_none()
+            !is_in_vain
         });
     }
 
@@ -282,10 +344,12 @@ impl Search {
                 for report in reports.iter() {
                     if let Some(it) = self.find((report.session, report.seq)) {
                         let (place, payload) = (it.place, reports.0.slice_ref(report.payload));
-                        self.page.vehicles[place].latest = Some(Ok(LatestReport {
+                        let found = LatestReport {
                             received: report.received,
+                            making: report.making,
                             payload,
-                        }));
+                        };
+                        settle(&mut self.page.vehicles[place], Ok(found));
                     }
                 }
                 (stopped_after, None)
@@ -306,9 +370,11 @@ impl Search {
         true
     }
 
+    /// `None` if it has been found already.
     fn find(&mut self, key: ReportKey) -> Option<&mut Sought> {
         let nth = self.sought.binary_search_by_key(&key, |it| it.key).ok()?;
-        Some(&mut self.sought[nth])
+        let it = &mut self.sought[nth];
+        (outstanding(&self.page.vehicles[it.place]) == Some(key)).then_some(it)
     }
 
     /// Ends the page before the first vehicle that is still sought, unless that would leave it empty.

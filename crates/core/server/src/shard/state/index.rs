@@ -282,9 +282,10 @@ impl Index {
             };
             let newer = found.len();
             let wanted = (first_seq..)
-                .zip(reports)
+                .zip(reports.made())
                 .filter(|(seq, _)| seqs.contains(seq));
-            found.extend(wanted.map(|(seq, report)| Report {
+            found.extend(wanted.map(|(seq, (making, report))| Report {
+                making,
                 seq,
                 position,
                 received: offset.date_at(position),

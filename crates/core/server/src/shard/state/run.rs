@@ -1,10 +1,14 @@
 //! A session's consecutive reports, as they travel from a receiver to the leader and into the log.
 
 use serde::{Deserialize, Serialize};
+use wire::Making;
 
 use crate::encoding::{put_varint, take_varint};
 
-/// Each report follows its length, as a varint.
+/// Added to the length of a report whose [`Making`] is not the default. Only group version 2 has any.
+const HAS_MAKING: u64 = 2048;
+
+/// Each report follows its length, and then perhaps the two fields of its making, as varints.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(crate) struct Run<'a>(#[serde(serialize_with = "as_bytes")] pub &'a [u8]);
 
@@ -15,9 +19,22 @@ fn as_bytes<S: serde::Serializer>(bytes: &[u8], serializer: S) -> Result<S::Ok, 
 impl<'a> Run<'a> {
     /// Packs `reports` at the end of `buffer`.
     pub fn append<'r>(reports: impl Iterator<Item = &'r [u8]>, buffer: &'a mut Vec<u8>) -> Self {
+        Self::append_made(reports.map(|it| (Making::default(), it)), buffer)
+    }
+
+    pub fn append_made<'r>(
+        reports: impl Iterator<Item = (Making, &'r [u8])>,
+        buffer: &'a mut Vec<u8>,
+    ) -> Self {
         let start = buffer.len();
-        for report in reports {
-            put_varint(report.len() as u64, buffer);
+        for (making, report) in reports {
+            if making == Making::default() {
+                put_varint(report.len() as u64, buffer);
+            } else {
+                put_varint(HAS_MAKING + report.len() as u64, buffer);
+                put_varint(making.age_s.into(), buffer);
+                put_varint(making.overtaken_by.into(), buffer);
+            }
             buffer.extend_from_slice(report);
         }
         Self(&buffer[start..])
@@ -30,6 +47,28 @@ impl<'a> Run<'a> {
         (0..count).try_for_each(|_| after.next().map(drop))?;
         bytes.split_off(..bytes.len() - after.0.len()).map(Self)
     }
+
+    pub fn made(mut self) -> impl Iterator<Item = (Making, &'a [u8])> {
+        std::iter::from_fn(move || self.next_made())
+    }
+
+    pub fn has_makings(self) -> bool {
+        self.made().any(|(it, _)| it != Making::default())
+    }
+
+    #[inline(always)]
+    fn next_made(&mut self) -> Option<(Making, &'a [u8])> {
+        let (mut rest, mut making) = (self.0, Making::default());
+        let mut length = take_varint(&mut rest)?;
+        if length >= HAS_MAKING {
+            length -= HAS_MAKING;
+            making.age_s = take_varint(&mut rest)?.try_into().ok()?;
+            making.overtaken_by = take_varint(&mut rest)?.try_into().ok()?;
+        }
+        let report = rest.split_off(..usize::try_from(length).ok()?)?;
+        self.0 = rest;
+        Some((making, report))
+    }
 }
 
 impl<'a> Iterator for Run<'a> {
@@ -37,10 +76,6 @@ impl<'a> Iterator for Run<'a> {
 
     #[inline(always)]
     fn next(&mut self) -> Option<&'a [u8]> {
-        let mut rest = self.0;
-        let length = take_varint(&mut rest)?;
-        let report = rest.split_off(..usize::try_from(length).ok()?)?;
-        self.0 = rest;
-        Some(report)
+        Some(self.next_made()?.1)
     }
 }

@@ -392,6 +392,9 @@ impl Leader {
             return Verdict::Revoked;
         } else if !session.is_on(generation) || !session.has_numbers_for(new.into()) {
             return Verdict::Superseded;
+        } else if self.ledger.version < directory::GroupVersion::V2 && reports.has_makings() {
+            // It is about to learn what the vehicle's welcome said.
+            return Verdict::NO_LEADER;
         } else if view.out_of_space && new > 0 {
             return Verdict::DiskFull;
         } else if let Some(wait) = self.meter.wait(id, view.now).filter(|_| new > 0) {
@@ -421,7 +424,9 @@ impl Leader {
                     id,
                     bucket.half_of(id),
                     new,
-                    class.is_passing(reports.0.len(), new),
+                    // Reports that have an age and yet are fresh were held on purpose, and so come steadily.
+                    class.is_passing(reports.0.len(), new)
+                        && !(class == Class::Fresh && reports.has_makings()),
                     is_falling_behind,
                     view.now,
                 );

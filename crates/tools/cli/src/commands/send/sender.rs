@@ -142,14 +142,14 @@ impl Sender {
             .iter()
             .take_while(|it| !self.is_urgent(it))
             .count();
-        let vehicle = self.client.vehicle_mut();
+        let client = &mut self.client;
         let (taken, pushed) = match ordinary {
             0 => {
-                let pushed = vehicle.push_urgent(&self.ready[0]);
+                let pushed = client.push_urgent(&self.ready[0]);
                 (pushed.is_ok().into(), pushed)
             }
-            BATCH_LINES => vehicle.push_all(&self.ready),
-            _ => vehicle.push_all(self.ready.front()),
+            BATCH_LINES => client.push_all(&self.ready),
+            _ => client.push_all(self.ready.front()),
         };
         self.ready.drain(..taken);
         self.taken += taken as u64;

@@ -1,0 +1,76 @@
+//! When reports were made, by the vehicle's own clock. Packets give only ages, so that clock need not be right.
+
+use core::time::Duration;
+
+use wire::{Making, Position, PrivateKey};
+
+use super::Vehicle;
+use crate::Outbox;
+
+/// In seconds. A time of 0 means that none was given.
+#[derive(Default)]
+pub(super) struct Times {
+    /// What the clock said when `now` was zero.
+    at_boot: u32,
+    has_met_the_outbox: bool,
+    /// When the last urgent report was pushed. What follows it in that second is dated in the next, and so is not taken to be older.
+    pub urgent_pushed: u32,
+    /// The sequence number and the time of the last urgent report that was saved.
+    pub urgent: Option<(u64, u32)>,
+}
+
+impl Times {
+    pub fn at(&self, now: Duration) -> u32 {
+        self.at_boot.saturating_add(now.as_secs() as u32).max(1)
+    }
+
+    /// Both times are rounded down, so a second less is never too old. Most reports then have no age, which costs no byte.
+    pub fn age_of(&self, made: u32, now: Duration) -> u32 {
+        let age_s = self.at(now).saturating_sub(made).saturating_sub(1);
+        // A greater one means that the clock has been set since.
+        age_s * u32::from(made > 0 && age_s <= Making::MAX_AGE_S)
+    }
+
+    /// How far back a newer report is than the one at `seq`, or 0.
+    pub fn overtaken_by(&self, seq: u64, made: u32) -> u32 {
+        let newer = self
+            .urgent
+            .filter(|(_, newest)| (1..=*newest).contains(&made));
+        newer.map_or(0, |(at, _)| seq.saturating_sub(at).try_into().unwrap_or(0))
+    }
+
+    /// [`Self::urgent`], in the place of the urgent outbox's position. No session's hash is like it.
+    pub fn note(end: Position, made: u32) -> Position {
+        let hash = u128::from(made).to_le_bytes();
+        Position { hash, ..end }
+    }
+
+    fn read_note(note: Position) -> Option<(u64, u32)> {
+        let made = u128::from_le_bytes(note.hash).try_into().ok()?;
+        Some((note.next.checked_sub(1)?, made))
+    }
+}
+
+impl<O: Outbox, K: PrivateKey> Vehicle<O, K> {
+    /// Says what a clock that runs while the vehicle is off says at `now`. It need not be right, and only ever counts forward.
+    /// Call it before the first push of each boot. Without it, time while off is not counted, so reports from before then
+    /// are dated later than they were made.
+    pub fn set_date(&mut self, date: Duration, now: Duration) {
+        let at_boot = date.saturating_sub(now).as_secs().min(u32::MAX.into()) as u32;
+        self.times.at_boot = self.times.at_boot.max(at_boot);
+    }
+
+    /// The time by the vehicle's clock, which after a boot goes on from its last report at least.
+    pub(super) fn date(&mut self, now: Duration) -> u32 {
+        if !core::mem::replace(&mut self.times.has_met_the_outbox, true) {
+            let last = |it: &O| it.with_dated_report(it.len().checked_sub(1)?, |_, made| made);
+            let last = last(&self.outbox).max(self.urgent_outbox().and_then(last));
+            self.times.at_boot += last.unwrap_or(0).saturating_sub(self.times.at(now));
+            let note = self.urgent_outbox().and_then(O::position);
+            let urgent = note.and_then(Times::read_note);
+            self.times.urgent = urgent.filter(|(_, made)| *made <= self.times.at(now));
+        }
+        let date = self.times.at(now);
+        date.saturating_add((date == self.times.urgent_pushed).into())
+    }
+}

@@ -1,0 +1,144 @@
+//! Reports say when they were made, never too early, and a map can find the newest.
+
+use wire::Features;
+use wrenfield_vehicle::MemoryOutbox;
+
+use crate::world::{HOUR, Link, World, ms, secs};
+
+fn push_every_5_s(world: &mut World, reports: usize) {
+    for _ in 0..reports {
+        world.push_dated(100);
+        world.run_for(secs(5));
+    }
+}
+
+/// For each saved report, how much later than the truth it is dated, in seconds.
+fn errors(world: &World) -> Vec<f64> {
+    let saved = world
+        .group
+        .session
+        .saved
+        .iter()
+        .zip(&world.group.session.made);
+    let error = |(report, (made, _)): (_, &(f64, u32))| made - world.made_at[report].as_secs_f64();
+    saved.map(error).collect()
+}
+
+fn return_to_coverage(world: &mut World) {
+    world.link = Link::default();
+    world.vehicle.link_is_back();
+    world.assert_all_saved_once();
+}
+
+#[test]
+fn a_report_is_dated_within_two_seconds_of_its_making_and_never_before() {
+    let mut world = World::connected(1, HOUR);
+    world.run_for(ms(700));
+    push_every_5_s(&mut world, 10);
+    world.vehicle.hold_for(secs(30));
+    push_every_5_s(&mut world, 20);
+    world.link = Link::DOWN;
+    push_every_5_s(&mut world, 300);
+    world.run_for(70 * HOUR);
+    push_every_5_s(&mut world, 300);
+    return_to_coverage(&mut world);
+
+    assert!(errors(&world).iter().all(|it| (0.0..2.1).contains(it)));
+}
+
+#[test]
+fn a_fresh_reports_time_costs_nothing_and_a_backlogs_about_a_byte_each() {
+    let bytes = |features, is_away| {
+        let mut world = World::new(1, 100 * HOUR);
+        world.group.features = features;
+        world.report_every(secs(1), 1);
+        world.link = if is_away { Link::DOWN } else { Link::default() };
+        world.sent.clear();
+        push_every_5_s(&mut world, 1000);
+        if is_away {
+            world.sent.clear();
+        }
+        return_to_coverage(&mut world);
+        world.sent.iter().map(|it| it.bytes.len()).sum::<usize>()
+    };
+    assert_eq!(
+        bytes(Features::ALL, false),
+        bytes(Features::default(), false)
+    );
+    let more = bytes(Features::ALL, true) - bytes(Features::default(), true);
+    assert!((1000..1300).contains(&more), "{more}");
+}
+
+#[test]
+fn time_while_off_counts_if_a_clock_runs_through_it_and_otherwise_reports_are_dated_late() {
+    for has_clock in [true, false] {
+        let mut world = World::connected(1, HOUR);
+        world.link = Link::DOWN;
+        world.vehicle.set_date(secs(7_000_000), secs(0));
+        push_every_5_s(&mut world, 50);
+        world.run_for(10 * HOUR);
+        world.reboot();
+        if has_clock {
+            world.vehicle.set_date(secs(7_000_000), secs(0));
+        }
+        push_every_5_s(&mut world, 50);
+        return_to_coverage(&mut world);
+
+        let (errors, late) = (errors(&world), if has_clock { 0.0 } else { 36_005.0 });
+        assert!(
+            errors[..50]
+                .iter()
+                .all(|it| (late..late + 2.1).contains(it)),
+            "{errors:?}"
+        );
+        assert!(
+            errors[50..].iter().all(|it| (0.0..2.1).contains(it)),
+            "{errors:?}"
+        );
+    }
+}
+
+#[test]
+fn the_last_report_saved_always_leads_to_the_newest() {
+    for reboots in [false, true] {
+        let mut world = World::connected(1, HOUR);
+        world
+            .vehicle
+            .set_urgent_outbox(MemoryOutbox::new(1))
+            .unwrap();
+        world.link = Link::DOWN;
+        push_every_5_s(&mut world, 2000);
+        world.push_urgent(b"here");
+        world.link = Link::default();
+        world.vehicle.link_is_back();
+        world.run_for(ms(300));
+        if reboots {
+            world.reboot();
+        }
+        let newest = |world: &World| {
+            let session = &world.group.session;
+            session.saved[session.saved.len() - 1 - session.made.last().unwrap().1 as usize].clone()
+        };
+        while world.vehicle.pending() > 0 {
+            assert_eq!(newest(&world), b"here");
+            world.run_for(ms(10));
+        }
+        assert_eq!(newest(&world), b"here");
+
+        push_every_5_s(&mut world, 1);
+        assert_eq!(Some(&newest(&world)), world.pushed.last());
+    }
+}
+
+#[test]
+fn a_report_that_only_just_fits_a_narrow_path_goes_without_its_time() {
+    let mut world = World::connected(1, HOUR);
+    world.link = Link::DOWN;
+    (0..3).for_each(|_| world.push_dated(218));
+    world.run_for(secs(10));
+    world.link = Link {
+        mtu: Some(256),
+        ..Link::default()
+    };
+    world.assert_all_saved_once();
+}

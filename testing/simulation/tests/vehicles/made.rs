@@ -1,0 +1,84 @@
+//! A report keeps the time of its making wherever it is stored, and the list finds each vehicle's newest.
+
+use directory::Archive;
+use server::Making;
+
+use super::{between::all_of, latest::list_with, *};
+
+const BACKLOG: u64 = 60;
+
+/// Each vehicle sends an urgent report, and then a backlog from the beginning. Gives the urgent ones' numbers.
+fn return_from_away(world: &mut World) -> Vec<u64> {
+    world.is_reporting = false;
+    world.run_until_acked(TIMEOUT);
+    let urgent = Vec::from_iter((0..VEHICLES).map(|nth| world.acked(nth)));
+    (0..VEHICLES).for_each(|nth| world.push_urgent_report(nth));
+    world.run_until_acked(TIMEOUT);
+    for _ in 0..BACKLOG / 10 {
+        (0..VEHICLES).for_each(|nth| world.push_old_reports(nth, 10));
+        world.run_until_acked(TIMEOUT);
+    }
+    urgent
+}
+
+fn makings(world: &mut World) -> Vec<Vec<Making>> {
+    let of = |nth| Vec::from_iter(all_of(world, nth).iter().map(|it| it.making));
+    (0..VEHICLES).map(of).collect()
+}
+
+fn assert_newest_are(world: &mut World, seqs: &[u64]) {
+    for (nth, vehicle) in list_with(world, |_| {}).into_iter().enumerate() {
+        let newest = vehicle.newest.unwrap().unwrap();
+        world.check_report(nth, seqs[nth], newest.received, &newest.payload);
+    }
+}
+
+#[test]
+fn times_and_the_newest_are_the_same_in_memory_in_segments_in_ancestors_and_in_the_archive() {
+    let mut world = reporting(3);
+    world.run_for(seconds(10));
+    let returned = world.now();
+    let urgent = return_from_away(&mut world);
+    let ages = returned.as_secs() - 2..=world.now().as_secs();
+    let at_first = makings(&mut world);
+    for (makings, urgent) in at_first.iter().zip(&urgent) {
+        let (fresh, backlog) = makings.split_at(*urgent as usize + 1);
+        assert!(fresh.iter().all(|it| *it == Making::default()));
+        assert_eq!(backlog.len() as u64, BACKLOG);
+        assert!(backlog.iter().all(|it| ages.contains(&it.age_s.into())));
+    }
+    let check = |world: &mut World| {
+        assert_newest_are(world, &urgent);
+        assert!(makings(world) == at_first);
+    };
+    check(&mut world);
+
+    carry_out(&mut world, Request::Flush);
+    carry_out(&mut world, Request::Compact { id: 1 });
+    black_out(&mut world);
+    check(&mut world);
+
+    split(&mut world, 0);
+    check(&mut world);
+    // The last is now in a child, and the newest in its parent.
+    (0..VEHICLES).for_each(|nth| world.push_old_reports(nth, 1));
+    world.run_until_acked(TIMEOUT);
+    assert_newest_are(&mut world, &urgent);
+
+    let at_last = makings(&mut world);
+    world.set_archive(Archive::new("lake".into(), 3));
+    world.run_until(seconds(400), |world| {
+        (world.reports_in_archive() == 0 || world.reports_on_disks() > 0)
+            .then(|| "some history is local".into())
+    });
+    assert_newest_are(&mut world, &urgent);
+    assert!(makings(&mut world) == at_last);
+
+    (0..VEHICLES).for_each(|nth| world.push_reports(nth, 1));
+    world.run_until_acked(TIMEOUT);
+    assert!(
+        list_with(&mut world, |_| {})
+            .iter()
+            .all(|it| it.newest.is_none())
+    );
+}
