@@ -193,3 +193,27 @@ fn what_a_stolen_workshop_did_is_undone_and_a_restore_forgets_none_of_it() {
     bus.reboot().report(new.router());
     cab.reboot().report(new.router());
 }
+
+#[test]
+fn a_return_to_old_disks_undoes_neither_a_workshops_revocation_nor_its_record() {
+    let mut group = Group::with("--vehicles 0 --archive lake --archive-after 1s");
+    let van = group.enroll("van");
+    group.enroll("bus");
+    let thief = open_workshop(&group, "leeds", 9);
+    group.take_cold_copy();
+    let false_van = fit(&group, &thief, "van");
+    group.run("credential revoke leeds");
+    // The backup that has this has the revocation too.
+    group.run("revoke bus");
+
+    group.return_to_cold_copy();
+    group.restore("--from lake");
+
+    assert_eq!(record(&group), ["leeds van current"]);
+    let list = group.run("credential list");
+    let is_thiefs = |it: &str| it.starts_with("leeds") && it.ends_with("revoked");
+    assert!(list.lines().any(is_thiefs), "{list}");
+    group.run("replacements --workshop leeds --undo --yes");
+    assert_is_refused(&group, false_van);
+    van.reboot().report(group.router());
+}

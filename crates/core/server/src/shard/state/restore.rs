@@ -138,11 +138,14 @@ impl Restored {
         }
     }
 
-    /// Takes on the erasures of another source, which this may not have gone on from. Returns the sessions that it has
+    /// Takes on the erasures and the record of workshops of another source, which this may not have gone on from. Returns the sessions that it has
     /// revoked, and those whose key only it has replaced, since ours may be a thief's.
     pub fn take_endings_of(&mut self, other: &State, sessions: &Checkpoint) -> Vec<SessionId> {
         let erasures = other.manifest.erasures.all().iter();
         self.erase(&erasures.map(|it| (it.session, it.below)).collect());
+        for record in other.ledger.workshops.all() {
+            Arc::make_mut(&mut self.state.ledger.workshops).record(record);
+        }
         let ours = BTreeMap::from_iter(
             key_records_at(&self.checkpoint).map(|it| (it.session, it.key_serial)),
         );

@@ -48,7 +48,7 @@ impl Workshops {
         }
     }
 
-    fn record(&mut self, record: &Replacement) {
+    pub fn record(&mut self, record: &Replacement) {
         let places = self.places_of(record.session);
         let its = &mut self.replacements[places.clone()];
         if let Some(known) = its.iter_mut().find(|it| it.key == record.key) {
@@ -116,7 +116,10 @@ impl Workshops {
 
 #[cfg(test)]
 mod tests {
+    use std::sync::Arc;
+
     use super::*;
+    use crate::shard::state::{Checkpoint, State, restore::Restored};
 
     const VAN: SessionId = SessionId(7);
 
@@ -163,6 +166,31 @@ mod tests {
         record(&mut workshops, SessionId(0), later(1).0, false);
         assert_eq!(workshops.all().len(), MAX_RECORDED);
         assert!(workshops.of(SessionId(1)).is_empty());
+    }
+
+    #[test]
+    fn a_restore_keeps_the_record_of_a_fork_that_it_does_not_go_on_from() {
+        let checkpoint_with = |previous| {
+            let mut state = State::new(wire::ShardId(0));
+            record(
+                Arc::make_mut(&mut state.ledger.workshops),
+                VAN,
+                previous,
+                false,
+            );
+            Checkpoint {
+                state: state.encode(),
+                ..Checkpoint::default()
+            }
+        };
+        let (base, fork) = (checkpoint_with(1), checkpoint_with(5));
+        let mut restored = Restored::from_backup(&base, Default::default());
+
+        restored.take_endings_of(&State::at(&fork), &fork);
+
+        let state = State::at(&restored.end_segments_at(&Default::default()));
+        let keys = state.ledger.workshops.of(VAN).iter().map(|it| it.key);
+        assert_eq!(Vec::from_iter(keys), [key(2), key(6)]);
     }
 
     #[test]
