@@ -43,7 +43,9 @@ own its commands. Two things are already certain to happen: its packets reach it
 
 ## Not done
 
-- Nothing has been measured at a million vehicles, and the drill sends no commands.
+- The goal of a million queued in a minute is not shown. `whole_fleet.py` took 71 s with a debug build, on a machine that had four times more work than cores.
+  Reports' p99 went from 60 to 85 ms, but only 100 vehicles were reporting. Each command costs one signature and one check of it.
+- The drill and the audit send no commands.
 - Each checkpoint encodes all of its shard's mailboxes again, which is why they are held to 32 MiB.
 - Vehicles do not learn of a sender's revocation. Only servers enforce it.
 - A return to snapshots that nobody announces does not hold commands. The vehicle's own record still stops a repeat.

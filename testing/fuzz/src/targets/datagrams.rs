@@ -16,12 +16,14 @@ use crate::group::{FOUNDING, Group, header, key, rng};
 
 const PACKET_HEADER_BYTES: usize = 20;
 const FRAMED: u8 = 0x20;
-/// Whether it is framed, the first sequence number, and then nothing, one report, two with lengths, or extras.
-const PACKET_BODIES: [&[u8]; 4] = [
+/// Whether it is framed, the first sequence number, and then nothing, one report, two with lengths, extras, or an inbox's requests.
+const PACKET_BODIES: [&[u8]; 6] = [
     b"\x20\0\0\0",
     b"\0\0\0north",
     b"\x20\0\x01\0\x01a\0\x02bc\0\0",
     b"\x20\0\0\x81\x02\0\x05\xc0\x02hi\x80\0\0\x01a",
+    b"\x20\0\0\x91\x02\0\0\x80\x10padded to a size",
+    b"\x20\0\0\x92\x13sixteen-byte id.\x02ok",
 ];
 
 static GRANT: LazyLock<Grant> = LazyLock::new(|| Group::start().1);

@@ -236,6 +236,20 @@ fn only_a_live_sender_of_its_own_root_or_the_next_is_believed() {
 }
 
 #[test]
+fn no_envelope_that_is_cut_short_or_has_a_wrong_bit_is_believed() {
+    let mut bench = Bench::new(6);
+    let genuine = bench.sign(command(1, 1, b"unlock"));
+    for at in 16..genuine.len() {
+        let mut altered = genuine.clone();
+        altered[at] ^= 1 << (at % 8);
+        for envelope in [&altered, &genuine[..at]] {
+            assert_eq!(bench.offer(envelope), Some(Handled::Untrusted), "at {at}");
+        }
+    }
+    assert_eq!(bench.offer(&genuine), Some(Handled::Received));
+}
+
+#[test]
 fn a_vehicle_that_knows_the_date_rejects_what_has_expired() {
     let mut bench = Bench::new(5);
     bench.inbox.set_date(50_000, bench.now);

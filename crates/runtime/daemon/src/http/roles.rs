@@ -42,13 +42,15 @@ fn may_call(who: &Identity, method: &Method, route: &str) -> bool {
             "/v1/health" | "/v1/directory" | "/v1/vehicles/{name}" | "/v1/sessions/{session}",
         ) => true,
         (Identity::Sender(_), true, "/v1/health" | "/v1/directory" | "/v1/vehicles/{name}") => true,
-        (Identity::Sender(_), true, "/v1/commands/feed" | "/v1/sessions/{session}/commands")
-        | (Identity::Sender(_) | Identity::Reader(_), false, "/v1/commands/status")
+        (Identity::Sender(_), true, "/v1/commands/feed" | "/v1/sessions/{session}/commands") => {
+            true
+        }
+        (Identity::Sender(_) | Identity::Reader(_), false, "/v1/commands/status")
         | (
             Identity::Sender(_),
             false,
             "/v1/commands" | "/v1/commands/cancel" | "/v1/commands/abandon",
-        ) => true,
+        ) => method == Method::POST,
         (Identity::Workshop(_), true, "/v1/health" | "/v1/directory" | "/v1/vehicles/{name}") => {
             true
         }

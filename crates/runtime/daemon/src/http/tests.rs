@@ -675,6 +675,7 @@ fn every_route_is_closed_to_ended_keys_and_to_every_role_that_is_not_listed_for_
     let partial = Credentials::load(&folder).unwrap();
     let gateway = issue(&group, "gateway", "depot");
     let workshop = issue(&group, "workshop", "leeds");
+    let sender = issue(&group, "sender", "dispatch");
     let served = Served::by(&me);
     served.follow(&group, &me);
     let address = served.address;
@@ -702,10 +703,23 @@ fn every_route_is_closed_to_ended_keys_and_to_every_role_that_is_not_listed_for_
     for ended in [replaced, foreign, group.server(3)] {
         assert_eq!(open_to(&ended), [""; 0], "{}", ended.identity());
     }
-    assert!(
-        open_to(&group.reader())
-            .iter()
-            .all(|it| it.starts_with("GET"))
+    // It is a POST only because its list of vehicles is long.
+    let mut beyond_gets = open_to(&group.reader());
+    beyond_gets.retain(|it| !it.starts_with("GET"));
+    assert_eq!(beyond_gets, ["POST /v1/commands/status"]);
+    assert_eq!(
+        open_to(&sender),
+        [
+            "GET /v1/commands/feed",
+            "GET /v1/directory",
+            "GET /v1/health",
+            "GET /v1/sessions/{session}/commands",
+            "GET /v1/vehicles/{name}",
+            "POST /v1/commands",
+            "POST /v1/commands/abandon",
+            "POST /v1/commands/cancel",
+            "POST /v1/commands/status"
+        ]
     );
     assert_eq!(open_to(&scraper), ["GET /metrics", "GET /v1/health"]);
     assert_eq!(
