@@ -464,7 +464,7 @@ We take the first eleven for want of processors, to which our own tries at a hig
 
 ### A rollback had become easier
 
-The audit rolls a disk back by copying files, and servers now [notice such a copy](../docs/disaster-recovery.md#go-back-to-a-cold-copy). So no rollback in that run was one that a server
+The audit rolls a disk back by copying files, and servers now [notice such a copy](../docs/disaster-recovery.md#when-disks-go-back-to-copies). So no rollback in that run was one that a server
 could not see, and `three_damaged`, which rolls back all five disks, could have been silent for the wrong reason. A rollback now drops the file `origin`, and so goes unnoticed, as a snapshot does.
 
 The 20 scenarios that roll back a disk ran once in that form, beside the run above. Nineteen passed, among them `flushes` and `restarts`. `autosplit` failed as above, before its rollback.

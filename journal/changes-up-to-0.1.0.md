@@ -137,7 +137,7 @@ The fixes since 7bb62ac changed these. Each older one is refused by name.
   It also repeats the removals and blocked names that the archive knows of (`PUT /v1/blocked-names/{name}?session=true`).
   `GET /v1/directory` and `POST /v1/recover` have `blocked_names`. The authority's folder has a copy of `founding.json`, and its plan may mark an id `unknown`.
 - History that a disk fails to read is no longer called lost: `status` gives the reason `read_errors`. An unsafe recovery gives none up until those errors pass, or you run `unsafe-recover --history`.
-- A log file or checkpoint that cannot be read is [given up](../docs/operating.md#a-disk-returns-errors) only after 30 s, and once three other voters have its logs and the control group's. After a blackout, its shards wait that long.
+- A log file or checkpoint that cannot be read is [given up](../docs/troubleshooting.md#a-disk-returns-errors) only after 30 s, and once three other voters have its logs and the control group's. After a blackout, its shards wait that long.
 - A server counts as lost until it has caught up if either of `log/synced.0` and `log/synced.1` is gone. It recovers its log on one thread, and counts inodes as room.
 - Release builds unwind on a panic. `wrenfield` still aborts on any but those of the log's engine, which take the server out of service.
 - **The vehicle protocol is version 4,** and version 3 is refused. An ack's nonce has 48 random bits, so that disks which are put back do not bring nonces back. Every ack is 3 bytes longer,
