@@ -1,6 +1,8 @@
 //! A connection to a store. Its methods block, or are `async` for queries, and none outlasts its timeout.
 
 use std::{
+    any::Any,
+    collections::VecDeque,
     fs, io,
     ops::Range,
     path::{Path, PathBuf},
@@ -41,6 +43,7 @@ const CREDENTIALS_TIMEOUT: Duration = Duration::from_millis(500);
 /// The largest object is under a gibibyte.
 const COPY_TIMEOUT: Duration = Duration::from_secs(600);
 const CLOSED_POLL_INTERVAL: Duration = Duration::from_millis(50);
+const MAX_REMEMBERED: usize = 8;
 const LIST_PAGE_OBJECTS: u64 = 1000;
 
 pub struct Store {
@@ -48,7 +51,11 @@ pub struct Store {
     client: Mutex<Option<Client>>,
     is_closed: watch::Sender<bool>,
     pub(crate) counts: Counts,
+    /// By their hashes, the latest first.
+    remembered: Mutex<VecDeque<Remembered>>,
 }
+
+type Remembered = ([u8; 32], Arc<dyn Any + Send + Sync>);
 
 enum Backend {
     Real {
@@ -145,6 +152,7 @@ impl Store {
             client: Mutex::default(),
             is_closed: watch::Sender::new(false),
             counts: Counts::default(),
+            remembered: Mutex::default(),
         }
     }
 
@@ -306,6 +314,23 @@ impl Store {
     /// The object appears whole or not at all, and replaces any of the same name.
     pub fn upload(&self, name: &str) -> Upload<'_> {
         Upload::new(self, name.into())
+    }
+
+    /// What `read` makes of an object that is named by its hash, and so never changes. The last few are read only once.
+    pub fn remember<T: Any + Send + Sync>(
+        &self,
+        hash: &[u8; 32],
+        read: impl FnOnce() -> Result<T, Error>,
+    ) -> Result<Arc<T>, Error> {
+        let all = || self.remembered.lock().unwrap_or_else(|it| it.into_inner());
+        let known = all().iter().find(|it| it.0 == *hash).cloned();
+        if let Some(known) = known.and_then(|it| it.1.downcast().ok()) {
+            return Ok(known);
+        }
+        let (value, mut all) = (Arc::new(read()?), all());
+        all.push_front((*hash, value.clone()));
+        all.truncate(MAX_REMEMBERED);
+        Ok(value)
     }
 
     /// [Uploads](Self::upload) an object that is all in memory.

@@ -2,6 +2,7 @@
 //!
 //! ```text
 //! group-5f0c…/backups/12/0-0-3-7-90210-17…  shard 12's latest backup, named by its rank
+//! group-5f0c…/layouts/9c41…-1               a layout that backups share, in a large group
 //! group-5f0c…/holds/12/objects              the names of its objects that must not be deleted yet
 //! ```
 //!
@@ -9,15 +10,16 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    sync::Arc,
     time::Duration,
 };
 
 use archive::{Error, Store};
-use directory::{HistoryRank, Object};
+use directory::{HistoryRank, Manifest, Object};
 use server::{Backup, Rank};
 use wire::ShardId;
 
-use crate::disk::checksummed;
+use crate::{disk::checksummed, layouts::Stored};
 
 /// A hold that nobody has renewed for this long lapses, so that it cannot keep erased reports for ever.
 pub const HOLD_LASTS: Duration = Duration::from_secs(7 * 24 * 3600);
@@ -69,6 +71,15 @@ pub fn read(store: &Store, group: u64, shard: ShardId) -> Result<Option<Backup>,
     read_last(store, group, shard, |_| true)
 }
 
+/// The manifest in it, which needs no other object.
+pub(crate) fn read_manifest(
+    store: &Store,
+    group: u64,
+    shard: ShardId,
+) -> Result<Option<Arc<Manifest>>, Error> {
+    Ok(read_file(store, group, shard, |_| true)?.and_then(|it| it.backup.manifest()))
+}
+
 /// A shard's last backup from before `history`.
 pub fn read_before(
     store: &Store,
@@ -85,6 +96,16 @@ fn read_last(
     shard: ShardId,
     is_wanted: impl Fn(&Rank) -> bool,
 ) -> Result<Option<Backup>, Error> {
+    let stored = read_file(store, group, shard, is_wanted)?;
+    stored.map(|it| it.whole(store)).transpose()
+}
+
+fn read_file(
+    store: &Store,
+    group: u64,
+    shard: ShardId,
+    is_wanted: impl Fn(&Rank) -> bool,
+) -> Result<Option<Stored>, Error> {
     for _ in 0..MAX_READS {
         let Some(rank) = ranks(store, group, shard)?.into_iter().rfind(&is_wanted) else {
             return Ok(None);
@@ -95,14 +116,15 @@ fn read_last(
             read => read?,
         };
         let unreadable = |why: String| Error::Invalid(format!("{path} cannot be read: {why}"));
-        let backup: Backup =
+        let stored: Stored =
             checksummed::decode(&bytes).map_err(|why| unreadable(why.to_string()))?;
+        let backup = &stored.backup;
         if (backup.group.id, backup.shard, backup.rank) != (group, shard, rank) {
             return Err(unreadable("it belongs under another name".into()));
         } else if backup.manifest().is_none() {
             return Err(unreadable("another version of wrenfield wrote it".into()));
         }
-        return Ok(Some(backup));
+        return Ok(Some(stored));
     }
     Err(Error::Unavailable(format!(
         "it lists a backup of shard {shard} that it does not have"

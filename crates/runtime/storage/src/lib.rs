@@ -54,6 +54,7 @@ mod disk;
 mod error;
 mod inspect;
 mod jobs;
+mod layouts;
 mod log;
 mod outage;
 pub mod ownership;

@@ -50,7 +50,7 @@ pub struct GroupRecord {
     pub root: RootPublic,
     pub successor: RootPublic,
     pub version: u64,
-    pub layout: Layout,
+    pub layout: Arc<Layout>,
     pub schedule: Schedule,
     /// Of the latest series.
     pub key: KeyId,
@@ -134,7 +134,7 @@ impl GroupRecord {
             root: directory.root,
             successor: directory.successor,
             version: directory.version,
-            layout: directory.layout.clone(),
+            layout: directory.layout.clone().into(),
             schedule: directory.schedule,
             key: directory.latest_key().id(),
             signed: directory.signed.clone(),

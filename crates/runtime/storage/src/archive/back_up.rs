@@ -3,13 +3,13 @@
 use std::sync::Arc;
 
 use archive::Error;
-use directory::Trust;
+use directory::{GroupVersion, Trust};
 use server::{Backup, Done, Flush, Rank};
 use wire::ShardId;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::{Work, connect, spawn};
-use crate::{backups, disk::checksummed, shared::Shared};
+use crate::{backups, disk::checksummed, layouts::Stored, shared::Shared};
 
 /// In a pause no backup is deleted, since a program that copies the store may have listed it. But vehicles may be
 /// enrolled all through a long one, so beyond this many each replaces the last.
@@ -83,10 +83,12 @@ fn carry_out(shared: &Shared, epoch: u64, backup: Backup<Flush>) -> Result<(), E
             backups::path(group, shard, later)
         )));
     }
-    let (path, bytes) = (
-        backups::path(group, shard, rank),
-        checksummed::encode(&backup.make(&key)),
-    );
+    let apart_from = match shared.data_dir.version() >= GroupVersion::V2 {
+        true => shared.data_dir.tuning().layout_bytes_apart,
+        false => usize::MAX,
+    };
+    let (path, backup) = (backups::path(group, shard, rank), backup.make(&key));
+    let bytes = checksummed::encode(&Stored::of(backup, apart_from, &connection.store)?);
     let checksum = connection.call(|store| {
         let mut upload = store.upload(&path);
         upload.write(&bytes)?;
