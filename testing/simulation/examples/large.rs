@@ -1,10 +1,11 @@
 //! What the control group costs in a large group, and whether it still does its work:
 //!
 //! ```text
-//! cargo run --release -p wrenfield-simulation --example large [SITES]
+//! cargo run --release -p wrenfield-simulation --example large [SITES [SHARDS]]
 //! ```
 //!
-//! A site has 8 servers, and the default makes 1,000. Every promise is checked throughout.
+//! A site has 8 servers, and the default makes 1,000. Each server founds a shard, and those are split until the
+//! directory lists SHARDS. Every promise is checked throughout.
 
 use std::{
     collections::BTreeSet,
@@ -12,7 +13,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use directory::{LogId, Observed, ServerId, SiteId};
+use directory::{Archive, GroupVersion, LogId, Observed, ServerId, SiteId};
 use wrenfield_simulation::{Fault, Shape, Traffic, World};
 
 const BRIEF_SITES: usize = 60;
@@ -25,6 +26,7 @@ fn main() {
     let sites: usize = env::args()
         .nth(1)
         .map_or(125, |sites| sites.parse().expect("a number of sites"));
+    let shards = (env::args().nth(2)).map_or(0, |it| it.parse().expect("a number of shards"));
     let vehicles = sites * 4;
     let mut world = World::new(
         1,
@@ -42,6 +44,7 @@ fn main() {
         servers.iter().all(|&id| world.is_healthy(id))
     });
     world.run_until_whole(TIMEOUT);
+    split_into(&mut world, shards);
     world.run_for(2 * SECOND);
     let until = world.now() + 5 * SECOND;
     phase(&mut world, "idle", |world| world.now() >= until);
@@ -78,15 +81,17 @@ fn main() {
     });
     (0..vehicles).for_each(|vehicle| world.push_reports(vehicle, 1));
     world.run_until_acked(TIMEOUT);
+    weigh_backups(&mut world);
     println!("every vehicle's reports are acknowledged, and no promise was broken");
 }
 
 /// Prints its size, and how long this machine takes to find that nothing in it needs to move.
 fn weigh_directory(sites: usize) {
-    let world = World::new(1, Shape::calm(sites, 8, 1));
-    let bytes = postcard::to_stdvec(world.directory())
-        .expect("a Vec takes any length")
-        .len();
+    weigh_directory_of(&World::new(1, Shape::calm(sites, 8, 1)));
+}
+
+fn weigh_directory_of(world: &World) {
+    let bytes = GroupVersion::encode(world.directory()).1.len();
     let (mut layout, observed) = (
         world.directory().layout.clone(),
         Observed {
@@ -100,11 +105,52 @@ fn weigh_directory(sites: usize) {
         began.elapsed()
     };
     let planning = (0..9).map(time).min().unwrap_or_default();
+    let began = Instant::now();
+    let shards = layout.clone().shards.len();
     println!(
-        "{} servers: a directory of {} kB, planned in {planning:.1?}",
-        sites * 8,
-        bytes / 1000
+        "{} servers and {shards} shards: a directory of {} kB, copied in {:.1?} for a plan that takes {planning:.1?}",
+        layout.members.len(),
+        bytes / 1000,
+        began.elapsed(),
     );
+}
+
+/// The shallowest go first.
+fn split_into(world: &mut World, shards: usize) {
+    while world.directory().layout.shards.len() + 1 < shards {
+        let layout = &world.directory().layout;
+        let mut open = Vec::from_iter(layout.open_shards());
+        open.sort_by_key(|id| layout.shards[id].bucket.depth);
+        open.truncate(((shards - layout.shards.len()) / 2).min(layout.members.len()));
+        open.iter().for_each(|&id| world.split(id));
+        let name = format!("{} splits", open.len());
+        phase(world, &name, World::has_done_all_commands);
+    }
+    world.run_until_whole(TIMEOUT);
+    weigh_directory_of(world);
+}
+
+fn weigh_backups(world: &mut World) {
+    world.set_archive(Archive::new("lake".into(), 3600));
+    let (store, group) = (world.store_at("lake"), world.directory().group);
+    let files = |folder| {
+        store
+            .list(&format!("group-{group:016x}/{folder}"))
+            .expect("the store is up")
+    };
+    while files("backups").len() < world.directory().layout.shards.len() {
+        world.run_for(SECOND);
+    }
+    for folder in ["backups", "layouts"] {
+        let (files, bytes) = (
+            files(folder).len(),
+            files(folder).iter().map(|it| it.bytes).sum::<u64>(),
+        );
+        println!(
+            "a round of backups: {files} files of {} kB in all, in {folder}/",
+            bytes / 1000
+        );
+    }
 }
 
 /// Runs until `is_over`, and prints what the median server and the control leader sent and received.

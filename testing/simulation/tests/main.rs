@@ -23,6 +23,7 @@ mod growth;
 mod healing;
 mod history;
 mod hung_disks;
+mod large_groups;
 mod late_commands;
 mod lies;
 mod lost_spans;

@@ -97,7 +97,7 @@ impl Layout {
     }
 
     /// Gives each log whose home has no server left the nearest site of its region that has one.
-    pub(crate) fn rehome(&mut self) {
+    pub fn rehome(&mut self) {
         let live = BTreeSet::from_iter(self.servers().map(|(_, member)| member.site));
         let homeless = self.placements().filter(|(_, it)| !live.contains(&it.home));
         let moves = Vec::from_iter(homeless.filter_map(|(log, it)| {

@@ -37,9 +37,10 @@ enum Lane {
     Delete(ShardId),
     Directory,
     Origin,
+    Plan,
 }
 
-/// The lanes that have a thread. Only the newest directory waits and a log has one fetch at a time. A
+/// The lanes that have a thread. Only the newest directory or plan waits, and a log has one fetch at a time. A
 /// waiting flush shares its entries with the replica, which keeps them until the flush is done anyway.
 type Lanes = Mutex<BTreeMap<Lane, VecDeque<Job>>>;
 
@@ -109,6 +110,7 @@ impl Jobs {
                 Done::ReadBackup { shard, backup }
             }),
             Job::UseStoreKey(key) => shared.set_store_key(key),
+            Job::Plan(_) => self.queue(Lane::Plan, job),
             Job::ClaimDisk => self.queue(Lane::Origin, job),
             Job::SaveDirectory(_) => self.queue(Lane::Directory, job),
         }
@@ -117,7 +119,7 @@ impl Jobs {
     fn queue(&self, lane: Lane, job: Job) {
         let mut lanes = lock(&self.lanes);
         if let Some(waiting) = lanes.get_mut(&lane) {
-            if lane == Lane::Directory {
+            if matches!(lane, Lane::Directory | Lane::Plan) {
                 waiting.clear();
             }
             waiting.push_back(job);
@@ -252,6 +254,7 @@ fn carry_out(
         }),
         Job::Delete { shard, pieces } => delete(shared, shard, pieces).map(|()| None)?,
         Job::Discard { log } => shared.delete_replica(log).map(|()| None)?,
+        Job::Plan(planning) => Some(Done::Planned(planning.carry_out().into())),
         Job::ClaimDisk => origin::claim(shared.data_dir.path()).map(|()| None)?,
         Job::SaveDirectory(directory) => {
             shared

@@ -11,6 +11,7 @@ mod founding;
 mod gathering;
 mod loads;
 mod moves;
+mod plan;
 mod sites;
 mod splits;
 mod whereabouts;
@@ -22,10 +23,13 @@ use std::{
 
 use wire::ShardId;
 
-pub use self::loads::{LoadHistory, LoadSample, Rate, RecentRates, ShardLoad};
 use self::{
     by_number::ByNumber,
     sites::{A_SERVERS_SHARE, Seeker, SiteChooser, Sites},
+};
+pub use self::{
+    loads::{LoadHistory, LoadSample, Rate, RecentRates, ShardLoad},
+    plan::Plan,
 };
 use crate::{
     Autosplit, DiskSpace, DiskUsage, Layout, LogId, Phase, Placement, REPLICAS, ServerId, SiteId,
@@ -35,7 +39,7 @@ use crate::{
 /// A leader judges each report, sends it four times and answers for it. A follower only writes it.
 pub const LEADER_WEIGHT: u64 = 3;
 
-/// A plan holds up its server's reports, so it seeks better places for only this many logs. It repairs them all.
+/// So that repairs are never long in coming, a plan seeks better places for only this many logs. It repairs them all.
 const IMPROVED_A_PLAN: usize = 128;
 
 type Target = [ServerId; REPLICAS];
@@ -66,26 +70,6 @@ impl Layout {
     /// How many plans it takes to look at every log.
     pub fn turns_to_plan(&self) -> usize {
         (self.shards.len() + 1).div_ceil(IMPROVED_A_PLAN)
-    }
-
-    /// Begins splits, and gives logs better targets. Splits come first, since they copy nothing.
-    pub fn plan(&mut self, observed: &Observed) {
-        self.rehome();
-        let mut planner = Planner::new(self, observed);
-        let (splits, moves) = (planner.plan_splits(), planner.plan_moves());
-        for (parent, children) in splits {
-            // A prefix that has run out of ids keeps the shards that it has.
-            _ = self.begin_planned_split(parent, children, observed.series);
-        }
-        for (log, Place { home, target }) in moves {
-            let placement = self.placement_mut(log).expect("it was listed");
-            placement.home = home;
-            placement.set_target(target);
-            // Whoever is judging a newcomer just now has not seen it beside the reserved server.
-            if target.iter().any(|&id| self.reservations.holds(id)) {
-                self.reservations.revise();
-            }
-        }
     }
 }
 

@@ -9,7 +9,8 @@ use directory::{Directory, GroupVersion, Invalid, ServerId};
 use keys::{SeriesSecret, WrappedSecret};
 use wire::{Secret, SignedHandshakeKey};
 
-use crate::messages::{Header, Message};
+use super::patches::Patches;
+use crate::messages::{Header, Message, Patch};
 
 /// Many peers learn of a change at once. One copy is enough, and 480 servers make a large one.
 const ASK_INTERVAL: Duration = Duration::from_millis(200);
@@ -24,6 +25,7 @@ pub(crate) struct Gossip {
     /// Those of the seeds' series and of the latest one, which are usually the same.
     secrets: Vec<SeriesSecret>,
     digest: u32,
+    patches: Patches,
     next_ask: Duration,
     next_ask_of_stranger: Duration,
     /// How many copies have been given, in the span that ends then.
@@ -45,6 +47,7 @@ impl Gossip {
             directory: Arc::new(saved.unwrap_or(founding)),
             secrets: Vec::new(),
             digest: 0,
+            patches: Patches::default(),
             next_ask: Duration::ZERO,
             next_ask_of_stranger: Duration::ZERO,
             given: Default::default(),
@@ -52,6 +55,7 @@ impl Gossip {
             matched: BTreeSet::new(),
             confirmed_version: None,
         };
+        gossip.patches.follow(&gossip.directory);
         gossip.adopt(Directory::clone(&gossip.directory), secrets);
         gossip
     }
@@ -97,6 +101,7 @@ impl Gossip {
 
     /// Whether to ask the sender of `header` for its directory.
     pub fn should_ask(&mut self, header: &Header, now: Duration) -> bool {
+        self.patches.tick(now);
         let ask = self.differs_from(header) && now >= self.next_ask;
         if ask {
             self.next_ask = now + ASK_INTERVAL;
@@ -104,7 +109,20 @@ impl Gossip {
         ask
     }
 
-    /// Likewise for a sender that is not a member, which must not be able to use up our turns to ask those who are.
+    /// How to ask a member of our own history.
+    pub fn request(&self) -> Message {
+        match self.patches.bases() {
+            bases if bases.is_empty() => Message::WantDirectory,
+            bases => Message::WantPatch(bases),
+        }
+    }
+
+    /// The giver's directory, unless the patch is false or has come too late.
+    pub fn unpack(&mut self, patch: &Patch) -> Option<Directory> {
+        self.patches.apply(patch)
+    }
+
+    /// Like [`Self::should_ask`], for a sender that is not a member, which must not be able to use up our turns to ask those who are.
     pub fn should_ask_stranger(&mut self, header: &Header, now: Duration) -> bool {
         let ask = header.directory_version > 0
             && self.differs_from(header)
@@ -140,14 +158,16 @@ impl Gossip {
         self.is_confirmed() || self.matched.len() >= PEERS_TO_MATCH && !self.started_empty
     }
 
-    /// A copy for a peer that has asked, unless too many have just had one.
-    pub fn give(&mut self, now: Duration) -> Option<Message> {
+    /// A copy for a peer that has asked, unless too many have just had one. It is a patch if we have any of its `bases`.
+    pub fn give(&mut self, bases: &[u64], now: Duration) -> Option<Message> {
         if now >= self.given.1 {
             self.given = (0, now + ASK_INTERVAL);
         }
         self.given.0 += 1;
-        (self.given.0 <= MAX_GIVEN)
-            .then(|| Message::Directory(self.directory.clone(), self.secrets.clone()))
+        (self.given.0 <= MAX_GIVEN).then(|| match self.patches.make(bases) {
+            Some(patch) => Message::DirectoryPatch(patch, self.secrets.clone()),
+            None => Message::Directory(self.directory.clone(), self.secrets.clone()),
+        })
     }
 
     /// Takes a peer's copy. `has_entries` says whether any of this server's logs has one.
@@ -158,6 +178,7 @@ impl Gossip {
         has_entries: bool,
     ) -> Result<(), Invalid> {
         self.directory.check(other)?;
+        self.patches.on_a_valid_copy();
         let (ours, theirs) = (&self.directory.signed, &other.signed);
         let are_rivals = ours.is_a_rival_of(theirs);
         // An empty server believes whoever it hears first, so it is bound to no history until one has put it to work.
@@ -240,7 +261,11 @@ impl Gossip {
         secrets.retain(|secret| wanted.contains(&secret.handshake_key()));
         secrets.sort_by_key(SeriesSecret::series);
         secrets.dedup();
-        self.changed |= secrets != self.secrets || directory != *self.directory;
+        let is_new = directory != *self.directory;
+        if is_new {
+            self.patches.follow(&directory);
+        }
+        self.changed |= secrets != self.secrets || is_new;
         self.digest = digest(&directory, &secrets);
         (self.directory, self.secrets) = (Arc::new(directory), secrets);
     }

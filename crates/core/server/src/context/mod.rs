@@ -2,6 +2,7 @@
 
 mod disk_levels;
 mod gossip;
+pub(crate) mod patches;
 mod redirects;
 mod scrubbed;
 

@@ -11,7 +11,7 @@ mod splits;
 use std::{mem, time::Duration};
 
 use bytes::Bytes;
-use directory::{Directory, GroupVersion, LoadHistory, LogId, RecentRates, ServerId};
+use directory::{Directory, LoadHistory, LogId, RecentRates, ServerId};
 use keys::Seeds;
 use rand::SeedableRng;
 use rand_chacha::ChaCha12Rng;
@@ -20,29 +20,22 @@ use replication::{Checkpointed, Replica};
 use self::leader::Leader;
 pub(crate) use self::{changes::outstanding, leader::CHECK_IN_INTERVAL};
 use crate::{
-    Answer, Checkpoint, Counters, Dropped, Job, Outbox, ServerStatus,
-    context::{Context, Gossip},
-    encoding,
+    Answer, Checkpoint, Counters, Dropped, Job, Outbox, Planned, ServerStatus,
+    context::{
+        Context, Gossip,
+        patches::{decode, encode, version_of},
+    },
     messages::{Call, Message, Reply, RequestBody, Requester},
     rpc::Rpc,
 };
 
-/// Every server copies and saves each directory whole. So after one of this size, changes are left to gather for as long
+/// Every server checks and saves each directory whole. So after one of this size, changes are left to gather for as long
 /// as 100 kB a second would take, and at most a second. One of about 200 servers or fewer is not worth any delay.
 fn pause_after(bytes: usize) -> Duration {
     match bytes {
         ..20_000 => Duration::ZERO,
         _ => Duration::from_millis((bytes as u64 / 100).min(1000)),
     }
-}
-
-/// An entry, or a checkpoint's state. A valid directory's own format has room for it, and is its first field.
-fn encode(directory: &Directory) -> Bytes {
-    (directory.group_version()).scope(|| encoding::to_bytes(directory))
-}
-
-fn version_of(encoded: &Bytes) -> Option<GroupVersion> {
-    Directory::FORMATS.version_of(encoding::take(&mut encoded.clone())?)
 }
 
 fn checkpoint_of(directory: Bytes, at: Checkpointed) -> Checkpoint {
@@ -91,11 +84,12 @@ impl Control {
     }
 
     /// An entry that is not valid is passed over, since only a stolen leader can have written it.
-    fn learn(&mut self, mut encoded: Bytes, gossip: &mut Gossip, counters: &mut Counters) {
-        let version = version_of(&encoded)
-            .expect("the directory is of an unknown format; upgrade this server");
-        let read = version.scope(|| encoding::take(&mut encoded));
-        match read.filter(|read| gossip.learn(read).is_ok()) {
+    fn learn(&mut self, encoded: Bytes, gossip: &mut Gossip, counters: &mut Counters) {
+        assert!(
+            Self::is_readable(&encoded),
+            "the directory is of an unknown format; upgrade this server"
+        );
+        match decode(encoded).filter(|read| gossip.learn(read).is_ok()) {
             Some(directory) => self.committed = Some(directory),
             None => counters.count(Dropped::InvalidDirectory),
         }
@@ -255,7 +249,13 @@ impl Control {
         Ok(())
     }
 
-    pub fn tick(&mut self, replica: &mut Replica, cx: &Context, rpc: &mut Rpc) {
+    pub fn on_planned(&mut self, planned: Planned) {
+        if let Some(leader) = &mut self.leader {
+            leader.on_planned(planned);
+        }
+    }
+
+    pub fn tick(&mut self, replica: &mut Replica, cx: &Context, rpc: &mut Rpc, out: &mut Outbox) {
         let Some(leader) = self.leader.as_mut().filter(|_| cx.holds_lease(replica)) else {
             return;
         };
@@ -285,7 +285,7 @@ impl Control {
                 .mint_ahead(&draft.schedule, stamp.time(), &mut self.rng);
             draft.seeds.erase_ended(&draft.schedule, stamp.time());
         }
-        leader.tick(cx, rpc);
+        leader.tick(cx, rpc, out);
         if replica.applied() >= leader.proposed
             && cx.now >= leader.next_proposal
             && self.committed.as_ref() != Some(&leader.draft)

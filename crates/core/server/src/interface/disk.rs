@@ -75,6 +75,8 @@ pub enum LogChange {
 
 /// Slow work for the disk. `Flush`, `SaveCheckpoint` and `Discard` of one log are done in the order given.
 pub enum Job {
+    /// It needs only a thread.
+    Plan(Box<crate::Planning>),
     /// [Makes](Flush::make) the flush, and saves `pieces` of it.
     Flush {
         shard: ShardId,
@@ -313,6 +315,7 @@ impl Scan {
 }
 
 pub enum Done {
+    Planned(Box<crate::Planned>),
     /// Every batch up to and including this one will survive a power cut.
     Synced(u64),
     /// A directory is durable, with the secrets that came with it.

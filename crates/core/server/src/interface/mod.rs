@@ -5,6 +5,7 @@ mod backup;
 mod disk;
 mod endings;
 mod footprint;
+mod planning;
 mod reads;
 mod replies;
 
@@ -19,6 +20,7 @@ pub use disk::{
 };
 pub use endings::Endings;
 pub use footprint::{Footprint, Footprinted, LogOutline, Traces};
+pub use planning::{Planned, Planning};
 pub use reads::{CallId, HistoryRead, ReadMessage, ReadReply, ReadRequest};
 pub use replies::{Replies, ReturnPath};
 // What callers of the API see too, and so is defined below this crate.

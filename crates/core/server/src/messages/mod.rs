@@ -98,6 +98,21 @@ pub(crate) enum Message {
     /// The answer, if that worked.
     ReachedStore(ShardId),
     Part(#[serde(serialize_with = "since_v2::variant")] Part),
+
+    /// Like `WantDirectory`, from a server that has the directories with these hashes.
+    WantPatch(#[serde(serialize_with = "since_v2::variant")] Vec<u64>),
+    DirectoryPatch(
+        #[serde(serialize_with = "since_v2::variant")] Patch,
+        Vec<SeriesSecret>,
+    ),
+}
+
+/// A directory, as its difference from an earlier one.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Patch {
+    /// The hash of that one.
+    pub base: u64,
+    pub compressed: Bytes,
 }
 
 /// A run of the bytes of a message that has a page in it.

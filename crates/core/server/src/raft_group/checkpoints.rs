@@ -117,6 +117,9 @@ impl RaftGroup {
                     outcome: outcome.into(),
                 },
             ),
+            (Done::Planned(planned), StateMachine::Control(control)) => {
+                control.on_planned(*planned)
+            }
             (done, StateMachine::Shard(shard)) => shard.on_done(done, cx, rpc),
             _ => {}
         }

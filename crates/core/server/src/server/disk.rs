@@ -64,6 +64,7 @@ impl Server {
                 self.saved_group_version = directory.group_version();
                 return self.saved_series = secrets.last().map_or(0, WrappedSecret::series);
             }
+            Done::Planned(_) => LogId::Control,
             Done::Read { shard, .. } => LogId::Shard(shard),
         };
         if let Some(raft_group) = self.raft_groups.get_mut(&log) {

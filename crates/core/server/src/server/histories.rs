@@ -128,7 +128,10 @@ impl Server {
             self.rpc.send(from, Message::WantDirectory);
         }
         for message in frame.messages {
-            if matches!(message, Message::WantDirectory | Message::Directory(..)) {
+            if matches!(
+                message,
+                Message::WantDirectory | Message::WantPatch(_) | Message::Directory(..)
+            ) {
                 self.on_message(from, message, out);
             }
         }
