@@ -60,6 +60,13 @@ impl Decoder {
             .clone()
     }
 
+    /// What a damaged object held when it was sent, if a part with the fingerprint in its name has been seen intact.
+    pub fn before_damage(&self, shard: ShardId, object: directory::Object) -> Option<Rc<Decoded>> {
+        let mut versions = self.versions_of(shard, object.id).into_iter();
+        versions
+            .find(|it| it.description.bytes > 0 && it.description.fingerprint == object.fingerprint)
+    }
+
     /// Builds may encode a part differently, and one that was abandoned is empty.
     pub fn versions_of(&self, shard: ShardId, id: PieceId) -> Vec<Rc<Decoded>> {
         let seen = self.seen.borrow();
