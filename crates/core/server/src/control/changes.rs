@@ -22,6 +22,9 @@ pub(super) fn apply(change: &Change, leader: &mut Leader, cx: &Context) -> Resul
         Change::Drain(id) => draft.layout.drain(*id)?,
         Change::CancelDrain(id) => draft.layout.cancel_drain(*id)?,
         Change::Remove(id) => draft.layout.remove(*id)?,
+        // It is repeated until the children open, and to place them takes a pass over every shard.
+        Change::Split(shard)
+            if (draft.layout.shards.get(shard)).is_some_and(|it| it.children.is_some()) => {}
         Change::Split(shard) => {
             let observed = leader.observe(cx);
             leader.draft.layout.split(*shard, &observed)?
