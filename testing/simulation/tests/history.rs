@@ -288,12 +288,13 @@ fn an_unsafe_recovery_gives_up_no_report_that_was_acknowledged_after_it() {
 }
 
 #[test]
-fn a_shard_whose_snapshot_is_large_flushes_half_as_often() {
-    let flushes = |vehicles| {
+fn silent_sessions_make_a_shard_flush_half_as_often_only_while_each_flush_must_save_them() {
+    let flushes = |founded_on, vehicles| {
         let mut world = World::new(
             1,
             Shape {
                 flush_bytes: 4 << 10,
+                founded_on,
                 ..Shape::calm(5, 1, vehicles)
             },
         );
@@ -309,7 +310,12 @@ fn a_shard_whose_snapshot_is_large_flushes_half_as_often() {
         world.audit();
         world.flushes_of(0) - before
     };
-    let (few, many) = (flushes(5), flushes(300));
+    let [few, many] = [5, 300].map(|it| flushes(directory::GroupVersion::V2, it));
+    assert!(
+        few.abs_diff(many) * 10 <= few,
+        "{few} flushes, against {many}"
+    );
+    let [few, many] = [5, 300].map(|it| flushes(directory::GroupVersion::V1, it));
     assert!(
         (few * 4..=few * 6).contains(&(many * 10)),
         "{few} flushes, against {many}"

@@ -6,6 +6,7 @@
 use std::{collections::VecDeque, ops::Range, sync::Arc};
 
 use bytes::Bytes;
+use directory::GroupVersion;
 use keys::GroupTime;
 use wire::ShardId;
 
@@ -140,8 +141,12 @@ impl Memtable {
 
     /// Each flush saves the sessions that it has changed, on all five replicas. So a shard with very many that report
     /// flushes less often, up to half as often, which costs it that much more memory.
-    pub fn extra_eighths(&self) -> u8 {
-        let sessions = self.session_snapshot().last_changed();
+    pub fn extra_eighths(&self, version: GroupVersion) -> u8 {
+        let sessions = match version {
+            // Its files have no room for a base, so every session is saved.
+            GroupVersion::V1 => self.session_snapshot().len(),
+            _ => self.session_snapshot().last_changed(),
+        };
         let eighths = sessions * FLUSH_BYTES_A_SESSION / (self.flush_at_bytes / 8).max(1);
         eighths.clamp(8, 16) as u8 - 8
     }
@@ -246,5 +251,34 @@ impl Memtable {
             .range(first..)
             .map(move |entry| (time_of(entry), entry));
         from_first.take_while(move |(time, _)| *time < times.end)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use wire::SessionId;
+
+    use super::*;
+    use crate::shard::state::entry::{Draft, Record};
+
+    #[test]
+    fn flushes_are_up_to_twice_as_large_while_each_changes_many_sessions() {
+        let mut memtable = Memtable::new(ShardId(0), 1 << 20, None);
+        let eighths = [9000, 6144, 10].map(|changed| {
+            let mut draft = Draft::after(GroupTime(0), Default::default());
+            for session in (0..changed).map(SessionId) {
+                draft.push(&Record::Revoke { session });
+            }
+            memtable.push(draft.finish());
+            let flushes = memtable.flushes + 1;
+            let flush = memtable.flush(Checkpoint {
+                flushes,
+                ..Checkpoint::default()
+            });
+            flush.make(|_| Ok::<_, ()>(())).unwrap();
+            memtable.release(flushes);
+            memtable.extra_eighths(GroupVersion::V2)
+        });
+        assert_eq!(eighths, [8, 4, 0]);
     }
 }
