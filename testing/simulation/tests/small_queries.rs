@@ -73,3 +73,34 @@ fn a_busy_leader_confirms_its_queries_in_the_frames_of_its_entries() {
 
     assert!(with < without * 3 / 2, "{without}, {with}");
 }
+
+#[test]
+fn queries_that_lack_the_same_bytes_of_a_dead_holders_part_fetch_them_once() {
+    let bytes_for = |copies| {
+        let (mut world, leader) = whole(Shape {
+            flush_bytes: 32 << 20,
+            ..Shape::calm(5, 1, VEHICLES)
+        });
+        let ours = (0..VEHICLES).filter(|it| world.shard_of(*it) == world.shard_of(0));
+        let ours = Vec::from_iter(ours);
+        ours.iter().for_each(|it| world.push_reports(*it, 1000));
+        world.run_until_acked(60 * SECOND);
+        world.command(Request::Flush);
+        world.run_for(10 * SECOND);
+        let others = world.servers().into_iter().filter(|id| *id != leader);
+        others.take(2).for_each(|id| world.inflict(Fault::Kill(id)));
+        world.run_for(5 * SECOND);
+
+        let before = world.count(|it| it.frame_bytes_sent);
+        for vehicle in ours.repeat(copies) {
+            world.command_once_at(leader, last_three(&world, vehicle));
+        }
+        world.run_for(SECOND / 2);
+        assert_eq!(world.calls_unanswered(), 0);
+        world.count(|it| it.frame_bytes_sent) - before
+    };
+
+    let [none, one, ten] = [0, 1, 10].map(bytes_for);
+
+    assert!(ten - none < 3 * (one - none), "{none}, {one}, {ten}");
+}

@@ -4,7 +4,7 @@
 //! asked, all that is done is still awaited.
 
 use std::{
-    collections::{BTreeMap, VecDeque},
+    collections::{BTreeMap, VecDeque, btree_map::Entry},
     ops::Range,
     sync::Arc,
     time::Duration,
@@ -73,6 +73,9 @@ pub struct Dispatcher {
     /// The lookups that are fetching, each with how many answers it awaits.
     fetching: BTreeMap<u64, (Box<PendingLookup>, usize)>,
     last_key: u64,
+    /// The ranges that peers have been asked for, each with the other lookups that await it. When a holder goes, all its
+    /// lookups lack the same indexes at once.
+    asked: BTreeMap<RangeKey, Vec<u64>>,
     handed_back_at: Instant,
     calls: Calls<Purpose>,
 }
@@ -80,6 +83,16 @@ pub struct Dispatcher {
 struct Slots {
     free: usize,
     waiting: Queue<(Box<PendingLookup>, Vec<Want>)>,
+}
+
+/// A peer, the fingerprint of its file, and a range of that.
+type RangeKey = (ServerId, PieceId, u64, u64, u64);
+
+fn range_key(want: &Want) -> Option<RangeKey> {
+    let Want::Range(File::AtPeer(peer, id, file), range) = want else {
+        return None;
+    };
+    Some((*peer, *id, file.fingerprint, range.start, range.end))
 }
 
 enum Purpose {
@@ -103,6 +116,7 @@ impl Dispatcher {
             slots: [SLOTS_FOR_PEERS, SLOTS_FOR_ARCHIVE].map(slots),
             fetching: BTreeMap::new(),
             last_key: 0,
+            asked: BTreeMap::new(),
             handed_back_at: Instant::now(),
             calls: Calls::new(),
         }
@@ -140,7 +154,7 @@ impl Dispatcher {
                     ..
                 }) => {
                     if let Some(purpose) = self.calls.close(from, call) {
-                        self.on_reply(from, purpose, Some(reply));
+                        self.on_call_ended(from, purpose, Some(reply));
                     }
                 }
                 Some(Input::Worked { worker, pending }) => {
@@ -155,7 +169,7 @@ impl Dispatcher {
                 None => {}
             }
             while let Some((peer, purpose)) = self.calls.take_overdue() {
-                self.on_reply(peer, purpose, None);
+                self.on_call_ended(peer, purpose, None);
             }
             self.hand_back_the_slow();
             self.give_out_work();
@@ -300,6 +314,22 @@ impl Dispatcher {
                 self.nearly_done.push_back(Work::Range(range));
             }
         }
+    }
+
+    fn on_call_ended(&mut self, peer: ServerId, purpose: Purpose, reply: Option<ReadReply>) {
+        if let Purpose::Fetch { want, .. } = &purpose {
+            let others = range_key(want).and_then(|it| self.asked.remove(&it));
+            for key in others.into_iter().flatten() {
+                let copy = reply.as_ref().map(|reply| match reply {
+                    ReadReply::Range(file, bytes) => ReadReply::Range(*file, bytes.clone()),
+                    ReadReply::Found(Found::Overloaded) => ReadReply::Found(Found::Overloaded),
+                    _ => ReadReply::Nothing,
+                });
+                let want = want.clone();
+                self.on_reply(peer, Purpose::Fetch { key, want }, copy);
+            }
+        }
+        self.on_reply(peer, purpose, reply);
     }
 
     /// `reply` is `None` if none came in time.
@@ -450,6 +480,14 @@ impl Dispatcher {
     /// Returns how many answers will come.
     fn ask_for(&mut self, want: Want, key: u64, pending: &PendingLookup) -> usize {
         let shard = pending.shard;
+        match range_key(&want).map(|it| self.asked.entry(it)) {
+            Some(Entry::Occupied(others)) => {
+                others.into_mut().push(key);
+                return 1;
+            }
+            Some(Entry::Vacant(first)) => _ = first.insert(Vec::new()),
+            None => {}
+        }
         match want.clone() {
             Want::Descriptions(segment) => {
                 let mut peers = self.shared.peers_of(LogId::Shard(shard));
