@@ -24,6 +24,7 @@ It is one place for all three kinds of large message: a leader's page, a holder'
 - **The floor** is the controller's own, and on a narrow path a page is cut to eight round trips' worth, so that it arrives before its deadline.
 - **A receipt is the answer to `WhatTime`,** which the previous release echoes. So credit works during an upgrade, though pages then go whole.
 - **This flow may double its credit in a round.** A receipt follows a whole burst, so it measures the tail, where [a lane](bulk-on-credit.md#wrong-guesses) measures the head. Of 1,500 pages asked of a cold leader in simulation, 991 came within 200 ms with the lanes' growth, and 1,370 with doubling.
+- **Pages count as bulk, which excuses a lagging link, only while they are backed up.** At first all did. An ordinary reader then kept a lossy server in the routes, in three seeds of four.
 
 With development builds on a machine whose load was about 90, once each:
 

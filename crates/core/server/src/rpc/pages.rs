@@ -172,7 +172,10 @@ impl Pages {
         }
     }
 
-    /// Sends all that there is credit for, and returns how many bytes that was. Call it at the end of every turn.
+    /// Sends all that there is credit for. Call it at the end of every turn.
+    ///
+    /// Returns how many of those bytes were of flows that are backed up, and so may be filling a link. A reader that keeps
+    /// up fills none, and must not be an excuse for a slow server.
     pub(super) fn send(&mut self, cx: &Context, mut send: impl FnMut(ServerId, Message)) -> usize {
         let (now, mut total) = (cx.now, 0);
         self.may_split = cx.directory().group_version() >= GroupVersion::V2;
@@ -180,7 +183,10 @@ impl Pages {
             .retain(|_, (.., at)| now < *at + HistoryRead::MAX_TIME_LEFT);
         for to in std::mem::take(&mut self.active) {
             let mut flow = self.flows.remove(&to).expect("it is active");
-            total += self.send_for(&mut flow, cx, &mut |message| send(to, message));
+            let is_backed_up =
+                (flow.waiting.front()).is_some_and(|it| it.has_waited(BACKED_UP_AFTER, now));
+            let sent = self.send_for(&mut flow, cx, &mut |message| send(to, message));
+            total += sent * usize::from(is_backed_up);
             let oldest = flow.unreceipted.front().map(|it| it.at);
             // Its reader has given up, and whatever answers at that address next may be on another path.
             if oldest.is_some_and(|at| now >= at + HistoryRead::MAX_TIME_LEFT) {
