@@ -102,3 +102,22 @@ fn a_revocation_is_confirmed_only_once_the_upgrade_is_finalised() {
         answer => Some(format!("{answer:?}")),
     });
 }
+
+#[test]
+fn a_vehicle_gives_ages_only_under_a_ticket_from_a_finalised_group() {
+    let mut world = rolled_forward();
+    world.is_reporting = false;
+    let gives_ages = |world: &mut World| {
+        world.inflict(Fault::Reboot(0));
+        world.push_old_reports(0, 30);
+        world.run_until_acked(MINUTE);
+        let reports = crate::vehicles::between::all_of(world, 0);
+        reports.last().unwrap().making.age_s > 0
+    };
+    assert!(!gives_ages(&mut world));
+
+    assert!(world.finalise());
+    run_until_marked(&mut world, &[1, 2, 3, 4, 5]);
+    world.run_until_whole(MINUTE);
+    assert!(gives_ages(&mut world));
+}

@@ -334,6 +334,38 @@ mod tests {
     use super::*;
 
     #[test]
+    fn a_batch_that_forgets_its_makings_is_as_the_first_release_reads_it() {
+        let batch = |age_s| {
+            let (mut bytes, making) = (
+                Vec::new(),
+                Making {
+                    age_s,
+                    overtaken_by: 0,
+                },
+            );
+            let report = LoggedReport {
+                session: SessionId(1),
+                seq: 2,
+                position: GroupTime(0),
+                received: WallTime(3),
+                making,
+                payload: b"hi",
+            };
+            (0..2).for_each(|_| Batch::put(&report, &mut bytes));
+            Batch(bytes.into())
+        };
+        let mut aged = batch(60);
+        assert!(
+            aged.iter()
+                .map(|it| (it.making.age_s, it.payload))
+                .eq([(60, &b"hi"[..]); 2])
+        );
+
+        aged.forget_makings();
+        assert_eq!((aged.0.len(), &aged.0), (2 * 28, &batch(0).0));
+    }
+
+    #[test]
     fn a_saved_cursor_keeps_its_meaning_and_anything_else_is_refused() {
         let partly_read = Some(PartlyRead {
             until: GroupTime(90),

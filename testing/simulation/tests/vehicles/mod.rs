@@ -1,6 +1,6 @@
 //! What readers ask about vehicles, wherever their history has got to.
 
-mod between;
+pub mod between;
 mod erased;
 mod latest;
 mod made;

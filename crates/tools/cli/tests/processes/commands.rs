@@ -147,7 +147,7 @@ fn an_urgent_line_is_saved_before_the_backlog_by_whichever_run_finds_the_group()
 
 #[test]
 fn readers_are_told_when_a_report_was_made_and_which_is_the_newest() {
-    let group = Group::new();
+    let mut group = Group::new();
     group.run("enroll van");
     let json = |line: &str| serde_json::from_str::<serde_json::Value>(&group.run(line)).unwrap();
     let now_ms = || std::time::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64;
@@ -179,6 +179,13 @@ fn readers_are_told_when_a_report_was_made_and_which_is_the_newest() {
     let export = format!("export day.parquet --since {made} --until {}", made + 1);
     assert_mentions(&group.run(&export), &["0 reports"]);
     assert_mentions(&group.run(&format!("{export} --made")), &["1 report"]);
+
+    group.restore("--to new-lake --revoked /dev/null");
+    assert_mentions(&group.run("query van --format json"), &[&field]);
+    assert_mentions(&group.run("vehicles --newest"), &["!here"]);
+    group.run("revoke van");
+    group.run("erase van --yes");
+    assert!(!group.run("vehicles --newest").contains("!here"));
 }
 
 #[test]
