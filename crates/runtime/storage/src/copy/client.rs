@@ -2,7 +2,7 @@
 
 use std::{
     collections::{BTreeMap, VecDeque},
-    io::ErrorKind,
+    io::{Cursor, ErrorKind},
     ops::Range,
     time::Duration,
 };
@@ -11,14 +11,17 @@ use directory::ServerId;
 use host::{sync::Mutex, time::Instant};
 use types::{BULK_LAG, Credit};
 
-use super::{CopyError, Dial, Reply, Request, Stream, receive_reply, send};
+use super::{
+    CopyError, Dial, MAX_MESSAGE_BYTES, MAX_RANGE_BYTES, Reply, Request, Stream, receive_reply,
+    send,
+};
 use crate::lock;
 
 /// The other end hangs up after ten seconds of silence.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(8);
 const STALL_TIMEOUT: Duration = Duration::from_secs(10);
 /// The least that is asked for at once. The other end checks a whole block for each request, however short.
-const STEP_BYTES: usize = 16 << 10;
+pub(super) const STEP_BYTES: usize = 16 << 10;
 /// Credit is spent in about this many requests, so that the link is busy while each is answered.
 const REQUESTS_IN_FLIGHT: usize = 4;
 
@@ -49,7 +52,20 @@ impl Peers {
     pub fn ask(&self, peer: ServerId, request: &Request) -> Result<Reply, CopyError> {
         self.on_a_stream(peer, |stream| {
             send(stream, request)?;
-            receive_reply(stream, request)
+            let bytes = match receive_reply(stream, request)? {
+                Reply::Held(bytes) if bytes > MAX_MESSAGE_BYTES => return Err(CopyError::TooLong),
+                Reply::Held(bytes) => bytes,
+                reply => return Ok(reply),
+            };
+            let of_held = |offset, len| Request::OfHeld { offset, len };
+            let mut framed = Vec::new();
+            for part in self.exchange_parts(stream, peer, 0..bytes.into(), of_held)? {
+                let Reply::OfHeld(part) = part else {
+                    return Err(CopyError::NoAnswer);
+                };
+                framed.extend_from_slice(&part);
+            }
+            receive_reply(&mut Cursor::new(framed), request)
         })
     }
 
@@ -61,39 +77,49 @@ impl Peers {
         request_for: impl Fn(u64, u32) -> Request,
     ) -> Result<Vec<Reply>, CopyError> {
         self.on_a_stream(peer, |stream| {
-            let (mut asked, mut replies) = (VecDeque::new(), Vec::new());
-            let mut offset = range.start;
-            let mut exchange = || loop {
-                while let Some(len) = self.spend(peer, range.end - offset, asked.is_empty()) {
-                    let request = request_for(offset, len as u32);
-                    let sent = send(stream, &request);
-                    asked.push_back((request, len, self.began.elapsed()));
-                    offset += len as u64;
-                    sent?;
-                }
-                let Some(&(ref request, len, sent_at)) = asked.front() else {
-                    return Ok(());
-                };
-                replies.push(receive_reply(stream, request)?);
-                asked.pop_front();
-                self.with_credit(peer, |credit| {
-                    credit.refund(len);
-                    credit.align(host::time::since_1970(), self.began.elapsed());
-                    credit.on_answer(sent_at, Duration::ZERO, self.began.elapsed());
-                });
-            };
-            let ended = exchange();
-            let unanswered = asked.iter().map(|(_, len, _)| len).sum();
-            self.with_credit(peer, |credit| credit.refund(unanswered));
-            ended.map(|()| replies)
+            self.exchange_parts(stream, peer, range.clone(), &request_for)
         })
+    }
+
+    fn exchange_parts(
+        &self,
+        stream: &mut dyn Stream,
+        peer: ServerId,
+        range: Range<u64>,
+        request_for: impl Fn(u64, u32) -> Request,
+    ) -> Result<Vec<Reply>, CopyError> {
+        let (mut asked, mut replies) = (VecDeque::new(), Vec::new());
+        let mut offset = range.start;
+        let mut exchange = || loop {
+            while let Some(len) = self.spend(peer, range.end - offset, asked.is_empty()) {
+                let request = request_for(offset, len as u32);
+                let sent = send(stream, &request);
+                asked.push_back((request, len, self.began.elapsed()));
+                offset += len as u64;
+                sent?;
+            }
+            let Some(&(ref request, len, sent_at)) = asked.front() else {
+                return Ok(());
+            };
+            replies.push(receive_reply(stream, request)?);
+            asked.pop_front();
+            self.with_credit(peer, |credit| {
+                credit.refund(len);
+                credit.align(host::time::since_1970(), self.began.elapsed());
+                credit.on_answer(sent_at, Duration::ZERO, self.began.elapsed());
+            });
+        };
+        let ended = exchange();
+        let unanswered = asked.iter().map(|(_, len, _)| len).sum();
+        self.with_credit(peer, |credit| credit.refund(unanswered));
+        ended.map(|()| replies)
     }
 
     /// How much of the bytes that are `wanted` to ask for now. No thread is left with nothing to wait for.
     fn spend(&self, peer: ServerId, wanted: u64, is_idle: bool) -> Option<usize> {
         let now = self.began.elapsed();
         self.with_credit(peer, |credit| {
-            let len = (credit.limit() / REQUESTS_IN_FLIGHT).max(STEP_BYTES);
+            let len = (credit.limit() / REQUESTS_IN_FLIGHT).clamp(STEP_BYTES, MAX_RANGE_BYTES);
             let may_ask = wanted > 0 && (is_idle || credit.left(now) > 0);
             let len = may_ask.then_some(wanted.min(len as u64) as usize);
             len.inspect(|len| credit.spend(*len, now))

@@ -17,7 +17,7 @@ use std::{
 
 use bytes::Bytes;
 pub use client::Peers;
-use directory::{Description, Directory, LogId, Object, PieceId, ServerId};
+use directory::{Description, Directory, LogId, Object, PieceId, ServerId, since_v2};
 use replication::{DiskState, Index};
 use serde::{Deserialize, Serialize};
 use server::Checkpoint;
@@ -95,6 +95,12 @@ pub enum Request {
         offset: u64,
         len: u32,
     },
+    /// A range of the reply that was last [held](Reply::Held) on this connection.
+    OfHeld {
+        #[serde(serialize_with = "since_v2::variant")]
+        offset: u64,
+        len: u32,
+    },
 }
 
 #[derive(Serialize, Deserialize)]
@@ -105,6 +111,9 @@ pub enum Reply {
     Indexes(Bytes),
     DiskStates(BTreeMap<LogId, DiskState>, Option<Arc<Directory>>),
     Remnant(Bytes),
+    /// In place of a long checkpoint, how many bytes it is sent as. They are to be asked for on credit.
+    Held(#[serde(serialize_with = "since_v2::variant")] u32),
+    OfHeld(#[serde(serialize_with = "since_v2::variant")] Bytes),
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -120,10 +129,18 @@ pub enum CopyError {
 }
 
 fn send(stream: &mut dyn Stream, message: &impl Serialize) -> Result<(), CopyError> {
+    send_framed(stream, &frame(message)?)
+}
+
+fn frame(message: &impl Serialize) -> Result<Vec<u8>, CopyError> {
     let mut framed = checksummed::encode_after(vec![0; 4], message);
     let len = u32::try_from(framed.len() - 4).map_err(|_| CopyError::TooLong)?;
     framed[..4].copy_from_slice(&len.to_le_bytes());
-    stream.write_all(&framed)?;
+    Ok(framed)
+}
+
+fn send_framed(stream: &mut dyn Stream, framed: &[u8]) -> Result<(), CopyError> {
+    stream.write_all(framed)?;
     Ok(stream.flush()?)
 }
 
@@ -135,21 +152,24 @@ fn receive_request(stream: &mut dyn Stream) -> Result<Request, CopyError> {
 fn receive_reply(stream: &mut dyn Stream, request: &Request) -> Result<Reply, CopyError> {
     // Which of `Reply`'s variants answers it, besides `Nothing`.
     const NOTHING: u32 = 2;
+    const HELD: u32 = 6;
     let (answer, max_bytes) = match request {
         Request::Checkpoint { .. } => (0, MAX_MESSAGE_BYTES),
         Request::Range { len, .. } => (1, len + MAX_FIELDS_BYTES),
         Request::Indexes { .. } => (3, MAX_MESSAGE_BYTES),
         Request::DiskStates { .. } => (4, MAX_DIRECTORY_BYTES),
         Request::Remnant { len, .. } => (5, len + MAX_FIELDS_BYTES),
+        Request::OfHeld { len, .. } => (7, len + MAX_FIELDS_BYTES),
     };
     let message = receive(stream, max_bytes)?;
     let (version, value) = checksummed::value_in(&message)?;
     // It is read as the decoder will read it, since a number can be spelt in several ways.
     let (variant, fields) = postcard::take_from_bytes(value).map_err(|_| Unreadable::Damaged)?;
-    if ![answer, NOTHING].contains(&variant) {
+    let is_for_a_checkpoint = matches!(request, Request::Checkpoint { .. });
+    if !([answer, NOTHING].contains(&variant) || variant == HELD && is_for_a_checkpoint) {
         return Err(CopyError::NoAnswer);
     }
-    if variant != NOTHING && matches!(request, Request::Checkpoint { .. }) {
+    if variant == answer && is_for_a_checkpoint {
         let bytes = version
             .scope(|| Checkpoint::most_bytes_in(fields))
             .ok_or(Unreadable::Damaged)?;

@@ -3,12 +3,17 @@
 use std::sync::{Arc, Weak};
 
 use bytes::Bytes;
-use directory::{Description, LogId, PieceId};
+use directory::{Description, GroupVersion, LogId, PieceId};
 use segments::ReadAt;
 use wire::ShardId;
 
-use super::{CopyError, MAX_RANGE_BYTES, Reply, Request, Stream, receive_request, send};
+use super::{
+    CopyError, MAX_RANGE_BYTES, Reply, Request, Stream, frame, receive_request, send, send_framed,
+};
 use crate::{archive::indexes, lock, shared::Shared};
+
+/// A checkpoint that is no longer than a flow's first credit is sent at once.
+const MAX_UNHELD_BYTES: usize = 2 * super::client::STEP_BYTES;
 
 /// Serves peers for as long as the [`Storage`](crate::Storage) that made it is open.
 #[derive(Clone)]
@@ -21,14 +26,22 @@ impl CopySource {
 
     /// Answers one peer, blocking until it hangs up or falls silent.
     pub fn serve(&self, mut stream: impl Stream) {
+        let mut held = Bytes::new();
         let mut answer_one = || {
             let request = receive_request(&mut stream)?;
             let Some(shared) = self.0.upgrade().filter(|shared| !shared.is_stopped()) else {
                 return Ok(false);
             };
-            let reply = answer(&shared, request).unwrap_or(Reply::Nothing);
+            let reply = answer(&shared, request, &mut held).unwrap_or(Reply::Nothing);
+            let may_hold = matches!(reply, Reply::Checkpoint(_))
+                && (shared.directory()).is_some_and(|it| it.group_version() >= GroupVersion::V2);
             drop(shared);
-            send(&mut stream, &reply).map(|()| true)
+            let framed = frame(&reply)?;
+            if may_hold && framed.len() > MAX_UNHELD_BYTES {
+                held = framed.into();
+                return send(&mut stream, &Reply::Held(held.len() as u32)).map(|()| true);
+            }
+            send_framed(&mut stream, &framed).map(|()| true)
         };
         loop {
             match answer_one() {
@@ -43,8 +56,17 @@ impl CopySource {
     }
 }
 
-fn answer(shared: &Shared, request: Request) -> Option<Reply> {
+fn answer(shared: &Shared, request: Request, held: &mut Bytes) -> Option<Reply> {
     match request {
+        Request::OfHeld { offset, len } => {
+            let start = usize::try_from(offset).ok()?;
+            let end = start.checked_add(MAX_RANGE_BYTES.min(len as usize))?;
+            let part = held.slice_ref(held.get(start..end)?);
+            if end == held.len() {
+                *held = Bytes::new();
+            }
+            Some(Reply::OfHeld(part))
+        }
         Request::Checkpoint { log, after } => shared
             .replica(log)?
             .checkpoint()

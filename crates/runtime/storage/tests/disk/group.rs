@@ -45,6 +45,8 @@ pub struct Network {
     /// Where messages go, as the servers would pass them on.
     storages: Mutex<BTreeMap<ServerId, Weak<Storage>>>,
     pub bytes_delivered: AtomicU64,
+    /// One for each request of the copy protocol.
+    pub writes: AtomicU64,
     /// Called with `bytes_delivered` before each read. An error breaks that connection.
     pub on_read: Mutex<Option<OnRead>>,
 }
@@ -96,6 +98,7 @@ impl Read for Connection {
 
 impl Write for Connection {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.1.writes.fetch_add(1, Ordering::SeqCst);
         self.0.write(bytes)
     }
 
