@@ -137,6 +137,8 @@ fn leadership_stays_put_when_all_five_stall_alike() {
             .for_each(|&id| world.inflict(Fault::MendDisk(id)));
         load(&mut world, 10);
         world.inflict(Fault::MendDisk(voters[0]));
+        // All may be acknowledged already, and its disk would then hang again before it had written anything.
+        world.run_for(seconds(1));
         world.run_until_acked(seconds(30));
     }
     assert_eq!(leader(&mut world), before);
