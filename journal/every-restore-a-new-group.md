@@ -31,7 +31,7 @@ Someone who did not write the design tried the family's bugs on it before it was
 | Sources disagree about a split | Any sign of a split counts. A fork's revocations are applied after the tree is chosen, in whichever shard has the session. A child of one fork under a parent of another is refused |
 | One fork revoked a vehicle, and the other gave it a new key | It is revoked |
 | A shard has no source, or only a stale disk | All time after its last known entry is a lost span, and the table says so before consent. With no backup, 64 prefixes are skipped |
-| `erase --now` succeeds while the old disks have the reports | It did, in the first run of the test. The old servers now count as leftovers until they are declared wiped |
+| `erase --now` succeeds while the old disks have the reports | It did, in the first run of the test (bug 502). The old servers now count as leftovers until they are declared wiped |
 | A thief answers the roll call for ever | `--despite-running` |
 | A region's reports cross a border | Each region has its own store, by `--from` or `--to`. They do pass through the operator's machine, as before |
 | The new key must outbid every fork's | It is dated after the folder's, and after every source's |
@@ -67,3 +67,19 @@ The commands' guessing is gone. The servers' half stays: `directory/provenance.r
 The storms still exercise it. They do not yet restore from disks.
 
 A forgotten snapshot can still be started beside the new group. It cannot join or stop that, but it can serve vehicles that have yet to meet the new group, so the guide has its routes withdrawn.
+
+The product's source did not shrink: about 1,900 lines went, and as many came, most of them to read disks. The guide went from 4,440 words to under 1,500.
+
+## Harms that only words still guard
+
+A review listed these. The restore's own are closed: a forgotten `--rehearse`, a forgotten store, a removed server's disk, and reused numbers that a source had counted.
+
+| Harm | Why it stays |
+|---|---|
+| A stolen admin or server moves the archive, or shortens retention | **Not done, and it should be.** The root should sign each store's URL and each shorter age, and every server should check that where it uses them. To guard the store alone would leave `retain 1s`, which destroys as much. Both need a way in for groups that were finalised with unsigned settings, and would put the root key into two routine commands |
+| Any server's key can delete the archive's only copy | **Not done.** Only the store can prevent it, by versioning. But a purge must delete versions, so that needs a second key, and a process outside the servers to use it. A folder has no versions at all |
+| With no archive, snapshots revive revoked vehicles unnoticed | Nothing outside the disks has seen them run. Vehicles' alarms tell afterwards, and `restore` insists on `--revoked` |
+| A vehicle that has not met the new group may report to an old one that is started again | Vehicles order keys by date, and hear of the new key only from the new group |
+| Lying disks, and a third lost disk | None within Raft |
+
+The others on that list, such as seeds in logs, plain reports at rest and `bootstrap` from an old folder, were not looked at here.

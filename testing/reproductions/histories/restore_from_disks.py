@@ -6,7 +6,8 @@ bare: there is no archive, so the operator lists the revocations.
 hot: the copies are snapshots of running servers.
 three: only three disks are left, so parts are rebuilt from parity.
 two: only two are, so some history is lost, and that is said and refused.
-later: server 3's disk is from just before the disaster, and the others' copies have been booted beside it.
+later: server 3's disk is from just before the disaster, and the others' copies have been booted without it.
+fed: likewise, but they have been booted beside it, and have followed it.
 archived: reports are archived at once, so the store has those from after the copies too.
 released: release 0.1.0 wrote the disks and the store."""
 
@@ -109,12 +110,12 @@ if mode == "":
         is_refused(group.restore("--to", group.root, disks=copies), "--store-is-lost"),
         "the store was forgotten unasked",
     )
-if mode == "later":
+if mode in ("later", "fed"):
     group.power_off(*group.servers)
     for it in 1, 2, 4, 5:
         shutil.rmtree(group.data(it))
         os.rename(f"{group.root}/copy{it}", group.data(it))
-    group.start(1, 2, 4, 5)
+    group.start(1, 2, 4, 5, *[3] * (mode == "fed"))
     time.sleep(8)
     group.power_off(*group.servers)
     copies = [shutil.copytree(group.data(it), f"{group.root}/mixed{it}") for it in range(1, 6)]
@@ -141,7 +142,7 @@ for name in others:
     expect(query(group, name) == kept[name], f"{name} reads as {query(group, name)}")
 # Of what only server 3 had, its disk has only a share.
 left = query(group, "van", "--skip-lost")
-has_all = mode == "archived" or mode == "later" and left != kept["van"]
+has_all = mode == "archived" or mode in ("later", "fed") and left != kept["van"]
 expect(left == kept["van"] + lost * has_all, f"{len(left)} of the van's reports are left")
 early = query(group, "van", "--since", began, "--until", copied, "--skip-lost")
 expect(
