@@ -40,6 +40,7 @@ Someone who did not write the design tried the family's bugs on it before it was
 
 - Every follower's uncommitted tail counted as a fork, whose revocations win. That would have revoked again a vehicle that was revoked before the copy and enrolled again after it. A fork now gives its endings only if it has one after the parting.
 - Segments were cut only where the longest disk ended. One later disk among four copies then *cost* 14 of a van's 54 reports: it had only a share of a segment whose first half the copies had. A segment now ends wherever any disk does.
+- On a read-only mount every log was left out with a warning, since the log's engine makes a lock file. It now reads through a folder of links, and a log that cannot be read is an error.
 - The lost flush began at each shard's last *report*, so an export of dates from before the loss was refused in any idle shard. It now begins where the disks end.
 
 ## Options

@@ -13,7 +13,6 @@ from collections import Counter, defaultdict
 from datetime import datetime
 
 NEVER, DATE_SLACK_S = float("inf"), 2
-OPEN = 2  # in the place of a history, for a report that a cold copy had left open
 # The nonces in a range, and how many of them in a row may go unrecorded.
 COUNTS, MAX_UNSEEN = 1 << 24, 1 << 16
 
@@ -80,7 +79,6 @@ class Judge:
         for e in self.of["saved"]:
             self.acked[self.h(e), e["v"]].add(e["t1"], e["count"])
         self.find_what_was_restored()
-        self.find_what_the_copy_left_open()
         self.erasures = defaultdict(list)  # (history, may hold from, at most, must hold from, at least)
         ended = {e["id"]: e["t1"] for e in self.of["erase_ended"]}
         for e in self.of["erasing"]:
@@ -160,15 +158,6 @@ class Judge:
                     f"it has {self.base[v]} reports, of which {floor} were copied or archived",
                 )
 
-    def find_what_the_copy_left_open(self):
-        """A cold copy may end in entries that had not committed. One history may keep such a report, and the other save it anew."""
-        self.frozen = min((e["t1"] for e in self.of["copied"]), default=NEVER)
-        self.committed = {v: self.acked[0, v].at(self.frozen) for v in self.vans}
-        for e in (e for e in self.events if e["t1"] < self.frozen):
-            for row in (row for row in e.get("rows", []) if isinstance(row, list)):
-                v, seq = (e["v"], row[0]) if e["e"] == "query" else row[:2]
-                self.committed[v] = max(self.committed[v], seq + 1)
-
     def first_run(self, v, seq):
         """Whether all before this had been archived, or else deleted, when the first part ended."""
         return any(
@@ -229,8 +218,6 @@ class Judge:
         return count
 
     def key(self, h, v, seq):
-        if h == 1 and self.frozen < NEVER and self.committed[v] <= seq < self.base[v]:
-            return OPEN, v, seq
         return (
             int(
                 h == 1
@@ -301,8 +288,6 @@ class Judge:
                 self.sent[v].when(seq + 1 + h * self.shift.get(v, 0)),
                 self.acked[h, v].when(seq + 1),
             )
-            if h == OPEN:
-                sent, acked = self.sent[v].when(seq + 1), self.frozen
             if not sent - DATE_SLACK_S <= date / 1000 <= acked + DATE_SLACK_S:
                 self.fail(
                     "a report is dated when it was accepted",

@@ -44,7 +44,8 @@ def digest(folders):
     files = sorted(
         it for top in folders for it in glob.glob(f"{top}/**", recursive=True) if os.path.isfile(it)
     )
-    return [(it, hashlib.sha256(open(it, "rb").read()).digest()) for it in files]
+    # The dates show a file that was only opened to be written, which a read-only snapshot would refuse.
+    return [(it, os.stat(it).st_mtime_ns, hashlib.sha256(open(it, "rb").read()).digest()) for it in files]
 
 
 def is_told_revoked(*vehicle):

@@ -71,5 +71,6 @@ else:
     group.must_restore(*options, disks=first + second)
 kept = check("after the restore")
 
-group.must_restore("--from", f"{group.root}/new-lake", "--group", group.id)
+# Its first backups may not have been made yet.
+group.must_restore("--from", f"{group.root}/new-lake", "--group", group.id, *options)
 verdict(check("after a second restore") != kept, f"both sides' endings hold, and the vans have {kept}")

@@ -34,7 +34,8 @@ listed = files_in_table()
 old.must("table", LAKE, "--once", "--group", old.id)
 assert listed and listed <= files_in_table(), (listed, files_in_table())
 
-new = RestoredHeir(old, "--group", old.id, "--trust-clock").found()
+# Another case may be running the same fixture, at the same addresses.
+new = RestoredHeir(old, "--group", old.id, "--trust-clock", "--despite-running").found()
 for name, reports in old.expected["archived"].items():
     assert restored_reports_of(name) == ([] if name == "erased" else reports), name
 assert new.report("van1", ["again"], old, patience=60) and new.query("van1", "--last", 1) == (["again"], 0)

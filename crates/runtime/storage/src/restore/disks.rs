@@ -63,16 +63,19 @@ impl StoppedDisk {
         })
     }
 
-    /// Its replicas, as disk `number`. `record` stands in for its own. A log that cannot be read is left out, and
-    /// `on_damage` is told why.
+    pub fn log_folder(&self) -> PathBuf {
+        data_dir::log_folder(&self.path)
+    }
+
+    /// Its replicas, as disk `number`. `record` stands in for its own. The log's engine makes a lock file even to read, so
+    /// `log` is a folder of links to the files in [`Self::log_folder`].
     pub fn replay(
         &self,
         number: usize,
         record: &Arc<GroupRecord>,
-        on_damage: impl FnOnce(Failure),
+        log: &Path,
     ) -> Result<Vec<(ShardId, Replayed)>, Failure> {
-        let logs = Log::peek(&data_dir::log_folder(&self.path)).map_err(on_damage);
-        let mut logs = BTreeMap::from_iter(logs.unwrap_or_default());
+        let mut logs = BTreeMap::from_iter(Log::peek(log)?);
         for log in data_dir::replica_folders(&self.path)? {
             logs.entry(log).or_default();
         }

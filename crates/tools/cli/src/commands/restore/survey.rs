@@ -2,6 +2,7 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    fs, io,
     path::Path,
     sync::Arc,
 };
@@ -219,15 +220,30 @@ fn replay(
         disks.iter().enumerate().collect(),
         |number, disk| {
             let path = disk.path.display();
-            let warn = |why| eprintln!("going on without the log in {path}: {why}");
-            (disk.replay(number, &record, warn))
-                .with_context(|| format!("cannot read {path}; mend it, or leave it out"))
+            let read = || {
+                anyhow::Ok(disk.replay(number, &record, links_to(&disk.log_folder())?.path())?)
+            };
+            read().with_context(|| format!("cannot read {path}; mend it, or leave it out"))
         },
     )?;
     for (shard, replica) in replayed.into_values().flatten() {
         replicas.entry(shard).or_default().push(replica);
     }
     Ok(replicas)
+}
+
+/// So that a disk may be mounted read-only, and no report is copied.
+fn links_to(log: &Path) -> io::Result<tempfile::TempDir> {
+    let links = tempfile::tempdir()?;
+    if log.try_exists()? {
+        for file in fs::read_dir(log.canonicalize()?)? {
+            let file = file?;
+            if file.file_name() != "LOCK" {
+                std::os::unix::fs::symlink(file.path(), links.path().join(file.file_name()))?;
+            }
+        }
+    }
+    Ok(links)
 }
 
 /// The one group among the sources that has this root key. One that was restored from it has that too, and knows of later
