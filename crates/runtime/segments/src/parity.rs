@@ -81,7 +81,7 @@ pub fn derive<'a>(
     })
 }
 
-/// Like [`derive`], for a query. It reads no more of each file than it is asked for, and so cannot check blocks of
+/// Like [`derive()`], for a query. It reads no more of each file than it is asked for, and so cannot check blocks of
 /// parity. Their holders have done that, and whoever reads the part checks the outcome.
 pub fn derive_part<'a>(
     id: PieceId,
