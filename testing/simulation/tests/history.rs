@@ -145,8 +145,17 @@ fn followers_that_are_full_of_flushes_take_the_entry_that_marks_one_durable() {
     world.run_until_whole(seconds(10));
     let vehicles = Vec::from_iter((0..500).filter(|&it| world.shard_of(it) == world.shard_of(0)));
     for _ in 0..12 {
+        let saved = |world: &World| vehicles.iter().map(|&it| world.acked(it)).sum::<u64>();
+        let all = saved(&world) + 2 * vehicles.len() as u64;
         vehicles.iter().for_each(|&it| world.push_reports(it, 2));
-        world.run_until_acked(seconds(4));
+        // A round of long reports is a hundred flushes, which may have to go a few at a time. But they never stop.
+        while let before = saved(&world)
+            && before < all
+        {
+            world.run_until(seconds(2), |world| {
+                (saved(world) == before).then(|| "nothing is saved".into())
+            });
+        }
     }
     world.audit();
 }
