@@ -41,6 +41,7 @@ Someone who did not write the design tried the family's bugs on it before it was
 - Every follower's uncommitted tail counted as a fork, whose revocations win. That would have revoked again a vehicle that was revoked before the copy and enrolled again after it. A fork now gives its endings only if it has one after the parting.
 - Segments were cut only where the longest disk ended. One later disk among four copies then *cost* 14 of a van's 54 reports: it had only a share of a segment whose first half the copies had. A segment now ends wherever any disk does.
 - On a read-only mount every log was left out with a warning, since the log's engine makes a lock file. It now reads through a folder of links, and a log that cannot be read is an error.
+- The guide said to delete the old folder once `status` was healthy. But a purge that the new group inherits waits for that folder, and keeps it degraded.
 - The lost flush began at each shard's last *report*, so an export of dates from before the loss was refused in any idle shard. It now begins where the disks end.
 
 ## Options
@@ -53,6 +54,12 @@ Someone who did not write the design tried the family's bugs on it before it was
 | Match the disks' segments to the backup's by fingerprint | A later compaction or purge changes every fingerprint, and the log's tail matches no segment |
 | Hand the rebuilt parts to the new servers' folders, so that no store is needed | Five plain copies of all history would lie outside any erasure's reach, on the operator's machine and beside each server's keys |
 | Refuse forks, and have the operator leave one side out | That drops the other side's revocations, and a follower's uncommitted tail looks like a fork |
+
+## How it was checked
+
+`restore_from_disks.py`, `restore_from_two_forks.py` and `rehearsal_has_nothing_for_the_real_group.py` run on real processes. The recorder held with `--restore disks` on seeds 2, 4 and 7, for 40 s each.
+Its first runs failed on one rule of its judge, which took every report that a restore kept to be from before the copy. That rule was dropped, so those reports are now judged like any other.
+Nobody but its author has attacked the code or followed the guide, and it has met no group of more than a dozen servers.
 
 ## What it costs
 

@@ -71,6 +71,11 @@ else:
     group.must_restore(*options, disks=first + second)
 kept = check("after the restore")
 
+# A purge that is under way keeps the next group degraded until the folder of this one is deleted, as the guide says.
+folder, group.await_health = f"{group.root}/new-lake/group-{group.id}", lambda: None
 # Its first backups may not have been made yet.
 group.must_restore("--from", f"{group.root}/new-lake", "--group", group.id, *options)
+shutil.rmtree(folder)
+del group.await_health
+group.await_health()
 verdict(check("after a second restore") != kept, f"both sides' endings hold, and the vans have {kept}")

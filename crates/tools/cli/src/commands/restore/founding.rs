@@ -157,7 +157,7 @@ pub(super) fn run(
         return Ok(());
     }
     println!(
-        "Withdraw the old group's routes, and never use the root key on it again. Once the new one is healthy, wipe the old \
+        "Withdraw the old group's routes, and never use the root key on it again. Once the new one answers queries, wipe the old \
          disks and delete group-{old_id:016x}/ from the store, since no retention or erasure reaches those."
     );
     let since = humantime::format_rfc3339_millis(UNIX_EPOCH + restored_at.since(WallTime(0)));
