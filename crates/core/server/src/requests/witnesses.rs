@@ -38,10 +38,10 @@ impl Witnesses {
             }
             awaited.is_empty()
         };
-        // A holder that has yet to join knows neither who votes nor whose disk is empty.
+        // A holder that has yet to join, or has missed a move, knows neither who votes nor whose disk is empty.
         let weight = |it: &LogStatus| {
             let leads = it.replica.leader == Some(it.seen_by);
-            (it.is_leading(), leads, it.replica.applied > 0)
+            (it.is_leading(), leads, it.replica.applied)
         };
         if self
             .logs
