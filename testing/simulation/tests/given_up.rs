@@ -459,9 +459,9 @@ fn the_control_groups_heir_may_restart_lose_its_disk_or_be_lost_itself() {
     assert!((1..20).any(|seed| try_the_control_groups_heir(seed, Some(OnDisk::Empty))));
 }
 
+/// Bug 391.
 #[test]
-#[should_panic(expected = "a command waits")]
-fn known_issue_391_a_third_loss_amid_moves_does_not_hold_up_an_unsafe_recovery() {
+fn a_third_loss_amid_moves_does_not_hold_up_an_unsafe_recovery() {
     try_the_heir_after(|_| (), 1, Some(OnDisk::Empty));
 }
 
@@ -524,7 +524,8 @@ fn is_a_log_stopped_by(world: &mut World, empty: ServerId) -> bool {
         };
         status.logs.iter().any(|(log, seen)| {
             let blank = seen.as_ref().map_or(&[][..], |it| &it.replica.blank);
-            let voters = layout.empty_voters_that_stop(*log, &replicas, blank);
+            let outgoing = seen.as_ref().map_or(&[][..], |it| &it.replica.outgoing);
+            let voters = layout.empty_voters_that_stop(*log, &replicas, blank, outgoing);
             voters.is_some_and(|it| it.contains(&empty))
                 && !seen.as_ref().is_some_and(|it| it.is_leading())
         })

@@ -148,11 +148,14 @@ impl Layout {
 
     /// The voters that are empty, if they and the removed ones are more than `log` can spare, and the removed ones alone are not.
     /// No unsafe recovery helps such a log until they are lost too. Those in `blank` count as empty whatever they have.
+    ///
+    /// Amid a move, its `outgoing` voters must have a quorum too.
     pub fn empty_voters_that_stop(
         &self,
         log: LogId,
         replicas: &ReplicaReports,
         blank: &[ServerId],
+        outgoing: &[ServerId],
     ) -> Option<Vec<ServerId>> {
         let holders = &self.placement(log)?.holders;
         if !self.is_lasting(log)
@@ -170,11 +173,14 @@ impl Layout {
         let latest = holders.iter().filter_map(state).max_by_key(|it| it.applied);
         // A holder that is about to join has nothing either, and stops nobody.
         let voters = latest.map_or(holders.clone(), |it| &it.voters & holders);
-        let left = &voters - &self.removed;
+        let outgoing = holders.iter().copied().filter(|id| outgoing.contains(id));
         let is_empty =
             |id: &&ServerId| blank.contains(id) || replicas.contains_key(id) && state(id).is_none();
-        let empty = Vec::from_iter(left.iter().filter(is_empty).copied());
-        (voters.len() - left.len() + empty.len() > SPARE_REPLICAS).then_some(empty)
+        [voters, outgoing.collect()].into_iter().find_map(|half| {
+            let left = &half - &self.removed;
+            let empty = Vec::from_iter(left.iter().filter(is_empty).copied());
+            (half.len() - left.len() + empty.len() > SPARE_REPLICAS).then_some(empty)
+        })
     }
 
     /// A survivor that cannot stand itself, and would vote for none that can, since it has committed more than they have.

@@ -363,8 +363,9 @@ fn check_for_empty_disks(
         for (log, _) in layout.placements() {
             let seen = status.get(&log).and_then(Option::as_ref);
             let blank = seen.map_or(&[][..], |it| &it.replica.blank);
+            let outgoing = seen.map_or(&[][..], |it| &it.replica.outgoing);
             let is_leading = seen.is_some_and(|it| it.is_leading());
-            match layout.empty_voters_that_stop(log, &replicas, blank) {
+            match layout.empty_voters_that_stop(log, &replicas, blank, outgoing) {
                 Some(voters) => drop(suspects.insert(log, voters)),
                 None if is_leading => drop(suspects.remove(&log)),
                 None => {}
