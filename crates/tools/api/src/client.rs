@@ -44,7 +44,7 @@ pub const NO_WAIT_HEADER: (&str, &str) = ("prefer", "wait=0");
 ///
 /// A read that is refused for overload is made again after the time that the refusal gives, while its timeout
 /// allows. Clones share a budget for that, of about one retry for every ten reads. They also refuse a read
-/// themselves if they already have 1,800 under way at that server, and in proportion as it refuses such reads.
+/// themselves if they already have 1,800 under way at that server or 8,000 in all, and in proportion as it refuses such reads.
 #[derive(Clone)]
 pub struct Client {
     http: reqwest::Client,

@@ -14,6 +14,8 @@ use crate::Error;
 /// Each has a connection. A server allows an identity 2,048, and it takes a TLS handshake to be told so, which
 /// costs both ends more than most reads do.
 const MAX_READS_TO_A_SERVER: usize = 1800;
+/// Each also takes a descriptor here, and when every server is slow at once they must not take them all.
+const MAX_READS: usize = 8000;
 
 /// A patient caller that has longer left than this asks again for a shard that did not answer. With less, its time is
 /// better spent at another server.
@@ -27,6 +29,8 @@ pub struct Limiter {
     retries: Mutex<RetryBudget>,
     /// By address. Each read under way holds a clone.
     under_way: Mutex<HashMap<String, Arc<()>>>,
+    /// Likewise, for every address.
+    all_under_way: Arc<()>,
     /// A refusal costs both ends nearly as much HTTP as an answer, so most of an excess is refused here.
     throttles: Mutex<HashMap<(String, Lane), Throttle>>,
 }
@@ -46,6 +50,7 @@ impl Limiter {
             started: Instant::now(),
             retries: Mutex::default(),
             under_way: Mutex::default(),
+            all_under_way: Arc::default(),
             throttles: Mutex::default(),
         }
     }
@@ -114,11 +119,12 @@ impl Limiter {
         )
     }
 
-    fn take_place(&self, address: &str) -> Option<Arc<()>> {
+    fn take_place(&self, address: &str) -> Option<[Arc<()>; 2]> {
         let mut under_way = self.under_way.lock().expect(POISONED);
         let places = under_way.entry(address.into()).or_default();
-        let has_room = Arc::strong_count(places) <= MAX_READS_TO_A_SERVER;
-        has_room.then(|| places.clone())
+        let has_room = Arc::strong_count(places) <= MAX_READS_TO_A_SERVER
+            && Arc::strong_count(&self.all_under_way) <= MAX_READS;
+        has_room.then(|| [places.clone(), self.all_under_way.clone()])
     }
 }
 
@@ -177,6 +183,16 @@ mod tests {
                 .await;
             assert_eq!(outcome.is_ok(), (is_patient, timeout) == (true, MINUTE));
         }
+    }
+
+    #[test]
+    fn reads_at_many_servers_are_bounded_together() {
+        let limiter = Limiter::new();
+        let place = |nth: usize| limiter.take_place(&(nth % 30).to_string());
+        assert_eq!(
+            Vec::from_iter((0..20_000).filter_map(place)).len(),
+            MAX_READS
+        );
     }
 
     #[tokio::test]
