@@ -11,7 +11,7 @@ These are bytes a report, both ways and with IPv4 and UDP, on the vehicle's test
 | The same traces, as their own CSV lines | 73.7 | 196.7 | 77.9 (0.40) | 74.0 (0.38) | 87.1 | 60.3 (0.69) |
 
 The traces are 57,960 fixes of delivery drivers, from Eftelioglu and others, "Deep Classification of Frequently-Changing Activities from GPS Trajectories" (IWCTS 2022, CC BY 4.0).
-A drill of `workloads/held.toml` on six real servers gave 62.8. **The CSV lines miss both aims,** of a third and a half. Each has two numbers of 17 digits, which repeat nothing, and LZ4 has no entropy coder.
+A drill of `workloads/held.toml` on six real servers gave 62.8. With times of making and the first hold cut short it gave 70.5 (0.32), since each vehicle then sends five packets in that short run and not four. **The CSV lines miss both aims,** of a third and a half. Each has two numbers of 17 digits, which repeat nothing, and LZ4 has no entropy coder.
 
 By arithmetic, holding alone gives `track` 114 bytes (0.53), and packing gives the rest. Packing alone gives a lone report nothing. Random reports and lone ones cost exactly what they did.
 

@@ -30,3 +30,5 @@ In one drill of `workloads/urgent.toml`, on a machine so busy that the driver ra
 The longest wait, 4.7 s, is in a run with a crash and with links that go again; we did not trace it. A second run, with times of making, gave 130 ms, 961 ms and at most 1.2 s.
 
 The first run of the rig's test took three round trips in one case. A test for a narrow path had been left pending through 30 hours away, and kept a long urgent report out of the opening packet. A link's return now ends such a test.
+
+With `send`, five real servers and a relay for each of the first three radios, an SOS behind 5,760 reports was saved 0.28, 0.51 and 0.64 s after the program started. Each is one run.
