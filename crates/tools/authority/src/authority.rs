@@ -18,7 +18,10 @@ use zeroize::Zeroizing;
 
 use crate::{
     Applicant, Batch, Bootstrap, Enroller, Error, Name, Paths, Plan, Provisioner, files,
-    ledger::Ledger, lineage::Lineage, prefixes, root::Root,
+    ledger::{About, Ledger},
+    lineage::Lineage,
+    prefixes,
+    root::Root,
 };
 
 pub struct Authority {
@@ -351,7 +354,7 @@ impl Authority {
     /// A name that was simulated before keeps its session.
     pub fn enroll_simulated(&self, vehicles: &[(Name, SiteId)]) -> Result<Vec<Credentials>, Error> {
         let enroller = self.enroller();
-        let mut ledger = Ledger::lock(&self.paths().ledger())?;
+        let mut ledger = Ledger::open(&self.paths().ledger(), About::All)?;
         let enroll = |(name, home): &(Name, SiteId)| match ledger.session(name) {
             Some(session) if !self.paths().vehicle_folder(name).exists() => {
                 Ok(enroller.derive_for(session))

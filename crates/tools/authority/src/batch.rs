@@ -6,7 +6,12 @@ use rayon::prelude::*;
 use wire::{PublicKey, Secret, SessionId};
 use zeroize::Zeroizing;
 
-use crate::{Enroller, Error, Name, Paths, enroller::check_public_key, files, ledger::Ledger};
+use crate::{
+    Enroller, Error, Name, Paths,
+    enroller::check_public_key,
+    files,
+    ledger::{About, Ledger},
+};
 
 /// A vehicle to be enrolled.
 pub struct Applicant {
@@ -43,6 +48,10 @@ impl Batch {
         applicants
             .par_iter()
             .try_for_each(|it| check_public_key(&it.name, it.public_key))?;
+        self.ledger.read(match applicants {
+            [only] => About::Word(&only.name),
+            _ => About::All,
+        })?;
         let enroller = &self.enroller;
         let first_choices: Vec<_> = applicants
             .par_iter()
@@ -93,6 +102,7 @@ impl Batch {
         public_key: Option<PublicKey>,
         tell_group: impl FnOnce(PublicKey) -> Result<u8, E>,
     ) -> Result<(), E> {
+        self.ledger.read(About::Word(name))?;
         let enrolled = self.certify(name, session, public_key)?;
         let replacements = tell_group(enrolled.registration.public_key)?;
         self.ledger.record_key(

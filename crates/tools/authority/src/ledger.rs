@@ -8,7 +8,7 @@
 use std::{
     collections::{HashMap, HashSet},
     fs::{File, OpenOptions},
-    io::Read,
+    io::{BufRead, BufReader, Seek},
     os::unix::fs::FileExt,
     path::{Path, PathBuf},
 };
@@ -25,6 +25,8 @@ pub(crate) struct Ledger {
     file: File,
     /// Of what has been committed.
     length: u64,
+    /// Whether the tables below have every line, and not only those that have been [read](Self::read).
+    is_whole: bool,
     by_name: HashMap<String, SessionId>,
     /// By their bits within the shard.
     sessions: HashMap<SessionId, SessionId>,
@@ -62,61 +64,120 @@ fn whole_lines(text: &str) -> &str {
 }
 
 fn parse(path: &Path, text: &str) -> Result<Vec<(Registration, u8)>, Error> {
-    let entry = |line: &str| {
+    let entry = |(number, line)| {
+        let (name, session, public_key, replacements) = parse_line(path, number, line)?;
+        let name = name.into();
+        Ok((
+            Registration {
+                name,
+                session,
+                public_key,
+            },
+            replacements,
+        ))
+    };
+    (1..).zip(text.lines()).map(entry).collect()
+}
+
+fn parse_line<'a>(
+    path: &Path,
+    number: u64,
+    line: &'a str,
+) -> Result<(&'a str, SessionId, PublicKey, u8), Error> {
+    let fields = || {
         let (name, rest) = line.split_once(',')?;
         let (session, rest) = rest.split_once(',')?;
         let (public_key, replacements) = rest.split_once(',').unwrap_or((rest, "0"));
         let public_key = PublicKey(FromHex::from_hex(public_key).ok()?);
-        let vehicle = Registration {
-            name: name.into(),
-            session: session.parse().ok()?,
+        Some((
+            name,
+            session.parse().ok()?,
             public_key,
-        };
-        Some((vehicle, replacements.parse().ok()?))
+            replacements.parse().ok()?,
+        ))
     };
-    let invalid = |number| {
-        Error::invalid(
-            path,
-            format!("line {number} is not `name,session,public key`"),
-        )
-    };
-    (1..)
-        .zip(text.lines())
-        .map(|(number, line)| entry(line).ok_or_else(|| invalid(number)))
-        .collect()
+    let why = || format!("line {number} is not `name,session,public key`");
+    fields().ok_or_else(|| Error::invalid(path, why()))
+}
+
+/// The lines that a caller needs. To keep all of 25 million would take gigabytes.
+#[derive(Clone, Copy)]
+pub(crate) enum About<'a> {
+    All,
+    /// Those that bear on a word as a name, with all its choices of id, or as a session id.
+    Word(&'a Name),
+    Session(SessionId),
 }
 
 impl Ledger {
+    /// Reads nothing yet.
     pub(crate) fn lock(path: &Path) -> Result<Self, Error> {
-        let mut text = String::new();
         let opened = OpenOptions::new()
             .read(true)
             .write(true)
             .create(true)
             .truncate(false)
             .open(path)
-            .and_then(|mut file| {
-                file.lock()?;
-                file.read_to_string(&mut text)?;
-                file.set_len(whole_lines(&text).len() as u64)?;
-                Ok(file)
-            });
-        let file = opened.map_err(Error::io("open", path))?;
-        let (by_name, sessions, names_like_ids, unwritten) = Default::default();
-        let mut ledger = Self {
+            .and_then(|file| file.lock().map(|()| file));
+        let (by_name, sessions, names_like_ids, chosen, unwritten) = Default::default();
+        Ok(Self {
             path: path.into(),
-            file,
-            length: whole_lines(&text).len() as u64,
+            file: opened.map_err(Error::io("open", path))?,
+            length: 0,
+            is_whole: false,
             by_name,
             sessions,
             names_like_ids,
-            chosen: HashSet::new(),
+            chosen,
             unwritten,
+        })
+    }
+
+    pub(crate) fn open(path: &Path, about: About<'_>) -> Result<Self, Error> {
+        let mut ledger = Self::lock(path)?;
+        ledger.read(about).map(|()| ledger)
+    }
+
+    /// Checks every line, and drops any that a crash left unfinished. Call it before asking anything.
+    pub(crate) fn read(&mut self, about: About<'_>) -> Result<(), Error> {
+        let ids = match about {
+            _ if self.is_whole => return Ok(()),
+            About::All => Vec::new(),
+            About::Word(word) => {
+                let choices = SessionId::of_name(Prefix(0), word.as_str()).choices();
+                choices
+                    .into_iter()
+                    .chain(word.as_session().map(in_any_shard))
+                    .collect()
+            }
+            About::Session(session) => vec![in_any_shard(session)],
         };
-        parse(path, whole_lines(&text))?
-            .into_iter()
-            .for_each(|(entry, _)| ledger.index(entry.name, entry.session));
-        Ok(ledger)
+        let is_wanted = |name: &str, session| {
+            let is_listed = |it| ids.contains(&in_any_shard(it));
+            matches!(about, About::All)
+                || matches!(about, About::Word(word) if word.as_str() == name)
+                || is_listed(session)
+                || name.parse().is_ok_and(is_listed)
+        };
+        let path = self.path.clone();
+        let failed = |cause| Error::io("read", &path)(cause);
+        let mut file = BufReader::with_capacity(1 << 20, self.file.try_clone().map_err(failed)?);
+        file.rewind().map_err(failed)?;
+        let (mut line, mut length) = (String::new(), 0);
+        for number in 1.. {
+            line.clear();
+            file.read_line(&mut line).map_err(failed)?;
+            let Some(whole) = whole_lines(&line).lines().next() else {
+                break;
+            };
+            let (name, session, ..) = parse_line(&path, number, whole)?;
+            if is_wanted(name, session) {
+                self.index(name.into(), session);
+            }
+            length += line.len() as u64;
+        }
+        (self.length, self.is_whole) = (length, matches!(about, About::All));
+        self.file.set_len(length).map_err(Error::io("write", &path))
     }
 
     fn index(&mut self, name: String, session: SessionId) {
@@ -199,9 +260,13 @@ impl Ledger {
 
     /// Writes the new entries, and then calls `hand_out`. If either fails, the ledger is as it was.
     pub(crate) fn commit_with<E: From<Error>>(
-        self,
+        mut self,
         hand_out: impl FnOnce() -> Result<(), E>,
     ) -> Result<(), E> {
+        // Only reading it shows where it ends.
+        if self.length == 0 {
+            self.read(About::Session(SessionId(0)))?;
+        }
         let Some((&first, rest)) = self.unwritten.as_bytes().split_first() else {
             return hand_out();
         };
@@ -239,7 +304,7 @@ mod tests {
     }
 
     fn enter(file: &Path, vehicle: &str, session: u64) {
-        let mut ledger = Ledger::lock(file).unwrap();
+        let mut ledger = Ledger::open(file, About::All).unwrap();
         ledger
             .record(&name(vehicle), SessionId(session), KEY)
             .unwrap();
@@ -251,7 +316,7 @@ mod tests {
         let file = tempfile::NamedTempFile::new().unwrap();
         enter(file.path(), "van", 1);
 
-        let mut ledger = Ledger::lock(file.path()).unwrap();
+        let mut ledger = Ledger::open(file.path(), About::All).unwrap();
         assert!(matches!(
             ledger.record(&name("van"), SessionId(2), KEY),
             Err(Error::NameTaken(..))
@@ -273,7 +338,7 @@ mod tests {
         let file = tempfile::NamedTempFile::new().unwrap();
         enter(file.path(), "00000000000000AB", 0xcd);
 
-        let mut ledger = Ledger::lock(file.path()).unwrap();
+        let mut ledger = Ledger::open(file.path(), About::All).unwrap();
         let refused = ledger.record(&name("00000000000000cd"), SessionId(1), KEY);
         assert!(matches!(refused, Err(Error::NameIsSession(..))));
         assert!(matches!(
@@ -283,12 +348,36 @@ mod tests {
     }
 
     #[test]
+    fn a_word_alone_is_judged_as_the_whole_ledger_would_judge_it() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        let [first, second, third, _] = SessionId::of_name(Prefix(2), "van-4275327").choices();
+        enter(file.path(), "van-4275327", first.0);
+        enter(file.path(), &second.to_string(), 7);
+        enter(file.path(), "bike", 8);
+        let about = |word: &Name| Ledger::open(file.path(), About::Word(word)).unwrap();
+
+        let mut ledger = about(&name("van-20624869"));
+        assert_eq!(
+            (ledger.by_name.len(), ledger.choose(first)),
+            (2, Some(third))
+        );
+        drop(ledger);
+        for (word, session) in [("bike", 8), ("0000000000000008", 8)] {
+            let (word, ledger) = (name(word), about(&name(word)));
+            assert_eq!(
+                ledger.session(&word).or(ledger.session_by_id(&word)),
+                Some(SessionId(session))
+            );
+        }
+    }
+
+    #[test]
     fn entries_whose_credentials_were_not_handed_out_are_taken_back() {
         let file = tempfile::NamedTempFile::new().unwrap();
         enter(file.path(), "van", 1);
         let before = std::fs::read(file.path()).unwrap();
 
-        let mut ledger = Ledger::lock(file.path()).unwrap();
+        let mut ledger = Ledger::open(file.path(), About::All).unwrap();
         ledger.record(&name("bike"), SessionId(2), KEY).unwrap();
         assert!(ledger.commit_with(|| Err(Error::NoSeriesLeft)).is_err());
 
@@ -323,7 +412,9 @@ mod tests {
         enter(file.path(), "bike", 2);
 
         assert_eq!(
-            Ledger::lock(file.path()).unwrap().session(&name("bike")),
+            Ledger::open(file.path(), About::All)
+                .unwrap()
+                .session(&name("bike")),
             Some(SessionId(2))
         );
     }

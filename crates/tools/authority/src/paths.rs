@@ -22,7 +22,11 @@ use directory::{Directory, Identity, Member, Region, ServerId};
 use wire::SessionId;
 
 use crate::{
-    Error, Name, Plan, enroller::PublicCredentials, files, ledger::Ledger, root::ROOT_KEY_FILE,
+    Error, Name, Plan,
+    enroller::PublicCredentials,
+    files,
+    ledger::{About, Ledger},
+    root::ROOT_KEY_FILE,
 };
 
 pub(crate) const FOUNDING_FILE: &str = "founding.json";
@@ -188,7 +192,7 @@ impl Paths {
         let ledger = self
             .ledger()
             .exists()
-            .then(|| Ledger::lock(&self.ledger()))
+            .then(|| Ledger::open(&self.ledger(), About::Word(word)))
             .transpose()?;
         Ok(ledger.and_then(|ledger| ledger.session(word).or_else(|| ledger.session_by_id(word))))
     }
@@ -196,7 +200,7 @@ impl Paths {
     /// The name that the ledger here has for `session`.
     pub fn name_of(&self, session: SessionId) -> Result<Option<Name>, Error> {
         match self.ledger().exists() {
-            true => Ok(Ledger::lock(&self.ledger())?.name(session)),
+            true => Ok(Ledger::open(&self.ledger(), About::Session(session))?.name(session)),
             false => Ok(None),
         }
     }
