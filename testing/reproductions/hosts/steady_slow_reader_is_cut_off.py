@@ -4,11 +4,13 @@ Another has stopped reading, and its key then wants more connections than it may
 
 import copy
 import http.client
+import resource
 import time
 
 import https
 from group import Group, noise, verdict
 
+resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
 group = Group([2, 2, 1]).found()
 group.must("enroll", "van")
 group.must("credential", "issue", "reader", "stuck", "--out", f"{group.root}/stuck")
@@ -37,7 +39,7 @@ def count(reports, slow_for):
 
 def crowd():
     model = https.connect(group, 1, f"{group.root}/stuck")
-    for link in [copy.copy(model) for _ in range(513)]:
+    for link in [copy.copy(model) for _ in range(2049)]:
         https.call(group, 1, None, "GET", "/v1/health", connection=link)
 
 
