@@ -50,3 +50,8 @@ own its commands. Two things are already certain to happen: its packets reach it
 - Vehicles do not learn of a sender's revocation. Only servers enforce it.
 - A return to snapshots that nobody announces does not hold commands. The vehicle's own record still stops a repeat.
 - Vehicles behind a gateway cannot fetch commands.
+
+## Bugs
+
+**601: after a restore, the feed never said that a command was held.** The hold was numbered at the backup's time, which was behind the readers' cursors.
+A restore or an unsafe recovery now gives every command a new number. Pinned by `testing/reproductions/mailboxes/feed_misses_a_restore.py`.

@@ -90,7 +90,8 @@ pub(crate) enum Change {
     Step(SessionId, u64, Step),
     /// Holds the pending letters of a vehicle that has been revoked, or has a new key.
     Hold(SessionId),
-    /// The log has lost entries, in which any pending letter may have been offered or cancelled.
+    /// The log has lost entries, in which any pending letter may have been offered or cancelled. Every letter gets a new
+    /// number, changed or not, since the feed's readers may have seen those entries.
     HoldAll,
     /// Destroys the results, and ends the letters that are held.
     Erase(SessionId),
@@ -243,6 +244,9 @@ impl Mailboxes {
         let earliest = dated.time.0.saturating_mul(1 << CHANGE_BITS);
         self.last_change = self.last_change.max(earliest);
         let date = dated.date;
+        if let Change::HoldAll = dated.change {
+            self.renumber(&mut tell);
+        }
         let mut each = |this: &mut Self, session, step_for: &dyn Fn(&Letter) -> Step| {
             let steps =
                 Vec::from_iter(this.letters(session).map(|it| (it.0.batch, step_for(it.0))));
@@ -276,6 +280,20 @@ impl Mailboxes {
             Change::Drop(_) => {}
             Change::Import(ref part) => self.import(part),
             Change::Clear => *self = Self::default(),
+        }
+    }
+
+    fn renumber(&mut self, mut tell: impl FnMut(Changed)) {
+        for (&session, mailbox) in &mut self.mailboxes {
+            for letter in &mut Arc::make_mut(mailbox).letters {
+                self.last_change = self.last_change.saturating_add(1);
+                letter.change = self.last_change;
+                tell(Changed {
+                    number: letter.change,
+                    session,
+                    entered: None,
+                });
+            }
         }
     }
 

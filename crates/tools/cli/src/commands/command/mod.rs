@@ -112,7 +112,12 @@ fn sender_folder(target: &Target, paths: &Paths) -> anyhow::Result<PathBuf> {
 impl Selection {
     fn act(self, action: Action, paths: &Paths) -> anyhow::Result<()> {
         let id = match &self.which.key {
-            Some(key) => Some(Signer::load(&sender_folder(&self.target, paths)?)?.id_of(key)),
+            Some(key) => {
+                let signer =
+                    sender_folder(&self.target, paths).and_then(|it| Ok(Signer::load(&it)?));
+                let hint = "a --key means nothing without its sender; use the --id that `command status` shows";
+                Some(signer.context(hint)?.id_of(key))
+            }
             None => self.which.id,
         };
         let mut group = self.target.connect(paths)?;
