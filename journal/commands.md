@@ -55,3 +55,8 @@ own its commands. Two things are already certain to happen: its packets reach it
 
 **601: after a restore, the feed never said that a command was held.** The hold was numbered at the backup's time, which was behind the readers' cursors.
 A restore or an unsafe recovery now gives every command a new number. Pinned by `testing/reproductions/mailboxes/feed_misses_a_restore.py`.
+
+**620: a repeat brought a cancelled command back.** Changes of a setting pushed it out of the mailbox's last 32, and `send --key` signs with a new date, so nothing knew it.
+A mailbox now keeps the ids of those that were never done, until they expire. Pinned by `testing/reproductions/mailboxes/repeat_revives_a_cancelled_command.py`.
+
+**621: `command send` succeeded for a key whose command had been cancelled, or had expired.** It now fails. Pinned by `commands_are_done_once_and_in_order_through_crashes_of_servers_and_of_the_vehicle`.

@@ -232,6 +232,10 @@ fn a_repeat_that_its_mailbox_has_forgotten_is_refused() {
     (0..34).for_each(|_| _ = send(&mut world, 0, "interval", b"1"));
 
     assert_eq!(submit(&mut world, &first), [Some(Refused::TooOld)]);
+    split_shard_of(&mut world, 0);
+    let mut signed_again = first;
+    signed_again.heading.issued.0 += 60_000;
+    assert_eq!(submit(&mut world, &signed_again), [Some(Refused::TooOld)]);
 }
 
 #[test]

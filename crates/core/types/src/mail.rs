@@ -265,7 +265,7 @@ pub enum Refused {
     TooFarAhead,
     /// It may be a repeat of one that the mailbox has forgotten.
     #[error(
-        "the command was signed before one that its mailbox has forgotten, so it may be a repeat"
+        "it may repeat a command that has ended: it has that one's id, or was signed before it"
     )]
     TooOld,
     /// The sender's key does not count.

@@ -52,6 +52,9 @@ fn commands_are_done_once_and_in_order_through_crashes_of_servers_and_of_the_veh
         group.run(&format!("command send van {flags} {sender}"));
     }
     group.run(&format!("command cancel van --key b {sender}"));
+    let again = format!("command send van --key b --payload withdrawn {sender}");
+    let mut again = group.start(&again, "");
+    assert_mentions(&again.fails(), &["already ended"]);
     group.run(&format!("split {shard}"));
     // Whatever was accepted is on three disks.
     group

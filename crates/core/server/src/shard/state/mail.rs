@@ -11,14 +11,17 @@ use directory::Bucket;
 use keys::{GroupTime, WallTime};
 use serde::{Deserialize, Serialize};
 use types::mail::{Heading, Progress, Sending, State, Status, Totals};
-use wire::{CommandSignature, Handled, MAX_RESULT_BYTES, SessionId};
+use wire::{CommandId, CommandSignature, Handled, MAX_RESULT_BYTES, SessionId};
 
 /// The most that each takes in a checkpoint, apart from the names, payload, signature and result that it has.
 const MAILBOX_BYTES: u64 = 32;
 const LETTER_BYTES: u64 = 36;
 const BATCH_BYTES: u64 = 100;
+const SPENT_ID_BYTES: u64 = 28;
 /// A pending letter counts for its longest result, which takes the place of its signature. So none is ever refused.
 pub const PENDING_LETTER_BYTES: u64 = LETTER_BYTES + MAX_RESULT_BYTES as u64;
+/// Enough for a setting that a parked vehicle has had changed every minute for most of a day.
+const MAX_SPENT_IDS: usize = 1024;
 /// A page of a split stops after the session that takes its mail beyond this.
 const PAGE_BYTES: u64 = 128 << 10;
 /// A change's number is its group time and then this many bits. So a child's follow its parent's, as do a restored
@@ -64,6 +67,9 @@ pub(crate) struct Mailbox {
     pub letters: Vec<Letter>,
     /// The latest dates of issue and of expiry among the letters that it has forgotten.
     pub forgotten: (WallTime, WallTime),
+    /// The ids of forgotten letters that were never done, oldest first, each until it expires. The vehicle could not tell
+    /// that one which was signed again was a repeat.
+    pub spent: Vec<(CommandId, WallTime)>,
 }
 
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
@@ -185,6 +191,25 @@ impl Letter {
     }
 }
 
+impl Mailbox {
+    /// Apart from its letters.
+    fn bytes(&self) -> u64 {
+        MAILBOX_BYTES + self.spent.len() as u64 * SPENT_ID_BYTES
+    }
+
+    fn forget(&mut self, place: usize, heading: &Heading, date: WallTime) -> Letter {
+        let (issued, expires) = self.forgotten;
+        self.forgotten = (issued.max(heading.issued), expires.max(heading.expires));
+        let letter = self.letters.remove(place);
+        if letter.progress.state != State::Done {
+            self.spent.push((heading.id, heading.expires));
+        }
+        self.spent.retain(|(_, expires)| date < *expires);
+        (self.spent).drain(..self.spent.len().saturating_sub(MAX_SPENT_IDS));
+        letter
+    }
+}
+
 impl Batch {
     pub fn bytes_of(heading: &Heading, payload: &[u8]) -> u64 {
         BATCH_BYTES + (heading.sender.name.len() + heading.setting.len() + payload.len()) as u64
@@ -274,8 +299,7 @@ impl Mailboxes {
                 _ => Step::EraseResult,
             }),
             Change::Drop(session) if self.of(session).is_some_and(|it| it.letters.is_empty()) => {
-                self.mailboxes.remove(&session);
-                self.totals.bytes -= MAILBOX_BYTES;
+                self.totals.bytes -= self.mailboxes.remove(&session).map_or(0, |it| it.bytes());
             }
             Change::Drop(_) => {}
             Change::Import(ref part) => self.import(part),
@@ -344,9 +368,10 @@ impl Mailboxes {
         if let Step::Forget = step {
             let heading = self.batches[&batch].heading.clone();
             let mailbox = self.mailbox_mut(session);
-            let (issued, expires) = mailbox.forgotten;
-            mailbox.forgotten = (issued.max(heading.issued), expires.max(heading.expires));
-            let letter = mailbox.letters.remove(place);
+            let before = mailbox.bytes();
+            let letter = mailbox.forget(place, &heading, date);
+            let after = mailbox.bytes();
+            self.totals.bytes = self.totals.bytes + after - before;
             self.uncount(&letter);
             return None;
         }
@@ -423,7 +448,9 @@ impl Mailboxes {
         self.last_change = self.last_change.max(part.last_change);
         for (&session, mailbox) in &part.mailboxes {
             if self.of(session).is_none() {
-                self.mailbox_mut(session).forgotten = mailbox.forgotten;
+                let ours = self.mailbox_mut(session);
+                (ours.forgotten, ours.spent) = (mailbox.forgotten, mailbox.spent.clone());
+                self.totals.bytes += mailbox.bytes() - MAILBOX_BYTES;
                 for letter in &mailbox.letters {
                     if let Some(batch) = part.batches.get(&letter.batch) {
                         self.add(session, letter.clone(), batch);
@@ -444,7 +471,7 @@ impl Mailboxes {
             let is_new = part.batches.insert(letter.batch, batch.clone()).is_none();
             letter.bytes() + if is_new { batch.bytes() } else { 0 }
         });
-        MAILBOX_BYTES + bytes.sum::<u64>()
+        mailbox.bytes() + bytes.sum::<u64>()
     }
 
     /// The mailboxes of as many of `sessions` as fit a page of a split, and those sessions. The log is in `history`.

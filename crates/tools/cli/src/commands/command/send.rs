@@ -106,6 +106,14 @@ impl Send {
             let again = format!("some may have it, so repeat or cancel it with --id {id}");
             queued.context(again)?;
             ensure!(failures.is_empty(), "{failures}");
+            let is_in_vain =
+                |it: State| !(it.is_pending() || matches!(it, State::Done | State::Replaced));
+            let in_vain = tally.count_of(is_in_vain);
+            ensure!(
+                in_vain == 0,
+                "this command had already ended for {}, without being done; to try again, use a new --key",
+                text::count(in_vain, "vehicle")
+            );
             return Ok(());
         }
         eprintln!("queued {id}, and waiting");

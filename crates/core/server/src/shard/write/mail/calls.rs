@@ -13,7 +13,7 @@ use crate::{
     messages::Reply,
     shard::state::{
         Command,
-        mail::{Batch, Change, Letter, Mailboxes, PENDING_LETTER_BYTES, Step},
+        mail::{Batch, Change, Letter, Mailbox, Mailboxes, PENDING_LETTER_BYTES, Step},
     },
 };
 
@@ -154,6 +154,9 @@ impl Leader {
         let stays = |(letter, batch): &(&Letter, &Batch)| {
             letter.is_pending() && !is_replaceable(letter, batch, &heading.setting)
         };
+        let may_have_had_it = |it: &Mailbox| {
+            heading.issued <= it.forgotten.0 || it.spent.iter().any(|it| it.0 == heading.id)
+        };
         if let Some((_, it)) = letters.clone().find(|(_, it)| it.heading.id == heading.id) {
             let is_same = it.heading.fingerprint == heading.fingerprint
                 && it.heading.sender.name == heading.sender.name;
@@ -162,7 +165,7 @@ impl Leader {
             Err(Refused::UnknownVehicle)
         } else if session.revoked {
             Err(Refused::VehicleRevoked)
-        } else if (self.mail.boxes.of(id)).is_some_and(|it| heading.issued <= it.forgotten.0) {
+        } else if self.mail.boxes.of(id).is_some_and(may_have_had_it) {
             Err(Refused::TooOld)
         } else if letters.filter(stays).count() >= MAX_PENDING {
             Err(Refused::MailboxFull)
