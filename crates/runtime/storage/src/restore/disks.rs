@@ -3,6 +3,7 @@
 use std::{
     collections::BTreeMap,
     convert::Infallible,
+    io::ErrorKind,
     ops::{ControlFlow, Range},
     path::{Path, PathBuf},
     sync::Arc,
@@ -17,7 +18,7 @@ use host::fs::File;
 use keys::GroupTime;
 use segments::{CheckedPiece, FIRST_KEY, Part, Source, Writer};
 use server::{
-    Backup, GroupRecord, SavedDirectory, reports_in,
+    Backup, GroupRecord, SavedDirectory, is_readable_checkpoint, reports_in,
     restore::{Holding, Place, Refill, Replayed, numbers_kept},
 };
 use wire::{SessionId, ShardId};
@@ -25,7 +26,11 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::{
     Failure, OpenError,
-    disk::{checkpoint_files, checksummed, data_dir},
+    disk::{
+        checkpoint_files::{self, CHECKPOINT},
+        checksummed, data_dir,
+    },
+    list,
     log::Log,
     pieces::flush::for_history,
 };
@@ -40,6 +45,21 @@ pub struct StoppedDisk {
     /// The last that it knows of.
     pub cure: keys::SeriesRank,
     _lock: File,
+}
+
+/// What a disk gives a restore.
+pub struct Contents {
+    pub replicas: Vec<(ShardId, Replayed)>,
+    /// The files without which it has less than its server had.
+    pub damaged: Vec<PathBuf>,
+}
+
+/// False if there is no such file.
+fn can_read(file: &Path) -> Result<bool, Failure> {
+    match host::fs::read(file) {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(false),
+        read => read.map(|_| true).map_err(Failure::reading(file)),
+    }
 }
 
 impl StoppedDisk {
@@ -67,6 +87,25 @@ impl StoppedDisk {
         data_dir::log_folder(&self.path)
     }
 
+    /// The files that it must do without, since they are damaged or missing. One that cannot be read is an error, since
+    /// that may pass.
+    fn damage(&self, unusable: Vec<LogId>) -> Result<Vec<PathBuf>, Failure> {
+        let mut damaged = Vec::new();
+        let directory = self.path.join(data_dir::DIRECTORY_FILE);
+        if self.record.is_none() && can_read(&directory)? {
+            damaged.push(directory);
+        }
+        for log in unusable {
+            let folder = data_dir::replica_folder(&self.path, log);
+            let files = list(&folder)?.into_iter();
+            for file in files.filter(|it| it.to_string_lossy().ends_with(CHECKPOINT)) {
+                can_read(&file)?;
+            }
+            damaged.push(folder.join(CHECKPOINT));
+        }
+        Ok(damaged)
+    }
+
     /// Its replicas, as disk `number`. `record` stands in for its own. The log's engine makes a lock file even to read, so
     /// `log` is a folder of links to the files in [`Self::log_folder`].
     pub fn replay(
@@ -74,23 +113,29 @@ impl StoppedDisk {
         number: usize,
         record: &Arc<GroupRecord>,
         log: &Path,
-    ) -> Result<Vec<(ShardId, Replayed)>, Failure> {
+    ) -> Result<Contents, Failure> {
         let mut logs = BTreeMap::from_iter(Log::peek(log)?);
         for log in data_dir::replica_folders(&self.path)? {
             logs.entry(log).or_default();
         }
-        let replay = |(log, saved)| {
-            let LogId::Shard(shard) = log else {
-                return None;
-            };
-            let checkpoint = checkpoint_files::peek(&self.folder_of(shard));
-            let record = self.record.as_ref().unwrap_or(record).clone();
-            Some((
-                shard,
-                Replayed::new(number, shard, checkpoint, &saved, record)?,
-            ))
-        };
-        Ok(logs.into_iter().filter_map(replay).collect())
+        let (record, mut replicas, mut unusable) = (
+            self.record.as_ref().unwrap_or(record),
+            Vec::new(),
+            Vec::new(),
+        );
+        for (log, saved) in logs {
+            let LogId::Shard(shard) = log else { continue };
+            let folder = self.folder_of(shard);
+            let checkpoint = checkpoint_files::peek(&folder).filter(is_readable_checkpoint);
+            let begins_late = saved.entries.first().is_some_and(|it| it.index > 1);
+            if checkpoint.is_none() && (can_read(&folder.join(CHECKPOINT))? || begins_late) {
+                unusable.push(log);
+            }
+            let replica = Replayed::new(number, shard, checkpoint, &saved, record.clone());
+            replicas.extend(replica.map(|it| (shard, it)));
+        }
+        let damaged = self.damage(unusable)?;
+        Ok(Contents { replicas, damaged })
     }
 
     fn folder_of(&self, shard: ShardId) -> PathBuf {

@@ -15,7 +15,7 @@ use server::{Backup, Checkpoint, restore::Salvage};
 use wire::ShardId;
 use xxhash_rust::xxh3::xxh3_64;
 
-pub use self::disks::{StoppedDisk, refill};
+pub use self::disks::{Contents, StoppedDisk, refill};
 use crate::{
     DataDir, Failure,
     archive::{copies, vouchers},

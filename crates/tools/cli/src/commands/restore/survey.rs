@@ -104,7 +104,7 @@ impl<'a> Survey<'a> {
              and for the others give --trust-removed-disks",
             text::servers(&Vec::from_iter(suspect))
         );
-        let mut replicas = replay(&disks, &record)?;
+        let mut replicas = replay(args, &disks, &record)?;
         let shards = BTreeSet::from_iter(found.keys().chain(replicas.keys()).copied());
         let inputs = shards.into_iter().map(|id| {
             let backup = found.get(&id).map(|it| it.0.clone());
@@ -211,6 +211,7 @@ fn open_disks(args: &Restore) -> anyhow::Result<Vec<StoppedDisk>> {
 }
 
 fn replay(
+    args: &Restore,
     disks: &[StoppedDisk],
     record: &GroupRecord,
 ) -> anyhow::Result<BTreeMap<ShardId, Vec<restore::Replayed>>> {
@@ -226,7 +227,20 @@ fn replay(
             read().with_context(|| format!("cannot read {path}; mend it, or leave it out"))
         },
     )?;
-    for (shard, replica) in replayed.into_values().flatten() {
+    let damaged = Vec::from_iter(
+        replayed
+            .values()
+            .flat_map(|it| &it.damaged)
+            .map(|it| it.display()),
+    );
+    if !damaged.is_empty() {
+        args.consent.ask(&format!(
+            "These files are damaged or missing: {}. Any reports, revocations or erasures that only their disks have would \
+             be lost, so give sound copies or more disks if you can.",
+            text::list(damaged)
+        ))?;
+    }
+    for (shard, replica) in replayed.into_values().flat_map(|it| it.replicas) {
         replicas.entry(shard).or_default().push(replica);
     }
     Ok(replicas)
