@@ -23,7 +23,7 @@ const MAX_INTERVAL: Duration = Duration::from_secs(3600);
 /// A new leader has more urgent work, and so may many others on its server.
 const FIRST_AFTER: Duration = Duration::from_secs(2);
 /// After each backup comes a rest of nine times what it took, within these. So a fleet's registration, which asks
-/// for one backup after another, costs little.
+/// for one backup after another, costs little. An operator who waits for a confirmation cuts that to once what it took.
 const MIN_REST: Duration = Duration::from_millis(500);
 const MAX_REST: Duration = Duration::from_secs(10);
 /// The disk drops a job while it has another for the same shard, as it may from an earlier term.
@@ -39,6 +39,7 @@ pub(super) struct Backups {
     /// How many [`BackUp`](super::state::Command::BackUp) commands have been applied.
     requests: u64,
     not_before: Duration,
+    not_before_if_awaited: Duration,
     /// Why the last attempt failed.
     pub obstacle: Option<String>,
 }
@@ -63,12 +64,17 @@ impl Backups {
             last_tried: None,
             requests: 0,
             not_before: now + FIRST_AFTER,
+            not_before_if_awaited: now + FIRST_AFTER,
             obstacle: None,
         }
     }
 
     pub fn on_requested(&mut self) {
         self.requests += 1;
+    }
+
+    pub fn on_awaited(&mut self) {
+        self.not_before = self.not_before.min(self.not_before_if_awaited);
     }
 
     /// The date of the latest backup that this leader has made.
@@ -197,7 +203,8 @@ impl Backups {
         let Some(taken) = self.under_way.take_if(|it| it.rank == rank) else {
             return;
         };
-        self.not_before = now + ((now - taken.began) * 9).clamp(MIN_REST, MAX_REST);
+        let rest_until = |times| now + ((now - taken.began) * times).clamp(MIN_REST, MAX_REST);
+        (self.not_before, self.not_before_if_awaited) = (rest_until(9), rest_until(1));
         self.obstacle = outcome.err();
         if self.obstacle.is_none() {
             self.last = Some(taken);

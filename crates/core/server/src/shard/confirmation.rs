@@ -35,6 +35,9 @@ impl Shard {
             leader.back_up_for(session);
         }
         if let Some(delay) = self.backup_delay(session, is_blocked, cx) {
+            if matches!(delay, BackupDelay::UnderWay(_)) {
+                self.backups.on_awaited();
+            }
             let refusal = Reply::Answer(Err(Refusal::NotBackedUp(delay)));
             rpc.reply(self.log(), requester, id, refusal);
         } else if let Some((leader, view)) = self.as_leader(replica, cx) {
