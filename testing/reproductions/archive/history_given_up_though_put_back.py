@@ -22,9 +22,13 @@ assert all(group.report(van, lines) for van, lines in sent.items())
 group.await_archived()
 
 backup = {name: store.objects.pop(name) for name in store.names("/shard-0/")}
+# One that has been merged into a wider one waits to be deleted, and no shard lists it.
+flushes = {name: [int(it) for it in name.split("/")[-1].split("-")[:2]] for name in backup}
+is_within = lambda a, b: a != b and b[0] <= a[0] and a[1] <= b[1]
+listed = {name for name, own in flushes.items() if not any(is_within(own, it) for it in flushes.values())}
 # The default age. Any change of settings brings a sweep, which stands in for the one that comes every six hours.
 group.must("archive", "set", store.url, "--after", "1day")
-until(lambda: len(group.status()["archive"]["damaged"]) == len(backup), 60, "status to name the objects")
+until(lambda: set(group.status()["archive"]["damaged"]) == listed, 60, "status to name the objects")
 time.sleep(12)
 group.show("missing")
 
