@@ -22,6 +22,7 @@ use crate::{
     Answer, Found, HistoryRead, QueryKind, ReadMessage, ReadReply, Refusal, Report, VehiclePage,
     context::Context,
     encoding,
+    load::Load,
     messages::{Message, Onward, Origin, Part, PeerResponse, Reply, ResponseBody},
 };
 
@@ -173,11 +174,13 @@ impl Pages {
     }
 
     /// Sends all that there is credit for. Call it at the end of every turn.
-    ///
-    /// Returns how many of those bytes were of flows that are backed up, and so may be filling a link. A reader that keeps
-    /// up fills none, and must not be an excuse for a slow server.
-    pub(super) fn send(&mut self, cx: &Context, mut send: impl FnMut(ServerId, Message)) -> usize {
-        let (now, mut total) = (cx.now, 0);
+    pub(super) fn send(
+        &mut self,
+        cx: &Context,
+        load: &mut Load,
+        mut send: impl FnMut(ServerId, Message),
+    ) {
+        let now = cx.now;
         self.may_split = cx.directory().group_version() >= GroupVersion::V2;
         self.arriving
             .retain(|_, (.., at)| now < *at + HistoryRead::MAX_TIME_LEFT);
@@ -186,7 +189,10 @@ impl Pages {
             let is_backed_up =
                 (flow.waiting.front()).is_some_and(|it| it.has_waited(BACKED_UP_AFTER, now));
             let sent = self.send_for(&mut flow, cx, &mut |message| send(to, message));
-            total += sent * usize::from(is_backed_up);
+            match is_backed_up {
+                true => load.bulk_bytes += sent as u64,
+                false => load.page_bytes += sent as u64,
+            }
             let oldest = flow.unreceipted.front().map(|it| it.at);
             // Its reader has given up, and whatever answers at that address next may be on another path.
             if oldest.is_some_and(|at| now >= at + HistoryRead::MAX_TIME_LEFT) {
@@ -197,7 +203,6 @@ impl Pages {
             }
             self.flows.insert(to, flow);
         }
-        total
     }
 
     fn send_for(&mut self, flow: &mut Flow, cx: &Context, send: &mut impl FnMut(Message)) -> usize {

@@ -41,7 +41,7 @@ pub(super) struct Ejection {
     out: Option<Out>,
     /// When it last came back, and the wait that it had been given.
     returned: Option<(Duration, Duration)>,
-    /// What it sends while it is in service and on time, apart from bulk.
+    /// What it sends while it is in service and on time, apart from bulk and pages.
     bytes: Rate,
     /// All that it had sent by the last tick, with that tick's padding.
     padded_to: u64,
@@ -109,7 +109,7 @@ impl Ejection {
         let total = counters.frame_bytes_sent
             + FRAME_OVERHEAD_BYTES * counters.frames_sent
             + ACK_BYTES * counters.acks;
-        let needed = total.saturating_sub(load.bulk_bytes);
+        let needed = total.saturating_sub(load.bulk_bytes + load.page_bytes);
         match self.out.is_some() || is_lagging {
             true => self.bytes.skip(needed, cx.now),
             false => self.bytes.update(needed, cx.now),
