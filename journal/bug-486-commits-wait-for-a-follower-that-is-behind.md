@@ -25,7 +25,7 @@ Our first version made the link's credit afresh each time that a follower was aw
 
 | | Before | After |
 |---|---|---|
-| Simulated, with no loss: the worst second's p99 | 4.8 s | 2.2 s |
+| Simulated, with no loss: the worst second's p99 | 4.8 s | 3.1 s |
 | The workload: how long acks stopped | 12 s | 7 to 11 s, in five runs of versions on the way |
 
 In the one of those runs whose links we read, the busiest leader's was full for the whole stop. It had about 28 MB to send, to both followers. The follower that is not needed has since been made to give way.
