@@ -55,3 +55,21 @@ up to four servers were still being ejected. We suspect bursts such as the direc
 - `wan-rebuild.toml` kept the busiest link full, and from 5 s after the crash had three seconds of 505 to 548 ms. That was one run, on a crowded machine.
 - With `buffer_ms = 5`, `wan-backlog.toml` lost most of its acks before any backlog came. A batch's entries leave together, and overflow so short a buffer.
 - A follower's credit rests by its leader's own clock, and not the shared one.
+
+## On a quiet machine
+
+Release builds of `470dfff1` and `e00b69b8` ran alternately, three times each, on a 32-core VM with a tmpfs, and with the later one's lab and vehicles. These are all the runs. A wait is other vehicles' worst second, in ms.
+
+| | `470dfff1` | `e00b69b8` |
+|---|---|---|
+| `outages`, only its last fault, twice in 36 s: wait | 1,729; 1,663; 1,696 | 1,671; 1,638; 1,671 |
+| `gray`, only its freezes: wait | 631; 627; 475 | 500; 479; 455 |
+| `all-disks-slow`: wait; lowest acks a second | Not run again | 4,948 and 0, each time |
+| `wan-backlog`: wait | Not run again | 241; 231; 228 |
+| Cleared in, s | | 75.1; 71.5; 72.3 |
+| `surge`, only its backlogs, in 36 s: wait | Not run again | 279; 189; 225 |
+| Cleared in, s | | 14.3; 10.6; 9.9 |
+| Peak memory of a server, MiB | | 773; 787; 816 |
+
+All of those passed their checks. The new servers' `outages` and `gray` shared the machine with three more drills, and the old ones' did not. `surge` ran alone, and its router dropped 32,000 to 55,000 datagrams of bulk.
+The commits differ in much besides this work, such as packed reports and the cost of a turn. **`backlog-on-finite-links` gave no figures:** our limit of 170 s stopped all three runs after their audit.

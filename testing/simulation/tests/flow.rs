@@ -243,20 +243,22 @@ fn reports_that_waited_for_a_quorum_are_saved_as_soon_as_there_is_one() {
 /// Its entries would leave the candidate behind its voters, and the shard with no leader for a whole timeout.
 #[test]
 fn a_leader_that_resumes_amid_the_election_of_its_successor_does_not_spoil_it() {
-    for ms in (300..450).step_by(10) {
+    for seed in 0..15 {
         let shape = Shape {
-            periods_ms: &[200],
+            periods_ms: &[100],
             delay_a_site: Duration::from_millis(4),
-            ..Shape::calm(SITES.into(), 1, 100)
+            log_file_bytes: 4 << 20,
+            ..Shape::calm(SITES.into(), 1, 25)
         };
-        let mut world = reporting_as(12, shape);
-        let began = world.now();
-        world.inflict(Fault::Pause(ServerId(1)));
-        world.run_for(Duration::from_millis(ms));
-        world.inflict(Fault::Resume(ServerId(1)));
-        world.run_for(seconds(2));
+        let mut world = reporting_as(seed, shape);
+        world.run_for(Duration::from_millis(7 * seed));
+        let (began, leader) = (world.now(), ServerId(seed as u16 % SITES + 1));
+        world.inflict(Fault::Pause(leader));
+        world.run_for(Duration::from_millis(400));
+        world.inflict(Fault::Resume(leader));
+        world.run_for(seconds(3));
 
         let waits = world.p99_by_second(began);
-        assert!(worst(&waits) <= seconds(1) * 3 / 4, "{ms}: {waits:?}");
+        assert!(worst(&waits) <= seconds(1) * 3 / 4, "{seed}: {waits:?}");
     }
 }
