@@ -37,3 +37,34 @@ Handling directories is still about half of that simulation's time while shards 
   and at 480 servers it is 48 kB. It is what would give out first in a much larger group. Differences were reasoned about and not built.
 - Shards report their finished moves one by one, so a dead site makes 7 to 14 versions where two would do.
 - The first control leader commits a version that differs from the founding file only in its number, and everyone copies it.
+
+## At 5,000 shards
+
+The first point above no longer holds for links. Three things grew with the whole group, and each now has its own remedy.
+
+| Cost | Remedy | What lost |
+|---|---|---|
+| Each version went whole to every server | The asker lists its last four directories, and gets the new one compressed against one of those | A list of changed shards needs code for every field, and a digest to show that it is exact. Hashes of 128 groups of shards need no history, but a dead site touches most groups |
+| The control leader planned on its loop | With over 128 logs a plan is a job. It is followed only for logs that have not changed since, and not at all if the members have | To demand an unchanged layout would starve it while moves settle |
+| Each backup held the layout | From 16 kB it is stored by hash, in two copies, which about 16 backups a round read back | Deleting unused ones races with a backup that is on its way, so none is deleted |
+
+```sh
+cargo run --release -p wrenfield-simulation --example large 125 5000
+```
+
+One seed, of a development build on a busy machine. The 1,000 founding shards were split in two rounds of 1,000, each taking 8.25 simulated seconds and 8 versions. The directory then had 353 kB.
+
+| | Median server receives, kB a second | Control leader sends |
+|---|---|---|
+| The second round of splits | 48 | 2,921 |
+| Idle | 27.5 | 148 |
+| Adding a server: 2 versions, which all had in 1.25 s | 26.6 | 2,726 |
+
+So a change is lost in a server's usual traffic. One whole copy would have added 280 kB a second, by arithmetic; we did not run it without patches. The control leader's figure is mostly its own log, whose entries are still whole.
+A plan with nothing to move took 16 ms, and the copy of the layout that the loop makes for it took 5 ms.
+
+**That run was stopped there,** to free the machine, so a dead site's replacement and the round of backups were not shown at this size. Tests cover the first at 132 servers, and the second at 10.
+By arithmetic, a round of backups writes 0.7 MB of layout in place of 1.7 GB.
+
+It also showed that each repeat of an operator's `split` made the control leader weigh every shard again, which was all of a profile's samples. A repeat now does nothing.
+Every server still decodes, checks, copies and saves each version whole, which is most of the simulation's time while shards split.
