@@ -60,3 +60,12 @@ The bridge saved 200,000 messages for 5,000 vehicles in 12.6 s, of which publish
 A bridge for 500,000 vehicles would therefore need minutes to start. It has one batch under way at a time. Neither was improved.
 
 Nothing was run on separate machines, and the simulation has no gateway.
+
+## Bugs 622 to 624
+
+A check with real Mosquitto found three faults. The cases are in `testing/reproductions/gateways`.
+
+- **622: SIGTERM repeated messages,** 75 of 5,750 in ten stops. The bridge closed its socket once its goodbye was written. With unread messages that is a reset, so the broker dropped the acknowledgements before it. It now reads until the broker closes.
+- **623: two topics shared a queue.** The default client id had only the gateway's name, so each bridge got the other's messages, and set them aside for a false reason. The id now has a hash of the topic, and the reason is true if one id is given to both.
+- **624: a new message was called saved,** because a tracker had saved the same bytes at that number while the vehicle was away from the gateway. Until a gateway has written since it was given a vehicle, such a part is now a `conflict`.
+  The price is a repeat if a part's answer is lost, and the vehicle is given to that gateway again before the retry.

@@ -10,8 +10,12 @@ use bytes::Bytes;
 pub use self::{rejects::Rejects, saver::Saver};
 
 pub struct Message {
-    /// `None` if the topic has no valid name where one should be.
-    pub vehicle: Option<Name>,
+    /// Or why the topic gives none.
+    pub vehicle: Result<Name, &'static str>,
     pub topic: String,
     pub payload: Bytes,
+}
+
+impl Message {
+    const NO_SUCH_VEHICLE: &str = "no vehicle has that name";
 }

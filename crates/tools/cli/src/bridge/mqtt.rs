@@ -20,6 +20,7 @@ use rumqttc::{
     Client, ConnectReturnCode, ConnectionError, Event, MqttOptions, Outgoing, Packet, Publish, QoS,
     SubscribeReasonCode,
 };
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::{Message, Saver};
 use crate::signals::LOOK_FOR_SIGNALS_EVERY;
@@ -54,12 +55,21 @@ impl Topic {
         Ok(Self { filter, name_at })
     }
 
+    /// Each filter has its own, since a broker gives a client the messages of all that it has ever subscribed to.
+    pub fn client_id(&self, gateway: &str) -> String {
+        format!(
+            "wrenfield-{gateway}-{:08x}",
+            xxh3_64(self.filter.as_bytes()) as u32
+        )
+    }
+
     fn message(&self, publish: &Publish) -> Message {
-        // A session keeps the subscriptions of earlier runs, whose names may be at another level.
-        let name = (publish.topic.split('/').nth(self.name_at))
-            .filter(|_| rumqttc::matches(&publish.topic, &self.filter));
+        let name = publish.topic.split('/').nth(self.name_at);
         Message {
-            vehicle: name.and_then(|it| it.parse().ok()),
+            vehicle: match rumqttc::matches(&publish.topic, &self.filter) {
+                true => (name.and_then(|it| it.parse().ok())).ok_or(Message::NO_SUCH_VEHICLE),
+                false => Err("it is for another --topic that has had this --client-id"),
+            },
             topic: publish.topic.clone(),
             payload: publish.payload.clone(),
         }
@@ -94,7 +104,7 @@ pub fn run(
             last_client = Some(client);
         }
     }
-    // The listener ends once this has followed the acknowledgements out.
+    // The listener ends once the broker has read this, and so the acknowledgements before it.
     if last_client.is_some_and(|it| it.disconnect().is_ok()) {
         while deliveries.recv_timeout(STOP_TIMEOUT).is_ok() {}
     }
@@ -120,7 +130,7 @@ fn next_batch(deliveries: &Receiver<Delivery>) -> Option<Vec<Delivery>> {
 /// A wrong address or password is an error, but once it has subscribed it waits out any outage.
 fn listen(options: &MqttOptions, filter: &str, out: &SyncSender<Delivery>) -> anyhow::Result<()> {
     let say = |line: &str| drop(writeln!(io::stderr(), "{line}"));
-    let (mut has_subscribed, mut is_connected) = (false, false);
+    let (mut has_subscribed, mut is_connected, mut has_said_goodbye) = (false, false, false);
     loop {
         let (client, mut connection) = Client::new(options.clone(), MAX_WAITING);
         client.subscribe(filter, QoS::AtLeastOnce)?;
@@ -148,7 +158,10 @@ fn listen(options: &MqttOptions, filter: &str, out: &SyncSender<Delivery>) -> an
                     (has_subscribed, is_connected) = (true, true);
                     say(&format!("subscribed to {filter}"));
                 }
-                Ok(Event::Outgoing(Outgoing::Disconnect)) => return Ok(()),
+                // To close a socket that has unread messages resets it, and the broker then drops the acknowledgements
+                // that it has yet to read. So the broker is left to close it.
+                Ok(Event::Outgoing(Outgoing::Disconnect)) => has_said_goodbye = true,
+                Err(_) if has_said_goodbye => return Ok(()),
                 Ok(_) => {}
                 Err(ConnectionError::ConnectionRefused(why))
                     if why != ConnectReturnCode::ServiceUnavailable =>

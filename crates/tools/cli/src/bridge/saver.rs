@@ -49,13 +49,14 @@ impl Saver {
         self.look_up(messages)?;
         let mut unsaved = BTreeMap::<_, VecDeque<_>>::new();
         for message in messages {
-            let session = (message.vehicle.as_ref()).and_then(|it| self.sessions.get(it));
+            let known = |name| self.sessions.get(name).ok_or(&Message::NO_SUCH_VEHICLE);
+            let session = message.vehicle.as_ref().and_then(known);
             match session {
-                None => self.rejects.add(message, "no vehicle has that name"),
+                Err(why) => self.rejects.add(message, why),
                 _ if !(1..=MAX_REPORT_BYTES).contains(&message.payload.len()) => {
                     self.rejects.add(message, "a report is 1 to 1,024 bytes")
                 }
-                Some(&session) => unsaved.entry(session).or_default().push_back(message),
+                Ok(&session) => unsaved.entry(session).or_default().push_back(message),
             }
         }
         while !unsaved.is_empty() {
@@ -134,7 +135,7 @@ impl Saver {
     }
 
     fn look_up(&mut self, messages: &[Message]) -> anyhow::Result<()> {
-        let names = messages.iter().filter_map(|it| it.vehicle.as_ref());
+        let names = messages.iter().filter_map(|it| it.vehicle.as_ref().ok());
         let mut new = Vec::from_iter(names.filter(|it| !self.sessions.contains_key(*it)));
         new.sort_unstable();
         new.dedup();

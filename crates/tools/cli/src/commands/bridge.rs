@@ -50,7 +50,7 @@ struct Mqtt {
     /// Where to keep the messages that the group will never take, as lines of {at_ms, topic, why, payload (base64)}
     #[arg(long, value_name = "FILE")]
     rejects: PathBuf,
-    /// The name under which the broker keeps messages while the bridge is away [default: wrenfield-GATEWAY]
+    /// The name under which the broker keeps messages while the bridge is away [default: one for each gateway and --topic]
     #[arg(long, value_name = "ID", value_parser = clap::builder::NonEmptyStringValueParser::new())]
     client_id: Option<String>,
     /// Log in to the broker as this user
@@ -96,7 +96,7 @@ impl Mqtt {
             "the link to {broker} would not be encrypted; run the bridge on the broker's machine, or give --allow-plaintext"
         );
         let (host, port) = broker.rsplit_once(':').expect("it has been resolved");
-        let id = (self.client_id.clone()).unwrap_or_else(|| format!("wrenfield-{gateway}"));
+        let id = (self.client_id.clone()).unwrap_or_else(|| self.topic.client_id(gateway));
         let mut options = MqttOptions::new(id, host, port.parse()?);
         if let Some((username, file)) = self.username.as_ref().zip(self.password_file.as_ref()) {
             let text = fs::read(file).with_context(|| format!("cannot read {}", file.display()))?;

@@ -69,6 +69,11 @@ impl Leader {
             return PartOutcome::Revoked;
         } else if writer < last_writer {
             return PartOutcome::Fenced(last_writer);
+        } else if last_writer == 0
+            && unsaved(part, session.position).is_ok_and(|new| new.len() < part.reports.len())
+        {
+            // No gateway has written since it was given the vehicle, so those reports may be a tracker's that only look alike.
+            return PartOutcome::Conflict(session.position);
         } else if writer > last_writer {
             let (generation, supports) = (session.generation.get().successor(writer), 0);
             session.open(generation, supports);
