@@ -9,4 +9,4 @@ Such a step is also what mending a start with fast clocks looks like, and there 
 
 Bug 330 narrowed the steps that count to those into this stretch. Now none counts: [a lost span never shrinks](lost-spans.md). A start with fast clocks costs refusals, which `query --skip-lost` gets past.
 
-The tests are `no_step_of_the_clocks_shortens_a_span_once_every_replica_knows_that_rule` and `restore_shares_a_slow_clock_with_its_store.py set-back`. [A later check](../testing/audit/promises.md#at-7e549f72) showed the short answer with real processes, in two runs of two.
+The tests are `no_step_of_the_clocks_shortens_a_span_once_every_replica_knows_that_rule` and `restore_shares_a_slow_clock_with_its_store.py set-back`. [A later check](checks-of-the-promises.md#at-7e549f72) showed the short answer with real processes, in two runs of two.
