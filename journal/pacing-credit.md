@@ -49,6 +49,8 @@ Its first bound on the time was by the links, and seed 21 missed it. Syncs there
 It also asked that every server be back in the routes within 90 s, on those links. Seeds 41 and 46 were not, so **it no longer asks that.** With no reader and no backlog, on links of about 220 kB/s that were a quarter used,
 up to four servers were still being ejected. We suspect bursts such as the directory's, which changes every 2 s in both seeds, but did not trace them. It is the open part of [bug 107](bug-107-three-overloads-outlast-their-causes.md).
 
+Nor is `healthy` held to its promise of acks during a flood. In seed 311 a backlog was refused for 8 s, beginning 0.8 s before a look, and `status` takes 3 s to tell of refusals.
+
 ## What is left
 
 - Uploads to the archive keep a fixed rate, and so does the cap on copies.
@@ -73,3 +75,4 @@ Release builds of `470dfff1` and `e00b69b8` ran alternately, three times each, o
 
 All of those passed their checks. The new servers' `outages` and `gray` shared the machine with three more drills, and the old ones' did not. `surge` ran alone, and its router dropped 32,000 to 55,000 datagrams of bulk.
 The commits differ in much besides this work, such as packed reports and the cost of a turn. **`backlog-on-finite-links` gave no figures:** our limit of 170 s stopped all three runs after their audit.
+One run of the dev profile on a crowded machine passed, with a wait of 379 ms, and cleared in 101 s against an aim of 100.

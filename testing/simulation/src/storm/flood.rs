@@ -50,6 +50,8 @@ pub(super) fn run(world: &mut World, rng: &mut ChaCha8Rng, tally: &mut Tally) {
     };
     let (calm_wait, began) = (longest_since(world, calm_from), world.now());
 
+    // A backlog may begin to be refused just after a look, and `status` tells of that only 3 s later.
+    world.verdicts.stop_looking();
     for &site in sent.keys() {
         world.inflict(Fault::NarrowSite(site, Some(bytes_per_s as u32)));
     }
