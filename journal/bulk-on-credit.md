@@ -45,7 +45,7 @@ Both runs with backlogs still failed their final audit, whose reads timed out: [
 
 ## Against the previous release
 
-The servers of `470dfff1` and `370827d1` ran alternately, three times each, by [this method](../docs/performance.md#narrow-links-loss-and-slow-disks). These are all the runs, in order.
+The servers of `470dfff1` and `370827d1` ran alternately, three times each, by [this method](earlier-figures.md#narrow-links-loss-and-slow-disks). These are all the runs, in order.
 `370827d1` lacks the later fixes to trimmed retries (`2b3ffa0b`, `33279a13`, `f6dd5b33`), which may change `all-disks-slow`.
 
 A wait is the worst second's p99 of vehicles with no backlog, in ms. A fault's row covers the reports that fell due from its start until the next fault's, so a long wait may have met the next fault too.

@@ -41,7 +41,7 @@ The fixes since 7bb62ac changed these. Each older one is refused by name.
 
 ## Changed
 
-- The fixes below [cost 23% more CPU a report](../docs/performance.md#what-the-fixes-for-correctness-cost) in `fleet.toml`, and 3 bytes a report on the link. The p99 is unchanged.
+- The fixes below [cost 23% more CPU a report](earlier-figures.md#what-the-fixes-for-correctness-cost) in `fleet.toml`, and 3 bytes a report on the link. The p99 is unchanged.
   [Under faults and overload](what-the-fixes-cost-under-faults.md), in one run each, they cost 5 to 11% more CPU, and worst seconds were up to 17% longer.
 - A server that missed a `restore --in-place` stops with an error, and must be started on an empty data directory, unless its disk is a copy that was made file by file. It used to stop shards.
   `restore` waits up to 10 s for servers that do not answer, and names them. Frames name their sender's history, which takes 1 byte, or up to 11 after a restore.

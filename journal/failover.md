@@ -57,7 +57,7 @@ busier during the first six, so the gain is likely but not proved.
 
 ## Result
 
-Every aim was met: 137, 379 and 469 ms, and 1.26 s, for the four cases above, in the worst of [three runs](../docs/performance.md#outages). In a group of 80 on a busy machine, the median idle
+Every aim was met: 137, 379 and 469 ms, and 1.26 s, for the four cases above, in the worst of [three runs](earlier-figures.md#outages). In a group of 80 on a busy machine, the median idle
 server took 0.77% of a core at `64c07db`, against 0.61% at `e0146a7`, and the busiest 1.2% against 1.0%. That is one run of each, and it includes other changes.
 
 ## What is left

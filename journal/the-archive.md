@@ -82,4 +82,4 @@ A fifth of the simulation's storms have an archive, which goes down, refuses a s
 after their sender has died, and orphans are deleted with no grace. We planted three bugs. Ignoring the checksum and deleting uploads that
 were not yet committed were caught at once. Ignoring a pause was not, because the simulated copy of a store took no time. It now takes 10 s, and that bug is caught too.
 
-The figures are in [performance.md](../docs/performance.md#with-an-archive).
+The figures are in [performance.md](earlier-figures.md#with-an-archive).

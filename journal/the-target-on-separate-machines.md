@@ -5,3 +5,85 @@
 One 32-core machine carries a third of the target in calm, and is full in its backlog, so it cannot say whether a server or the machine is the limit.
 Do 30 servers of four cores each carry `workloads/target.toml`, with real delays between them? If not, what gives way first: in calm, in the backlog, and when a neighbour's vehicles arrive?
 And does today's code still work as 480 servers?
+
+## The method
+
+Each row below is one run, of a release build, on rented virtual machines. Each server of `target` and `third` had a machine of six or eight cores, and was held to four. Each driver had eight.
+
+- **The machines were not ours alone.** Their hosts took half a core from the typical one, and two or three cores from a few, for minutes on end.
+- **The network ran in software,** on the same cores, with packets of up to 60,000 bytes. Its device drops packets when it is overloaded, and has no queue to show that first.
+- **Delays** were 8 to 36 ms between the target's sites, and 8 ms within six of them too. Drivers had none to any site, beyond the workload's 40 ms radio.
+- **A loss of power** killed the process without closing its connections, and emptied its runtime directory. Unsynced writes survived it.
+- **No machine had room for the whole record,** which is 50 GB. So its lanes were dealt into as many samples as there were drivers, and each sample was judged with every disk. Every vehicle was judged, but
+  two acks were compared for their nonces only if they were in one sample. A second's p99 is the median of the samples'.
+- All but the first run were built with frame pointers and without link-time optimisation.
+
+## `target.toml`
+
+| | Aim | `d9fcd7c4`, six cores | `0fdf40de`, eight cores |
+|---|---|---|---|
+| Reports acknowledged | All | All 618 million | All 618 million |
+| Checks | Hold | Six of 20 slices failed: see below | All 12 held in every sample |
+| A calm second's p99, in the quietest 20 s; the first 40 s | 150 ms | Mostly 110 to 135 ms; up to 8 s in three slices | 129 ms; 178 ms, and 842 at worst |
+| The backlog: cleared in | 90 s | 63 to 176 s, by slice | 101 s. 91% of it had gone after 50 s |
+| Others' worst second meanwhile | 500 ms | 8.8 s in the worst slice | 1.05 s, and over 500 ms for 31 s |
+| The reboots; the flap and the rekey | 1 s; 500 ms | 0.7 s; 0.3 s | 709 ms; 376 ms |
+| A disk is lost and rebuilt | 3 s, and then 1 s | 19 s | 1.4 s. Then up to 3.8 s, half a minute later |
+| Two sites go dark | 3 s, and then 1 s | 67 s in the worst slice | 12.8 s, and over 1 s for 27 of the 35 s after their return |
+| Queries: failed; p99 | 0.5%; 200 ms | 38%; 0.9 s | 2.2%; 680 ms |
+| A server's memory | 4 GiB | 2.7 GiB | 2.5 GiB |
+| CPU a report, with its share of the queries | | | 27 µs |
+
+The first run was judged by driver, so its figures are of the worst neighbourhood, and overstate the gain. Three of its slices failed their audit, since a leader that was rebuilding its disk did not answer and the client did not ask again.
+Three were told that a range of nonces had been granted twice. The judge says that of any long gap in a server's counts, and a slice has such gaps whenever its vehicles visit a server twice. No nonce repeated in any slice.
+We could not confirm that reading, since the records were gone before we had a way to judge across slices.
+
+## What the first run showed
+
+- **Queries were refused in calm,** on servers with two idle cores. Their limit watched how long the loop waited for a core. [It is gone](reads-on-credit.md).
+- **One slow disk began a minute's cascade.** A lead moved, its new holder stalled, the kernel dropped 200,000 datagrams, and their retries swamped the next. We blamed the building of a table of 750,000 sessions, which [is gone too](parked-vehicles.md), but did not trace it.
+- **Stripes took over a quarter of a swamped loop,** nearly all of it in `getsockopt`, since each piece read every stripe's window. Each is now read once a turn. In `third` that call then took 4% of the loop, though stripes' writes still took 16%.
+  On a lightly loaded machine, three retransmissions in five were needless, so those no longer count as losses. That was not timed alone.
+- **The neighbours of dark sites led two shards each, and received for both.** So a server whose input stays late now hands its leads to voters that are not busy.
+
+We tried handing a lead back as soon as its server was no longer busy. It is no longer busy just because it has given the lead up, so it now declines for a minute, doubled at each relapse.
+**The gain of handing over is not measured.** The simulation charges nothing for leading, and in the later runs the network filled before any loop did.
+
+## `third.toml`
+
+At `fe55defb`, with both of those changes. Every check that had evidence held, with disks surveyed, for 121 million reports.
+
+| | Aim | 470dfff1, on four-core machines | Now, on eight-core machines |
+|---|---|---|---|
+| A calm second's p99 | | 106 to 358 ms | 87 to 188 ms |
+| The backlog: cleared in; others' worst second | 90 s; 500 ms | 60 s; 22 s | 45 s; 1.4 s |
+| Two sites go dark | 1 s | 27 s | 18 s |
+| CPU a report | | 24 µs | 14 µs |
+
+**In the dark, the loops were only 50 to 75% busy, and the network was full.** The neighbour's two servers each sealed 165,000 acks a second, and 60,000 of those were for reports that they had already acknowledged within about 100 ms.
+So about 38% of acks were being lost, and the retries kept it so. In the second run of the target, the swamped machines' devices counted 12,000 to 40,000 dropped packets a second.
+That is this network's limit, and a real one has more room. But vehicles that backed off under such loss would have ended it, and they do not.
+
+We had guessed that the loop was the limit, and meant to move the peers' sockets off it. Its profile does not call for that yet.
+
+## `regions/480.toml`
+
+At `a103809b`, with 16 servers on each of 30 six-core machines, 8 to 70 ms apart. Its losses of power were `kill -9`. All 12 checks held in every sample, for 120 million reports, at 78 µs each and 665 MiB at most.
+
+| Seconds | What happened | The median second's p99, and the worst |
+|---|---|---|
+| 0 to 60 | Calm | 778 ms; 2.6 s |
+| 60 to 110 | The flap and the spray | 1.7 s; 4.1 s |
+| 130 to 170 | The partition, the rekey and two losses of power | 1.1 s; 2.9 s |
+| 172 to 240 | Calm | 118 ms; 521 ms |
+| 240 to 270 | A site dies | 136 ms; 1.3 s |
+| 270 to 300 | It stays dead | 5.3 s; 9.7 s |
+
+One machine lost over half of its cores to its host throughout, and its servers left and rejoined the routes 25 times in the flap. It may explain the first 170 s. We have no explanation of the last 30.
+
+## What is left
+
+- Vehicles do not back off when acks are lost in bulk, and bulk takes loss for room when the slowest link has no queue.
+- A server that its host starves counts as busy, and so stays in the routes.
+- `third.toml` has not been run where the network has room, so a server has not been shown to receive three times its load.
+- No group has been soaked for an hour.

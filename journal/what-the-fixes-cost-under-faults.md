@@ -41,5 +41,5 @@ The later one was stopped too, but had written its result.
 - CPU a report rose by 5% in the hotspot, and by 11% in both `outages.toml` and `gray.toml`. In those two, a report also takes 3 more bytes on the link.
 - Most faults' worst seconds rose, by up to 17% or 127 ms, and queries' p99 in `outages.toml` rose by 21%. Those worst seconds still meet their aims.
   The later commit waited longer for the host's cores in both workloads (16 s against 7, and 46 against 1), which may be part of this and of the CPU.
-- In the surge, other vehicles' worst second was 3.6 s, against an aim of 1 s. Older commits had [2.3 and 2.9 s](../docs/performance.md#load-and-overload) on other hosts, so we cannot say
+- In the surge, other vehicles' worst second was 3.6 s, against an aim of 1 s. Older commits had [2.3 and 2.9 s](earlier-figures.md#load-and-overload) on other hosts, so we cannot say
   that the fixes caused it. The driver itself was 0.9 s behind at its p99. Peak memory still misses its aim of 1 GiB, by 9 MiB.

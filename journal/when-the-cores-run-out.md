@@ -128,7 +128,7 @@ Touching memory at the start would move that cost, but an idle server must stay 
 
 ## Acks against offered load
 
-[The plot](../docs/performance.md#acks-against-offered-load) is the first of three sweeps with two cores for the servers, each on its own VM. Capacity is the first step at which the p99 passed 250 ms.
+[The plot](earlier-figures.md#acks-against-offered-load) is the first of three sweeps with two cores for the servers, each on its own VM. Capacity is the first step at which the p99 passed 250 ms.
 
 | Cores for five servers | Capacity | Offered at the last step | Acks a second then | The best step's | The worst second of any step above capacity |
 |---|---|---|---|---|---|
