@@ -60,7 +60,15 @@ Each run had 30 s of faults in its first spell, and `--patience 4`, so nothing e
 The judge of 0fdf40de failed the first three, on one rule: it took every report that a restore kept to be from before the copy, though the archive now gives later ones. Its author had already dropped that rule, in 7abace91.
 That is right, and stricter, since those reports are now held to their real acks. The same three records were judged again, and not run again. The judge rejected every doctored record.
 
-The recorder was not run again after the fixes that followed 0fdf40de.
+Seed 60107, with `--restore disks`, the usual patience and a retention of 10 s for part of the run, held too.
+
+### After the last fixes
+
+These ran on a development build of 62573dd4, and all held:
+
+- The recorder with seed 60108 (`--restore disks --also harry`) and seed 60109 (`--also links aimed blackouts`), in 41,000 acks that saved reports. Neither had an upgrade.
+- Random restores with seeds 40 and 41.
+- The scripts of bugs 600 and 601.
 
 ## The tests that were changed
 
@@ -77,6 +85,7 @@ This is a reading of the changes since d9fcd7c4. Only one test was run with its 
 | `answers_to_a_burst` | **No** | A cold leader has 300 ms and not 200. That is a real cost of credit |
 | `followers_that_are_full_of_flushes_...` | For its bug, by its author's planting, but **no** otherwise | A round has no limit, where it had 4 s. Nobody found which change slowed it |
 | The storms' flood no longer waits for the group to be whole | **No** | That servers return to the routes after a flood, even once the links are wide again. The flood is new, and this is bug 107 |
+| Nor does the flood judge `status` | **No** | That `healthy` is true during a flood. In seed 311 it was said while a backlog was being refused, which `status` tells of 3 s late |
 | `leadership_stays_put_when_all_five_stall_alike` waits 1 s after a mend | Yes. The disk was never mended in effect | |
 | `silent_sessions_make_a_shard_flush_...` | Yes. The old limits run on version 1, and version 2 has its own | |
 | The simulation's `find_in_archive` | Yes. A damaged object is judged by the part that its name fingerprints, and otherwise as before | |
