@@ -53,9 +53,62 @@ any other processor does as before. That is our own SHA-256, of no secret, and a
 - **That the build's settings would help.** Fat LTO with one unit of code generation gave 16.5 µs against 16.5 and 16.1 at 50,000 reports/s, and 43 against 47 in `share.toml`. Those are single runs
   on a busy machine, and show nothing, so the settings stay. Profile-guided optimisation was not tried.
 
-## What is left
+## What was left
 
 The profile's largest items are now the kernel's zeroing of fresh memory (1.9 µs, though so short a run is still growing), waking (1.2), copies on the loop (0.5), a flush's merge (0.5) and
 the allocator (0.3). The log's thread takes 1.7, even on a tmpfs. Pings and probes are still answered at once, which wakes idle servers.
 
 Not measured: `triple.toml`, CPU without segmentation offload, and bytes between sites. Far followers are not fed lazily.
+
+## A second attempt
+
+**A server's real share now costs about half of what it did. `fleet.toml` stands where it stood,** at 0.81 times against 0.82. Flow control, commands, packed reports and reports' times of making
+were all added between the two timings, and we did not time what they cost.
+
+| The median and the range of three runs | `470dfff1` | `cba40fb2` | Aim | |
+|---|---|---|---|---|
+| `fleet.toml`: CPU a report, µs | 17.6, from 16.1 to 21.1 | 14.3, from 13.3 to 14.5 | half | **Missed:** 0.81 times |
+| Its p99, ms | 36, from 33 to 72 | 39, from 36 to 41 | no worse | **Missed** by the median |
+| Its bytes written for each byte of payload | 10.96 | 10.08 | 9.3 | **Missed** |
+| `share.toml`: CPU a report, µs | 60.9, from 60.2 to 63.6 | 32.5, from 31.2 to 32.8 | 0.4 times | **Missed:** 0.53 times |
+| Its median wait, ms | 52, from 51 to 52 | 50 each time | | |
+| Its p99, ms | 81, from 79 to 83 | 83, from 83 to 84 | no worse | **Missed** |
+| Its frames a report | 0.61 | 0.10 | | |
+| Its bytes written for each byte of payload | 16.9 | 11.7 | | |
+| `idle.toml`: % of a core | 1.06, from 1.04 to 1.08 | 0.69, from 0.66 to 0.70 | half | **Missed:** 0.65 times |
+
+Release builds ran alternately on a 32-core AMD EPYC VM, with one shared disk, and with the lab of `cba40fb2`. Every run passed its checks.
+`fleet.toml` was cut to 25 s and an audit of 0.01, `share.toml` to 15 s, and `idle.toml` to 22 s.
+
+```text
+target/release/wrenfield-lab drill fleet.toml --out o --drop-record    # for the old servers, add --previous OLD/wrenfield
+```
+
+Two more ran once each, for `cba40fb2` alone, while the VM's host was short of cores at times.
+
+- With `segmentation_offload = false`, and `perf` attached, `fleet.toml` cost 20.8 µs a report, with a p99 of 62 ms. `470dfff1` has no such setting.
+- `triple.toml`, cut to 15 s on a tmpfs, lost nothing, but had **a p99 of 10 s, against an aim of 60 ms**. The driver itself was 2.8 s behind, so the machine had run out of cores.
+  An earlier release gave 99 to 241 ms on other hosts, and this run cannot say whether the servers have got worse.
+
+We began with a profile of `d9fcd7c4`: five servers at 100,000 reports a second, on a disk, and an Intel processor. It had 14.0 µs a report: reading and opening datagrams 2.1, admitting them 0.7,
+judging 1.0, sealing and sending 0.75, TLS and TCP 1.4, the log 1.3, and flushes 2.7. Copies, in some twenty places, were 1.4 of the whole. No other function had more than 0.85.
+
+| Change | What it could save, from that profile | Measured alone |
+|---|---|---|
+| [Longer batches, with fewer timers](batches-without-timers.md) | Events, which are three quarters of `share.toml` | About 4.5 µs in `share.toml`. No gain showed at `fleet.toml`'s rate |
+| A flush merges sorted slices, and uses no heap | 0.4 µs | No |
+| Freed memory is kept for a minute | 0.1 µs. On a server with 830,000 sessions, zeroing for flushes was 8.5% of its CPU | No |
+| Integers are encoded with no `memcpy`, and batches' buffers are sized once | 0.4 µs | No |
+| Pending packets are prefetched, and chained apart from their slots | 0.15 µs, and 6.7% of a swamped server's loop | No |
+
+So **none of the last four is shown to gain anything.** Our attempts to time them met a machine that was overloaded.
+
+| Wrong guess, or not built | Why |
+|---|---|
+| That zeroing fresh memory cost 1.9 µs | That was on a tmpfs. On a disk it was under 0.2 |
+| That 16.7 ms would pay at `fleet.toml`'s rate | Frames fell only from 0.041 to 0.037 a report, and the p99 rose. 12.5 ms may be the better trade, and was not timed with the new rules |
+| Receive with GRO behind a router | It might save 0.7 µs, but the router pads datagrams to one size only on loopback. So only a benchmark would gain |
+| Our own AES-GCM-SIV, several packets at once | It might save 0.5 µs, but would be our own code for secrets |
+| A profile-guided build, and fat LTO | Their builds ran out of time, so neither was measured. [The patch](what-a-report-costs.patch) has a script, which has never been seen to finish |
+
+Bytes between sites were not worked on, and nor were the commands that users call.
