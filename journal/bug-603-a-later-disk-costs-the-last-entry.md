@@ -1,14 +1,17 @@
 # Bug 603: a later disk costs the last entry of older snapshots
 
-Status: open. Found by [the check of restores from disks](the-check-of-restores-from-disks.md), with seed 11 of its random restores.
+Status: fixed. Found by [the check of restores from disks](the-check-of-restores-from-disks.md), with seed 11 of its random restores.
 
-Snapshots of all five running servers have a shard's last report, which was acknowledged. The group runs on, compacts, and has a blackout. A restore from the snapshots alone keeps that report.
-A restore from the snapshots and one later disk often loses it. The command says that the disks lack some reports, and reads that need them are refused, so no answer is wrong. It cost at most the last batch of each shard.
+Snapshots of all five running servers have a shard's last report, which was acknowledged. The group runs on, compacts, and has a blackout.
+A restore from the snapshots and one later disk often lost that report. The command said that the disks lacked some reports, and reads that needed them were refused, so no answer was wrong. It cost at most the last batch of each shard.
 
-The cause was read from the code, and not traced. `end_of_agreement`, in `server/src/restore/sources.rs`, takes a snapshot's entry only if it can show that the base has it.
-A server saves its commit index lazily, the base has a later term, and the base's log no longer has the entry, so nothing shows that. A later backup as the base should do the same.
+A later backup in the store did the same, with no later disk at all.
 
-One rule may do: an entry is committed if three different voters' disks have it, and each has that entry's term as its own. It changes what a restore keeps, so it needs the simulation first, which does not yet restore from disks.
-Until then, an operator who is told that the disks lack reports can rehearse without the later disk, and compare.
+`end_of_agreement`, in `server/src/restore/sources.rs`, takes a snapshot's entry only if it can show that the base has it.
+A server saves its commit index lazily, the base has a later term, and the base's log no longer has the entry, so nothing showed that.
 
-The case is `later_disk_costs_the_last_entry.py`. It does not show in every run, so it tries up to eight groups.
+An entry now also counts as committed if three different voters' disks have it, and none of them has heard of a later term. Any later leader needed the vote of one of those three, and so has the entry.
+A disk counts only if its own directory has the shard at rest, since a move changes who the voters are. So a shard that was moving, or of which fewer than three disks are given, can still lose its last batch, and the command says so.
+The simulation does not restore from disks, so this rule rests on that argument and on the case below. Nobody else has tried to break it.
+
+The case is `later_disk_costs_the_last_entry.py`. It now takes its snapshots as soon as the last reports are acknowledged. That failed three runs of three before the fix, and none of twelve after it.

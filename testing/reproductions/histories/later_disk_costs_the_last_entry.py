@@ -1,11 +1,12 @@
-"""Bug 603. Snapshots are taken of all five running servers, a second after each shard's last report was acknowledged. The group
+"""Bug 603. Snapshots are taken of all five running servers, as soon as the last report is acknowledged. The group
 runs on, compacts, has a blackout and is lost. The snapshots are restored together with the one later disk that is left, which
 must cost no report.
 
-control: that disk is left out."""
+control: that disk is left out, so the later source is the store's backup."""
 
 import sys
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 from erasure_rig import query, secrets, send
 from group import verdict
@@ -18,8 +19,11 @@ def lose_and_restore():
     for site, van in enumerate(vans, 1):
         group.enroll(van, f"s{site}")
     time.sleep(3)
-    copied = {van: send(group, van, secrets(5)) + send(group, van, secrets(1)) for van in vans}
-    time.sleep(1)
+    copied = {van: send(group, van, secrets(5)) for van in vans}
+    # All at once, so that no later entry is likely to save any shard's commit index.
+    with ThreadPoolExecutor(len(vans)) as pool:
+        for van, last in zip(vans, pool.map(lambda van: send(group, van, secrets(1)), vans), strict=True):
+            copied[van] += last
     group.take_snapshots_while_running()
     for van in vans:
         send(group, van, secrets(5))
@@ -35,6 +39,5 @@ def lose_and_restore():
     return short
 
 
-# It does not show in every run.
-short = next(filter(None, (lose_and_restore() for _ in range(1 if "control" in sys.argv else 8))), [])
+short = lose_and_restore()
 verdict(short, f"the vans that lack a report which every snapshot has are {short}")

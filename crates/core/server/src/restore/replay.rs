@@ -3,7 +3,7 @@
 use std::{ops::Range, sync::Arc};
 
 use bytes::Bytes;
-use directory::{LogPosition, ManifestChange, Milestone, Segment};
+use directory::{LogId, LogPosition, ManifestChange, Milestone, Segment, ServerId};
 use keys::GroupTime;
 use replication::SavedLog;
 use wire::ShardId;
@@ -34,6 +34,8 @@ pub struct Replayed {
     pub(super) commit: u64,
     /// Of its last entry, even if that is one of Raft's own.
     pub(super) last_term: u64,
+    /// Its server, and the latest term that it has heard of, if it is one of five voters that are not moving.
+    pub(super) voter: Option<(ServerId, u64)>,
 }
 
 /// An entry that a leader drafted, as it was applied.
@@ -47,7 +49,7 @@ pub(super) struct Drafted {
 impl Replayed {
     /// `None` if the replica has nothing, or is of a child that has yet to open.
     pub fn new(
-        disk: usize,
+        (disk, server): (usize, ServerId),
         shard: ShardId,
         checkpoint: Option<Checkpoint>,
         log: &SavedLog,
@@ -90,6 +92,8 @@ impl Replayed {
             entries.push(Drafted { at, time, bytes });
         }
         segments.extend(local_segments(&state));
+        let placement = group.layout.placement(LogId::Shard(shard));
+        let votes = placement.is_some_and(|it| !it.is_moving() && it.target.contains(&server));
         let is_placed = group.layout.shards.contains_key(&shard);
         (is_placed && state.stage != Stage::Importing && state.time > GroupTime(0)).then(|| Self {
             checkpoint: Checkpoint {
@@ -99,6 +103,7 @@ impl Replayed {
             },
             ended_nothing_after,
             commit: log.hard_state.commit,
+            voter: votes.then_some((server, log.hard_state.term)),
             disk,
             group,
             state,

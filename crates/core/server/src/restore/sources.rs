@@ -10,7 +10,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use directory::{Cut, Segment, Stretch};
+use directory::{Cut, Milestone, REPLICAS, Segment, Stretch};
 use keys::GroupTime;
 use wire::{SessionId, ShardId};
 
@@ -195,7 +195,7 @@ fn end_of_agreement(
         time < limit
             && (at.term == base.rank.position.term && at.index <= base.rank.position.index
                 || ends_an_era(time)
-                || (replicas.iter()).any(|it| at.index <= it.commit && it.logs(at, time))
+                || is_committed(at, time, replicas)
                 || chosen.is_some_and(|it| it.logs(at, time)))
     };
     let end = replica.entries.iter().rfind(is_in_the_base).map(|last| {
@@ -209,6 +209,15 @@ fn end_of_agreement(
         }
     });
     end.unwrap_or_default().max(replica.logged_from).min(limit)
+}
+
+/// Servers save their commit index lazily, so a snapshot may not say so of its last entries. But no later leader can
+/// lack an entry that most voters had before they heard of a later term.
+fn is_committed(at: Milestone, time: GroupTime, replicas: &[Replayed]) -> bool {
+    let holders = || replicas.iter().filter(|it| it.logs(at, time));
+    let in_its_term = holders().filter_map(|it| it.voter.filter(|(_, term)| *term == at.term));
+    holders().any(|it| at.index <= it.commit)
+        || BTreeSet::from_iter(in_its_term).len() > REPLICAS / 2
 }
 
 fn holdings_of(replica: &Replayed, end: GroupTime) -> impl Iterator<Item = Holding> {

@@ -131,7 +131,13 @@ impl StoppedDisk {
             if checkpoint.is_none() && (can_read(&folder.join(CHECKPOINT))? || begins_late) {
                 unusable.push(log);
             }
-            let replica = Replayed::new(number, shard, checkpoint, &saved, record.clone());
+            let replica = Replayed::new(
+                (number, self.server),
+                shard,
+                checkpoint,
+                &saved,
+                record.clone(),
+            );
             replicas.extend(replica.map(|it| (shard, it)));
         }
         let damaged = self.damage(unusable)?;
