@@ -66,6 +66,21 @@ That is this network's limit, and a real one has more room. But vehicles that ba
 
 We had guessed that the loop was the limit, and meant to move the peers' sockets off it. Its profile does not call for that yet.
 
+### Where the network has room
+
+On one quiet 32-core machine, over loopback and on a tmpfs, sites 1 and 2 were killed for 20 s under the same 332,000 reports a second, from a quarter as many vehicles. `dc8c91a2` ran alternately with a build that never hands over a lead.
+These are all six runs, and each passed. A figure is the worst second's p99, in ms.
+
+| | Never handing over | `dc8c91a2` |
+|---|---|---|
+| The kill, until routes move | 1,524; 1,524; 1,524 | 1,548; 1,532; 1,532 |
+| The next 3 s | 438; 322; 334 | 451; 342; 416 |
+| The rest of the outage | 129; 118; 117 | 119; 117; 117 |
+| The sites' return | 340; 322; 311 | 317; 285; 307 |
+
+A report took 2.01 datagrams. The neighbour's servers used about 0.65 of a core each, and kept their leads, so this does not show what handing over gains either.
+They were not held to four cores, and a kill closes connections where a dark site does not. Routes that take 10 s, and vehicles that reach another site with every packet, were not tried.
+
 ## `regions/480.toml`
 
 At `a103809b`, with 16 servers on each of 30 six-core machines, 8 to 70 ms apart. Its losses of power were `kill -9`. All 12 checks held in every sample, for 120 million reports, at 78 µs each and 665 MiB at most.
@@ -85,5 +100,4 @@ One machine lost over half of its cores to its host throughout, and its servers 
 
 - Vehicles do not back off when acks are lost in bulk, and bulk takes loss for room when the slowest link has no queue.
 - A server that its host starves counts as busy, and so stays in the routes.
-- `third.toml` has not been run where the network has room, so a server has not been shown to receive three times its load.
 - No group has been soaked for an hour.
