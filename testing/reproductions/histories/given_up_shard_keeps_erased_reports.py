@@ -1,7 +1,8 @@
 """A shard loses all five replicas while the store has an object with reports that its backup does not count. It is
 given up, and a van is then erased with --now. Neither the feed nor the store may keep that van's reports.
 
-With no argument the servers die between an upload and the next backup. With `no-backup` the shard has none.
+With no argument the store is left as if the servers had died between an upload and the next backup.
+With `no-backup` the shard has none.
 With `control` the backup has caught up."""
 
 import base64
@@ -10,6 +11,8 @@ import json
 import os
 import sys
 import time
+from contextlib import suppress
+from pathlib import Path
 
 from erasure_rig import erase_now, files_with, query, secrets, send, told, until
 from group import verdict
@@ -20,27 +23,22 @@ group.enroll("van", "s1")
 objects = lambda: set(glob.glob(f"{group.lake}/group-*/shard-0/*.parquet"))
 sent = send(group, "van", secrets(5))
 group.await_archived()
+backups = lambda: glob.glob(f"{group.lake}/group-*/backups/0/*")
+earlier = {}
 if "no-backup" not in sys.argv:
-    for _ in range(8):
-        seen = group.backups()[0]
-        until(lambda seen=seen: group.backups()[0] - seen, 30, "a backup")
-        seen, before = group.backups()[0], objects()
-        late = send(group, "van", secrets(20))
-        sent, deadline = sent + late, time.monotonic() + 30
-        while time.monotonic() < deadline and not (objects() - before and files_with(late[-1:], group.lake)):
-            time.sleep(0.002)
-        if "control" in sys.argv:
-            group.await_archived()
-            break
-        if group.backups()[0] <= seen:
-            break
-        group.await_archived()
-    else:
-        sys.exit("set-up failed: a backup always came before the upload")
+    while not earlier:
+        with suppress(FileNotFoundError):  # It was replaced meanwhile.
+            earlier = {path: Path(path).read_bytes() for path in backups()}
+    before, late = objects(), send(group, "van", secrets(20))
+    sent += late
+    until(lambda: objects() - before and files_with(late[-1:], group.lake), 60, "an upload")
+    group.await_archived()
 group.power_off(*range(1, 6))
-if "no-backup" in sys.argv:
-    for path in glob.glob(f"{group.lake}/group-*/backups/0/*"):
+if "control" not in sys.argv:
+    for path in backups():
         os.remove(path)
+    for path, content in earlier.items():
+        Path(path).write_bytes(content)
 group.must("unsafe-recover", *range(1, 6), "--yes", timeout=200)
 time.sleep(20)
 
