@@ -96,6 +96,11 @@ At `a103809b`, with 16 servers on each of 30 six-core machines, 8 to 70 ms apart
 
 One machine lost over half of its cores to its host throughout, and its servers left and rejoined the routes 25 times in the flap. It may explain the first 170 s. We have no explanation of the last 30.
 
+## With the network out of the way
+
+**The question.** When two sites went dark, the software network filled before any server did. What do four-core servers do with three times their load when it really reaches them, when routes take 10 s,
+and while some vehicles reach another site with every packet? One machine has too few cores for ten such servers and their drivers.
+
 ## What is left
 
 - Vehicles do not back off when acks are lost in bulk, and bulk takes loss for room when the slowest link has no queue.

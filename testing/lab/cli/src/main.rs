@@ -7,7 +7,7 @@ mod inspect;
 mod product;
 mod workloads;
 
-use std::{path::PathBuf, process::ExitCode, time::Duration};
+use std::{net::SocketAddr, path::PathBuf, process::ExitCode, time::Duration};
 
 use authority::Paths;
 use clap::Parser;
@@ -36,6 +36,11 @@ struct Arguments {
 enum Command {
     Drill(workloads::Drill),
     Load(workloads::Load),
+    /// Unbundle what `load --trunk` sends to the server on this machine. It listens on the next UDP port
+    Trunk {
+        /// Where that server hears vehicles. It must list 127.0.0.1 as a router
+        server: SocketAddr,
+    },
     Inspect(inspect::Inspect),
     Check(workloads::Check),
     Age(age::Age),
@@ -50,6 +55,10 @@ fn main() -> ExitCode {
     let outcome = match command {
         Command::Drill(command) => command.run(),
         Command::Load(command) => command.run(&Paths::new(dir)),
+        Command::Trunk { server } => {
+            let Err(error) = drill::run_far_end(server);
+            Err(anyhow::Error::new(error).context(format!("the trunk for {server} failed")))
+        }
         Command::Inspect(command) => command.run().map(succeeded),
         Command::Check(command) => command.run(),
         Command::Age(command) => command.run().map(succeeded),

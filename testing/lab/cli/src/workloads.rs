@@ -49,6 +49,11 @@ pub struct Load {
     /// The workload's time 0, the same for every slice [default: when the vehicles are ready]
     #[arg(long, value_name = "UNIX_SECONDS", value_parser = seconds)]
     start_at: Option<Duration>,
+    /// Bundle the vehicles' datagrams, for a `wrenfield-lab trunk` beside each server
+    // It keeps a network that runs in software from filling before the servers do. Off by default, since it needs
+    // jumbo frames and a process on each server's machine. See journal/the-target-on-separate-machines.md.
+    #[arg(long)]
+    trunk: bool,
 }
 
 /// Judge the records of one run against every promise
@@ -106,6 +111,7 @@ impl Load {
                 .start_at
                 .map(|since_1970| SystemTime::UNIX_EPOCH + since_1970),
             record: self.out,
+            is_trunked: self.trunk,
         };
         load.run()?;
         println!(

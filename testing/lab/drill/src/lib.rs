@@ -35,7 +35,7 @@ mod wan;
 use std::sync::{Mutex, MutexGuard};
 
 pub use age::Age;
-pub use elsewhere::{Load, record_disk};
+pub use elsewhere::{Load, record_disk, run_far_end};
 pub use host::{Dials, Syncs};
 pub use network::serve_standard_input as relay;
 pub use run::{CANNOT_RUN, Drill};

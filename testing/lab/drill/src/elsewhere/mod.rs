@@ -4,6 +4,7 @@
 //! are left to whoever has the machines, who also reads each disk afterwards with [`record_disk`].
 
 mod meter;
+mod trunk;
 
 use std::{
     collections::BTreeMap,
@@ -21,6 +22,7 @@ use wire::{Position, SessionId};
 use workload::{Action, ServerName, Timeline, Workload};
 
 use self::meter::Meter;
+pub use self::trunk::run_far_end;
 use crate::{
     driver::{Stopwatch, fit_router, with_progress},
     events::{Clock, Operator, befalls_servers},
@@ -37,6 +39,8 @@ pub struct Load {
     /// The workload's time 0, which all the slices of a run must share. `None`: as soon as it can be.
     pub start_at: Option<SystemTime>,
     pub record: PathBuf,
+    /// Whether vehicles reach each server by way of [`run_far_end`] on its machine.
+    pub is_trunked: bool,
 }
 
 impl Load {
@@ -44,7 +48,13 @@ impl Load {
     pub fn run(&self) -> anyhow::Result<()> {
         crate::host::raise_file_limit()?;
         let authority = Authority::open(&self.group)?;
-        let servers = self.find_servers(&authority)?;
+        let mut servers = self.find_servers(&authority)?;
+        if self.is_trunked {
+            let addresses = Vec::from_iter(servers.iter().map(|server| server.vehicles));
+            for (server, stand_in) in servers.iter_mut().zip(trunk::start_near_end(&addresses)?) {
+                server.vehicles = stand_in;
+            }
+        }
         for event in self
             .workload
             .events
