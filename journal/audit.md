@@ -65,7 +65,7 @@ up to ae6c807, had kept every promise; another stalled because a race in the aud
 Eight one-core virtual machines in four sites ran cb1ffb2, and a ninth the clients. Packets were at most 1,500 bytes, and took 8 to 12 ms each
 way; 0.2% were lost and 1% reordered. Each of the storms' 40 losses of power took an unsynced file with it. Each run was made once, and kept every promise.
 
-| | [Storm](../testing/audit/timelines/storm.txt), each datagram to any server | The same, through the router | [Write-off](../testing/audit/timelines/write-off.txt) |
+| | [Storm](../testing/audit/timelines/storm.txt), each datagram to any server | The same, through the router | Write-off |
 |---|---|---|---|
 | Period, and size of a cut | 45 s, 256 KiB | An hour, 32 MiB | 45 s, 256 KiB |
 | Other load | | 25,000 vehicles, 5,000 reports/s | |

@@ -31,7 +31,20 @@ The addresses are in `anycast.toml`, since the previous release refuses a `serve
 
 ## Measured
 
-[The guide](../docs/anycast.md#when-routes-move) has the table. The worst of 90 faults was 1.49 s, with a load average above 130 on 32 cores. The audit found all 82,451 reports accepted once.
+These are the times from a fault until no route leads there from the carrier, in either family. They are from ten rounds of `testing/anycast/check --time 10` with BIRD 2.0.12 and a development build,
+on one crowded machine of 32 cores. A real carrier adds its own time to converge.
+
+| Fault | Median | Worst |
+|---|---|---|
+| A process is killed | 0.33 s | 0.41 s |
+| A process is stopped with SIGTERM | 0.30 s | 0.36 s |
+| A process is paused | 1.37 s | 1.49 s |
+| A machine dies behind a switch | 0.92 s | 0.98 s |
+| A server is cut off from its peers | 0.76 s | 0.83 s |
+| A site is cut off from the others | 0.90 s | 1.24 s |
+| All of a site's processes are killed | 0.34 s | 0.68 s |
+
+The worst of 90 faults was 1.49 s, with a load average above 130 on 32 cores. The audit found all 82,451 reports accepted once.
 
 The first measurement gave a dead machine 1.03 s at the median, but 12.7 s once in five. It timed until routes led to *all* the other servers, and the server that had been paused in the step before may be out.
 The second timed only until none led to the fault, and still waited for the rest. Its logs showed that server judged slow in CPU after 4 of its 10 pauses, and out of the routes for 13 to 47 s.

@@ -3,7 +3,7 @@
 **Problem.** Cost follows turns times peers written to ([turn length](turn-length.md)). A longer turn is cheaper, but a report waits for about four of
 them, because each server's turns fall at their own moments.
 
-**Choice.** The whole group keeps one beat, by group time ([`beat.rs`](../crates/core/server/src/beat.rs)). Receivers forward on it, leaders propose 5 ms after
+**Choice.** The whole group keeps one beat, by group time (`beat.rs`). Receivers forward on it, leaders propose 5 ms after
 it, and every later step happens at once. A report waits once, and a follower syncs all its leaders' entries together. The beat adapts: 50 ms, then
 25 from 200 reports/s, and 12.5 from 8,000. The fixed turn, without a beat, is in commit `ba2ef4b`.
 
@@ -46,7 +46,7 @@ half a microsecond. The last row's p99 is from its first two seconds, before the
 took 53 s to clear its backlog, and syncs still took up to 4.9 s. With a steady pace (`e7a06d6`) it took 44.8 s, but syncs reached 15.6 s. Neither is near the aim of 20 s.
 
 **Merges give way.** Runs of 25 s hid the next problem. At full length the p99 held at 33 ms until merges began, at 39 s, and then syncs stalled for up to
-410 ms: the p99 was 237 ms and the worst second 522. So merges now rest for 5 s after any sync of 25 ms ([`strain.rs`](../crates/runtime/storage/src/strain.rs), `b618698`).
+410 ms: the p99 was 237 ms and the worst second 522. So merges now rest for 5 s after any sync of 25 ms (`strain.rs`, `b618698`).
 **That did not cure it.** Three runs gave 88, 248 and 432 ms, with worst seconds of 237, 586 and 680. Our guess is that a slow sync comes too late as a
 warning, when 15 servers begin merging on one disk together. It may have helped the surge, whose one run since cleared its backlog in 20.7 s.
 
