@@ -7,5 +7,5 @@ A server of the later build beside four of the earlier saved no report, while `s
 
 Each of those versions has risen by one, as have those of log entries and shards' states for bug 252, so the builds refuse each other by name. The changelog now has one table of formats.
 
-Four tests with `an_earlier_layout` in their names check that each of the five versions of ed48bce2 is refused, and failed with those versions put back. They would not notice a new change of layout under one version.
+Four tests with `an_unknown_version` in their names check that each of the five versions of ed48bce2 is refused, and failed with those versions put back. They would not notice a new change of layout under one version.
 By hand, a server of the later build refused to start in the earlier one's group, and named the format.

@@ -13,6 +13,7 @@ mod gateway;
 mod latencies;
 pub mod mail;
 mod name;
+mod namesake;
 mod query;
 mod raft;
 mod request;
@@ -33,7 +34,8 @@ pub use feed::{
 };
 pub use gateway::{GatewayBatch, GatewayPart, PartOutcome};
 pub use latencies::{Histogram, Latencies};
-pub use name::{BadName, Name, Names, Namesake};
+pub use name::{BadName, Name, Names};
+pub use namesake::Namesake;
 pub use query::{Query, QueryKind, Start};
 pub use raft::{FollowerStatus, Incarnation, InitialVoters, RaftStatus};
 pub use request::{

@@ -13,12 +13,9 @@ use core::ops::Range;
 use arrayvec::ArrayVec;
 
 use crate::{
-    Clock, Extras, ExtrasBuf, Kind, MIN_PATH_BYTES, Malformed, Position, Prefix, Reply, Secret,
-    Tag, Unreadable, datagram::SHORT_ACK, reader::Reader,
+    ACK_BYTES, Clock, Extras, ExtrasBuf, Kind, MIN_PATH_BYTES, Malformed, Position, Prefix, Reply,
+    Secret, Tag, Unreadable, kind::SHORT_ACK, reader::Reader,
 };
-
-/// The length of nearly every ack.
-pub const ACK_BYTES: usize = SHORT_HEADER_BYTES + Tag::BYTES;
 
 /// The length of an ack that spells out a position. No other is longer than a packet with a report.
 pub const LONG_ACK_BYTES: usize = LONG_HEADER_BYTES + 1 + Position::BYTES + 1 + Tag::BYTES;
@@ -27,6 +24,7 @@ pub const LONG_ACK_BYTES: usize = LONG_HEADER_BYTES + 1 + Position::BYTES + 1 + 
 pub const MIN_PACKET_BYTES: usize = LONG_HEADER_BYTES + 1 + Clock::BYTES + Tag::BYTES;
 
 const SHORT_HEADER_BYTES: usize = 1 + AckNonce::BYTES;
+const _: () = assert!(ACK_BYTES == SHORT_HEADER_BYTES + Tag::BYTES);
 const LONG_HEADER_BYTES: usize = 1 + 2 + AckNonce::BYTES;
 const PACKET_NUMBER_MASK: u8 = !SHORT_ACK;
 /// How an outcome is read that was defined after the firmware shipped.

@@ -13,13 +13,12 @@ use core::fmt;
 use zeroize::Zeroizing;
 
 use crate::{
-    Buffer, BusyReason, Cookie, Credentials, Grant, Issuer, KeyId, Kind, MIN_PATH_BYTES, Malformed,
-    Outcome, PrivateKey, PublicKey, Reply, RootPublic, Secret, SessionId, SignedHandshakeKey, Tag,
-    Unreadable, VehicleCertificate, noise, reader::Reader,
+    Buffer, BusyReason, Cookie, Credentials, Grant, HELLO_BYTES, Issuer, KeyId, Kind,
+    MIN_PATH_BYTES, Malformed, Outcome, PrivateKey, PublicKey, Reply, RootPublic, Secret,
+    SessionId, SignedHandshakeKey, Tag, Unreadable, VehicleCertificate, noise, reader::Reader,
 };
 
-/// Longer than any reply to it, so a forged source address amplifies nothing.
-pub const HELLO_BYTES: usize = 1 + KeyId::BYTES + 16 + MESSAGE_1_BYTES;
+const _: () = assert!(HELLO_BYTES == 1 + KeyId::BYTES + 16 + MESSAGE_1_BYTES);
 const _: () = assert!(HELLO_BYTES <= MIN_PATH_BYTES);
 
 const CLAIM_BYTES: usize = 8 + 4 + 64;

@@ -68,9 +68,8 @@ mod tests {
         );
     }
 
-    /// Bug 253. The directory has changed since ed48bce2, which wrote this format.
     #[test]
-    fn an_earlier_layout_is_refused_by_name() {
+    fn an_unknown_version_is_refused_by_name() {
         let file = tempfile::NamedTempFile::new().unwrap();
         fs::write(&file, r#"{"format": 21}"#).unwrap();
         let error = read_founding_file(file.path()).unwrap_err().to_string();

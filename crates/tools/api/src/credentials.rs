@@ -198,3 +198,35 @@ fn read_certificates(file: PathBuf) -> Result<Vec<CertificateDer<'static>>, Cred
     })
     .map_err(|problem| CredentialsError::new(file, problem))
 }
+
+impl Revoked {
+    /// What a credentials directory's [`REVOKED_FILE`] lists.
+    pub fn load(dir: &Path) -> Result<Self, CredentialsError> {
+        let file = dir.join(REVOKED_FILE);
+        let text = match fs::read_to_string(&file) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(Self::default()),
+            read => read.map_err(|problem| CredentialsError::new(file.clone(), problem))?,
+        };
+        let entry = |line: &str| {
+            let mut words = line.splitn(3, ' ');
+            let identity = Identity::from_dns_name(words.next()?)?;
+            let ended = match (words.next(), words.next()) {
+                (None, _) => Ended::All,
+                (Some("except"), Some(key)) => {
+                    Ended::Except(wire::RootPublic(hex::FromHex::from_hex(key).ok()?))
+                }
+                (Some("before"), Some(serial)) => Ended::Before(serial.parse().ok()?),
+                _ => return None,
+            };
+            Some((identity, ended))
+        };
+        let invalid = |line| {
+            CredentialsError::new(file.clone(), format!("`{line}` is not NAME.ROLE.wrenfield"))
+        };
+        let lines = text.lines().map(str::trim).filter(|line| !line.is_empty());
+        lines
+            .map(|line| entry(line).ok_or_else(|| invalid(line)))
+            .collect::<Result<_, _>>()
+            .map(Self)
+    }
+}

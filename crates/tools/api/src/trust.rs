@@ -1,11 +1,11 @@
 //! Who a certificate says its holder is, and whether they are still trusted.
 
-use std::{collections::BTreeMap, fmt, fs, io, path::Path};
+use std::{collections::BTreeMap, fmt};
 
 use directory::{Credential, CredentialList, Identity, VerifyingKey};
 use rustls::pki_types::CertificateDer;
 
-use crate::{CredentialsError, Scope, credentials::REVOKED_FILE};
+use crate::Scope;
 
 /// All of an Ed25519 public key's encoding but the key (RFC 8410, section 4).
 const ED25519_PREFIX: &[u8] = b"\x30\x2a\x30\x05\x06\x03\x2b\x65\x70\x03\x21\x00";
@@ -119,36 +119,6 @@ pub enum Ended {
 pub struct Revoked(pub BTreeMap<Identity, Ended>);
 
 impl Revoked {
-    /// What a credentials directory's [`REVOKED_FILE`] lists.
-    pub fn load(dir: &Path) -> Result<Self, CredentialsError> {
-        let file = dir.join(REVOKED_FILE);
-        let text = match fs::read_to_string(&file) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(Self::default()),
-            read => read.map_err(|problem| CredentialsError::new(file.clone(), problem))?,
-        };
-        let entry = |line: &str| {
-            let mut words = line.splitn(3, ' ');
-            let identity = Identity::from_dns_name(words.next()?)?;
-            let ended = match (words.next(), words.next()) {
-                (None, _) => Ended::All,
-                (Some("except"), Some(key)) => {
-                    Ended::Except(wire::RootPublic(hex::FromHex::from_hex(key).ok()?))
-                }
-                (Some("before"), Some(serial)) => Ended::Before(serial.parse().ok()?),
-                _ => return None,
-            };
-            Some((identity, ended))
-        };
-        let invalid = |line| {
-            CredentialsError::new(file.clone(), format!("`{line}` is not NAME.ROLE.wrenfield"))
-        };
-        let lines = text.lines().map(str::trim).filter(|line| !line.is_empty());
-        lines
-            .map(|line| entry(line).ok_or_else(|| invalid(line)))
-            .collect::<Result<_, _>>()
-            .map(Self)
-    }
-
     /// Whether the holder's certificate has ended, or one through which it was issued.
     pub fn refuses(&self, holder: &Holder) -> bool {
         let has_ended = self
@@ -184,7 +154,7 @@ impl From<&CredentialList> for Revoked {
     }
 }
 
-/// The text of a [`REVOKED_FILE`].
+/// The text of a [`REVOKED_FILE`](crate::credentials::REVOKED_FILE).
 impl fmt::Display for Revoked {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         self.0.iter().try_for_each(|(identity, ended)| match ended {

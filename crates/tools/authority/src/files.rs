@@ -4,9 +4,8 @@
 //! then forgotten in a power cut would be given to someone else.
 
 use std::{
-    fs::{self, File, Permissions},
+    fs::{self, File},
     io::{self, Write},
-    os::unix::fs::PermissionsExt,
     path::Path,
 };
 
@@ -14,14 +13,14 @@ use api::{Ended, Identity, Revoked, credentials::REVOKED_FILE};
 use serde::{Serialize, de::DeserializeOwned};
 use zeroize::Zeroizing;
 
-use crate::Error;
+use crate::{AtomicFile, Error};
 
 pub(crate) fn write_public(path: &Path, contents: &str) -> Result<(), Error> {
-    replace(path, contents, 0o644).map_err(Error::io("write", path))
+    replace(path, contents, 0o644)
 }
 
 pub(crate) fn write_secret(path: &Path, contents: &str) -> Result<(), Error> {
-    replace(path, contents, 0o600).map_err(Error::io("write", path))
+    replace(path, contents, 0o600)
 }
 
 pub(crate) fn write_secret_json(path: &Path, value: &impl Serialize) -> Result<(), Error> {
@@ -29,18 +28,12 @@ pub(crate) fn write_secret_json(path: &Path, value: &impl Serialize) -> Result<(
     write_secret(path, &Zeroizing::new(json + "\n"))
 }
 
-fn replace(path: &Path, contents: &str, mode: u32) -> io::Result<()> {
-    // An operator may give a bare name.
-    let folder = path.parent().filter(|it| *it != Path::new(""));
-    let folder = folder.unwrap_or(Path::new("."));
-    fs::create_dir_all(folder)?;
-    let mut draft = tempfile::Builder::new()
-        .permissions(Permissions::from_mode(mode))
-        .tempfile_in(folder)?;
-    draft.write_all(contents.as_bytes())?;
-    draft.as_file().sync_all()?;
-    draft.persist(path)?;
-    File::open(folder)?.sync_all()
+fn replace(path: &Path, contents: &str, mode: u32) -> Result<(), Error> {
+    fs::create_dir_all(path.parent().unwrap_or(path)).map_err(Error::io("write", path))?;
+    // A buffer would keep a copy of a secret.
+    let mut draft = AtomicFile::with(path, mode, 0)?;
+    (draft.write_all(contents.as_bytes())).map_err(Error::io("write", path))?;
+    draft.commit()
 }
 
 pub(crate) fn read(path: &Path) -> Result<Zeroizing<String>, Error> {

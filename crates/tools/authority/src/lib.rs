@@ -3,8 +3,10 @@
 //! Everything here works on files alone, in the tree that [`Paths`] describes. Telling a running
 //! group about a new server or handshake key is the API's job.
 
+mod atomic_file;
 mod authority;
 mod batch;
+mod bgp;
 mod bootstrap;
 mod catch_up;
 mod certifier;
@@ -28,18 +30,20 @@ mod server_list;
 mod upgrade;
 
 pub use api::{BadName, Name};
+pub use atomic_file::AtomicFile;
 pub use authority::Authority;
 pub use batch::{Applicant, Batch, Enrolled};
+pub use bgp::Bgp;
 pub use bootstrap::Bootstrap;
 pub use catch_up::fingerprint;
 pub use credentials::read_credential_list;
 pub use delegate::Delegate;
 pub use enroller::Enroller;
-pub use error::Error;
+pub use error::{Error, PlanError};
 pub use ledger::{read_key_replacements, read_ledger};
 pub use paths::Paths;
-pub use plan::{Plan, PlanError, RouterPlan, ServerPlan, routed};
+pub use plan::{Plan, RouterPlan, ServerPlan, routed};
 pub use prefixes::LostPrefix;
 pub use provisioner::Provisioner;
 pub use restore::{Draft, OldAuthority, OldGroup};
-pub use routing::{BIRD_FILE, Bgp};
+pub use routing::BIRD_FILE;

@@ -4,14 +4,14 @@
 use std::{
     collections::BTreeMap,
     net::{IpAddr, Ipv4Addr, SocketAddr},
-    path::{Path, PathBuf},
+    path::PathBuf,
 };
 
 use config::{anycast::Anycast, server::Listen};
 use directory::{Addresses, Member, Region, ServerId, Site, SiteId};
 use serde::{Deserialize, Serialize};
 
-use crate::{Bgp, Error, files, server_list};
+use crate::{Bgp, PlanError};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -77,48 +77,6 @@ pub struct ServerPlan {
     pub name: Option<String>,
 }
 
-#[derive(Debug, PartialEq, Eq, thiserror::Error)]
-pub enum PlanError {
-    #[error("two sites are named {0:?}; rename one")]
-    RepeatedSite(String),
-    #[error("site {0:?} has a location that is not a number; give two finite ones")]
-    Nowhere(String),
-    #[error(
-        "there is no site named {0:?}; check the spelling, or describe the site and its location"
-    )]
-    UnknownSite(String),
-    #[error(
-        "others cannot reach server {0} at {1}; listen on one address and port, or say what to `advertise`"
-    )]
-    Unreachable(ServerId, String),
-    #[error("servers {0} and {1} would both be at {2}; give each its own address")]
-    SharedAddress(ServerId, ServerId, String),
-    #[error(
-        "the router cannot reach server {0} at {1}; give it one IP address and port for vehicles"
-    )]
-    Unroutable(String, String),
-    #[error(
-        "servers would not know the router by {0}; list its real addresses in `router.also_from`"
-    )]
-    AnonymousRouter(IpAddr),
-    #[error(
-        "a group has a `router` or `anycast` addresses, and not both; `router` means `wrenfield router`, and a BGP router is a `neighbor`"
-    )]
-    RouterAndAnycast,
-    #[error("server {0}, in site {1}, {2}")]
-    Routing(ServerId, String, String),
-    #[error("the group has a server whose API is at {0}, and the file does not; list it too")]
-    LeftOut(String),
-    #[error(
-        "the group has no server whose API is at {0}; leave it out of the file, or `wrenfield add` it first"
-    )]
-    NotInGroup(String),
-    #[error("the rekey period is out of range; make it a second or more")]
-    BadRekeyPeriod,
-    #[error("a group has at most {} servers and as many sites", u16::MAX)]
-    TooLarge,
-}
-
 impl Default for Plan {
     fn default() -> Self {
         Self {
@@ -135,15 +93,6 @@ impl Default for Plan {
 impl Plan {
     fn hourly() -> f64 {
         3600.0
-    }
-
-    /// The file is TOML, or a list of servers.
-    pub fn load(file: &Path) -> Result<Self, Error> {
-        let text = files::read_edited(file)?;
-        match server_list::is_toml(&text) {
-            true => toml::from_str(&text).map_err(|problem| Error::invalid(file, problem)),
-            false => server_list::parse(&text).map_err(|problem| Error::invalid(file, problem)),
-        }
     }
 
     pub fn site_id(&self, name: &str) -> Result<SiteId, PlanError> {

@@ -5,58 +5,17 @@
 use std::{
     net::{IpAddr, Ipv4Addr},
     path::Path,
-    str::FromStr,
 };
 
 use config::anycast::{ANYCAST_FILE, Anycast, Family};
 use directory::ServerId;
-use serde::{Deserialize, Serialize};
 
-use crate::{Error, Plan, PlanError, ServerPlan, files, server_list::ip_address};
+use crate::{Bgp, Error, Plan, PlanError, ServerPlan, files};
 
 pub const BIRD_FILE: &str = "bird.conf";
 
 /// The last resort must lose to a healthy site that is many networks further away. Carriers filter far longer paths.
 const PREPENDS: usize = 10;
-
-/// A server's sessions with the routers next to it.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct Bgp {
-    pub local_as: u32,
-    /// Each carries the routes of its own address family.
-    pub neighbors: Vec<IpAddr>,
-    pub neighbor_as: u32,
-}
-
-impl FromStr for Bgp {
-    type Err = String;
-
-    fn from_str(text: &str) -> Result<Self, String> {
-        let as_number = |word: &str| {
-            word.parse()
-                .map_err(|_| format!("{word:?} is not an AS number; write one like 65001"))
-        };
-        let text = text.to_lowercase();
-        match Vec::from_iter(text.split_whitespace()).as_slice() {
-            [
-                "as",
-                ours,
-                "neighbor" | "neighbour",
-                routers @ ..,
-                "as",
-                theirs,
-            ] => Ok(Self {
-                local_as: as_number(ours)?,
-                neighbors: Result::from_iter(routers.iter().map(|it| ip_address(it)))?,
-                neighbor_as: as_number(theirs)?,
-            }),
-            _ => Err(
-                "write BGP sessions as `as SERVERS_AS neighbor ADDRESS... as ROUTERS_AS`".into(),
-            ),
-        }
-    }
-}
 
 impl Plan {
     /// The sessions of that site's servers, if all that have any have the same.

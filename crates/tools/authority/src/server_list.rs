@@ -1,24 +1,38 @@
 //! The short form of a plan: a list of sites and machines, one on each line. docs/deploying.md describes it.
 
-use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::{
+    net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr},
+    path::Path,
+};
 
 use config::server::Listen;
 use directory::{Region, Site};
 
-use crate::{Bgp, Plan, RouterPlan, ServerPlan};
+use crate::{Bgp, Error, Plan, RouterPlan, ServerPlan, bgp::ip_address, files};
 
 const VEHICLES_PORT: u16 = 7100;
 const ROUTER_CONTROL: SocketAddr = SocketAddr::new(IpAddr::V4(Ipv4Addr::LOCALHOST), 7103);
 const SITE_USAGE: &str =
     "write `site NAME X Y`, and perhaps `region REGION` and `zone ZONE`, with no space in a name";
 
+impl Plan {
+    /// The file is TOML, or a list of servers.
+    pub fn load(file: &Path) -> Result<Self, Error> {
+        let text = files::read_edited(file)?;
+        match is_toml(&text) {
+            true => toml::from_str(&text).map_err(|problem| Error::invalid(file, problem)),
+            false => parse(&text).map_err(|problem| Error::invalid(file, problem)),
+        }
+    }
+}
+
 /// TOML begins with a table or an assignment, and a list can do neither.
-pub(crate) fn is_toml(text: &str) -> bool {
+fn is_toml(text: &str) -> bool {
     let first = statements(text).next();
     first.is_some_and(|(_, line)| line.starts_with('[') || line.contains('='))
 }
 
-pub(crate) fn parse(text: &str) -> Result<Plan, String> {
+fn parse(text: &str) -> Result<Plan, String> {
     let mut reader = Reader {
         plan: Plan::default(),
         bgp: None,
@@ -173,10 +187,4 @@ fn hear_every_address(server: &mut ServerPlan) {
     };
     server.advertise = Some(server.addresses());
     server.listen.vehicles.set_ip(every);
-}
-
-pub(crate) fn ip_address(word: &str) -> Result<IpAddr, String> {
-    word.parse().map_err(|_| {
-        format!("{word:?} is not an IP address; write one like 192.0.2.11 or 2001:db8::11, with nothing around it")
-    })
 }

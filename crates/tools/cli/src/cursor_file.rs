@@ -12,9 +12,10 @@ use std::{
 
 use anyhow::{Context, ensure};
 use api::Cursor;
+use authority::AtomicFile;
 use wire::ShardId;
 
-use crate::{atomic_file::AtomicFile, selection::Saved};
+use crate::selection::Saved;
 
 const ROOTS: &str = "roots";
 
@@ -53,7 +54,7 @@ impl CursorFile {
             let roots = String::from_iter(saved.roots.iter().map(|it| format!(" {it}")));
             writeln!(draft, "{ROOTS}{roots}")?;
         }
-        draft.commit()
+        Ok(draft.commit()?)
     }
 }
 

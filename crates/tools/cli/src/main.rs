@@ -2,7 +2,6 @@
 
 mod anycast;
 mod archiving;
-mod atomic_file;
 mod bridge;
 mod commands;
 mod consent;

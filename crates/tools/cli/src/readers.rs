@@ -19,7 +19,7 @@ use wire::ShardId;
 use crate::{
     group::Group,
     overview::reports_in,
-    selection::{Selection, Starts},
+    selection::{Selection, Starts, Until, layout_with_every_root},
 };
 
 /// Pages that have been fetched and not yet taken, beside one for each reader. About 16 MB.
@@ -32,21 +32,6 @@ pub fn ensure_in_order(since: Option<WallTime>, until: Option<WallTime>) -> anyh
     let is_in_order = until.is_none_or(|until| until > since.unwrap_or_default());
     anyhow::ensure!(is_in_order, "--until must be later than --since");
     Ok(())
-}
-
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Until {
-    /// Every report that was acknowledged before the reading began, and perhaps a few later ones.
-    Now,
-    /// Likewise, but those with this date or a later one may be left out.
-    Date(WallTime),
-    Stopped,
-}
-
-/// One server's directory may be old, and a reader that went by it would leave out a whole site without a word.
-pub fn layout_with_every_root(server: &api::Client) -> Result<Layout, api::Error> {
-    server.begin_feed()?;
-    Ok(server.directory()?.layout)
 }
 
 /// What a page does to its reader's cursors. `None` is for a shard that has been read to its end.

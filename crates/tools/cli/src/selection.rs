@@ -13,12 +13,7 @@ use api::{
 use directory::{Bucket, Layout, Phase};
 use wire::ShardId;
 
-use crate::{
-    group::Group,
-    readers::{Until, layout_with_every_root},
-    text,
-    times::moment,
-};
+use crate::{group::Group, text, times::moment};
 
 const HOW_TO_SHARE: &str = "stop every reader, join their cursor files with `cat`, and start each with a copy of the \
                             result and its own --share, such as 1/2 and 2/2";
@@ -214,4 +209,20 @@ fn leave_some_out(shard: ShardId, cursors: &[Cursor], layout: &Layout) -> bool {
     let share = |id| Some(1u64 << (Bucket::MAX_DEPTH - layout.shards.get(&id)?.bucket.depth));
     let covered: Option<u64> = cursors.iter().map(|it| share(it.shard)).sum();
     covered.is_some() && covered < share(shard)
+}
+
+/// How far a reader goes.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Until {
+    /// Every report that was acknowledged before the reading began, and perhaps a few later ones.
+    Now,
+    /// Likewise, but those with this date or a later one may be left out.
+    Date(WallTime),
+    Stopped,
+}
+
+/// One server's directory may be old, and a reader that went by it would leave out a whole site without a word.
+pub fn layout_with_every_root(server: &api::Client) -> Result<Layout, api::Error> {
+    server.begin_feed()?;
+    Ok(server.directory()?.layout)
 }

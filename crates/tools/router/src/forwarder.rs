@@ -20,7 +20,7 @@ use udp::{
     proxy::{self, Header, Message},
 };
 
-use crate::{Counters, router::Shared, table::Table};
+use crate::{Counters, shared::Shared, table::Table};
 
 /// Anything that an ordinary network would carry. Whether it is too long is for a server to say.
 const MAX_DATAGRAM_BYTES: usize = 1500 + proxy::MAX_HEADER_BYTES;

@@ -10,6 +10,7 @@ mod forwarder;
 mod liveness;
 mod prober;
 mod router;
+mod shared;
 mod table;
 
 pub use config::router::{Config, ConfigError, Server, Site};

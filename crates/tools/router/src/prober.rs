@@ -12,7 +12,7 @@ use udp::{
 
 use crate::{
     liveness::{Liveness, Timing},
-    router::Shared,
+    shared::Shared,
 };
 
 pub fn run(socket: &Socket, timing: Timing, shared: &Shared) -> io::Result<()> {

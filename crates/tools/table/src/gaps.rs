@@ -8,7 +8,7 @@ use serde_json::{Value, json};
 use server::{Gap, Loss};
 use wire::Prefix;
 
-use crate::{delta::Column, keeper::Shard, small_table::SmallTable};
+use crate::{delta::Column, shard::Shard, small_table::SmallTable};
 
 const COLUMNS: &[Column] = &[
     Column::required("first_session", "long"),

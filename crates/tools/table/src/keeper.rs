@@ -2,16 +2,15 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    sync::Arc,
     time::Duration,
 };
 
 use anyhow::{Context, Error, Result, bail};
 use archive::Store;
-use directory::{HistoryRank, Manifest};
+use directory::HistoryRank;
 use rand::seq::SliceRandom;
 use server::{
-    Backup, Checkpoint, GroupRecord, Rank,
+    Backup, GroupRecord, Rank,
     pedigree::{self, Pedigree},
 };
 use storage::backups;
@@ -20,6 +19,7 @@ use wire::{Prefix, ShardId};
 use crate::{
     gaps,
     reports::{Change, Reports},
+    shard::Shard,
     small_table::SmallTable,
     vehicles,
 };
@@ -60,14 +60,6 @@ struct Restored {
 
 /// Of the shards of one prefix. A parent comes before its children.
 type Ranks = BTreeMap<ShardId, Rank>;
-
-/// What the tables take from a backup.
-pub(crate) struct Shard {
-    pub id: ShardId,
-    pub rank: Rank,
-    pub manifest: Arc<Manifest>,
-    pub checkpoint: Checkpoint,
-}
 
 impl<'a> Keeper<'a> {
     /// A version can be read for at least `keep` after the next has replaced it, unless a purge needs it gone.

@@ -15,6 +15,7 @@ mod gaps;
 mod keeper;
 mod reports;
 mod rows;
+mod shard;
 mod small_table;
 mod vehicles;
 

@@ -26,7 +26,7 @@ use wire::ShardId;
 
 use crate::{
     delta::{Column, Definition, File, Log},
-    keeper::Shard,
+    shard::Shard,
 };
 
 /// As in the objects.

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use archive::Store;
 use serde_json::{Value, json};
 
-use crate::{delta::Column, keeper::Shard, small_table::SmallTable};
+use crate::{delta::Column, shard::Shard, small_table::SmallTable};
 
 const COLUMNS: &[Column] = &[
     Column::required("session", "long"),

@@ -17,7 +17,7 @@ use std::{
 use serde::{Deserialize, Serialize};
 use wire::ShardId;
 
-use super::whereabouts::Whereabouts;
+use super::{LoadSample, whereabouts::Whereabouts};
 use crate::{Autosplit, Layout, Phase, SiteId, since_v2};
 
 /// A leader checks in each second, if it and a majority of its shard are working.
@@ -28,22 +28,6 @@ const OWN_SAMPLES_TO_SPLIT: u32 = 2;
 const PEAK_LASTS_WINDOWS: f32 = 10_000.0;
 /// After each split that is dropped the wait doubles, from one window to 64.
 const MAX_DOUBLINGS: u32 = 6;
-
-/// What a shard's leader has saved in the last few seconds, apart from backlogs that will pass.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct LoadSample {
-    /// From each half of its bucket.
-    pub reports_per_min: [u32; 2],
-    /// Whether some of that half's came from vehicles that an overload keeps behind, so more were offered than were saved.
-    pub is_behind: [bool; 2],
-    /// The sites that received at least half as many of them as any other did.
-    pub sites: Vec<SiteId>,
-    /// Its home received under a quarter as many as some other site.
-    pub has_left_home: bool,
-    /// All that the shard has, whether or not they report.
-    #[serde(default, with = "since_v2::hint")]
-    pub sessions: u32,
-}
 
 /// The least and the most that something has been in the last window, in reports a minute.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]

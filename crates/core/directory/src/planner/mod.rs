@@ -12,6 +12,7 @@ mod gathering;
 mod loads;
 mod moves;
 mod plan;
+mod sample;
 mod sites;
 mod splits;
 mod whereabouts;
@@ -28,8 +29,9 @@ use self::{
     sites::{A_SERVERS_SHARE, Seeker, SiteChooser, Sites},
 };
 pub use self::{
-    loads::{LoadHistory, LoadSample, Rate, RecentRates, ShardLoad},
+    loads::{LoadHistory, Rate, RecentRates, ShardLoad},
     plan::Plan,
+    sample::LoadSample,
 };
 use crate::{
     Autosplit, DiskSpace, DiskUsage, Layout, LogId, Phase, Placement, REPLICAS, ServerId, SiteId,

@@ -16,7 +16,7 @@ pub use packer::Packer;
 use crate::{
     Buffer, Epoch, Extras, LONG_ACK_BYTES, MAX_DATAGRAM_BYTES, MAX_REPORT_BYTES,
     MAX_REPORTS_PER_PACKET, MAX_UNPACKED_BYTES, MIN_PACKET_BYTES, Making, Malformed, Secret, Tag,
-    Ticket, Unreadable, datagram::PACKET, reader::Reader,
+    Ticket, Unreadable, kind::PACKET, reader::Reader,
 };
 
 /// What a packet adds to a lone report.

@@ -231,9 +231,8 @@ mod tests {
         assert!(file.path().exists());
     }
 
-    /// Bug 253. Checkpoints have changed since ed48bce2, which wrote this version.
     #[test]
-    fn a_file_of_an_earlier_layout_is_refused_by_name() {
+    fn a_file_of_an_unknown_version_is_refused_by_name() {
         let checked = [10, 0, 0, 0, 7];
         let file = [&checked[..], &xxh3_64(&checked).to_le_bytes()].concat();
         assert!(matches!(decode::<u8>(&file), Err(Unreadable::Version(10))));

@@ -8,7 +8,7 @@ use std::{
 
 use anyhow::{Context, bail, ensure};
 use api::Registration;
-use authority::{Applicant, Authority, Batch, Delegate, Name, Paths, PlanError};
+use authority::{Applicant, AtomicFile, Authority, Batch, Delegate, Name, Paths, PlanError};
 use directory::{BlockedNames, Layout, LogId, PrefixClaims, SiteId};
 use hex::FromHex;
 use indicatif::{ProgressBar, ProgressStyle};
@@ -20,7 +20,6 @@ use super::register::{
 };
 use super::workshop::Workshop;
 use crate::{
-    atomic_file::AtomicFile,
     group::{Target, unknown_vehicle},
     spreadsheet,
     survey::{self, Survey},
@@ -496,7 +495,7 @@ fn enroll_fleet(
     check(&registrations)?;
     // A full disk must not leave names taken with no credentials, nor a crash credentials with no names.
     draft.sync()?;
-    batch.commit_with(|| draft.commit())?;
+    batch.commit_with(|| anyhow::Ok(draft.commit()?))?;
     progress.finish_and_clear();
     println!(
         "enrolled {}; their credentials are in {}",

@@ -2,14 +2,13 @@
 
 use std::path::PathBuf;
 
-use authority::Paths;
+use authority::{AtomicFile, Paths};
 use indicatif::{ProgressBar, ProgressStyle};
 
 use crate::{
-    atomic_file::AtomicFile,
     group::Target,
-    readers::{Until, ensure_in_order},
-    selection::{Saved, Selection},
+    readers::ensure_in_order,
+    selection::{Saved, Selection, Until},
     text::count,
     times::moment,
 };

@@ -17,8 +17,8 @@ use crate::{
     cursor_file::CursorFile,
     delivery::Delivery,
     group::Target,
-    readers::{Until, cursor_moves},
-    selection::{Saved, Selection, Starts},
+    readers::cursor_moves,
+    selection::{Saved, Selection, Starts, Until},
     signals::{LOOK_FOR_SIGNALS_EVERY, stop_on_signals},
 };
 

@@ -14,11 +14,10 @@ use api::{
         MAX_IN_A_CALL, NewTracker, ReplaceQuery, Replacement, ReplacementState, ReplacementsQuery,
     },
 };
-use authority::{Batch, Delegate, Name, Paths};
+use authority::{AtomicFile, Batch, Delegate, Name, Paths};
 use wire::{PublicKey, SessionId};
 
 use crate::{
-    atomic_file::AtomicFile,
     consent::Consent,
     group::{Group, Target},
     text::{self, count},

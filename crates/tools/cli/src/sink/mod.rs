@@ -24,8 +24,8 @@ pub use self::helper::find_helper;
 use self::helper::{Helper, TryAgain};
 use crate::{
     group::Group,
-    readers::{Until, cursor_moves, layout_with_every_root},
-    selection::{Saved, Selection},
+    readers::cursor_moves,
+    selection::{Saved, Selection, Until, layout_with_every_root},
 };
 
 /// Consumers see a report only once it is committed, and a commit costs several round trips.

@@ -8,7 +8,7 @@ use std::{
 };
 
 use super::{Answer, Command, Lines, Request, ServerStatus, Status, VERSION};
-use crate::{router::Shared, table::Refusal};
+use crate::{shared::Shared, table::Refusal};
 
 /// Each has a thread. Any more are closed at once.
 const MAX_CONNECTIONS: usize = 64;

@@ -99,7 +99,7 @@ pub fn decompress(entry: &Bytes) -> Option<Bytes> {
 
 /// The position of a replicated entry's reports. `None` if its header is unreadable.
 pub(crate) fn position_of(entry: &Bytes) -> Option<GroupTime> {
-    // A frame of an older build, or of a thief, may have its header in any block.
+    // A thief's frame may have its header in any block.
     match first_block(entry) {
         Some(header) => Some(Records::of(&header)?.time),
         None => Some(Records::of(&decompress(entry)?)?.time),

@@ -382,9 +382,8 @@ pub fn manifest_at(checkpoint: &Checkpoint) -> Option<Arc<Manifest>> {
 mod tests {
     use super::*;
 
-    /// Bug 253. Both have changed since ed48bce2, which wrote these versions.
     #[test]
-    fn entries_and_states_of_an_earlier_layout_are_not_read() {
+    fn entries_and_states_of_an_unknown_version_are_not_read() {
         let entry = [&[10][..], &[0; entry::HEADER_BYTES]].concat();
         let state = encoding::to_bytes(&(20u8, State::new(ShardId(0))));
         let are_read = [

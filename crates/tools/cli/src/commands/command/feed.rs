@@ -12,11 +12,10 @@ use std::{
 
 use anyhow::Context;
 use api::commands::{CommandStatus, Cursor};
-use authority::Paths;
+use authority::{AtomicFile, Paths};
 
 use super::tally::as_lines;
 use crate::{
-    atomic_file::AtomicFile,
     delivery::Delivery,
     group::{Group, Target},
     signals::stop_on_signals,
@@ -124,5 +123,5 @@ fn load(file: &Path) -> anyhow::Result<BTreeSet<Cursor>> {
 fn save(file: &Path, cursors: &BTreeSet<Cursor>) -> anyhow::Result<()> {
     let mut draft = AtomicFile::of(file)?;
     (cursors.iter()).try_for_each(|it| writeln!(draft, "{it}"))?;
-    draft.commit()
+    Ok(draft.commit()?)
 }

@@ -1,0 +1,363 @@
+//! `drain` and `remove`: taking servers out of a running group.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use anyhow::{bail, ensure};
+use api::credentials::REVOKED_FILE;
+use api::{Health, Progress, PublicDirectory};
+use authority::{Authority, Paths};
+use directory::{Layout, LayoutError, LogId, Member, ServerId};
+
+use super::{list_targets, tell_router};
+use crate::{
+    consent::Consent,
+    group::{Group, PROBE_TIMEOUT, Target, find_server},
+    harm, text,
+};
+
+/// Time enough to get a request to a server, with no wait for its answer.
+const FAREWELL: Duration = Duration::from_secs(1);
+
+/// One server, or all of a site's.
+#[derive(clap::Args)]
+#[group(required = true, multiple = false)]
+struct Servers {
+    /// Its id or name
+    server: Option<String>,
+    /// Every server of this site instead. Its vehicles go on, and their shards move to the nearest site of its region
+    #[arg(long, value_name = "NAME")]
+    site: Option<String>,
+}
+
+impl Servers {
+    fn look_up(&self, group: &mut Group) -> anyhow::Result<Vec<(ServerId, Member)>> {
+        let layout = group.ask(api::Client::directory)?.layout;
+        if let Some(wanted) = &self.server {
+            let id = find_server(&layout.members, wanted)?;
+            return Ok(vec![(id, layout.members[&id].clone())]);
+        }
+        let name = self.site.as_ref().expect("one of the two is required");
+        let there = layout
+            .servers()
+            .filter(|(_, it)| layout.sites[&it.site].name == *name);
+        let there = Vec::from_iter(there.map(|(id, it)| (id, it.clone())));
+        ensure!(
+            !there.is_empty(),
+            "there is no server in site {name}; `wrenfield status` lists them"
+        );
+        Ok(there)
+    }
+
+    /// For servers that may be stolen. Their thief can write the group's directory, so only an id is taken from
+    /// that. Names, sites and addresses come from the files here.
+    fn look_up_stolen(
+        &self,
+        paths: &Paths,
+        group: &mut Group,
+    ) -> anyhow::Result<Vec<(ServerId, Member)>> {
+        let mut local = own_record_of_members(paths);
+        if let Ok(plan) = paths.read_plan() {
+            local.retain(|id, _| plan.is_first_hand(*id));
+        }
+        let listed = group.ask(api::Client::directory)?.layout;
+        let by_id =
+            "a thief can rename servers, so give each one's id, which is in its configuration";
+        if let Some(wanted) = &self.server {
+            let id = match find_server(&local, wanted) {
+                Ok(id) => id,
+                Err(_) if wanted.parse::<u16>().is_ok() => find_server(&listed.members, wanted)?,
+                Err(_) => bail!("the files here know of no server {wanted}; {by_id}"),
+            };
+            let member = local.get(&id).unwrap_or_else(|| &listed.members[&id]);
+            return Ok(vec![(id, member.clone())]);
+        }
+        let name = self.site.as_ref().expect("one of the two is required");
+        let unknown = listed.servers().map(|(id, _)| id);
+        let unknown = Vec::from_iter(unknown.filter(|id| !local.contains_key(id)));
+        ensure!(
+            unknown.is_empty(),
+            "the files here do not say which site {} is in; {by_id}",
+            text::servers(&unknown)
+        );
+        let there = Vec::from_iter(local.into_iter().filter(|(id, it)| {
+            listed.has_server(*id)
+                && it
+                    .name
+                    .rsplit_once('.')
+                    .is_some_and(|(site, _)| site == name)
+        }));
+        ensure!(
+            !there.is_empty(),
+            "there is no server in site {name}; `wrenfield status` lists them"
+        );
+        Ok(there)
+    }
+
+    /// A site's servers all begin to drain, or none does. One at a time, each would hand its replicas to the next.
+    fn begin_to_drain(
+        &self,
+        group: &mut Group,
+        servers: &[(ServerId, Member)],
+    ) -> anyhow::Result<()> {
+        if self.site.is_some() {
+            let mut trial = group.ask(api::Client::directory)?.layout;
+            for (id, _) in servers {
+                trial.drain(*id)?;
+            }
+            for (id, _) in servers {
+                let _moves = group.ask(|server| server.drain(*id))?;
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Move a server's replicas elsewhere. Routes leave it, but it answers vehicles until it is removed
+#[derive(clap::Args)]
+pub struct Drain {
+    #[command(flatten)]
+    servers: Servers,
+    /// Put it back in service instead. Any `drain` or `remove` that is waiting for it then fails
+    // It returns a drained server to service. The gain was not measured. Off by default, since it undoes what the
+    // command is for. Turn it on when the maintenance is over or called off. See journal/operators-tools.md.
+    #[arg(long)]
+    cancel: bool,
+    #[command(flatten)]
+    target: Target,
+}
+
+impl Drain {
+    pub fn run(self, paths: &Paths) -> anyhow::Result<()> {
+        let mut group = self.target.connect(paths)?;
+        let servers = self.servers.look_up(&mut group)?;
+        if !self.cancel {
+            self.servers.begin_to_drain(&mut group, &servers)?;
+        }
+        for (id, Member { name, .. }) in servers {
+            if self.cancel {
+                group.finish(|server| server.cancel_drain(id))?;
+                println!(
+                    "server {id} ({name}) is back in service, and the group will move replicas to it"
+                );
+            } else {
+                drain(&mut group, id)?;
+                println!(
+                    "server {id} ({name}) holds no replicas now; `wrenfield remove {id}` retires it"
+                );
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Once the drain has begun this only watches, since to go on asking for it would undo a cancellation.
+fn drain(group: &mut Group, id: ServerId) -> anyhow::Result<()> {
+    let (mut begun_by, mut is_cancelled) = (None, false);
+    group.finish(|server| {
+        let asked = begun_by.is_none().then(|| server.drain(id)).transpose()?;
+        let PublicDirectory {
+            version, layout, ..
+        } = server.directory()?;
+        let is_draining = layout
+            .members
+            .get(&id)
+            .is_some_and(|member| member.draining);
+        is_cancelled = !is_draining && begun_by.is_some_and(|begun_by| version > begun_by);
+        begun_by = begun_by.or(is_draining.then_some(version));
+        let waiting_for = match asked {
+            Some(progress) => progress.waiting_for,
+            None if is_cancelled => Vec::new(),
+            None if is_draining => layout.logs_held_by(id).collect(),
+            // This server's directory is from before the drain.
+            None => vec![LogId::Control],
+        };
+        Ok(Progress { waiting_for })
+    })?;
+    ensure!(
+        !is_cancelled,
+        "the drain of server {id} has been cancelled, so it stays in service"
+    );
+    Ok(())
+}
+
+/// Take a server out of the group for good, and wait until its replicas are rebuilt elsewhere
+///
+/// One that still answers is drained first, so that no copy is lost. One that does not is taken to be
+/// dead: that needs no quorum, and frees any shard that is waiting for it. It asks first, unless the other
+/// servers are seen to have all that this one had.
+#[derive(clap::Args)]
+pub struct Remove {
+    #[command(flatten)]
+    servers: Servers,
+    /// Do not drain it first, even if it answers: for a stolen server. Follow with `rekey --fresh`
+    // It cuts a server off without waiting for its replicas to move. The gain was not measured. Off by default, since
+    // its shards are a replica short until they are rebuilt. Turn it on for a stolen server. See
+    // journal/asking-first.md.
+    #[arg(long)]
+    now: bool,
+    #[command(flatten)]
+    consent: Consent,
+    #[command(flatten)]
+    target: Target,
+}
+
+impl Remove {
+    pub fn run(self, paths: &Paths) -> anyhow::Result<()> {
+        let mut group = self.target.connect(paths)?;
+        let servers = match self.now {
+            true => self.servers.look_up_stolen(paths, &mut group)?,
+            false => self.servers.look_up(&mut group)?,
+        };
+        servers.iter().for_each(|(_, member)| group.avoid(member));
+        if self.now {
+            // It may have listed a false address for itself, and would say that it had been removed.
+            group = group.refusing_servers(servers.iter().map(|(id, _)| *id));
+        }
+        // Before `bootstrap` there is no log, so nothing could drain or be repaired.
+        let record = Authority::open(paths.dir()).and_then(|it| it.bootstrap());
+        let has_begun = record.is_ok_and(|it| it == authority::Bootstrap::Finished)
+            || group.latest_directory()?.version > 0;
+        if !self.now && has_begun {
+            self.servers.begin_to_drain(&mut group, &servers)?;
+        }
+        for (id, member) in &servers {
+            self.remove(paths, &mut group, (*id, member), has_begun)?;
+        }
+        if !has_begun {
+            println!(
+                "the group has not begun, so its replicas are rebuilt after `wrenfield bootstrap`"
+            );
+            return Ok(());
+        }
+        // Only now, since a shard may have been waiting for two of them.
+        println!("waiting for repair, which goes on if you Ctrl-C");
+        for (id, _) in servers {
+            group.finish(|server| server.remove(id))?;
+        }
+        println!("every replica that it held has been rebuilt elsewhere");
+        Ok(())
+    }
+
+    fn remove(
+        &self,
+        paths: &Paths,
+        group: &mut Group,
+        (id, member): (ServerId, &Member),
+        has_begun: bool,
+    ) -> anyhow::Result<()> {
+        let health = || group.at(member).with_timeout(PROBE_TIMEOUT).health();
+        let retires = !self.now
+            && has_begun
+            && group.is_running(id, member)
+            && matches!(
+                health(),
+                Ok(Health::Healthy
+                    | Health::Draining
+                    | Health::SlowNetwork
+                    | Health::SlowDisk
+                    | Health::SlowCpu)
+            );
+        if retires {
+            drain(group, id)?;
+        } else {
+            self.ask_if_needed(group, id)?;
+        }
+
+        // The removal holds from the first answer on. What is left after that is repair.
+        let removal = group.ask(|server| server.remove(id));
+        if removal.is_err() {
+            self.suggest_recover(id);
+        }
+        let _repair = removal?;
+        if retires {
+            // Its peers no longer speak to it. For the same reason it takes note, but never answers.
+            group.at(member).with_timeout(FAREWELL).remove(id).ok();
+        }
+        let mut layout = group.ask(api::Client::directory)?.layout;
+        note_removal(paths, id, &layout)?;
+        println!(
+            "if it was stolen, see that {} is in the {REVOKED_FILE} of every server and operator",
+            api::Identity::Server(id)
+        );
+        // Repair needs the room that a drain would, so try one on a copy of the layout.
+        match layout.drain(id) {
+            Err(LayoutError::TooSmall { usable }) => println!(
+                "only {usable} usable servers are left, too few for repair: run `wrenfield add`"
+            ),
+            Err(LayoutError::RegionTooSmall { region, usable }) => println!(
+                "only {usable} usable servers are left in {region}, too few for repair: `wrenfield add` one there"
+            ),
+            _ => {}
+        }
+        Ok(())
+    }
+
+    fn suggest_recover(&self, id: ServerId) {
+        if self.now {
+            eprintln!(
+                "if a thief has written to the directory, run `wrenfield recover {id}` instead"
+            );
+        }
+    }
+
+    fn ask_if_needed(&self, group: &mut Group, id: ServerId) -> anyhow::Result<()> {
+        let mut layout = group.latest_directory()?.layout;
+        // A repeat changes nothing.
+        if layout.removed.contains(&id) {
+            return Ok(());
+        }
+        // The server that is asked may have missed the first two removals, and take a third of five.
+        if let Err(refusal) = layout.remove(id) {
+            self.suggest_recover(id);
+            return Err(refusal.into());
+        }
+        let harms = harm::of_giving_up(group, id, self.now);
+        if harms.is_empty() {
+            return Ok(());
+        }
+        self.consent.ask(&format!(
+            "This gives up server {id} and its disk for good, without draining it.\n{}\nIt may have the only copy of \
+             some acknowledged reports. If it can be brought back, do that instead.",
+            harms.join("\n")
+        ))
+    }
+}
+
+/// Tells the router, the files beside the root key and the operator that a server has gone.
+pub fn note_removal(paths: &Paths, id: ServerId, layout: &Layout) -> anyhow::Result<()> {
+    let local = own_record_of_members(paths);
+    let member = local
+        .get(&id)
+        .or(layout.members.get(&id))
+        .ok_or(LayoutError::UnknownServer(id))?;
+    tell_router(paths, |router| Ok(router.remove_server(&member.name)?));
+    match Authority::open(paths.dir()) {
+        Ok(mut authority) => {
+            if !authority.plan().members()?.contains_key(&id)
+                && let Err(error) = authority.servers().catch_up(layout)
+            {
+                eprintln!("warning: {error}");
+            }
+            authority.servers().retire(id)?;
+        }
+        Err(authority::Error::NoGroup(_) | authority::Error::Offline(_)) => {}
+        Err(error) => return Err(error.into()),
+    }
+    let retired = paths
+        .read_plan()
+        .map(|it| Vec::from_iter(it.retired()))
+        .unwrap_or_default();
+    let left = layout
+        .servers()
+        .filter(|(other, _)| *other != id && !retired.contains(other));
+    list_targets(paths, left.map(|(_, it)| it));
+    println!("removed server {id} ({}); it can never rejoin", member.name);
+    Ok(())
+}
+
+/// Every server that the files here know of, in service or not. There may be no such files.
+fn own_record_of_members(paths: &Paths) -> BTreeMap<ServerId, Member> {
+    let planned = paths.read_plan().ok().and_then(|it| it.members().ok());
+    let founded = || Some(paths.read_founding_file().ok()?.layout.members);
+    planned.or_else(founded).unwrap_or_default()
+}

@@ -1,0 +1,33 @@
+//! `add`, `drain` and `remove`: changing which servers are in a running group.
+
+mod add;
+mod leaving;
+
+use authority::Paths;
+use directory::Member;
+
+pub use self::{
+    add::Add,
+    leaving::{Drain, Remove, note_removal},
+};
+use crate::group::router_control;
+
+/// Writes Prometheus's targets, if the group has a folder on this machine. As with the router, failing is only a warning.
+fn list_targets<'a>(paths: &Paths, servers: impl Iterator<Item = &'a Member>) {
+    if paths.dir().is_dir()
+        && let Err(error) = paths.write_prometheus_targets(servers)
+    {
+        eprintln!("warning: {error}");
+    }
+}
+
+/// The group has changed whether or not its router can be told, so failing here is only a warning.
+fn tell_router(paths: &Paths, change: impl FnOnce(&mut router::Client) -> anyhow::Result<()>) {
+    let tell = |control| change(&mut router::Client::connect(control)?);
+    if let Ok(Err(error)) = router_control(paths).map(tell) {
+        eprintln!(
+            "warning: the router was not told, but {} is up to date: {error}",
+            paths.router_config().display()
+        );
+    }
+}
