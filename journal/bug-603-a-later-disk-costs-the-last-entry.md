@@ -10,8 +10,11 @@ A later backup in the store did the same, with no later disk at all.
 `end_of_agreement`, in `server/src/restore/sources.rs`, takes a snapshot's entry only if it can show that the base has it.
 A server saves its commit index lazily, the base has a later term, and the base's log no longer has the entry, so nothing showed that.
 
-An entry now also counts as committed if three different voters' disks have it, and none of them has heard of a later term. Any later leader needed the vote of one of those three, and so has the entry.
-A disk counts only if its own directory has the shard at rest, since a move changes who the voters are. So a shard that was moving, or of which fewer than three disks are given, can still lose its last batch, and the command says so.
-The simulation does not restore from disks, so this rule rests on that argument and on the case below. Nobody else has tried to break it.
+Two rules now show it:
 
-The case is `later_disk_costs_the_last_entry.py`. It now takes its snapshots as soon as the last reports are acknowledged. That failed three runs of three before the fix, and none of twelve after it.
+- **A later entry of the same term is known to be committed.** Every source's segments remember the entries that ended them, long after the log has gone. This needs only one disk, and holds during a move.
+- **All but two of the shard's holders have it, and none of them has heard of a later term.** Any later leader needed the vote of one of those. At rest that is three of five, and during a move it is four of six. A disk counts only if its own directory names no other holder.
+
+If the leader changed before the next segment ended, and too few disks are given, no source says whether that last batch was committed. It is then left out, and the command says so.
+
+The case is `later_disk_costs_the_last_entry.py`. It now takes its snapshots as soon as the last reports are acknowledged. That failed three runs of three before the fix, and none of twelve after it. Its case `two` needs the first rule.

@@ -2,7 +2,8 @@
 runs on, compacts, has a blackout and is lost. The snapshots are restored together with the one later disk that is left, which
 must cost no report.
 
-control: that disk is left out, so the later source is the store's backup."""
+control: that disk is left out, so the later source is the store's backup.
+two: only two snapshots are given, which cannot show by themselves that their last entry was committed."""
 
 import sys
 import time
@@ -32,7 +33,7 @@ def lose_and_restore():
     group.power_off(*group.copied)
     group.start(*group.copied)
     group.await_health()
-    disks = [f"{group.root}/copy{it}" for it in group.copied]
+    disks = [f"{group.root}/copy{it}" for it in group.copied[: 2 if "two" in sys.argv else 5]]
     group.must_restore(disks=disks + [group.data(5)] * ("control" not in sys.argv))
     short = [van for van in vans if query(group, van, "--skip-lost")[:6] != copied[van]]
     group.close()

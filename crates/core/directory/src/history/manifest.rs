@@ -482,6 +482,13 @@ impl Manifest {
         })
     }
 
+    /// For a restore that is about to write the segments from `flush` on again.
+    pub fn unarchive_from(&mut self, flush: u64) {
+        for place in self.places_of(flush..self.first_local()) {
+            self.segments.get_mut(place).expect("it is listed").archived = None;
+        }
+    }
+
     /// For a restore that is about to write the local segments again. It has made two of `flush`, so one segment ends with the
     /// first of those, and the next begins with the second.
     pub fn split_after(&mut self, flush: u64) {
@@ -507,6 +514,10 @@ impl Manifest {
         for cut in &mut self.cuts {
             shift(&mut cut.flush);
             shift(&mut cut.settled);
+        }
+        for LostReports { flushes, .. } in &mut self.lost_reports {
+            shift(&mut flushes.start);
+            shift(&mut flushes.end);
         }
         (self.segments, self.flushes, self.compacting) = (segments, self.flushes + 1, None);
     }

@@ -5,21 +5,23 @@
 //! A child that has been given up gets back from its parent the sessions that it has forgotten.
 //! An erasure that any backup has holds in every shard that its session has been in.
 
+mod refill;
 mod replay;
 mod sources;
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use directory::{
-    Asked, Bucket, Child, Erasure, Layout, LayoutError, LogId, Milestone, Object, Phase, Segment,
-    Shard, Site, Stretch,
+    Asked, Bucket, Child, Erasure, Layout, LayoutError, LogId, LogPosition, Milestone, Object,
+    Phase, Segment, Shard, Site, Stretch,
 };
 use keys::WallTime;
 use wire::{Prefix, SessionId, ShardId};
 
 pub use self::{
+    refill::{Holding, Place, Refill, numbers_kept},
     replay::Replayed,
-    sources::{Holding, Place, Refill, merge, numbers_kept},
+    sources::merge,
 };
 use crate::{
     Backup, Checkpoint,
@@ -275,12 +277,12 @@ impl Tree<'_> {
 }
 
 fn read(backup: &Backup) -> Restored {
-    let at = backup.rank.position;
-    let last = Milestone {
-        term: at.term,
-        index: at.index,
-    };
-    Restored::from_backup(&backup.checkpoint, last)
+    Restored::from_backup(&backup.checkpoint, last_entry(backup))
+}
+
+fn last_entry(backup: &Backup) -> Milestone {
+    let LogPosition { term, index, .. } = backup.rank.position;
+    Milestone { term, index }
 }
 
 /// Each shard that is known to have closed, with its children. One that took an abandoned child's place has a later id.

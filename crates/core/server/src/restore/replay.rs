@@ -1,6 +1,6 @@
 //! Works out what a stopped server's replica of a shard would hold, had it applied its whole log.
 
-use std::{ops::Range, sync::Arc};
+use std::{collections::BTreeSet, ops::Range, sync::Arc};
 
 use bytes::Bytes;
 use directory::{LogId, LogPosition, ManifestChange, Milestone, Segment, ServerId};
@@ -31,11 +31,14 @@ pub struct Replayed {
     /// The segments that it has listed since its checkpoint, with their positions.
     pub(super) segments: Vec<(Segment, Range<GroupTime>)>,
     /// The entries up to this one are known to be committed.
-    pub(super) commit: u64,
+    pub(super) committed: Milestone,
     /// Of its last entry, even if that is one of Raft's own.
     pub(super) last_term: u64,
-    /// Its server, and the latest term that it has heard of, if it is one of five voters that are not moving.
-    pub(super) voter: Option<(ServerId, u64)>,
+    pub(super) server: ServerId,
+    /// The latest term that it has heard of.
+    pub(super) heard_term: u64,
+    /// Every server that may be a voter, by its own directory.
+    pub(super) holders: BTreeSet<ServerId>,
 }
 
 /// An entry that a leader drafted, as it was applied.
@@ -63,8 +66,16 @@ impl Replayed {
             (checkpoint.at.milestone(), state.timeline.last_flush_end());
         let (mut segments, mut entries) = (local_segments(&state), Vec::new());
         let (mut last_term, mut ended_nothing_after) = (checkpointed.term, state.time);
+        let mut committed = checkpointed;
         for entry in entries_after(checkpointed, log) {
-            last_term = entry.term;
+            let at = Milestone {
+                term: entry.term,
+                index: entry.index,
+            };
+            last_term = at.term;
+            if at.index <= log.hard_state.commit {
+                committed = at;
+            }
             let Some(proposal) = replication::proposal_in(entry) else {
                 continue;
             };
@@ -72,8 +83,7 @@ impl Replayed {
                 break;
             }
             let (bytes, effects) = state.apply(proposal);
-            let (term, index, time) = (entry.term, entry.index, state.time);
-            let at = Milestone { term, index };
+            let time = state.time;
             if effects.backups > 0 {
                 ended_nothing_after = time;
             }
@@ -92,20 +102,20 @@ impl Replayed {
             entries.push(Drafted { at, time, bytes });
         }
         segments.extend(local_segments(&state));
-        let placement = group.layout.placement(LogId::Shard(shard));
-        let votes = placement.is_some_and(|it| !it.is_moving() && it.target.contains(&server));
-        let is_placed = group.layout.shards.contains_key(&shard);
-        (is_placed && state.stage != Stage::Importing && state.time > GroupTime(0)).then(|| Self {
+        let placement = group.layout.placement(LogId::Shard(shard))?;
+        (state.stage != Stage::Importing && state.time > GroupTime(0)).then(|| Self {
             checkpoint: Checkpoint {
                 flushes: state.manifest.flushes(),
                 state: state.encode(),
                 ..memtable.as_if_flushed(checkpoint).make_quietly()
             },
             ended_nothing_after,
-            commit: log.hard_state.commit,
-            voter: votes.then_some((server, log.hard_state.term)),
+            committed,
+            server,
+            heard_term: log.hard_state.term,
+            holders: placement.holders.clone(),
             disk,
-            group,
+            group: group.clone(),
             state,
             checkpointed,
             logged_from,

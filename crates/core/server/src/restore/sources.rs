@@ -4,43 +4,17 @@
 //! A fork gives its revocations and erasures, and its dates count as lost. So the choice between two forks decides which
 //! reports are kept, and never whether an answer is right. See journal/every-restore-a-new-group.md.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    ops::Range,
-};
+use std::collections::{BTreeMap, BTreeSet};
 
-use bytes::Bytes;
-use directory::{Cut, Milestone, REPLICAS, Segment, Stretch};
+use directory::{Cut, Milestone, SPARE_REPLICAS, Stretch};
 use keys::GroupTime;
-use wire::{SessionId, ShardId};
+use wire::ShardId;
 
-use super::replay::{Drafted, Replayed, local_segments};
+use super::{
+    refill::{Holding, Place, Refill},
+    replay::{Drafted, Replayed},
+};
 use crate::{Backup, GroupRecord, shard::state::State};
-
-/// What the disks can give of the reports that a base has not archived.
-#[derive(Default)]
-pub struct Refill {
-    /// The segments to be written again, each with its positions.
-    pub wanted: Vec<(Segment, Range<GroupTime>)>,
-    pub holdings: Vec<Holding>,
-    /// The sessions that another source has ended. They are to be revoked in whichever shard has them now.
-    pub ended: Vec<SessionId>,
-}
-
-/// All of the base's reports at some positions, but for erased ones.
-pub struct Holding {
-    pub positions: Range<GroupTime>,
-    pub place: Place,
-}
-
-pub enum Place {
-    /// As that disk lists it. Its pieces may be on others.
-    Segment {
-        disk: usize,
-        segment: Segment,
-    },
-    Log(Vec<Bytes>),
-}
 
 /// `None` if there is no source.
 pub fn merge(
@@ -85,12 +59,19 @@ pub fn merge(
     }
     restored.doubt_every_blackout();
 
+    let mut commits = commits_in(&state, super::last_entry(&base), &state);
+    if let Some((theirs, backup)) = &stored {
+        commits.extend(commits_in(theirs, super::last_entry(backup), &state));
+    }
+    for replica in replicas {
+        commits.extend(commits_in(&replica.state, replica.committed, &state));
+    }
     let mut holdings = Vec::new();
     let mut ends = BTreeSet::new();
     for replica in replicas {
         let end = match chosen.is_some_and(|it| it.disk == replica.disk) {
             true => after(state.time),
-            false => end_of_agreement(replica, (&state, &base), chosen, replicas),
+            false => end_of_agreement(replica, &state, &commits, chosen, replicas),
         };
         ends.insert(end);
         holdings.extend(holdings_of(replica, end));
@@ -100,9 +81,7 @@ pub fn merge(
         // Snapshots of a running group may end within a millisecond.
         restored.lose_the_dates_at(&state, GroupTime(until.0 - 1)..until);
     }
-    (base.checkpoint, base.tag) = (restored.end_segments_at(&ends), None);
-    let mut wanted = local_segments(&State::at(&base.checkpoint));
-    wanted.retain(|(_, positions)| positions.end <= until);
+    (base.checkpoint, base.tag) = (restored.into_checkpoint(), None);
     for replica in replicas {
         let log_number = |it: &GroupRecord| it.layout.shards.get(&shard).map(|it| it.log_number);
         if log_number(&replica.group) == log_number(&base.group)
@@ -114,7 +93,8 @@ pub fn merge(
     Some((
         base,
         Refill {
-            wanted,
+            wanted: Vec::new(),
+            ends,
             holdings,
             ended,
         },
@@ -179,23 +159,41 @@ fn parting(a: &State, b: &State) -> Option<GroupTime> {
     partings.into_iter().flatten().min()
 }
 
+/// The position from which a log may have left the `base`'s line.
+fn limit_of(state: &State, base: &State) -> GroupTime {
+    let end = after(base.time);
+    parting(state, base).map_or(end, |it| it.min(end))
+}
+
+/// The last entry of each term that a log is known to have committed, each with the log's [limit](limit_of). The base has
+/// every earlier entry of that term before the limit. A segment remembers the entry that ended it long after the log has.
+fn commits_in(state: &State, last: Milestone, base: &State) -> Vec<(Milestone, GroupTime)> {
+    let (manifest, limit) = (&state.manifest, limit_of(state, base));
+    let ends = manifest.segments().iter().map(|it| manifest.end_of(it));
+    let known = ends.filter(|it| it.index <= last.index).chain([last]);
+    let by_term = BTreeMap::from_iter(known.map(|it| (it.term, (it, limit))));
+    by_term.into_values().collect()
+}
+
 /// The replica has just the base's reports before this position.
 fn end_of_agreement(
     replica: &Replayed,
-    (state, base): (&State, &Backup),
+    state: &State,
+    commits: &[(Milestone, GroupTime)],
     chosen: Option<&Replayed>,
     replicas: &[Replayed],
 ) -> GroupTime {
-    let limit = parting(&replica.state, state)
-        .unwrap_or(GroupTime(u64::MAX))
-        .min(after(state.time));
+    let limit = limit_of(&replica.state, state);
     let ends_an_era =
         |time| time == state.time || state.calendar.blackouts().iter().any(|it| it.start == time);
     let is_in_the_base = |&&Drafted { at, time, .. }: &&Drafted| {
+        let follows_it = |&(last, limit): &(Milestone, GroupTime)| {
+            last.term == at.term && at.index <= last.index && time < limit
+        };
         time < limit
-            && (at.term == base.rank.position.term && at.index <= base.rank.position.index
+            && (commits.iter().any(follows_it)
                 || ends_an_era(time)
-                || is_committed(at, time, replicas)
+                || is_on_most_voters(at, time, replicas)
                 || chosen.is_some_and(|it| it.logs(at, time)))
     };
     let end = replica.entries.iter().rfind(is_in_the_base).map(|last| {
@@ -213,11 +211,14 @@ fn end_of_agreement(
 
 /// Servers save their commit index lazily, so a snapshot may not say so of its last entries. But no later leader can
 /// lack an entry that most voters had before they heard of a later term.
-fn is_committed(at: Milestone, time: GroupTime, replicas: &[Replayed]) -> bool {
-    let holders = || replicas.iter().filter(|it| it.logs(at, time));
-    let in_its_term = holders().filter_map(|it| it.voter.filter(|(_, term)| *term == at.term));
-    holders().any(|it| at.index <= it.commit)
-        || BTreeSet::from_iter(in_its_term).len() > REPLICAS / 2
+/// During a move the voters may be any five of the holders, so all but two of those must have it.
+fn is_on_most_voters(at: Milestone, time: GroupTime, replicas: &[Replayed]) -> bool {
+    let have_it = || (replicas.iter()).filter(|it| it.heard_term == at.term && it.logs(at, time));
+    have_it().any(|Replayed { holders, .. }| {
+        let agreeing = have_it().filter(|it| it.holders.is_subset(holders));
+        let servers = BTreeSet::from_iter(agreeing.map(|it| it.server));
+        holders.difference(&servers).count() <= SPARE_REPLICAS
+    })
 }
 
 fn holdings_of(replica: &Replayed, end: GroupTime) -> impl Iterator<Item = Holding> {
@@ -237,37 +238,4 @@ fn holdings_of(replica: &Replayed, end: GroupTime) -> impl Iterator<Item = Holdi
         positions: replica.logged_from..end,
         place: Place::Log(entries.map(|it| it.bytes.clone()).collect()),
     }])
-}
-
-impl Refill {
-    /// Opens enough holdings to cover `positions`, in order. `None` if those that open leave a gap.
-    pub fn cover<T>(
-        &self,
-        positions: &Range<GroupTime>,
-        mut open: impl FnMut(&Holding) -> Option<T>,
-    ) -> Option<Vec<T>> {
-        let (mut from, mut opened) = (positions.start, Vec::new());
-        while from < positions.end {
-            let mut fitting = Vec::from_iter(
-                self.holdings
-                    .iter()
-                    .filter(|it| it.positions.contains(&from)),
-            );
-            fitting.sort_by_key(|it| std::cmp::Reverse(it.positions.end.min(positions.end)));
-            let (end, next) = fitting
-                .into_iter()
-                .find_map(|it| Some((it.positions.end, open(it)?)))?;
-            opened.push(next);
-            from = end;
-        }
-        Some(opened)
-    }
-}
-
-/// The sequence numbers of each session's reports that belong in a refilled segment of `base`.
-pub fn numbers_kept(base: &Backup) -> BTreeMap<SessionId, Range<u64>> {
-    let manifest = base.manifest().expect("it was read");
-    let kept =
-        |(id, position): (_, wire::Position)| (id, manifest.erasures.below(id)..position.next);
-    crate::positions_at(&base.checkpoint).map(kept).collect()
 }

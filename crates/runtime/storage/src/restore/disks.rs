@@ -162,6 +162,8 @@ pub fn refill(
     let reader = Reader {
         shard,
         disks,
+        store,
+        group: base.group.id,
         kept: numbers_kept(base),
     };
     let write = |(listed, positions): &(Segment, Range<GroupTime>)| {
@@ -180,7 +182,7 @@ pub fn refill(
                 segment: segment.id,
                 piece,
             };
-            let inputs = refill.cover(positions, |it| reader.open(it, id));
+            let inputs = refill.cover(positions, |it| reader.open(it, id))?;
             let Some((bytes, description)) =
                 inputs.and_then(|it| reader.merge(&it, positions, id).ok())
             else {
@@ -213,32 +215,57 @@ fn upload(store: &Store, path: &str, bytes: &[u8]) -> Result<(), Error> {
 struct Reader<'a> {
     shard: ShardId,
     disks: &'a [StoppedDisk],
+    store: &'a Store,
+    /// The old one.
+    group: u64,
     kept: BTreeMap<SessionId, Range<u64>>,
 }
 
 impl Reader<'_> {
     /// One part of a holding, for the making of `output`. Every byte of it has been checked.
-    fn open(&self, holding: &Holding, output: PieceId) -> Option<Part<'static>> {
-        let piece = output.piece;
+    fn open(&self, holding: &Holding, output: PieceId) -> Result<Option<Part<'static>>, Error> {
+        let of = |it: &Segment| PieceId {
+            segment: it.id,
+            ..output
+        };
         let (source, id) = match &holding.place {
-            Place::Log(entries) => (self.encode(entries, output).ok()?, output),
-            Place::Segment { segment, .. } if segment.lost.contains(piece) => return None,
+            Place::Log(entries) => (self.encode(entries, output).ok(), output),
+            Place::Store(segment) => (self.download(segment, output.piece)?, of(segment)),
+            Place::Segment { segment, .. } if segment.lost.contains(output.piece) => {
+                return Ok(None);
+            }
             Place::Segment { disk, segment } => {
-                let id = PieceId {
-                    segment: segment.id,
-                    piece,
-                };
+                let id = of(segment);
                 let source = match segment.durable {
                     Some(Durable { parts, .. }) => {
-                        self.find(id, &parts).or_else(|| self.derive(id, &parts))?
+                        self.find(id, &parts).or_else(|| self.derive(id, &parts))
                     }
                     // With no fingerprint, another disk's file of that name might be of a fork.
-                    None => self.checked(&self.disks[*disk], id)?.0,
+                    None => self.checked(&self.disks[*disk], id).map(|it| it.0),
                 };
                 (source, id)
             }
         };
-        Part::open(source, self.shard, id).ok()
+        Ok(source.and_then(|it| Part::open(it, self.shard, id).ok()))
+    }
+
+    /// `None` if it is missing or damaged. A store that fails may be back later, so that is an error.
+    fn download(&self, segment: &Segment, part: Piece) -> Result<Option<Source<'static>>, Error> {
+        let Some(((object, _), checksums)) = segment.object(part).zip(segment.archived) else {
+            return Ok(None);
+        };
+        for pause_ms in super::COPY_PAUSES_MS {
+            host::thread::sleep(std::time::Duration::from_millis(pause_ms));
+            match self.store.read_whole(&object.path(self.group, self.shard)) {
+                Ok(bytes) if xxh3_64(&bytes) == checksums[part.index()] => {
+                    return Ok(Some(Box::new(Bytes::from(bytes))));
+                }
+                Ok(_) => {}
+                Err(Error::Missing(_)) => break,
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(None)
     }
 
     fn checked(&self, disk: &StoppedDisk, id: PieceId) -> Option<(Source<'static>, Description)> {

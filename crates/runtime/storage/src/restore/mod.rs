@@ -32,6 +32,33 @@ use crate::{
 const COPY_PAUSES_MS: [u64; 5] = [0, 10, 100, 500, 2000];
 pub const PING_TIMEOUT: Duration = Duration::from_secs(30);
 
+/// The objects that `backup` names and that the store lacks, or has cut short, for [`server::restore::Refill::plan`].
+///
+/// One that a lost purge has replaced is mended by the new group, from that version. It must keep its flushes' numbers for
+/// that, so none before it is given.
+pub fn missing(store: &Store, backup: &Backup) -> Result<Vec<Object>, Error> {
+    let listed = store.list(&Object::folder(backup.group.id, backup.shard))?;
+    let mut by_flush = BTreeMap::<_, Vec<_>>::new();
+    for it in listed {
+        if let Some(object) = Object::from_name(&it.name) {
+            (by_flush.entry(object.id.segment.last).or_default()).push((object, it.bytes));
+        }
+    }
+    let mut missing = Vec::new();
+    for (object, bytes) in backup.manifest().expect("it was read").objects() {
+        let there = by_flush.entry(object.id.segment.last).or_default();
+        let is_purged_further = |it: Object| {
+            it.is_version_of(object) && it.id.segment.purged > object.id.segment.purged
+        };
+        match there.contains(&(object, bytes)) {
+            true => {}
+            false if there.iter().any(|it| is_purged_further(it.0)) => missing.clear(),
+            false => missing.push(object),
+        }
+    }
+    Ok(missing)
+}
+
 /// Copies the objects that `backup` names to the group `to`, unless they are there, and reads every copy back.
 ///
 /// The old group may still be running. It deletes an object only after a later backup has let it go, so if one is

@@ -180,14 +180,10 @@ impl Restored {
     }
 
     /// Ends a segment at each position up to which some disk has its reports, so that what one disk lacks costs none of
-    /// those. Returns its checkpoint.
-    pub fn end_segments_at(self, ends: &BTreeSet<GroupTime>) -> Checkpoint {
-        let Self {
-            mut state,
-            checkpoint,
-            last,
-            ..
-        } = self;
+    /// those. The segments from flush `first` on count as unarchived.
+    pub fn end_segments_at(&mut self, first: u64, ends: &BTreeSet<GroupTime>) {
+        let (state, last) = (&mut self.state, self.last);
+        Arc::make_mut(&mut state.manifest).unarchive_from(first);
         let until = ends.last().copied().unwrap_or_default();
         // The flush that is lost then begins where the disks end, and not at their last report.
         if until > state.timeline.end && state.stage.children().is_none() {
@@ -206,10 +202,13 @@ impl Restored {
                 Arc::make_mut(&mut state.manifest).split_after(flush);
             }
         }
+    }
+
+    pub fn into_checkpoint(self) -> Checkpoint {
         Checkpoint {
-            flushes: state.manifest.flushes(),
-            state: state.encode(),
-            ..checkpoint
+            flushes: self.state.manifest.flushes(),
+            state: self.state.encode(),
+            ..self.checkpoint
         }
     }
 

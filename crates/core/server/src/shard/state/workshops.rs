@@ -188,7 +188,7 @@ mod tests {
 
         restored.take_endings_of(&State::at(&fork), &fork);
 
-        let state = State::at(&restored.end_segments_at(&Default::default()));
+        let state = State::at(&restored.into_checkpoint());
         let keys = state.ledger.workshops.of(VAN).iter().map(|it| it.key);
         assert_eq!(Vec::from_iter(keys), [key(2), key(6)]);
     }

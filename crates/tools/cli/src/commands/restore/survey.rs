@@ -147,7 +147,7 @@ impl<'a> Survey<'a> {
                 "{region} goes on with the store that it has, so give it no --to"
             );
         }
-        let with_its_store = |(id, (backup, refill))| {
+        let with_its_store = |(id, (mut backup, mut refill)): (_, (Backup, Option<Refill>))| {
             let region = region_of(&backup)?;
             let store = *stores.get(region).with_context(|| {
                 let named = region.0.as_ref().map_or(String::new(), |it| format!("{it}="));
@@ -156,6 +156,10 @@ impl<'a> Survey<'a> {
                      be a folder that all its servers share"
                 )
             })?;
+            if let Some(refill) = &mut refill {
+                let missing = storage::restore::missing(&store.store, &backup);
+                refill.plan(&mut backup, &missing.with_context(|| store.url.clone())?);
+            }
             anyhow::Ok((
                 id,
                 Base {
