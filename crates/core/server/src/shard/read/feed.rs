@@ -275,17 +275,19 @@ impl Feed<'_> {
         (cursor.history != 0 && reached > end).then(|| self.lost(end..reached.max(cut.at), resume))
     }
 
-    /// Where a session may have had reports that a restored group never knew of, at these positions or dates.
+    /// Where a session may have had reports that a restored group never knew of, at these positions or dates. Its last
+    /// report is from `heard` or later.
     pub fn unknown_within(
         &self,
-        session: SessionId,
+        (session, heard): (SessionId, GroupTime),
         positions: Range<GroupTime>,
         dates: Range<WallTime>,
         was_site_lost: bool,
     ) -> Option<Gap> {
         let from = positions.start.max(self.state.ledger.expire_before);
         let of_the_site = self.state.span_before_the_log().filter(|_| was_site_lost);
-        let spans = self.state.lost_spans().chain(of_the_site).filter(|it| {
+        let spans = self.state.lost_spans().map(|it| it.for_a_session(heard));
+        let spans = spans.chain(of_the_site).filter(|it| {
             it.positions.start.max(from) < it.positions.end.min(positions.end)
                 || self.overruns_into(it, &dates)
         });

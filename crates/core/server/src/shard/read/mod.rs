@@ -409,8 +409,9 @@ impl Reads {
                 }
                 let run = run.unwrap_or_default();
                 let was_site_lost = cx.directory().signed.prefixes.is_reserved(session.prefix());
+                let heard = index.session(session).unwrap_or_default().heard_from();
                 if let Some(gap) =
-                    feed.unknown_within(session, run.clone(), since..until, was_site_lost)
+                    feed.unknown_within((session, heard), run.clone(), since..until, was_site_lost)
                 {
                     return self.answer(read, Err(Refusal::Lost { gap, resume: None }), rpc);
                 }

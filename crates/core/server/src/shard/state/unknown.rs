@@ -1,7 +1,7 @@
 //! Lost spans: where any session may have had reports that its shard never knew of, since that went on from a backup, a
 //! cold copy or an unsafe recovery. See journal/lost-spans.md.
 
-use std::ops::Range;
+use std::{ops::Range, time::Duration};
 
 use directory::GroupVersion;
 use keys::{GroupTime, WallTime};
@@ -10,6 +10,10 @@ use wire::{SessionId, ShardId};
 
 use super::{State, ledger::ColdCopy};
 use crate::Gap;
+
+/// How slow every clock at a restore may have been. A restore is refused if it is dated before a backup, so to be slower
+/// takes as long without one. Without this bound, a vehicle that never reports again could never be asked about by date.
+const SLOWEST_CLOCKS: Duration = Duration::from_secs(30 * 86_400);
 
 /// From a backup or a cold copy until the shard went on from it.
 #[derive(Clone, Serialize, Deserialize)]
@@ -36,6 +40,21 @@ impl Unknown {
         Self { positions, overrun }
     }
 
+    /// Whether only clocks say where it ends.
+    fn is_dated_by_a_restore(&self) -> bool {
+        !self.positions.is_empty() && self.overrun.start > WallTime(0)
+    }
+
+    /// As it is for a session whose last report has position `heard` or a later one. A vehicle that has lost reports raises
+    /// an alarm before it saves another. Until it is heard, nothing but those clocks speaks for it.
+    pub fn for_a_session(mut self, heard: GroupTime) -> Self {
+        if self.is_dated_by_a_restore() && heard <= self.positions.start {
+            self.overrun.end.0 =
+                (self.overrun.end.0).saturating_add(SLOWEST_CLOCKS.as_millis() as u64);
+        }
+        self
+    }
+
     pub fn has_ended(&self) -> bool {
         self.overrun.end != Self::NOT_YET
     }
@@ -43,7 +62,8 @@ impl Unknown {
 
 impl State {
     /// Call for each entry, once the calendar has it. The first fixes where a span ends: clocks that are wrongly set back
-    /// look just like fast ones being mended, so no later step may move that.
+    /// look just like fast ones being mended, so no later step may bring that nearer. But a step forwards may be slow
+    /// clocks being mended, so the span then runs on to the date that they would now give that entry.
     pub(super) fn end_lost_spans(&mut self, is_step: bool) {
         let date = self.calendar.date_of(self.time);
         // Replicas of the previous release do move it, and all must come to the same state.
@@ -51,6 +71,13 @@ impl State {
         for span in &mut self.unknown {
             if !span.has_ended() || may_shrink && span.overrun.contains(&date) {
                 span.overrun.end = date;
+            } else if is_step && !may_shrink && span.is_dated_by_a_restore() {
+                let (restored_at, mut gaps) =
+                    (span.positions.end, self.calendar.blackouts().iter());
+                let began = gaps
+                    .find(|it| it.start == restored_at)
+                    .map_or(restored_at, |it| it.end);
+                span.overrun.end = span.overrun.end.max(self.calendar.offset().date_at(began));
             }
         }
     }

@@ -1,0 +1,59 @@
+"""Every clock at a restore is slow: the operator's, the store's and the new servers'. A read by date of an acknowledged, lost report
+must be refused or flagged at each step: before its van is heard, afterwards, and once the clocks have been mended.
+
+The old servers' clocks are put forward after the last backup, which stands for time that has passed."""
+
+import json
+import time
+
+from group import is_refused, verdict
+from restore_rig import Fleet, Restored, wait_for
+
+SKEW_S = 600
+old = Fleet([1] * 5, shim=True).found().with_archive()
+old.enroll("van")
+assert old.report("van", ["archived"])
+old.await_archived()
+old.must("archive", "pause")
+at_the_pause = old.backups()
+old.stop()
+old.dial("clock", SKEW_S, 1, 2, 3, 4, 5)
+old.start(1, 2, 3, 4, 5)
+since = int((time.time() + SKEW_S - 5) * 1000)
+wait_for(
+    "a report with the servers' date",
+    lambda: old.report("van", ["lost"]) and "lost" in old.query("van", "--since", since)[0],
+    180,
+)
+until = int((time.time() + SKEW_S + 5) * 1000)
+old.lose_every_disk()
+old.remove_traces(old.lake, at_the_pause)
+
+new = Restored(old)
+new.shim = old.shim
+new.found()
+span, short = ("--since", since, "--until", until), []
+if "--skip-lost" not in str(new.query("van", *span)[1]):
+    short.append("before the van is heard")
+time.sleep(1)
+assert new.report("van", ["new"], home=old, patience=60)
+if "incomplete" not in new.run("query", "van", *span).stderr:
+    short.append("once it is heard")
+new.must("clear-alarm", "--all")
+
+
+def is_mended():
+    assert new.report("van", ["later"], home=old, patience=60)
+    (last,) = json.loads(new.must("query", "van", "--last", 1, "--format", "json"))
+    return last["received_ms"] > until and last["received_ms"]
+
+
+new.dial("clock", SKEW_S, *new.servers)
+wait_for("a report with the right date", is_mended, 180)
+for command in ("query", "van"), ("export", f"{new.root}/span.parquet"):
+    if not is_refused(new.run(*command, *span), "--skip-lost"):
+        short.append(f"in a {command[0]} with mended clocks")
+later = new.query("van", "--since", is_mended())
+verdict(
+    short or later != (["later"], 0), f"the span is answered short {short}, and a later one gives {later}"
+)
