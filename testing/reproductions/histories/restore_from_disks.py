@@ -103,7 +103,7 @@ if mode in ("", "bare"):
         "a disk in use was read",
     )
     expect(is_refused(run(*new, *extra, "--disk", *copies), "still running"), "a running group was replaced")
-    expect(is_refused(group.run("restore", "--in-place"), "--old-dir"), "--in-place did something")
+    expect(is_refused(group.run("restore", "--in-place"), "is running"), "--in-place did something")
 if mode == "":
     shutil.rmtree(f"{old_folder}/admin")
     done = run(*new[:4], old_folder, "--yes", *options)

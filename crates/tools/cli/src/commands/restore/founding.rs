@@ -136,7 +136,7 @@ pub(super) fn run(
     }
     fs::remove_file(paths.dir().join(UNFINISHED_FILE))?;
 
-    let dir = paths.dir().display();
+    let dir = if args.in_place { old_dir } else { paths.dir() }.display();
     println!("restored group {old_id:016x} as group {new_id:016x}, in {dir}\n");
     println!("{}", table(&shards));
     // No source shows that the age was not raised after it, and what expires cannot be had back.
@@ -201,7 +201,7 @@ fn ask_about_what_is_lacking(
     if !lacking.is_empty() {
         args.consent.ask(&format!(
             "The disks lack some of the earlier reports of shards {}, which would be lost too. Any three disks of a shard's \
-             five have them all, so give more if you can.",
+             five have all that it had not archived, so give more if you can, and put back any objects that the store has lost.",
             text::list(lacking)
         ))?;
     }

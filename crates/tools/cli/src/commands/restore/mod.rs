@@ -4,6 +4,7 @@
 
 mod clock;
 mod founding;
+mod in_place;
 mod revoked;
 mod running;
 mod stores;
@@ -12,7 +13,7 @@ mod tags;
 
 use std::{
     collections::BTreeMap,
-    path::PathBuf,
+    path::{Path, PathBuf},
     sync::Mutex,
     thread,
     time::{SystemTime, UNIX_EPOCH},
@@ -39,6 +40,7 @@ const DISK_TASKS_AT_ONCE: usize = 8;
 /// place in the store. The disks are only read. Reports that no source has are lost. It says up to when each shard's
 /// history goes, and asks first. If it is interrupted, run it again.
 #[derive(clap::Args)]
+#[command(group = clap::ArgGroup::new("disks").args(["disk", "in_place"]).multiple(true))]
 pub struct Restore {
     /// The directory that has the lost group's authority/ folder. It is only read
     #[arg(long, value_name = "DIR", required_unless_present = "in_place")]
@@ -50,7 +52,7 @@ pub struct Restore {
     #[arg(long, value_name = "DIR", num_args = 1..)]
     disk: Vec<PathBuf>,
     /// With --disk: the new group's store, for a region that has no --from
-    #[arg(long, value_name = "[REGION=]URL", value_parser = crate::archiving::parse_store, requires = "disk")]
+    #[arg(long, value_name = "[REGION=]URL", value_parser = crate::archiving::parse_store, requires = "disks")]
     to: Vec<(Region, String)>,
     /// A file like archive.env, for each --from and then each --to [default: the environment]
     #[arg(long, value_name = "FILE")]
@@ -61,8 +63,8 @@ pub struct Restore {
     /// The lost group's id, if several in the store have this root key
     #[arg(long, value_name = "ID", value_parser = parse_group)]
     group: Option<u64>,
-    /// Only says what has taken its place
-    #[arg(long, hide = true)]
+    /// --dir is the lost group's, and the new group takes its place there [default --disk: its servers' data directories]
+    #[arg(long, conflicts_with_all = ["old_dir", "rehearse"])]
     in_place: bool,
     /// The vehicles that were revoked or given a new key after the sources were made, one name or session id a line. It
     /// is required if only disks have a shard. Give /dev/null if there are none
@@ -75,13 +77,13 @@ pub struct Restore {
     /// With --disk: go on without a store that the group used
     // It restores from the disks alone. The gain was not measured. Off by default, since the store has older reports and
     // later revocations. Turn it on when that store is gone for good. See journal/every-restore-a-new-group.md.
-    #[arg(long, requires = "disk")]
+    #[arg(long, requires = "disks")]
     store_is_lost: bool,
     /// With --disk: believe the disks of servers that the group had removed
     // It restores from copies that are older than a removal. The gain was not measured. Off by default, since a stolen
     // server is removed too, and its log could say anything. Turn it on when no thief has had those disks. See
     // journal/every-restore-a-new-group.md.
-    #[arg(long, requires = "disk")]
+    #[arg(long, requires = "disks")]
     trust_removed_disks: bool,
     /// Give the new group a root of its own, so that it serves only vehicles that are enrolled in it
     // It tries a restore without harm to the running group. The gain was not measured. Off by default, since the result
@@ -126,18 +128,13 @@ pub struct Restore {
 
 impl Restore {
     pub fn run(self, paths: &Paths) -> anyhow::Result<()> {
-        let Some(old_dir) = self.old_dir.as_ref().filter(|_| !self.in_place) else {
-            let store = match self.from.is_empty() {
-                true => " --from ARCHIVE".into(),
-                false => String::from_iter(self.from.iter().map(|it| format!(" --from '{it}'"))),
-            };
-            bail!(
-                "every restore now founds a new group, and starts no server on an old disk. Stop the servers, make their data \
-                 directories readable here, and run `wrenfield --dir NEW restore --old-dir {} --disk DATA_DIR...{store}`. If the \
-                 group has no archive, give --to FOLDER and --revoked FILE in place of --from",
-                paths.dir().display()
-            );
-        };
+        match &self.old_dir {
+            Some(old_dir) => self.found(old_dir, paths),
+            None => in_place::run(self, paths),
+        }
+    }
+
+    fn found(&self, old_dir: &Path, paths: &Paths) -> anyhow::Result<()> {
         ensure!(
             [0, self.from.len() + self.to.len()].contains(&self.store_credentials.len()),
             "give --store-credentials once for each store, or not at all"
@@ -149,7 +146,7 @@ impl Restore {
         let to =
             (self.to.iter()).map(|(region, url)| anyhow::Ok((region.clone(), open(url.clone())?)));
         let to: Vec<_> = to.collect::<Result<_, _>>()?;
-        founding::run(&self, old_dir, (&from, &to), paths)
+        founding::run(self, old_dir, (&from, &to), paths)
     }
 
     /// Only the operator knows whether the earlier root's `foreign` records are a thief's, and either guess does harm.
