@@ -767,6 +767,8 @@ paths:
       operationId: publishCredentials
       summary: Add records, signed by the root, to the list of credentials that `/v1/directory` shows
       description: Any certificate may make this call, even a revoked one. This server obeys them once it has answered.
+      parameters:
+        - { name: confirm, in: query, schema: { type: boolean, default: false }, description: "Succeed only once every shard's backup has them, and give 503 (`NotBackedUp`) until then." }
       requestBody:
         required: true
         content: { application/json: { schema: { type: array, items: { type: object } } } }

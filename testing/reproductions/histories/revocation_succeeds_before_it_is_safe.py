@@ -1,8 +1,9 @@
-"""`revoke`, `erase` and `enroll --replace` report success while the store refuses every write. A return to snapshots
-would then undo all three.
+"""`revoke`, `erase`, `enroll --replace` and the commands that end a credential report success while the store refuses
+every write. A return to snapshots would then undo them all.
 
 paused: the archive is paused throughout."""
 
+import re
 import shutil
 import sys
 from concurrent.futures import ThreadPoolExecutor
@@ -16,7 +17,9 @@ COMMANDS = [
     ("revoke", "stolen"),
     ("revoke", "unborn", "--unregistered"),
     ("erase", "erased", "--yes"),
+    ("credential", "revoke", "leaver"),
     ("enroll", "replaced", "--replace"),
+    ("credential", "issue", "reader", "billing", "--replace"),
 ]
 
 
@@ -29,6 +32,10 @@ def expect_all_in_force(when):
     for who in (["stolen"], ["by-api"], ["--credentials", old_key]):
         said = group.run("send", *who, "--to", group.addresses(1)[0], "--patience", 90, input="x\n")
         expect("has been revoked" in said.stderr, f"{when}, `send {who}` says: {said.stderr}")
+    for folder in ended_readers:
+        shutil.copy(f"{group.dir}/admin/group.id", folder)
+        said = group.run("query", "stolen", "--credentials", folder)
+        expect(re.search("revoked|replaced", said.stderr), f"{when}, {folder} is told: {said.stderr}")
     expect(group.query("erased") == ([], 0), f"{when}, the erased report is not hidden")
     expect(group.report("replaced", ["new"], patience=90), f"{when}, the new key does not work")
 
@@ -42,6 +49,9 @@ group.must("archive", "set", s3.URL)
 sessions = {name: group.enroll(name) for name in ("stolen", "by-api", "erased", "replaced")}
 assert all(group.report(name, ["a1"], patience=90) for name in sessions)
 old_key = shutil.copy(f"{group.dir}/vehicles/replaced/credentials.json", f"{group.root}/old.json")
+ended_readers = [f"{group.root}/leaver", f"{group.root}/billing"]
+for folder in ended_readers:
+    group.must("credential", "issue", "reader", folder.split("/")[-1], "--out", folder)
 group.take_cold_copy(snapshot=True)
 if "paused" in sys.argv:
     group.must("archive", "pause")
@@ -64,8 +74,10 @@ wait_for("the API's refusal", is_refused_as_unsafe)
 expect_all_in_force("while the store takes no backup")
 
 s3.denies[0] = lambda method, key: False
-for command in [*COMMANDS[:3], ("confirm", "replaced")]:
+for command in [*COMMANDS[:4], ("confirm", "replaced"), ("credential", "publish")]:
     group.must(*command)
+group.must("credential", "issue", "admin", "temp", "--out", own := f"{group.root}/temp")
+group.must("credential", "revoke", "temp", "--credentials", own)
 wait_for("the API's success", lambda: revoke_by_api() == (200, {"waiting_for": []}))
 
 group.return_to_cold_copy()

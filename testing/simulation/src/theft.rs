@@ -39,7 +39,7 @@ impl World {
         layout.follow_claims(&self.directory().signed.prefixes);
         let secret = self.curing_series();
         let recovery = layout.place_as_found(rounds, &self.directory().signed, secret.series());
-        let recovery = Signed::new(recovery, self.founding.group, &self.root);
+        let recovery = self.sign(recovery);
         let request = Request::Recover {
             secret,
             recovery,
@@ -83,6 +83,11 @@ impl World {
         self.machines
             .values()
             .for_each(|machine| machine.disk.state().directory_delay = delay);
+    }
+
+    /// With the root that is in force.
+    pub fn sign<T: directory::Statement>(&self, statement: T) -> Signed<T> {
+        Signed::new(statement, self.founding.group, &self.root)
     }
 
     pub fn forget_commands(&mut self) {

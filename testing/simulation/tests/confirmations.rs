@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use directory::{Archive, LogId};
+use directory::{Archive, Credential, CredentialList, Identity, LogId};
 use server::{Answer, BackupDelay, Query, Refusal, Request, Summary};
 use wire::{Fingerprint, PublicKey, SessionId};
 use wrenfield_simulation::{Fault, Shape, SplitStep, StoreFault, World};
@@ -196,4 +196,47 @@ fn snapshots_that_lack_a_confirmed_blocked_name_are_noticed() {
     let root = LogId::Shard(world.shard_of(VAN));
     let status = world.status().logs.into_iter().find(|it| it.0 == root);
     assert!(status.unwrap().1.unwrap().rolled_back.is_some());
+}
+
+/// Bug 660. In a pause no backup would follow by itself, and any one shard that served would let the reader back in.
+#[test]
+fn snapshots_that_lack_a_confirmed_revocation_of_a_credential_are_noticed_by_every_shard() {
+    let mut world = archiving(9);
+    world.set_archive(Archive {
+        paused: true,
+        ..lake()
+    });
+    world.run_for(Duration::from_secs(5));
+    let snapshots = world.take_snapshots_while_running();
+    let list = CredentialList::from(vec![world.sign(Credential {
+        holder: Identity::Reader("analyst".into()),
+        serial: 0,
+        key: wire::RootPublic([7; 32]),
+        root: 0,
+        revoked: true,
+        limits: None,
+    })]);
+    world.inflict(Fault::Store(StoreFault::Down, Duration::from_secs(10)));
+    carry_out(&mut world, Request::Credentials(list.clone()));
+    world.run_until(TIMEOUT, |world| {
+        match world.answer_to(Request::ConfirmCredentials(list.clone())) {
+            Ok(Answer::WaitingFor(logs)) if logs.is_empty() => None,
+            other => Some(format!("{other:?}")),
+        }
+    });
+    let backups = world.backups();
+    assert!(
+        backups
+            .values()
+            .all(|it| it.group.signed.credentials.includes(&list))
+    );
+
+    world.return_to(&snapshots, false);
+    world.run_for(Duration::from_secs(20));
+    let noticed = world
+        .status()
+        .logs
+        .into_iter()
+        .filter_map(|it| it.1?.rolled_back);
+    assert_eq!(noticed.count(), world.directory().layout.shards.len());
 }

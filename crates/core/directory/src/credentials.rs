@@ -38,6 +38,11 @@ impl Statement for Credential {
 }
 
 impl Credential {
+    /// Whether it revokes its name's key, or replaces an earlier one.
+    pub fn ends_a_key(&self) -> bool {
+        self.revoked || self.serial > 0
+    }
+
     /// The key settles a tie, so that all servers choose alike between two copies of the authority.
     fn rank(&self) -> (u32, bool, [u8; 32]) {
         (self.serial, self.revoked, self.key.0)

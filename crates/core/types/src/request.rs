@@ -213,6 +213,8 @@ pub enum Request {
     /// Done if the store has each revocation, erasure and new key of a session that was done before, or if there is no
     /// store. Otherwise it is refused at once, with [`Refusal::NotBackedUp`]. It changes nothing.
     ConfirmBackup(SessionId),
+    /// Likewise, of records that [`Self::Credentials`] has put in force. Any shard could serve an ended key, so it asks all.
+    ConfirmCredentials(CredentialList),
     /// Names zones, or chooses a spread. The wait is for the control group, and not for the moves that follow.
     SetPlacement(directory::PlacementChange),
     /// Answered with [`Answer::OfShard`], or with [`Answer::WaitingFor`] if the shard is silent.

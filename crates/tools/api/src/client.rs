@@ -439,6 +439,14 @@ impl Client {
         self.call(self.request(Method::POST, "credentials").json(credentials))
     }
 
+    /// Likewise, but it is done once they would survive a return to snapshots.
+    pub fn confirm_credentials(&self, credentials: &CredentialList) -> Result<Progress, Error> {
+        self.call(
+            self.request(Method::POST, "credentials?confirm=true")
+                .json(credentials),
+        )
+    }
+
     /// Raises the group version, which shuts out every server that does not know it.
     pub fn finalise(
         &self,

@@ -6,8 +6,9 @@ use std::{
     time::{Duration, Instant},
 };
 
-use anyhow::bail;
+use anyhow::{Context, bail};
 use api::{BackupDelay, Client, Progress, Refusal};
+use directory::CredentialList;
 use wire::SessionId;
 
 use crate::group::Group;
@@ -82,10 +83,7 @@ impl Unconfirmed {
         if self.are_blocked && !server.directory()?.blocked_names.contains(name) {
             return Ok(Some(BackupDelay::Unanswered));
         }
-        match server.without_awaiting_backups().confirm(session) {
-            Err(api::Error::Refused(Refusal::NotBackedUp(delay))) => Ok(Some(delay)),
-            answer => answer.map(|it| (!it.is_done()).then_some(BackupDelay::Unanswered)),
-        }
+        delay_in(server.without_awaiting_backups().confirm(session))
     }
 
     /// Waits for the store. `change` says what is in force, and `next_step` what to do if that is all.
@@ -107,36 +105,69 @@ impl Unconfirmed {
         change: &str,
         next_step: &str,
     ) -> anyhow::Result<()> {
-        let (mut began, mut has_said) = (Instant::now(), false);
-        for &session in &self.sessions {
-            loop {
-                let answer = group.ask(|server| self.delay(server, session));
-                let why = match answer {
-                    Ok(None) => break,
-                    Ok(Some(delay))
-                        if delay == BackupDelay::Paused || began.elapsed() > timeout =>
-                    {
-                        delay.to_string()
-                    }
-                    Err(error) => error.to_string(),
-                    Ok(Some(delay)) => {
-                        if began.elapsed() > QUIET_FOR && !std::mem::replace(&mut has_said, true) {
-                            eprintln!(
-                                "{change} is in force; waiting until it is safe, since {delay}"
-                            );
-                        }
-                        thread::sleep(ASK_EVERY);
-                        continue;
-                    }
-                };
-                bail!(
-                    "{change} is in force, but not yet safe from a return to snapshots: {why}. {next_step}"
-                );
-            }
-            began = Instant::now();
-        }
-        Ok(())
+        self.sessions.iter().try_for_each(|&session| {
+            let delay = || group.ask(|server| self.delay(server, session));
+            await_store(timeout, delay, change, next_step)
+        })
     }
+}
+
+/// Waits until every shard's backup has `records`. It makes no other call, since they may have ended our own key.
+pub fn confirm_credentials(
+    servers: &[Client],
+    records: &CredentialList,
+    change: &str,
+    next_step: &str,
+) -> anyhow::Result<()> {
+    let mut servers = servers.iter().cycle().peekable();
+    let delay = || {
+        let server = servers.peek().context("no server is known")?;
+        let answer = server
+            .without_awaiting_backups()
+            .confirm_credentials(records);
+        match delay_in(answer) {
+            Err(error) if !error.is_transient() => Err(error.into()),
+            // It may be this server that is out of touch.
+            Err(_) | Ok(Some(BackupDelay::Unanswered)) => {
+                servers.next();
+                Ok(Some(BackupDelay::Unanswered))
+            }
+            Ok(delay) => Ok(delay),
+        }
+    };
+    await_store(TIMEOUT, delay, change, next_step)
+}
+
+fn delay_in(answer: Result<Progress, api::Error>) -> Result<Option<BackupDelay>, api::Error> {
+    match answer {
+        Err(api::Error::Refused(Refusal::NotBackedUp(delay))) => Ok(Some(delay)),
+        answer => answer.map(|it| (!it.is_done()).then_some(BackupDelay::Unanswered)),
+    }
+}
+
+fn await_store(
+    timeout: Duration,
+    mut delay: impl FnMut() -> anyhow::Result<Option<BackupDelay>>,
+    change: &str,
+    next_step: &str,
+) -> anyhow::Result<()> {
+    let (began, mut has_said) = (Instant::now(), false);
+    let why = loop {
+        match delay() {
+            Ok(None) => return Ok(()),
+            Ok(Some(delay)) if delay == BackupDelay::Paused || began.elapsed() > timeout => {
+                break delay.to_string();
+            }
+            Err(error) => break error.to_string(),
+            Ok(Some(delay)) => {
+                if began.elapsed() > QUIET_FOR && !std::mem::replace(&mut has_said, true) {
+                    eprintln!("{change} is in force; waiting until it is safe, since {delay}");
+                }
+                thread::sleep(ASK_EVERY);
+            }
+        }
+    };
+    bail!("{change} is in force, but not yet safe from a return to snapshots: {why}. {next_step}")
 }
 
 pub const REPEAT: &str = "Once that is mended, repeat this command, which is harmless";

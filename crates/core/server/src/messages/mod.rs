@@ -340,6 +340,8 @@ pub(crate) enum Call {
     AtShard(#[serde(serialize_with = "since_v2::variant")] Box<types::ShardRequest>),
     /// Each shard takes the vehicles that are its own.
     Mail(#[serde(serialize_with = "since_v2::variant")] types::mail::Request),
+    /// To every shard that has history.
+    ConfirmCredentials(#[serde(serialize_with = "since_v2::variant")] CredentialList),
 }
 
 /// Reports that a session had before it came to some shard. The answer is a page whose `end` means nothing, and which

@@ -109,7 +109,9 @@ impl Requests {
         let planned = plan(what, &mut cx.gossip, &cx.redirects)
             .and_then(|(call, logs)| Ok((self.admit(&call, &logs, cx.now)?, call, logs)));
         let (pass, call, unanswered) = match planned {
-            Ok((_, Call::ConfirmBackup { .. }, logs)) if logs.is_empty() => {
+            Ok((_, Call::ConfirmBackup { .. } | Call::ConfirmCredentials(_), logs))
+                if logs.is_empty() =>
+            {
                 return self.answer(request, Ok(Answer::WaitingFor(Vec::new())), cx, out);
             }
             Ok(planned) => planned,

@@ -260,6 +260,10 @@ fn plan_as_listed(
                 None => to_shard(session, call),
             }
         }
+        Request::ConfirmCredentials(_) if gossip.directory().group_version() < GroupVersion::V2 => {
+            Err(Refusal::NotFinalised)
+        }
+        Request::ConfirmCredentials(list) => to_all_history(Call::ConfirmCredentials(list)),
         Request::InitialVoters | Request::Bootstrap { .. } => {
             unreachable!("a server answers these by itself")
         }

@@ -1,14 +1,14 @@
-//! Whether a session's revocations, erasures and new keys would survive a return to snapshots of every disk.
+//! Whether revocations, erasures and new keys would survive a return to snapshots of every disk.
 //!
 //! They would once the store has a later footprint, so that the returned shard serves nobody, and a backup with them,
 //! from which `restore` repeats them. Snapshots may be from before a split, so each ancestor needs both from after it closed.
 
-use directory::Directory;
+use directory::{CredentialList, Directory};
 use replication::Replica;
 use types::BackupDelay;
 use wire::{Prefix, SessionId};
 
-use super::{Shard, backups, state::Command};
+use super::{Shard, backups, state::Command, write::backup_requests::BackupRequests};
 use crate::{
     Refusal,
     context::Context,
@@ -16,30 +16,52 @@ use crate::{
     rpc::Rpc,
 };
 
+/// The changes that an operator wants confirmed.
+pub(super) enum Awaited {
+    /// All of one session's, and if `is_blocked` the blocking of its name.
+    Session {
+        session: SessionId,
+        is_blocked: bool,
+    },
+    Credentials(CredentialList),
+}
+
 impl Shard {
     /// Answers call `id` with `done`, or with what it must wait for.
     pub(super) fn confirm_backup(
         &mut self,
-        (session, is_blocked): (SessionId, bool),
+        awaited: &Awaited,
         (requester, id, done): (Requester, u64, Reply),
         replica: &Replica,
         cx: &Context,
         rpc: &mut Rpc,
     ) {
-        // A blocked name is in no shard's log. Only an entry that follows it can show that snapshots lack it.
-        if is_blocked
-            && lists_name_of(session, cx.directory())
+        // What the directory says is in no shard's log. Only an entry that follows it can show that snapshots lack it.
+        if awaited.is_in(cx.directory())
             && let Some((leader, _)) = self.as_leader(replica, cx)
-            && leader.backup_requests.blocked.insert(session)
+            && awaited.request_among(&leader.backup_requests).is_none()
         {
-            leader.back_up_for(session);
+            leader.back_up_soon();
+            let requests = &mut leader.backup_requests;
+            match *awaited {
+                Awaited::Session { session, .. } => {
+                    requests.blocked.insert(session);
+                    requests.assign_last_to(session);
+                }
+                Awaited::Credentials(_) => {
+                    requests.assign_last_to_credentials(&cx.directory().signed.credentials)
+                }
+            }
         }
-        if let Some(delay) = self.backup_delay(session, is_blocked, cx) {
+        if let Some(delay) = self.backup_delay(awaited, cx) {
             if matches!(delay, BackupDelay::UnderWay(_)) {
                 self.backups.on_awaited();
             }
             let refusal = Reply::Answer(Err(Refusal::NotBackedUp(delay)));
             rpc.reply(self.log(), requester, id, refusal);
+        } else if matches!(awaited, Awaited::Credentials(_)) {
+            // The backup is seen to have them, whoever leads now. And an ended key must not be able to fill the log.
+            rpc.reply(self.log(), requester, id, done);
         } else if let Some((leader, view)) = self.as_leader(replica, cx) {
             // A leader that has been deposed may never have seen the change.
             leader.command(Command::NoOp, &view);
@@ -47,18 +69,13 @@ impl Shard {
         }
     }
 
-    fn backup_delay(
-        &self,
-        session: SessionId,
-        is_blocked: bool,
-        cx: &Context,
-    ) -> Option<BackupDelay> {
+    fn backup_delay(&self, awaited: &Awaited, cx: &Context) -> Option<BackupDelay> {
         let directory = cx.directory();
         // A rehearsal never writes to its store. A restore writes only once it opens, and until then can be run again.
         if directory.store_of(cx.me).is_none()
             || directory.signed.is_a_rehearsal()
             || directory.is_shut()
-            || self.is_stored(session, is_blocked, cx) == Some(true)
+            || self.is_stored(awaited, cx) == Some(true)
         {
             return None;
         }
@@ -70,16 +87,38 @@ impl Shard {
         })
     }
 
-    fn is_stored(&self, session: SessionId, is_blocked: bool, cx: &Context) -> Option<bool> {
+    fn is_stored(&self, awaited: &Awaited, cx: &Context) -> Option<bool> {
         let requests = &self.leader.as_ref()?.backup_requests;
         let (backed_up, directory) = self.backups.requests_stored(self.state.stage, cx)?;
         let stored = backed_up.min(self.footprints.requests_stored(self.state.stage, cx)?);
-        let has_the_name =
-            || requests.blocked.contains(&session) && lists_name_of(session, directory);
-        Some(stored >= requests.awaited_by(session) && (!is_blocked || has_the_name()))
+        Some(stored >= awaited.request_among(requests)? && awaited.is_in(directory))
     }
 }
 
-fn lists_name_of(session: SessionId, directory: &Directory) -> bool {
-    (directory.blocked_names).contains(SessionId::new(Prefix(0), session.0).0)
+impl Awaited {
+    /// Whether `directory` has all of it that any directory would.
+    fn is_in(&self, directory: &Directory) -> bool {
+        match self {
+            Self::Session {
+                session,
+                is_blocked,
+            } => {
+                !is_blocked
+                    || (directory.blocked_names).contains(SessionId::new(Prefix(0), session.0).0)
+            }
+            Self::Credentials(list) => directory.signed.credentials.includes(list),
+        }
+    }
+
+    /// The request for a backup that follows it, unless that has yet to be made.
+    fn request_among(&self, requests: &BackupRequests) -> Option<u64> {
+        match self {
+            Self::Session {
+                session,
+                is_blocked,
+            } => (!is_blocked || requests.blocked.contains(session))
+                .then(|| requests.awaited_by(*session)),
+            Self::Credentials(list) => requests.awaited_by_credentials(list),
+        }
+    }
 }

@@ -9,6 +9,7 @@ use types::mail::Request;
 
 use super::{
     Shard,
+    confirmation::Awaited,
     history_driver::history_view,
     read::{Read, Wanted},
     state::{Command, Stage},
@@ -184,13 +185,16 @@ impl Shard {
                 session,
                 is_blocked,
             } => {
-                self.confirm_backup(
-                    (session, is_blocked),
-                    (requester, id, done),
-                    replica,
-                    cx,
-                    rpc,
-                );
+                let awaited = Awaited::Session {
+                    session,
+                    is_blocked,
+                };
+                self.confirm_backup(&awaited, (requester, id, done), replica, cx, rpc);
+                return Ok(());
+            }
+            Call::ConfirmCredentials(list) => {
+                let awaited = Awaited::Credentials(list);
+                self.confirm_backup(&awaited, (requester, id, done), replica, cx, rpc);
                 return Ok(());
             }
             Call::Ping => {

@@ -111,6 +111,12 @@ impl Call {
         match self {
             // The records speak for themselves, and may be what lets the only admin back in.
             Self::Ask(Request::Credentials(_), _) => Ok(()),
+            // A key may wait for its own end to be safe.
+            Self::Ask(Request::ConfirmCredentials(list), Responder { holder, .. })
+                if list.get(&holder.identity).is_some() =>
+            {
+                Ok(())
+            }
             Self::Look(Responder { holder, .. })
             | Self::Ask(Request::Status, Responder { holder, .. })
                 if access.is_own(holder) =>

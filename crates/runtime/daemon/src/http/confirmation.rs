@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use api::{BackupDelay, Progress};
 use axum::{Extension, Json, response::IntoResponse};
+use directory::CredentialList;
 use server::{Answer, Refusal, Request};
 use tokio::time::{self, Instant};
 use wire::SessionId;
@@ -23,18 +24,32 @@ pub async fn carry_out(api: Api, session: SessionId, command: Request) -> Reply 
         .call(|responder| Call::Ask(command, responder))
         .await??
     {
-        Answer::WaitingFor(logs) if logs.is_empty() => match await_store(api, session).await {
-            // Until then the group promises only what the previous release did.
-            Ok(()) | Err(Refusal::NotFinalised) => progress(logs),
-            Err(refusal) => Err(refusal.into()),
-        },
+        Answer::WaitingFor(logs) if logs.is_empty() => {
+            once_safe(api, Request::ConfirmBackup(session)).await
+        }
         Answer::WaitingFor(logs) => progress(logs),
         _ => unreachable!("it was a command"),
     }
 }
 
+/// Puts records of credentials in force here, and then confirms them. The shards hear of them without the control group.
+pub async fn publish(api: Api, list: CredentialList) -> Reply {
+    let command = Request::Credentials(list.clone());
+    api.call(|responder| Call::Ask(command, responder))
+        .await??;
+    once_safe(api, Request::ConfirmCredentials(list)).await
+}
+
+async fn once_safe(api: Api, question: Request) -> Reply {
+    match await_store(api, question).await {
+        // Until then the group promises only what the previous release did.
+        Ok(()) | Err(Refusal::NotFinalised) => progress(Vec::new()),
+        Err(refusal) => Err(refusal.into()),
+    }
+}
+
 pub async fn confirm(api: Api, session: SessionId) -> Reply {
-    await_store(api, session).await?;
+    await_store(api, Request::ConfirmBackup(session)).await?;
     progress(Vec::new())
 }
 
@@ -43,9 +58,9 @@ fn progress(waiting_for: Vec<directory::LogId>) -> Reply {
 }
 
 /// Whatever goes wrong here, the caller must learn that the change is in force.
-async fn await_store(Extension(caller): Api, session: SessionId) -> Result<(), Refusal> {
+async fn await_store(Extension(caller): Api, question: Request) -> Result<(), Refusal> {
     let (deadline, mut delay) = (Instant::now() + MAX_WAIT, BackupDelay::Unanswered);
-    let ask = || caller.call(|responder| Call::Ask(Request::ConfirmBackup(session), responder));
+    let ask = || caller.call(|responder| Call::Ask(question.clone(), responder));
     while let Ok(answer) = time::timeout_at(deadline, ask()).await {
         delay = match answer {
             Ok(Ok(Answer::WaitingFor(logs))) if logs.is_empty() => return Ok(()),

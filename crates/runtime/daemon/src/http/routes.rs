@@ -438,8 +438,22 @@ async fn recover(
     .await
 }
 
-async fn publish(api: Api, Json(list): Json<CredentialList>) -> Reply {
-    ask(api, Request::Credentials(list)).await
+#[derive(serde::Deserialize)]
+#[serde(deny_unknown_fields)]
+struct PublishQuery {
+    #[serde(default)]
+    confirm: bool,
+}
+
+async fn publish(
+    api: Api,
+    Parameters(PublishQuery { confirm }): Parameters<PublishQuery>,
+    Json(list): Json<CredentialList>,
+) -> Reply {
+    match confirm {
+        true => confirmation::publish(api, list).await,
+        false => ask(api, Request::Credentials(list)).await,
+    }
 }
 
 async fn find(api: Api, Path(name): Path<String>) -> Reply {

@@ -21,6 +21,7 @@ use crate::{
     harm,
     overview::Overview,
     survey, text, times,
+    unconfirmed::{REPEAT, confirm_credentials},
 };
 
 /// A server answers within 4 s, even with the control group down.
@@ -99,7 +100,8 @@ struct List {
 
 /// End a credential at every server, and name any that were not reached
 ///
-/// It needs revocations.json from the group's directory, but not the root key. Vehicles that an enroller has
+/// It needs revocations.json from the group's directory, but not the root key. With an archive, it succeeds only once
+/// every shard's backup has the revocation. Vehicles that an enroller has
 /// already registered go on working. Servers that a provisioner has certified are cut off, until
 /// `credential issue server` gives each a new certificate, so it asks if the group cannot spare them.
 #[derive(clap::Args)]
@@ -138,7 +140,12 @@ impl Credential {
                     read_credential_list(&file.unwrap_or_else(|| paths.credential_list()))?.into();
                 let mut audience = Audience::find(&target, paths)?;
                 audience.ask_before_publishing(&list, &consent)?;
-                audience.publish(&list).map(drop)
+                audience.publish(&list)?;
+                // With no directory, these records are most likely what lets an admin back in.
+                if audience.directory.is_none() {
+                    return Ok(());
+                }
+                audience.confirm(&list, "the list", REPEAT)
             }
         }
     }
@@ -229,7 +236,15 @@ impl Issue {
                 "its old key ends now: put key.pem and cert.pem in its credentials_dir, and restart it"
             );
         }
-        if let Err(error) = audience.and_then(|audience| audience.publish(&record)) {
+        let told = audience.and_then(|audience| audience.publish(&record).map(|_| audience));
+        if let Ok(audience) = &told
+            && audience.directory.is_some()
+            && in_use.is_some()
+        {
+            let next_step = "Once that is mended, run `wrenfield credential publish`";
+            audience.confirm(&record, "the new key", next_step)?;
+        }
+        if let Err(error) = told {
             ensure!(
                 !is_server && earlier.is_none(),
                 "the old key works and the new one may not, until you run `wrenfield {how_to_publish}: {error:#}"
@@ -392,24 +407,29 @@ impl Revoke {
         let authority = Authority::open(paths.dir());
         // A restore repeats what the authority's folder has noted.
         ensure!(
-            is_recorded || authority.is_ok() || !audience.is_on_copies(),
+            is_recorded
+                || authority.is_ok()
+                || audience.sign_that_needs_a_restore() != Some(api::Rollback::CopiedDisk),
             "{holder} is refused for now, but the servers are on copies of their disks, and forget that if they all \
              restart, and no restore will know of it. Repeat this after `wrenfield restore`, or beside the root key"
         );
-        println!("revoked {holder}");
-
+        if let Ok(authority) = authority {
+            authority.note_credentials(&records)?;
+        }
         if let Identity::Workshop(name) = &holder {
             println!(
-                "the trackers that it fitted still work; `wrenfield replacements --workshop {name}` lists them, and can undo them"
+                "the trackers that {holder} fitted still work; `wrenfield replacements --workshop {name}` lists them, and can undo them"
             );
         }
         if matches!(holder, Identity::Provisioner(_)) {
             paths.distrust_provisioner(&holder)?;
             println!(
-                "if it was stolen, the thief has had the group secret: run `wrenfield rekey --fresh`"
+                "if {holder} was stolen, the thief has had the group secret: run `wrenfield rekey --fresh`"
             );
         }
-        Ok(authority.map_or(Ok(()), |authority| authority.note_credentials(&records))?)
+        audience.confirm(&records, "the revocation", REPEAT)?;
+        println!("revoked {holder}");
+        Ok(())
     }
 }
 
@@ -443,9 +463,35 @@ impl Audience {
         })
     }
 
-    fn is_on_copies(&self) -> bool {
-        let statuses = self.group.statuses(&self.servers);
-        Overview::sign_that_needs_a_restore(&statuses) == Some(api::Rollback::CopiedDisk)
+    fn sign_that_needs_a_restore(&self) -> Option<api::Rollback> {
+        Overview::sign_that_needs_a_restore(&self.group.statuses(&self.servers))
+    }
+
+    /// Waits until the keys that `records` end would stay ended after a return to snapshots. A server's are left to
+    /// `rekey --fresh`, without which its thief has the group secret anyway.
+    fn confirm(
+        &self,
+        records: &CredentialList,
+        change: &str,
+        next_step: &str,
+    ) -> anyhow::Result<()> {
+        let mut endings = Vec::from(records.clone());
+        endings
+            .retain(|it| it.value.ends_a_key() && !matches!(it.value.holder, Identity::Server(_)));
+        let has_no_backups =
+            |it: &PublicDirectory| it.archive.is_none() || it.group_version < GroupVersion::V2;
+        // A group that waits for a restore makes no backups, and the restore reads its disks.
+        if endings.is_empty()
+            || self.directory.as_ref().is_some_and(has_no_backups)
+            || self.sign_that_needs_a_restore().is_some()
+        {
+            return Ok(());
+        }
+        let servers = self
+            .servers
+            .values()
+            .map(|it| self.group.at(it).with_timeout(2 * PUBLISH_TIMEOUT));
+        confirm_credentials(&Vec::from_iter(servers), &endings.into(), change, next_step)
     }
 
     fn harms_of_a_new_key(&mut self, id: ServerId) -> Vec<String> {

@@ -4,6 +4,7 @@
 
 use std::collections::BTreeSet;
 
+use directory::CredentialList;
 use wire::SessionId;
 
 /// 32 KiB, taken only at the first change. A session that shares its slot may wait for one backup more.
@@ -16,6 +17,8 @@ pub(crate) struct BackupRequests {
     awaited: Vec<u64>,
     /// Those whose blocked names have had a request. The directory bounds their number.
     pub blocked: BTreeSet<SessionId>,
+    /// The directory's credentials when a request was last made for them, and its number.
+    credentials: (CredentialList, u64),
 }
 
 impl BackupRequests {
@@ -27,6 +30,16 @@ impl BackupRequests {
     pub fn assign_last_to(&mut self, session: SessionId) {
         self.awaited.resize(SLOTS, 0);
         self.awaited[super::slot_of(session) % SLOTS] = self.drafted;
+    }
+
+    /// Notes that the last one followed every record in `known`.
+    pub fn assign_last_to_credentials(&mut self, known: &CredentialList) {
+        self.credentials = (known.clone(), self.drafted);
+    }
+
+    pub fn awaited_by_credentials(&self, list: &CredentialList) -> Option<u64> {
+        let (known, request) = &self.credentials;
+        known.includes(list).then_some(*request)
     }
 
     /// 0 if any backup of this term will do, since each has all that earlier terms committed.

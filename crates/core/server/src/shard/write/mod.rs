@@ -5,7 +5,7 @@
 
 pub mod admission;
 mod alarms;
-mod backup_requests;
+pub(super) mod backup_requests;
 mod calls;
 mod changes;
 mod commit;
