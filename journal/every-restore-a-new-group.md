@@ -80,14 +80,4 @@ The product's source did not shrink: about 1,900 lines went, and as many came, m
 
 ## Harms that only words still guard
 
-A review listed these. The restore's own are closed: a forgotten `--rehearse`, a forgotten store, a removed server's disk, and reused numbers that a source had counted.
-
-| Harm | Why it stays |
-|---|---|
-| A stolen admin or server moves the archive, or shortens retention | **Not done, and it should be.** The root should sign each store's URL and each shorter age, and every server should check that where it uses them. To guard the store alone would leave `retain 1s`, which destroys as much. Both need a way in for groups that were finalised with unsigned settings, and would put the root key into two routine commands |
-| Any server's key can delete the archive's only copy | **Not done.** Only the store can prevent it, by versioning. But a purge must delete versions, so that needs a second key, and a process outside the servers to use it. A folder has no versions at all |
-| With no archive, snapshots revive revoked vehicles unnoticed | Nothing outside the disks has seen them run. Vehicles' alarms tell afterwards, and `restore` insists on `--revoked` |
-| A vehicle that has not met the new group may report to an old one that is started again | Vehicles order keys by date, and hear of the new key only from the new group |
-| Lying disks, and a third lost disk | None within Raft |
-
-The others on that list, such as seeds in logs, plain reports at rest and `bootstrap` from an old folder, were not looked at here.
+A review listed these. The restore's own are closed: a forgotten `--rehearse`, a forgotten store, a removed server's disk, and reused numbers that a source had counted. [The rest](guarding-the-archive.md#other-harms-that-only-a-warning-guarded) are each closed or explained.

@@ -259,7 +259,7 @@ def erased_reports_leave_every_version():
     print("an erased vehicle's reports are in no version, and in no object")
 
 
-run("archive", "set", STORE, "--after", "1s")
+run("archive", "set", STORE, "--after", "1s", "--unprotected")
 for vehicle, reports in [("van", 1000), ("leaver", 300)]:
     run("enroll", vehicle)
     send(vehicle, range(reports))

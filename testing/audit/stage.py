@@ -30,7 +30,15 @@ class Stage(Watch):
     def archive_to_a_folder(self, region=None):
         lake = self.group.scratch / "lake" / (region or "")
         lake.mkdir(parents=True)
-        self.operate("archive", "set", lake, "--after", "5s", *(["--region", region] if region else []))
+        self.operate(
+            "archive",
+            "set",
+            lake,
+            "--after",
+            "5s",
+            "--unprotected",
+            *(["--region", region] if region else []),
+        )
         return lake
 
     def directory(self):

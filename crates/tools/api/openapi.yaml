@@ -438,6 +438,7 @@ paths:
     put:
       operationId: retain
       summary: Set how long reports are kept. Older ones are deleted for good
+      description: A shorter age than the root's mandate allows is refused with 409 (`NotMandated`).
       requestBody:
         required: true
         content:
@@ -537,6 +538,7 @@ paths:
       description: >-
         The URL can change, or go, only while the archive is paused. `wrenfield archive` also checks that every
         server reaches the same store, and that no history would be left behind. This call does not.
+        A store that the root's mandate does not name is refused with 409 (`NotMandated`).
       parameters:
         - { name: if_epoch, in: query, schema: { type: integer }, description: "Refuse unless the present settings have this epoch, or with 0 unless there are none." }
       requestBody:
@@ -552,6 +554,16 @@ paths:
                 after_s: { type: integer, minimum: 1, description: History moves once it is this old. }
                 paused: { type: boolean, default: false, description: The store is read but not changed. }
                 unconfirmed: { type: array, items: { type: [string, "null"] }, default: [], description: "The regions whose stores stay paused, since a recovery kept them and they may be a thief's. The unnamed region is null." }
+      responses: *command
+
+  /v1/mandate:
+    put:
+      operationId: setMandate
+      summary: Replace the root's signed limits on the archive's stores and on retention
+      description: Use `wrenfield archive set` or `wrenfield retain`. It is refused with 409 unless it follows the last, and allows the present settings.
+      requestBody:
+        required: true
+        content: { application/json: { schema: { type: object } } }
       responses: *command
 
   /v1/archive/probe:
@@ -570,7 +582,8 @@ paths:
                 token: { type: integer, description: "Random, and the same at every server." }
                 step:
                   oneOf:
-                    - { enum: [write, delete, mark, claim, leave] }
+                    - { enum: [write, delete, destroy, mark, claim, leave] }
+                    - { type: object, properties: { awaited: { type: object, properties: { shard: { type: integer } } } } }
                     - { type: object, properties: { call_roll: { type: object, properties: { history: { type: integer } } } } }
                     - { type: object, properties: { compare: { type: object, properties: { shard: { type: integer } } } } }
                     - { type: object, properties: { read: { type: object, properties: { writer: { type: integer } } } } }
@@ -579,7 +592,7 @@ paths:
           description: After a read, whether the store has the group's mark. After a comparison, how many of the shard's archived objects it lacks, or null while it is being listed, and then the call is to be repeated.
           content:
             application/json:
-              schema: { type: object, properties: { is_anothers: { type: boolean }, answered: { type: array, items: { type: integer } }, is_marked: { type: boolean }, lacking: { type: [integer, "null"] } } }
+              schema: { type: object, properties: { is_anothers: { type: boolean }, answered: { type: array, items: { type: integer } }, unprotected: { type: string }, awaited: { type: array, items: { type: string } }, is_marked: { type: boolean }, lacking: { type: [integer, "null"] } } }
         default: { $ref: "#/components/responses/Problem" }
 
   /v1/bootstrap:

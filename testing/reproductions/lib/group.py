@@ -20,6 +20,7 @@ from types import MappingProxyType
 
 BINARY = os.environ.get("WRENFIELD", "target/release/wrenfield")
 TIMED_OUT = 124
+os.environ["WRENFIELD_UNPROTECTED_STORE"] = "1"  # Most cases' stores are folders.
 signal.signal(signal.SIGTERM, lambda *_: sys.exit(1))
 
 

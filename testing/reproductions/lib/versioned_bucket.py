@@ -8,7 +8,8 @@ ROW = "<{0}><Key>{1}</Key><VersionId>{2}</VersionId><IsLatest>{3}</IsLatest></{0
 
 
 class VersionedBucket(Bucket):
-    """`earlier` has the bytes of each deleted object. `denied` has the methods that may not touch versions."""
+    """`earlier` has the bytes of each deleted object. `denied` has the methods that may not touch versions, unless
+    the key's id is `operator`."""
 
     def __init__(self):
         self.earlier, self.denied = {}, set()
@@ -21,7 +22,7 @@ class VersionedBucket(Bucket):
             if request.command == "DELETE" and not query and (body := self.objects.get(key)):
                 self.earlier[key] = body
             return super().serve(request, sent)
-        if request.command in self.denied:
+        if request.command in self.denied and "Credential=operator/" not in request.headers["Authorization"]:
             return 403, b"<Error><Code>AccessDenied</Code></Error>", {}
         if request.command == "DELETE":
             (self.earlier if query["versionId"] == "old" else self.objects).pop(key, None)

@@ -36,7 +36,10 @@ if not os.path.exists(os.environ["WRENFIELD_KAFKA"]):
 else:
     assert Kafka(expected["kafka"]).sink(group, len(expected["after_cursors"])) == expected["after_cursors"]
 
-group.must("upgrade", "--finalise")
+assert "the root allows history to go to" in group.must("upgrade", "--finalise")
+os.rename("group/authority", "vault")
+assert "needs the root key" in group.run("retain", "1s", "--yes").stderr
+os.rename("vault", "group/authority")
 group.must("compact", timeout=300)
 group.power_off(*group.ids)
 group.start(*group.ids)

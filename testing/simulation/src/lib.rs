@@ -22,6 +22,7 @@ mod growth;
 mod holdings;
 mod machine;
 mod mail;
+mod mandates;
 mod network;
 mod new_sites;
 mod operator;

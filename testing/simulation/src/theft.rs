@@ -46,6 +46,7 @@ impl World {
             layout: Box::new(layout),
             blocked_names: self.directory().blocked_names.clone(),
             archive: None,
+            mandate: None,
         };
         self.servers()
             .into_iter()
@@ -53,7 +54,7 @@ impl World {
         self.command(request);
     }
 
-    /// Replaces the root with its successor, in a group that has no other statement for the new one to sign again.
+    /// Replaces the root with its successor, in a group that has only a mandate for the new one to sign again.
     pub fn roll_root(&mut self) {
         let mut signed = Statements {
             rollovers: self.directory().signed.rollovers.clone(),
@@ -65,6 +66,10 @@ impl World {
         if let Some((_, secrets)) = &mut self.network.withheld {
             secrets.push(*secret.secret.0.expose());
         }
+        signed.mandate = self
+            .directory()
+            .mandate()
+            .map(|it| Box::new(self.sign(it.clone())));
         signed.rollovers.push(*secret.handshake_key());
         self.command(Request::FreshRekey {
             secret,
@@ -76,6 +81,11 @@ impl World {
     /// Loses every directory on its way to this server that tells of a later roll of the root.
     pub fn withhold_rolls_from(&mut self, server: Option<ServerId>) {
         self.network.withheld = server.map(|it| (it, Vec::new()));
+    }
+
+    /// Loses every directory of the first series on its way to this server, so that a thief keeps to its lie.
+    pub fn withhold_directories_from(&mut self, server: ServerId) {
+        self.network.withheld = Some((server, vec![*self.secret.0.expose()]));
     }
 
     /// The secret is saved with the directory, which may wait behind other files while the log goes on.

@@ -122,6 +122,8 @@ fn no_directory_that_a_server_takes_crashes_it_and_recovery_undoes_each() {
         println!("seed {seed}");
         let mut world = World::new(seed, Shape::calm(3, 2, 3));
         world.run_until_whole(TIMEOUT);
+        // Or every false retention would be dropped before any server used it.
+        world.allow_retention(AGES_S);
         if seed % 2 == 1 {
             world.command(server::Request::Split {
                 shard: world.session_of(0).prefix().root(),

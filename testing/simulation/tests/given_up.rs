@@ -26,6 +26,20 @@ fn running(seed: u64, has_archive: bool) -> World {
             (world.reports_in_archive() < VEHICLES).then(|| "some reports are not archived".into())
         });
         world.run_for(Duration::from_secs(10));
+        // A tenth of the store's requests take seconds.
+        world.run_until(TIMEOUT, |world| {
+            let (group, backups) = (world.directory().group, world.backups());
+            let mut unlisted = world.names_in_archive();
+            for (&shard, backup) in &backups {
+                let manifest = backup.manifest().unwrap();
+                unlisted.retain(|name| {
+                    manifest
+                        .objects()
+                        .all(|it| it.0.path(group, shard) != *name)
+                });
+            }
+            (unlisted.first()).map(|it| format!("no backup lists {it}"))
+        });
     }
     world
 }

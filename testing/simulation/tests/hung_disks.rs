@@ -192,6 +192,7 @@ fn queries_are_answered_while_every_voters_flushes_have_piled_up() {
 #[test]
 fn a_setting_is_not_done_while_an_entry_that_would_undo_it_is_on_its_way() {
     let mut world = running(1, &[2, 2, 1]);
+    world.allow_retention(86_400);
     let leader = world.leader_of(LogId::Control).unwrap();
     let others = Vec::from_iter(world.servers().into_iter().filter(|id| *id != leader));
     others[..3].iter().for_each(|&id| hang(&mut world, id, ""));

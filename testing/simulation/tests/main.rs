@@ -28,6 +28,7 @@ mod late_commands;
 mod lies;
 mod lost_spans;
 mod maintenance;
+mod mandates;
 mod missing_disks;
 mod overload;
 mod queries;

@@ -9,7 +9,8 @@ use serde::{Deserialize, Serialize};
 use wire::{KeyId, RootKey, RootPublic, ShardId, Signature, SignedHandshakeKey};
 
 use crate::{
-    CredentialList, GroupVersion, Identity, PrefixClaims, Restoration, Roots, UnsafeRecoveries,
+    CredentialList, GroupVersion, Identity, Mandate, PrefixClaims, Restoration, Roots,
+    UnsafeRecoveries, since_v2,
 };
 
 pub trait Statement: Serialize {
@@ -80,6 +81,12 @@ pub struct Statements {
     pub credentials: CredentialList,
     pub prefixes: PrefixClaims,
     pub restoration: Option<Signed<Restoration>>,
+    #[serde(
+        default,
+        with = "since_v2",
+        skip_serializing_if = "since_v2::is_left_out"
+    )]
+    pub mandate: Option<Box<Signed<Mandate>>>,
 }
 
 impl Statements {
@@ -125,6 +132,17 @@ impl Statements {
             .unwrap_or_default()
     }
 
+    /// Unless it has a later one.
+    pub fn take_mandate(&mut self, signed: &Signed<Mandate>) {
+        if self
+            .mandate
+            .as_ref()
+            .is_none_or(|ours| ours.value < signed.value)
+        {
+            self.mandate = Some(Box::new(signed.clone()));
+        }
+    }
+
     /// A later root has signed again all that it stands by, so its statements replace an earlier one's.
     pub fn merge(&mut self, other: &Self) {
         match other.root_number().cmp(&self.root_number()) {
@@ -147,6 +165,7 @@ impl Statements {
         if other.restoration_rank() > self.restoration_rank() {
             self.restoration.clone_from(&other.restoration);
         }
+        other.mandate.iter().for_each(|it| self.take_mandate(it));
         self.credentials.merge(&other.credentials);
         self.prefixes.merge(&other.prefixes);
     }
@@ -174,6 +193,7 @@ impl Statements {
                 || self.unsafe_recoveries.iter().all(|it| it.is_from(group, root)))
             && (self.recovery == known.recovery || self.recovery.iter().all(|it| it.is_from(group, root)))
             && (self.restoration == known.restoration || self.restoration.iter().all(|it| it.is_from(group, root)))
+            && (self.mandate == known.mandate || self.mandate.iter().all(|it| it.is_from(group, root)))
             && self.credentials.is_from(group, root, &known.credentials)
             && self.prefixes.are_from(group, root, &known.prefixes)
             // A stolen root must not be able to reach into its successor's time.

@@ -59,6 +59,8 @@ pub enum Request {
         blocked_names: directory::BlockedNames,
         /// One that an unsafe recovery is going to need. It is kept paused, since it may be a thief's.
         archive: Option<Box<directory::Archive>>,
+        /// One that allows those stores, if the present one does not.
+        mandate: Option<Box<Signed<directory::Mandate>>>,
     },
     /// Adds to the list of credentials. It takes effect without a quorum; the wait is for the control group.
     Credentials(CredentialList),
@@ -130,6 +132,8 @@ pub enum Request {
         /// Counted from when a report was accepted.
         age_s: Option<u64>,
     },
+    /// Replaces the root's limits on [`Self::Retain`] and [`Self::SetArchive`]. They must allow the present settings.
+    SetMandate(Signed<directory::Mandate>),
     /// Has everyone else count some servers as gone, or stop doing so.
     Reserve(directory::Reserve),
     /// Sets how much each vehicle may save.
@@ -560,6 +564,12 @@ pub enum Refusal {
         "`writer` must be from 1 to the group's date in seconds and a minute more, which is {0}; check the gateway's clock"
     )]
     BadWriter(#[serde(serialize_with = "since_v2::variant")] u64),
+    /// The root's [mandate](directory::Mandate) does not allow the setting. No group has one on version 1.
+    #[error(
+        "only the root key can name a new store or have reports expire sooner; run `wrenfield archive set` or \
+         `wrenfield retain` where it is kept"
+    )]
+    NotMandated,
 }
 
 /// Why the store is not known to have a change.

@@ -126,6 +126,13 @@ pub enum ProbeStep {
         /// One that this server holds.
         shard: ShardId,
     },
+    /// Tries to delete for good whatever the store has kept of the object that this server has just deleted.
+    Destroy,
+    /// Asks which objects' earlier versions a purge is waiting for, since this server's key may not delete them.
+    Awaited {
+        /// One that this server leads.
+        shard: ShardId,
+    },
 }
 
 /// What a step of an [`ArchiveProbe`] found.
@@ -139,4 +146,10 @@ pub struct Probed {
     pub is_anothers: bool,
     /// After a claim: that history's servers which are still running, so that it was refused.
     pub answered: Vec<ServerId>,
+    /// After a try at destroying: why a thief of this server could destroy the archive, unless none could.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub unprotected: Option<String>,
+    /// The paths of the objects whose earlier versions are awaited.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub awaited: Vec<String>,
 }

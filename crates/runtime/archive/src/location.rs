@@ -41,6 +41,17 @@ impl Location {
         }
         location.to_string().parse()
     }
+
+    /// The host of its endpoint, if that is reached without TLS.
+    pub fn plain_http_host(&self) -> Option<String> {
+        let Self::S3 { endpoint, .. } = self else {
+            return None;
+        };
+        let url = Url::parse(endpoint.as_ref()?).ok()?;
+        url.host_str()
+            .filter(|_| url.scheme() == "http")
+            .map(String::from)
+    }
 }
 
 impl FromStr for Location {

@@ -40,6 +40,38 @@ pub struct EarlierVersion {
 impl Store {
     /// There are none in a folder, or in a store that has no versioning.
     pub fn earlier_versions(&self, folder: &str) -> Result<Vec<EarlierVersion>, Error> {
+        self.earlier_versions_named(folder, "")
+    }
+
+    /// Why whoever has our key could destroy objects for good, or `None` if the store would keep them. It finds that out
+    /// by trying, on the object at `deleted`, which must have been written and deleted for the purpose.
+    pub fn try_to_destroy(&self, deleted: &str) -> Result<Option<&'static str>, Error> {
+        if self.versions()?.is_none() {
+            return Ok(Some("a folder keeps nothing that is deleted"));
+        }
+        let (folder, name) = deleted.rsplit_once('/').expect("it is in a group's folder");
+        let kept = match self.earlier_versions_named(folder, name) {
+            Err(Error::Denied(_)) => {
+                return Ok(Some(
+                    "its key lacks s3:ListBucketVersions, so nothing shows that the bucket has versioning",
+                ));
+            }
+            listed => listed?,
+        };
+        match kept.first().map(|it| self.delete_version(it)) {
+            None => Ok(Some("the bucket has no versioning")),
+            Some(Ok(())) => Ok(Some("its key has s3:DeleteObjectVersion")),
+            Some(Err(Error::Denied(_))) => Ok(None),
+            Some(Err(other)) => Err(other),
+        }
+    }
+
+    /// Those whose names begin with `start`.
+    fn earlier_versions_named(
+        &self,
+        folder: &str,
+        start: &str,
+    ) -> Result<Vec<EarlierVersion>, Error> {
         let Some(versions) = self.versions()? else {
             return Ok(Vec::new());
         };
@@ -48,10 +80,14 @@ impl Store {
             "{}/",
             Key::from_iter(versions.prefix.parts().chain(folder.parts()))
         );
+        let wanted = format!("{prefix}{start}");
         let (mut found, mut markers) = (Vec::new(), Vec::new());
         loop {
-            let page = self.request(TRANSFER_TIMEOUT, versions.page(&prefix, &markers))?;
-            let earlier = page.version.into_iter().filter(|it| !it.is_latest);
+            let page = self.request(TRANSFER_TIMEOUT, versions.page(&wanted, &markers))?;
+            let earlier = page
+                .version
+                .into_iter()
+                .filter(|it| !it.is_latest && it.key.starts_with(&wanted));
             found.extend(earlier.filter_map(|it| {
                 let name = it.key.strip_prefix(&prefix)?.into();
                 let (key, id) = (it.key, it.version_id);

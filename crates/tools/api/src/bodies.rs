@@ -220,6 +220,9 @@ pub struct PublicDirectory {
     /// The places that no purge reaches, and that nobody has declared wiped.
     #[serde(default)]
     pub leftovers: std::collections::BTreeSet<directory::Leftover>,
+    /// The root's limits on `archive` and `retention`. There are none until an upgrade from group version 1 is finalised.
+    #[serde(default)]
+    pub mandate: Option<directory::Mandate>,
 }
 
 impl PublicDirectory {
@@ -250,6 +253,7 @@ impl From<&Directory> for PublicDirectory {
             archive: directory.archive.clone(),
             redundancy: directory.redundancy.scheme,
             leftovers: directory.leftovers(),
+            mandate: directory.mandate().cloned(),
         }
     }
 }
@@ -341,6 +345,9 @@ pub struct Recover {
     pub blocked_names: directory::BlockedNames,
     /// One that an unsafe recovery is going to need. It is kept paused, since it may be a thief's.
     pub archive: Option<directory::Archive>,
+    /// One that allows those stores, if the present one does not.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub mandate: Option<directory::Signed<directory::Mandate>>,
 }
 
 /// What one server holds, whatever its directory says that it should.

@@ -572,6 +572,14 @@ impl Client {
         )
     }
 
+    /// Replaces the root's limits on the archive's stores and on retention.
+    pub fn set_mandate(
+        &self,
+        mandate: &directory::Signed<directory::Mandate>,
+    ) -> Result<Progress, Error> {
+        self.call(self.request(Method::PUT, "mandate").json(mandate))
+    }
+
     /// Sets whether shards split by themselves, and for how much load.
     pub fn set_autosplit(&self, settings: directory::Autosplit) -> Result<Progress, Error> {
         self.call(self.request(Method::PUT, "autosplit").json(&settings))

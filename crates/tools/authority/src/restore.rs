@@ -7,8 +7,8 @@ use std::{collections::BTreeMap, fs, path::PathBuf};
 
 use api::Identity;
 use directory::{
-    Credential, CredentialList, Directory, Layout, PrefixClaim, PrefixClaims, Roots, ServerId,
-    Signed, Site, Statements,
+    Credential, CredentialList, Directory, Layout, Mandate, PrefixClaim, PrefixClaims, Roots,
+    ServerId, Signed, Site, Statements,
 };
 use wire::{RootPublic, ShardId, SignedHandshakeKey};
 
@@ -229,6 +229,8 @@ impl OldAuthority {
         let claims = PrefixClaims::from_iter(claims.map(|it| authority.sign(it)));
         authority.note_prefixes(&claims)?;
         authority.servers.founding.signed.prefixes = claims;
+        let mandate = Mandate::for_just(authority.directory().archive.as_ref(), None);
+        authority.servers.founding.signed.mandate = Some(Box::new(authority.sign(mandate)));
         // Enrollers' vehicles go on connecting, and whoever was revoked stays so.
         let kept = credentials
             .iter()

@@ -9,7 +9,7 @@ use std::{
 };
 
 use api::{Credentials, Ended, Identity, credentials::ROOT_FILE};
-use directory::{Credential, CredentialList, PrefixClaim, PrefixClaims, Statements};
+use directory::{Credential, CredentialList, Mandate, PrefixClaim, PrefixClaims, Statements};
 use wire::{KeyId, SignedHandshakeKey};
 
 use crate::{Authority, Error, Paths, files, read_credential_list, root::Root};
@@ -184,6 +184,11 @@ impl Authority {
             unsafe_recoveries: theirs.unsafe_recoveries.map(|it| self.sign(it.value)),
             recovery: theirs.recovery.map(|it| self.sign(it.value)),
             restoration: theirs.restoration.map(|it| self.sign(it.value)),
+            // A thief must not be able to use the serials up.
+            mandate: theirs.mandate.map(|it| {
+                let serial = if is_settled { it.value.serial } else { 0 };
+                Box::new(self.sign(Mandate { serial, ..it.value }))
+            }),
             credentials,
         };
         Ok((statements, foreign))

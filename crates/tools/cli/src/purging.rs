@@ -13,11 +13,11 @@ use std::{
 };
 
 use anyhow::ensure;
-use api::{Client, Progress, PublicDirectory, WipedLog};
+use api::{Client, GroupStatus, Progress, PublicDirectory, WipedLog};
 use directory::{GroupVersion, Leftover, LogId, Placement, ServerId};
 use wire::SessionId;
 
-use crate::group::Group;
+use crate::{earlier_versions::delete_those_awaited, group::Group};
 
 const LOOK_EVERY: Duration = Duration::from_secs(3);
 const ASK_EVERY: Duration = Duration::from_secs(1);
@@ -30,13 +30,20 @@ pub fn purge(
     call: impl Fn(&Client) -> Result<Progress, api::Error>,
 ) -> anyhow::Result<()> {
     let (mut said, mut looked_at) = (BTreeSet::new(), Instant::now());
+    let members = group.clone();
     group.finish(|server| {
         let progress = call(server)?;
         if !progress.is_done() && looked_at.elapsed() > LOOK_EVERY {
             looked_at = Instant::now();
-            let logs = server.status()?.logs.into_iter();
+            let status = server.status()?;
+            let logs = status
+                .logs
+                .iter()
+                .filter_map(|(log, seen)| Some((*log, seen.as_ref()?)));
             for (log, seen) in logs.filter(|(log, _)| progress.waiting_for.contains(log)) {
-                let obstacle = seen.and_then(|it| it.archive.obstacle);
+                let obstacle = seen.archive.obstacle.clone();
+                let obstacle = obstacle
+                    .or_else(|| see_to_earlier_versions(&members, &status, log, seen.seen_by));
                 if let Some(why) = obstacle.filter(|why| said.insert(why.clone())) {
                     eprintln!("{log} is held up: {why}");
                 }
@@ -44,6 +51,24 @@ pub fn purge(
         }
         Ok(progress)
     })
+}
+
+/// Returns why that failed, if it did.
+fn see_to_earlier_versions(
+    group: &Group,
+    status: &GroupStatus,
+    log: LogId,
+    leader: ServerId,
+) -> Option<String> {
+    let LogId::Shard(shard) = log else {
+        return None;
+    };
+    let url = status
+        .archive
+        .as_ref()?
+        .url_in(status.layout.region_of_server(leader)?)?;
+    let deleted = delete_those_awaited(&group.at(status.layout.members.get(&leader)?), shard, url);
+    deleted.err().map(|why| why.to_string())
 }
 
 /// Purges the session's shards, and fails with the next step for each other place that may still have its erased reports.

@@ -240,7 +240,8 @@ impl Gossip {
     }
 
     /// It does nothing if the latest series would change, and its secret has not come too.
-    fn take(&mut self, directory: Directory, mut secrets: Vec<SeriesSecret>) {
+    fn take(&mut self, mut directory: Directory, mut secrets: Vec<SeriesSecret>) {
+        directory.keep_to_the_mandate();
         secrets.truncate(2);
         secrets.retain(|secret| self.secrets.contains(secret) || secret.matches_its_key());
         let key = directory.latest_key();

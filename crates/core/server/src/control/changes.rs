@@ -1,8 +1,8 @@
 //! What each of an operator's changes does to the directory, and how to tell that it has taken effect.
 
 use directory::{
-    Archive, Directory, Invalid, LayoutError, LogId, Phase, PrefixClaim, RedundancySetting,
-    Retention, Signed,
+    Archive, Directory, Invalid, LayoutError, LogId, Mandate, Phase, PrefixClaim,
+    RedundancySetting, Retention, Signed,
 };
 
 use super::leader::Leader;
@@ -12,12 +12,23 @@ use crate::{Refusal, context::Context, messages::Change};
 pub(super) fn apply(change: &Change, leader: &mut Leader, cx: &Context) -> Result<(), Refusal> {
     let draft = &mut leader.draft;
     // The caller may have heard of a finalisation first. A draft that ran ahead of its version could never be proposed.
-    if matches!(change, Change::Placement(_) | Change::Add { .. })
-        && directory::GroupVersion::needed_by(change) > draft.group_version()
+    if matches!(
+        change,
+        Change::Placement(_) | Change::Add { .. } | Change::Mandate(_)
+    ) && directory::GroupVersion::needed_by(change) > draft.group_version()
     {
         return Err(Refusal::Unavailable(LogId::Control));
     }
+    let is_mandated = |mandate: &Mandate| match change {
+        Change::Retain { age_s } => mandate.allows_age(*age_s),
+        Change::Archive { wanted, .. } => mandate.allows_archive(wanted.as_deref()),
+        _ => true,
+    };
+    if !draft.mandate().is_none_or(is_mandated) {
+        return Err(Refusal::NotMandated);
+    }
     match change {
+        Change::Mandate(mandate) => take_mandate(mandate, draft)?,
         Change::Add { id, member, site } => draft.layout.add(*id, member.clone(), site.clone())?,
         Change::Drain(id) => draft.layout.drain(*id)?,
         Change::CancelDrain(id) => draft.layout.cancel_drain(*id)?,
@@ -88,6 +99,24 @@ pub(super) fn apply(change: &Change, leader: &mut Leader, cx: &Context) -> Resul
     Ok(())
 }
 
+/// One is taken only if it follows the last and allows the present settings. So no command, however it races with
+/// another, takes away a store that is in use.
+fn take_mandate(signed: &Signed<Mandate>, draft: &mut Directory) -> Result<(), Refusal> {
+    let mandate = &signed.value;
+    if !signed.is_from(draft.group, &draft.roots().current()) {
+        return Err(Invalid::Forged.into());
+    }
+    let follows = |ours: &Mandate| ours.serial < mandate.serial || ours == mandate;
+    if !draft.mandate().is_none_or(follows)
+        || !mandate.allows_archive(draft.archive.as_ref())
+        || !mandate.allows_age(retained_s(draft))
+    {
+        return Err(Refusal::ArchiveChanged);
+    }
+    draft.signed.take_mandate(signed);
+    Ok(())
+}
+
 /// A claim is taken only for a root that is still listed, and from then on that root is never dropped.
 fn claim_prefix(signed: &Signed<PrefixClaim>, draft: &mut Directory) -> Result<(), Refusal> {
     let (claim, root) = (&signed.value, signed.value.prefix.root());
@@ -152,6 +181,7 @@ pub(crate) fn outstanding(change: &Change, committed: &Directory) -> Vec<LogId> 
                 .filter(|&it| layout.phase(it) < Some(Phase::Open));
             unopened.map(LogId::Shard).collect()
         }
+        Change::Mandate(signed) if committed.mandate() == Some(&signed.value) => Vec::new(),
         Change::Retain { age_s } if retained_s(committed) == *age_s => Vec::new(),
         Change::Archive { wanted, .. } if has_archive(committed, wanted.as_deref()) => Vec::new(),
         Change::Redundancy(scheme) if committed.redundancy.scheme == *scheme => Vec::new(),

@@ -264,6 +264,7 @@ impl Control {
             *draft = draft.merged(cx.directory());
         }
         draft.learn_without_quorum(cx.directory());
+        draft.keep_to_the_mandate();
         draft.layout.list_heirs();
         if replica.is_short() {
             // The lost entries may have raised the age, and what expires cannot be had back.

@@ -402,6 +402,7 @@ pub(crate) enum Change {
     Finalise(#[serde(serialize_with = "directory::since_v2::variant")] directory::GroupVersion),
     DeclareWiped(#[serde(serialize_with = "directory::since_v2::variant")] directory::Leftover),
     Placement(#[serde(serialize_with = "directory::since_v2::variant")] directory::PlacementChange),
+    Mandate(#[serde(serialize_with = "since_v2::variant")] Signed<directory::Mandate>),
 }
 
 #[derive(Clone, Serialize, Deserialize)]

@@ -300,6 +300,7 @@ fn plan_as_listed(
             mut layout,
             blocked_names,
             archive,
+            mandate,
         } => {
             let version = Directory::first_version_of(secret.series());
             begin_series(gossip, *secret, |directory| {
@@ -310,6 +311,9 @@ fn plan_as_listed(
                     (version, None, Default::default());
                 directory.autosplit = directory.autosplit.at_most_usual();
                 directory.blocked_names = blocked_names;
+                mandate
+                    .iter()
+                    .for_each(|it| directory.signed.take_mandate(it));
                 // A thief may have named a store of their own, so nothing is written to any until `archive set` names it.
                 directory.set_archive(archive.map(|it| directory::Archive {
                     paused: true,
@@ -352,6 +356,10 @@ fn plan_as_listed(
         Request::AddRoot { site } => to_control(Change::AddRoot(site, None)),
         Request::ReturnPrefix { site, prefix } => to_control(Change::AddRoot(site, Some(prefix))),
         Request::ClaimPrefix(claim) => to_control(Change::ClaimPrefix(claim)),
+        Request::SetMandate(_) if gossip.directory().group_version() < GroupVersion::V2 => {
+            Err(Refusal::NotFinalised)
+        }
+        Request::SetMandate(mandate) => to_control(Change::Mandate(mandate)),
         Request::Retain { age_s } => to_control(Change::Retain { age_s }),
         Request::SetArchive { wanted, if_epoch } => to_control(Change::Archive {
             wanted: wanted.map(Box::new),

@@ -162,6 +162,11 @@ pub fn routes() -> Vec<(&'static str, MethodRouter)> {
             "/v1/placement",
             put(async |api, Json(change)| ask(api, Request::SetPlacement(change)).await),
         ),
+        (
+            "/v1/mandate",
+            put(async |api, Json(signed)| ask(api, Request::SetMandate(signed)).await)
+                .layer(DefaultBodyLimit::max(MAX_BATCH_BYTES)),
+        ),
         ("/v1/archive", put(set_archive)),
         ("/v1/archive/probe", post(probe_archive)),
         ("/v1/vehicles/{name}", get(find)),
@@ -423,11 +428,13 @@ async fn recover(
         layout,
         blocked_names,
         archive,
+        mandate,
     }): Json<Recover>,
 ) -> Reply {
     ask(
         api,
         Request::Recover {
+            mandate: mandate.map(Box::new),
             secret: secret.into(),
             recovery,
             layout: Box::new(layout),

@@ -1,4 +1,7 @@
 //! Deletes the earlier versions of objects that a purge has replaced, which a bucket with versioning would keep.
+//!
+//! Those versions are also what undoes a thief's deletions, so a server's key should not be able to. The purge then waits
+//! for the bucket's lifecycle rule, or for `erase --now`, which has the operator's key.
 
 use archive::{Error, Store};
 use directory::{Manifest, Object};
@@ -8,14 +11,22 @@ use wire::ShardId;
 use super::{Connection, connect, strays};
 use crate::shared::Shared;
 
+/// What stands between a purge and its end.
+pub(super) enum Left {
+    Nothing,
+    /// Versions of the objects at these paths, which are for someone else to delete.
+    Awaited(Vec<String>),
+    Obstacle(String),
+}
+
 /// Call only once the shard's present objects are sound and clean, since an earlier version may be what mends one.
-/// Without `may_delete`, it only looks. Returns why one may still have erased reports.
+/// Without `may_delete`, it only looks.
 pub(super) fn purge(
     shared: &Shared,
     connection: &Connection,
     sweep: &Sweep,
     may_delete: bool,
-) -> Result<Option<String>, Error> {
+) -> Result<Left, Error> {
     let lost_shards = strays::lost_shards(shared, connection, sweep.shard)?;
     for shard in lost_shards.into_iter().chain([sweep.shard]) {
         let folder = Object::folder(connection.group, shard);
@@ -26,29 +37,39 @@ pub(super) fn purge(
             versions.retain(|it| Object::from_name(&it.name).is_some_and(is_doomed));
             Ok::<_, Error>(versions)
         };
-        let left = doomed().and_then(|versions| {
-            if versions.is_empty() || !may_delete {
-                return Ok(versions);
+        let left = doomed().and_then(|mut versions| {
+            if may_delete && !versions.is_empty() {
+                for version in &versions {
+                    // The archive may have been paused since, to be copied.
+                    match connect(shared, Some(sweep.epoch))?
+                        .store
+                        .delete_version(version)
+                    {
+                        Err(Error::Denied(_)) => {
+                            let paths = versions.iter().map(|it| format!("{folder}/{}", it.name));
+                            return Ok(Left::Awaited(paths.collect()));
+                        }
+                        deleted => deleted?,
+                    }
+                }
+                versions = doomed()?;
             }
-            for version in &versions {
-                // The archive may have been paused since, to be copied.
-                connect(shared, Some(sweep.epoch))?
-                    .store
-                    .delete_version(version)?;
-            }
-            doomed()
+            let still_there = versions
+                .first()
+                .map(|it| format!("one of {} is still there", it.name));
+            Ok(still_there.map_or(Left::Nothing, Left::Obstacle))
         });
-        let why = match left.as_deref() {
-            Ok([]) => continue,
-            Ok([first, ..]) => format!("one of {} is still there", first.name),
-            Err(error) => error.to_string(),
+        let why = match left {
+            Ok(Left::Nothing) => continue,
+            Ok(Left::Obstacle(why)) => why,
+            Ok(awaited) => return Ok(awaited),
+            Err(error) => format!("{error}. The servers' keys need s3:ListBucketVersions"),
         };
-        return Ok(Some(format!(
-            "earlier versions of the objects in {folder}/ may have erased reports: {why}. Give the servers' keys \
-             s3:ListBucketVersions and s3:DeleteObjectVersion, or only the first, and delete those versions yourself"
+        return Ok(Left::Obstacle(format!(
+            "earlier versions of the objects in {folder}/ may have erased reports: {why}"
         )));
     }
-    Ok(None)
+    Ok(Left::Nothing)
 }
 
 /// The shard's objects of which the store has any version.

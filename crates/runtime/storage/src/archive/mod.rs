@@ -61,6 +61,8 @@ pub struct ArchiveClient {
     throttle: Throttle,
     transfers: Mutex<transfer::Recent>,
     comparisons: Mutex<probe::Comparisons>,
+    /// The paths of the objects whose earlier versions are all that each shard's last sweep had left to purge.
+    awaited_versions: Mutex<BTreeMap<ShardId, Vec<String>>>,
     running: Mutex<BTreeMap<Work, usize>>,
     threads: Mutex<Threads>,
 }
@@ -106,6 +108,7 @@ impl Default for ArchiveClient {
             throttle: Throttle::new(TRANSFER_BYTES_PER_S),
             transfers: Mutex::default(),
             comparisons: Mutex::default(),
+            awaited_versions: Mutex::default(),
             running: Mutex::default(),
             threads: Mutex::default(),
         }

@@ -129,6 +129,14 @@ fn carry_out(
             return super::owner::take_step(shared, &store, probe);
         }
         ProbeStep::Delete => store.delete(&path(shared.data_dir.server()))?,
+        ProbeStep::Destroy => {
+            let why = store.try_to_destroy(&path(shared.data_dir.server()))?;
+            probed.unprotected = why.map(String::from);
+        }
+        ProbeStep::Awaited { shard } => {
+            let awaited = lock(&shared.archive.awaited_versions);
+            probed.awaited = awaited.get(&shard).cloned().unwrap_or_default();
+        }
         ProbeStep::Mark => store.mark(group)?,
         ProbeStep::Compare { .. } | ProbeStep::Verify { .. } => {
             unreachable!("it is answered at once")

@@ -8,7 +8,7 @@ use authority::Paths;
 use directory::Region;
 
 use crate::{
-    archiving::{self, parse_age},
+    archiving::{self, Risks, parse_age},
     consent::Consent,
     group::{Group, Target},
     local::Pids,
@@ -28,6 +28,8 @@ pub struct Archive {
 enum Verb {
     /// Start or resume archiving, or move to a store that holds a copy of the present one
     ///
+    /// A new store needs the root key. It should be a bucket with versioning, where no server's key may delete versions.
+    ///
     /// Every server must reach the same store. For S3, each takes its credentials from archive.env beside
     /// its other credentials, or else from its environment or its machine's role. Under `wrenfield up`, the
     /// AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY of this command are written there for you.
@@ -40,6 +42,8 @@ enum Verb {
         /// Move history there once it is this old, such as 6h [default: as it is, or 1day]
         #[arg(long, value_name = "AGE", value_parser = parse_age)]
         after: Option<Duration>,
+        #[command(flatten)]
+        risks: Risks,
         #[command(flatten)]
         consent: Consent,
         #[command(flatten)]
@@ -73,11 +77,20 @@ impl Archive {
                 url,
                 region,
                 after,
+                risks,
                 consent,
                 ..
-            }) => set(group, paths, &Region(region.clone()), url, *after, consent)?,
+            }) => set(
+                group,
+                paths,
+                &Region(region.clone()),
+                url,
+                *after,
+                risks,
+                consent,
+            )?,
             Some(Verb::Pause { .. }) => drop(archiving::pause(group)?),
-            Some(Verb::Off { .. }) => archiving::turn_off(group)?,
+            Some(Verb::Off { .. }) => archiving::turn_off(group, paths)?,
         }
         match Overview::gather(group, paths)?.archive_line() {
             Some(line) => println!("{line}"),
@@ -97,9 +110,15 @@ pub fn set(
     region: &Region,
     url: &str,
     after: Option<Duration>,
+    risks: &Risks,
     consent: &Consent,
 ) -> anyhow::Result<()> {
     let (location, is_local) = (Location::from_operator(url)?, Pids::read(paths).is_some());
+    // Its servers share a machine with the root key, so there is no keeping their thief from anything.
+    let risks = &Risks {
+        unprotected: risks.unprotected || is_local,
+        ..*risks
+    };
     let credentials = match &location {
         Location::Folder(folder) if is_local => {
             fs::create_dir_all(folder)
@@ -109,12 +128,12 @@ pub fn set(
         _ => archive::credentials_in_environment().filter(|_| is_local),
     };
     let Some(credentials) = credentials else {
-        return archiving::set(group, region, &location, after, consent);
+        return archiving::set(group, paths, region, &location, after, risks, consent);
     };
     let plan = paths.read_plan()?;
     let before = paths.archive_credentials(&plan, region)?;
     paths.set_archive_credentials(&plan, region, Some(&credentials))?;
     // Wrong ones must not take the place of those that the present store accepts.
-    archiving::set(group, region, &location, after, consent)
+    archiving::set(group, paths, region, &location, after, risks, consent)
         .inspect_err(|_| drop(paths.set_archive_credentials(&plan, region, before.as_deref())))
 }

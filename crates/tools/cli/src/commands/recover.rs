@@ -178,6 +178,15 @@ impl Recover {
             layout,
             blocked_names,
             archive,
+            mandate: latest
+                .mandate
+                .as_ref()
+                .filter(|_| !self.archive.is_empty())
+                .and_then(|_| {
+                    crate::mandate::amended(&authority, &signed, |it| {
+                        it.stores.extend(self.archive.clone())
+                    })
+                }),
         };
         for (id, answer) in group.at_each(&servers, |server| server.recover(&recover)) {
             let _begun =

@@ -5,11 +5,15 @@ use std::{num::NonZeroU64, time::Duration};
 use anyhow::Context;
 use authority::Paths;
 
-use crate::{consent::Consent, group::Target, text};
+use crate::{
+    consent::Consent,
+    group::{Group, Target},
+    mandate, text,
+};
 
 const DAY_S: u64 = 24 * 60 * 60;
 
-/// Show or set how long reports are kept; by default it is for ever. It asks before keeping less
+/// Show or set how long reports are kept; by default it is for ever. To keep less it needs the root key, and asks
 #[derive(clap::Args)]
 pub struct Retain {
     /// Such as 90days, or `forever`
@@ -53,26 +57,47 @@ impl Retain {
                 .retention
                 .map(|retention| retention.age_s),
             Some(Age(age_s)) => {
-                let present_s = group
-                    .latest_directory()?
-                    .retention
-                    .map_or(u64::MAX, |retention| retention.age_s);
-                if let Some(shorter_s) = age_s.map(u64::from).filter(|age_s| *age_s < present_s) {
-                    // `3m` is three minutes, not three months, so it is spelt out.
-                    self.consent.ask(&format!(
-                        "This deletes every report older than {} seconds ({}), for good, from the servers and the archive.",
-                        text::number(shorter_s),
-                        span(shorter_s)
-                    ))?;
-                }
-                group
-                    .finish(|server| server.retain(age_s))
-                    .map(|()| age_s.map(u64::from))?
+                self.set(&mut group, paths, age_s)?;
+                age_s.map(u64::from)
             }
         };
         match age_s {
             Some(age_s) => println!("reports are kept for {}", span(age_s)),
             None => println!("reports are kept for ever"),
+        }
+        Ok(())
+    }
+
+    fn set(&self, group: &mut Group, paths: &Paths, age: Option<NonZeroU64>) -> anyhow::Result<()> {
+        let (seen, age_s) = (group.latest_directory()?, age.map(u64::from));
+        let is_new = seen.mandate.is_some_and(|it| !it.allows_age(age_s));
+        let root = is_new
+            .then(|| mandate::root_key(paths, "a shorter retention"))
+            .transpose()?;
+        let present_s = seen.retention.map_or(u64::MAX, |it| it.age_s);
+        if let Some(shorter_s) = age_s.filter(|age_s| *age_s < present_s) {
+            // `3m` is three minutes, not three months, so it is spelt out.
+            self.consent.ask(&format!(
+                "This deletes every report older than {} seconds ({}), for good, from the servers and the archive.",
+                text::number(shorter_s),
+                span(shorter_s)
+            ))?;
+        }
+        if let Some(root) = &root {
+            mandate::amend(root, group, |it, _| it.allow_age(age_s))?;
+        }
+        group.finish(|server| server.retain(age))?;
+        let wider = mandate::narrow(paths, group, |mandate, seen| {
+            // Unless another command has set it since.
+            if seen.retention.map(|it| it.age_s) == age_s {
+                mandate.min_age_s = age_s;
+            }
+        })?;
+        if let Some(least_s) = wider.and_then(|it| it.min_age_s) {
+            eprintln!(
+                "note: an admin can still shorten that to {}; to end that, repeat this beside the root key",
+                span(least_s)
+            );
         }
         Ok(())
     }

@@ -241,6 +241,13 @@ impl Roll {
             "it is a rehearsal, or half restored"
         );
         let (signed, foreign) = authority.sign_again(&survey.statements(), self.stolen)?;
+        if let Some(allowed) = signed
+            .mandate
+            .as_ref()
+            .and_then(|it| crate::mandate::describe(&it.value))
+        {
+            println!("{allowed}");
+        }
         let holders = text::list(foreign.iter().map(|it| &it.holder));
         let mut cut_off = Default::default();
         if self.stolen && !foreign.is_empty() {

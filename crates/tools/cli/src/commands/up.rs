@@ -138,6 +138,7 @@ impl Up {
             url,
             after,
             &Default::default(),
+            &Default::default(),
         )
     }
 

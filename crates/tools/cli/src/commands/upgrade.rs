@@ -5,10 +5,11 @@ use std::time::Duration;
 use anyhow::{Context, ensure};
 use api::Client;
 use authority::{Authority, Paths};
-use directory::{Finalisation, GroupVersion};
+use directory::{Finalisation, GroupVersion, Mandate};
 
 use crate::{
     group::{Group, Target},
+    mandate,
     overview::{Overview, upgrade_steps},
     survey::{Survey, ask_each},
     text,
@@ -40,6 +41,11 @@ impl Upgrade {
             true => finalise(&mut Authority::open(paths.dir())?, &mut group)?,
             false => Overview::gather(&mut group, paths)?.upgrade,
         };
+        ensure!(
+            !upgrade.is_finalised() || group.latest_directory()?.mandate.is_some(),
+            "the upgrade is finalised, but any admin can still move the archive or shorten retention; run \
+             `wrenfield upgrade --finalise` again"
+        );
         println!("{}", describe(&upgrade));
         Ok(())
     }
@@ -70,6 +76,14 @@ fn finalise(authority: &mut Authority, group: &mut Group) -> anyhow::Result<heal
         "the upgrade may have been finalised, so take no server back, and run this again";
     (group.finish(|server| server.finalise(&finalisation))).context(unfinished)?;
     (authority.note_finalisation(&finalisation)).context(unfinished)?;
+    // Until now an admin could set these, so the root takes them as they are.
+    mandate::amend(authority, group, |mandate, seen| {
+        if mandate.serial == 0 && seen.mandate.is_none() {
+            *mandate = Mandate::for_just(seen.archive.as_ref(), seen.retention);
+            mandate::describe(mandate).inspect(|it| println!("{it}"));
+        }
+    })
+    .context(unfinished)?;
     let after = Waiting::up_to(RECORDED_WITHIN).until_clear(|| {
         let seen = look(group);
         Ok(Look {

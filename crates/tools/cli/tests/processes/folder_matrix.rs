@@ -487,6 +487,7 @@ fn after_a_recover_that_reached_one_server() {
         let mut layout = authority.directory().layout.clone();
         let recovery = layout.place_as_found(rounds.each_ref(), &signed, secret.series());
         let recover = api::Recover {
+            mandate: None,
             secret,
             recovery: authority.sign(recovery),
             layout,

@@ -30,6 +30,7 @@ mod keys;
 mod lost_spans;
 mod mailboxes;
 mod main_job;
+mod mandates;
 mod membership;
 mod mistakes;
 mod names;

@@ -171,6 +171,14 @@ impl<'a> Group<'a> {
                     step,
                 })?;
             }
+            // A group on version 1 has no mandate, and needs none.
+            if let Some(present) = server.api.directory()?.mandate
+                && !present.allows_archive(Some(&archive))
+            {
+                let mandate = directory::Mandate::for_just(Some(&archive), None);
+                _ = (server.api)
+                    .set_mandate(&self.authority.sign(mandate.following(&present, 0)))?;
+            }
             server.api.set_archive(Some(&archive), 0)
         };
         while !set(self.running()[0]).is_ok_and(|progress| progress.is_done()) {

@@ -101,6 +101,7 @@ impl Shell {
             .current_dir(self.dir.path())
             .env_clear()
             .env("RUNTIME_DIRECTORY", self.memory.path())
+            .env("WRENFIELD_UNPROTECTED_STORE", "1")
             .envs(own_env)
             .stdin(stdin)
             .stdout(File::create(&stdout).unwrap())
