@@ -16,6 +16,7 @@ mod local;
 mod logging;
 mod losses;
 mod mandate;
+mod mounts;
 mod new_sites;
 mod overview;
 mod page;

@@ -32,6 +32,7 @@ impl Server {
         let mut config = daemon::Config::load(&self.config)?;
         config.data_dir = self.data_dir.unwrap_or(config.data_dir);
         config.runtime_dir = self.runtime_dir.or(config.runtime_dir);
+        crate::mounts::refuse_if_unmounted(&config.data_dir)?;
         if self.check {
             daemon::check(&config)?;
             println!(
