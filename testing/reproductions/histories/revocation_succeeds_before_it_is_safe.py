@@ -3,7 +3,6 @@ every write. A return to snapshots would then undo them all.
 
 paused: the archive is paused throughout."""
 
-import re
 import shutil
 import sys
 from concurrent.futures import ThreadPoolExecutor
@@ -35,7 +34,7 @@ def expect_all_in_force(when):
     for folder in ended_readers:
         shutil.copy(f"{group.dir}/admin/group.id", folder)
         said = group.run("query", "stolen", "--credentials", folder)
-        expect(re.search("revoked|replaced", said.stderr), f"{when}, {folder} is told: {said.stderr}")
+        expect("answered 403" in said.stderr, f"{when}, {folder} is told: {said.stderr}")
     expect(group.query("erased") == ([], 0), f"{when}, the erased report is not hidden")
     expect(group.report("replaced", ["new"], patience=90), f"{when}, the new key does not work")
 
