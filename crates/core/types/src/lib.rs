@@ -16,11 +16,13 @@ mod name;
 mod namesake;
 mod query;
 mod raft;
+mod refusal;
 mod request;
 mod retry_budget;
 mod shard_request;
 mod status;
 mod storage;
+mod summary;
 mod throttle;
 mod vehicles;
 mod workshop;
@@ -38,10 +40,8 @@ pub use name::{BadName, Name, Names};
 pub use namesake::Namesake;
 pub use query::{Query, QueryKind, Start};
 pub use raft::{FollowerStatus, Incarnation, InitialVoters, RaftStatus};
-pub use request::{
-    Answer, BackupDelay, KeyRecord, Page, Refusal, Refused, Report, Request, RequestId, Span,
-    Summary,
-};
+pub use refusal::{BackupDelay, Refusal};
+pub use request::{Answer, KeyRecord, Page, Report, Request, RequestId, Span};
 pub use retry_budget::RetryBudget;
 pub use shard_request::{ShardAnswer, ShardRequest};
 pub use status::{
@@ -52,6 +52,7 @@ pub use storage::{
     ArchiveProbe, ArchiveStatus, CopyProgress, DiskStatus, ProbeStep, Probed, ReplicaStatus,
     StorageStatus, Traffic,
 };
+pub use summary::{Refused, Summary};
 pub use throttle::Throttle;
 pub use vehicles::{LatestReport, ListedVehicle, Missing, VehicleCursor, VehiclePage};
 pub use wire::Making;

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use api::{Ended, Holder, Identity, Revoked, WallTime};
 use directory::Directory;
 
-use super::Unavailable;
+use super::failure::Unavailable;
 use crate::clock;
 
 /// `None` until the disk has been read.

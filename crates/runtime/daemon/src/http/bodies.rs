@@ -15,15 +15,13 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use tokio::time::{self, Instant};
 
 use super::{
-    call::{Caller, Unavailable},
-    routes::{Failure, Reply},
-    shares::{Share, Taken},
+    caller::Caller,
+    failure::{Failure, Reply, Unavailable},
+    shares::{FREE_ANSWER_BYTES, Share, Taken},
 };
 
 /// For the whole of a request's body, which is seldom over a mebibyte.
 const BODY_TIMEOUT: Duration = Duration::from_secs(30);
-/// An answer this short costs no more than its connection does, and a caller with no room left must be told so.
-pub const FREE_ANSWER_BYTES: u64 = 8 << 10;
 
 struct Held {
     bytes: Bytes,

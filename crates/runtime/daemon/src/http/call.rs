@@ -2,32 +2,21 @@
 
 use std::{sync::Arc, time::Duration};
 
-use api::{Holder, Identity, Replicas};
+use api::{Holder, Replicas};
 use directory::{Directory, LogId};
 use keys::{GroupTime, WallTime};
 use server::{Answer, LogStatus, Refusal, Request, ServerStatus};
-use tokio::{
-    sync::{OwnedSemaphorePermit, oneshot},
-    time,
-};
-use types::{ShardAnswer, ShardRequest};
-use wire::ShardId;
+use tokio::sync::{OwnedSemaphorePermit, oneshot};
 
 use super::{
     Access,
-    access::LatestAccess,
-    bodies::FREE_ANSWER_BYTES,
-    routes::Failure,
+    failure::Unavailable,
     scopes,
-    shares::{Share, Taken},
-};
-use crate::{
-    clock,
-    inbox::{self, Input},
+    shares::{FREE_ANSWER_BYTES, Share, Taken},
 };
 
 /// A running server answers sooner, if only to say that a shard did not.
-const TIMEOUT: Duration = Duration::from_secs(8);
+pub const TIMEOUT: Duration = Duration::from_secs(8);
 
 pub enum Call {
     Ask(Request, Responder<Result<Answer, Refusal>>),
@@ -49,48 +38,14 @@ pub struct Snapshot {
 
 pub struct Responder<T> {
     /// With the room that it takes until the caller's thread gets to it.
-    answer: oneshot::Sender<Result<(T, Option<Taken>), Unavailable>>,
-    holder: Arc<Holder>,
-    share: Share,
+    pub(super) answer: oneshot::Sender<Result<(T, Option<Taken>), Unavailable>>,
+    pub(super) holder: Arc<Holder>,
+    pub(super) share: Share,
     /// When the call was made, by the loop's clock, and how long its caller will wait.
     pub made_at: Duration,
     pub timeout: Duration,
     /// Held until the loop is done with the call, even if its caller hangs up.
-    _permit: OwnedSemaphorePermit,
-}
-
-#[derive(Debug, thiserror::Error)]
-pub enum Unavailable {
-    #[error("these credentials have too many calls in progress here; try again, or ask another")]
-    Busy,
-    #[error(
-        "too many answers here are waiting to be read; read or close yours and try again, or ask another server"
-    )]
-    NoRoom,
-    #[error("this server is starting or stopping; try again, or ask another")]
-    NotRunning,
-    #[error("this server is out of service: {0}")]
-    OutOfService(String),
-    #[error(
-        "these credentials have been revoked or replaced; `wrenfield credential issue` makes new ones"
-    )]
-    Revoked,
-    #[error(
-        "these credentials were issued in another group; `wrenfield credential issue` makes new ones"
-    )]
-    OtherGroup,
-    #[error(
-        "these credentials have expired; `wrenfield credential issue --replace` makes new ones"
-    )]
-    Expired,
-    #[error("these credentials do not reach that part of the fleet")]
-    OutOfScope,
-    #[error("this server knows of no such shard, and so not its region; try again, or ask another")]
-    UnknownRegion,
-    #[error("this server has not heard that yours has been added; try again, or ask another")]
-    NotAMember,
-    #[error("{}", Refusal::NotCurrent)]
-    NotCurrent,
+    pub(super) _permit: OwnedSemaphorePermit,
 }
 
 impl Call {
@@ -184,77 +139,6 @@ fn bytes_in(answer: &Answer) -> usize {
             page.reports.0.len() + names.sum::<usize>()
         }
         _ => 0,
-    }
-}
-
-#[derive(Clone)]
-pub struct Caller {
-    inbox: inbox::Sender,
-    access: LatestAccess,
-    pub holder: Arc<Holder>,
-    pub share: Share,
-    /// How long it will wait for each call.
-    pub timeout: Duration,
-    /// Unless it has sent [`api::NO_WAIT_HEADER`].
-    pub awaits_backups: bool,
-}
-
-impl Caller {
-    /// Each call that the loop has yet to answer counts against `share`. With none left, it is told to try again.
-    pub fn new(inbox: inbox::Sender, holder: Holder, share: Share, access: LatestAccess) -> Self {
-        Self {
-            inbox,
-            access,
-            holder: Arc::new(holder),
-            share,
-            timeout: TIMEOUT,
-            awaits_backups: true,
-        }
-    }
-
-    pub fn is_admin(&self) -> bool {
-        matches!(self.holder.identity, Identity::Admin(_))
-    }
-
-    /// This server's copy, with no trip to the loop.
-    pub fn directory(&self) -> Result<Arc<Directory>, Unavailable> {
-        let directory = self.access.borrow().as_ref().map(|it| it.directory.clone());
-        directory.ok_or(Unavailable::NotRunning)
-    }
-
-    /// A shard that is silent, or that has split, is worth asking again.
-    pub async fn ask_shard(
-        &self,
-        shard: ShardId,
-        request: ShardRequest,
-    ) -> Result<ShardAnswer, Failure> {
-        let request = Request::AtShard(shard, request.into());
-        match self.call(|it| Call::Ask(request, it)).await?? {
-            Answer::OfShard(answer) => Ok(answer),
-            _ => Err(Refusal::Unavailable(LogId::Shard(shard)).into()),
-        }
-    }
-
-    pub async fn call<T>(&self, make: impl FnOnce(Responder<T>) -> Call) -> Result<T, Unavailable> {
-        let _permit = self
-            .share
-            .calls
-            .clone()
-            .try_acquire_owned()
-            .map_err(|_| Unavailable::Busy)?;
-        let (answer, answered) = oneshot::channel();
-        self.inbox.send(Input::Call(Box::new(make(Responder {
-            answer,
-            holder: self.holder.clone(),
-            share: self.share.clone(),
-            made_at: clock::now(),
-            timeout: self.timeout,
-            _permit,
-        }))));
-        match time::timeout(TIMEOUT, answered).await {
-            Ok(Ok(answer)) => answer.map(|(answer, _room)| answer),
-            _ => Err(Unavailable::NotRunning),
-        }
     }
 }
 

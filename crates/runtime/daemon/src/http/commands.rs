@@ -20,9 +20,11 @@ use server::{
 use wire::SessionId;
 
 use super::{
-    call::{Call, Caller},
+    call::Call,
+    caller::{Api, Caller},
+    failure::{Failure, Reply},
     reports,
-    routes::{Api, Failure, Reply, Session},
+    session_path::Session,
 };
 
 /// Twice what the most vehicles take, with their signatures.

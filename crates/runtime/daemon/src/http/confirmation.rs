@@ -9,10 +9,7 @@ use server::{Answer, Refusal, Request};
 use tokio::time::{self, Instant};
 use wire::SessionId;
 
-use super::{
-    call::Call,
-    routes::{Api, Reply},
-};
+use super::{call::Call, caller::Api, failure::Reply};
 
 /// A new leader's first backup comes within this. After it, the caller is told to call again.
 const MAX_WAIT: Duration = Duration::from_secs(3);

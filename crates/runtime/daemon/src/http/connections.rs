@@ -35,8 +35,9 @@ use tracing::debug;
 
 use super::{
     access::{Access, LatestAccess},
-    call::Caller,
-    routes::{self, Failure},
+    caller::Caller,
+    failure::Failure,
+    pipeline,
     shares::Shares,
     stalls::Evictable,
 };
@@ -90,7 +91,7 @@ impl Gate {
             access,
             shares: Shares::new(credentials.holder().clone()),
             turned_away: Arc::new(Semaphore::new(MAX_TURNED_AWAY)),
-            router: TowerToHyperService::new(routes::router()),
+            router: TowerToHyperService::new(pipeline::router()),
             inbox,
             for_data,
             for_admins,
@@ -160,7 +161,7 @@ async fn admit(socket: TcpStream, gate: Arc<Gate>) -> Option<()> {
             let caller = Caller::new(gate.inbox.clone(), holder, share.clone(), access.clone());
             let latest = access.clone();
             let service = service_fn(|request| {
-                routes::answer(&gate.router, caller.clone(), latest.clone(), request)
+                pipeline::answer(&gate.router, caller.clone(), latest.clone(), request)
             });
             let ending = async {
                 access.wait_for(has_ended).await.ok();

@@ -13,8 +13,8 @@ use types::{GatewayBatch, GatewayPart, PartOutcome, ShardAnswer, ShardRequest};
 use wire::{Fingerprint, Position, PublicKey, ShardId};
 
 use super::{
-    call::Caller,
-    routes::{Api, Failure, Reply},
+    caller::{Api, Caller},
+    failure::{Failure, Reply},
     vehicles,
 };
 

@@ -4,15 +4,20 @@
 mod access;
 mod bodies;
 mod call;
+mod caller;
 mod commands;
 mod confirmation;
 mod connections;
+mod failure;
 mod gateways;
 mod metrics;
+mod pipeline;
 mod reports;
 mod roles;
 mod routes;
 mod scopes;
+mod session_path;
+mod sessions;
 mod shares;
 mod stalls;
 #[cfg(test)]
@@ -35,7 +40,8 @@ use tokio::{
 
 pub use self::{
     access::Access,
-    call::{Call, Responder, Snapshot, Unavailable},
+    call::{Call, Responder, Snapshot},
+    failure::Unavailable,
 };
 use crate::{inbox, signals};
 

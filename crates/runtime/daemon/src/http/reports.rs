@@ -25,8 +25,10 @@ use tokio::time;
 use wire::SessionId;
 
 use super::{
-    call::{Call, Caller},
-    routes::{Api, Failure, Reply, Session},
+    call::Call,
+    caller::{Api, Caller},
+    failure::{Failure, Reply},
+    session_path::Session,
 };
 
 /// One JSON object a line.

@@ -11,8 +11,8 @@ use tracing::info;
 
 use super::{
     access::LatestAccess,
-    call::Caller,
-    routes::{Failure, Reply},
+    caller::Caller,
+    failure::{Failure, Reply},
     scopes,
 };
 

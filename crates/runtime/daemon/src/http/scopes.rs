@@ -6,7 +6,7 @@ use directory::{Directory, Layout};
 use server::{Answer, Query};
 use wire::{SessionId, ShardId};
 
-use super::Unavailable;
+use super::failure::Unavailable;
 
 /// The calls of a reader that reaches only part of the fleet. Others, such as status, speak of any vehicle.
 pub fn is_open_to_partial_readers(route: &str) -> bool {

@@ -25,6 +25,8 @@ const RESERVED_KIB: usize = 2 << 10;
 /// A full page of the feed is some 4 MiB in JSON.
 const MAX_KIB_FOR_ONE_IDENTITY: usize = 64 << 10;
 const POOL_KIB: usize = 128 << 10;
+/// An answer this short costs no more than its connection does, and a caller with no room left must be told so.
+pub const FREE_ANSWER_BYTES: u64 = 8 << 10;
 
 pub struct Shares {
     me: Holder,

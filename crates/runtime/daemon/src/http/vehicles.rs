@@ -15,9 +15,9 @@ use server::{Answer, Query};
 use wire::ShardId;
 
 use super::{
-    call::Caller,
+    caller::{Api, Caller},
+    failure::{Failure, Reply},
     reports::{MAX_WAITS, STREAM, ask, wants_a_stream},
-    routes::{Api, Failure, Reply},
     scopes,
 };
 

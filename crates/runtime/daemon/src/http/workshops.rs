@@ -22,9 +22,9 @@ use types::{ListedReplacement, ShardAnswer, ShardRequest, TrackerKey, WorkshopRe
 use wire::{Fingerprint, ShardId};
 
 use super::{
-    call::{Caller, Unavailable},
+    caller::{Api, Caller},
     confirmation,
-    routes::{Api, Failure, Reply},
+    failure::{Failure, Reply, Unavailable},
     vehicles,
 };
 

@@ -9,6 +9,7 @@ pub mod calendar;
 mod chains;
 mod checkpoint;
 pub mod compression;
+mod contents;
 pub mod entry;
 mod flush;
 pub mod index;
@@ -52,11 +53,12 @@ use self::{
 pub use self::{
     checkpoint::Checkpoint,
     compression::decompress,
+    contents::{inherited_at, positions_at, sessions_at},
     entry::reports_in,
     flush::Flush,
     layers::SessionSnapshot,
     losses::{Loss, losses_at},
-    session_snapshot::{imported_in, inherited_at, positions_at, sessions_at},
+    session_snapshot::imported_in,
 };
 pub(crate) use self::{
     index::Index,

@@ -113,7 +113,7 @@ impl Restored {
     pub fn erase(&mut self, erased: &BTreeMap<SessionId, u64>) {
         let known = self.state.manifest.erasures.count();
         self.state.change_mail(Change::HoldAll);
-        for (session, position) in session_snapshot::positions_at(&self.checkpoint) {
+        for (session, position) in super::positions_at(&self.checkpoint) {
             if let Some(below) = erased.get(&session).map(|it| position.next.min(*it))
                 && below > self.state.manifest.erasures.below(session)
             {

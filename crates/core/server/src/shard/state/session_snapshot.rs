@@ -4,11 +4,9 @@ use bytes::{Buf, BufMut};
 use wire::{Fingerprint, Position, SessionId};
 
 use super::{
-    State,
     entry::{Record, Records},
     session::{PackedGeneration, Session},
 };
-use crate::{Checkpoint, Summary};
 
 /// An id, the session, and how many reports it had when it came from the shard's parent.
 pub(super) type Row = [u8; size_of::<SessionId>() + size_of::<Fields>() + size_of::<u64>()];
@@ -79,35 +77,6 @@ pub(super) fn decode_fields(fields: &Fields) -> Session {
         heard_s: rest.get_u32_le(),
         supports: rest.get_u16_le(),
     }
-}
-
-/// How far each session had got at a shard's checkpoint.
-pub fn positions_at(checkpoint: &Checkpoint) -> impl Iterator<Item = (SessionId, Position)> {
-    checkpoint
-        .sessions
-        .rows()
-        .map(|row| (id_in(row), decode(row).position))
-}
-
-/// Every session at a shard's checkpoint, in order, with its name. `None` if the checkpoint is of an unknown version.
-pub fn sessions_at(checkpoint: &Checkpoint) -> Option<impl Iterator<Item = (SessionId, Summary)>> {
-    let state = State::decode(checkpoint.state.clone())?;
-    Some(checkpoint.sessions.rows().map(move |row| {
-        let id = id_in(row);
-        (
-            id,
-            state.summary(id, &decode(row), checkpoint.sessions.name(id)),
-        )
-    }))
-}
-
-/// How many reports each session had when it came from the shard's parent, for those that had any.
-pub fn inherited_at(checkpoint: &Checkpoint) -> impl Iterator<Item = (SessionId, u64)> {
-    checkpoint
-        .sessions
-        .rows()
-        .map(|row| (id_in(row), inherited_in(row)))
-        .filter(|(_, reports)| *reports > 0)
 }
 
 /// How far each session that an entry imports had got in the shard's parent.

@@ -1,22 +1,25 @@
-//! Finding a running group, and asking whichever of its servers will answer.
+//! Asking whichever of a running group's servers will answer.
+
+mod target;
+mod vehicles;
 
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
     io::{self, Write},
-    net::{Ipv4Addr, Ipv6Addr, SocketAddr},
-    path::PathBuf,
     sync::{Arc, Mutex, PoisonError},
     thread,
     time::{Duration, Instant},
 };
 
-use anyhow::{Context, anyhow, bail, ensure};
-use api::{Client, Credentials, Health, Identity, Progress, PublicDirectory, Refusal, Revoked};
-use authority::{Name, Paths};
+use anyhow::{Context, anyhow};
+use api::{Client, Credentials, Health, Identity, Progress, PublicDirectory, Revoked};
 use directory::{CredentialList, Member, ServerId};
 use rand::seq::{IteratorRandom, SliceRandom};
-use wire::SessionId;
 
+pub use self::{
+    target::{Target, TargetOrServer, find_server, local_members, own_api_address, router_control},
+    vehicles::{is_given_up, unknown_vehicle},
+};
 use crate::{histories::Histories, text};
 
 /// Outlasts a failover several times over.
@@ -33,26 +36,6 @@ const WATCH_MEMBERS_EVERY: Duration = Duration::from_secs(1);
 /// Each status asks every log, so a large group is only sampled. This is twice the servers of a site.
 const MAX_STATUSES: usize = 16;
 
-/// The flags of every command that calls the API.
-#[derive(Clone, Default, clap::Args)]
-#[command(next_help_heading = "Reaching the group")]
-pub struct Target {
-    /// Ask only this server, by id or name [default: any that answers]
-    #[arg(long = "server", value_name = "SERVER", conflicts_with = "api")]
-    only: Option<String>,
-    /// Ask these servers, rather than those that the group's directory lists
-    #[arg(
-        long,
-        value_name = "HOST:PORT,...",
-        value_delimiter = ',',
-        env = "WRENFIELD_API"
-    )]
-    api: Vec<String>,
-    /// A folder with root.pem, cert.pem and key.pem [default: admin/ in the group's directory]
-    #[arg(long, value_name = "DIR", env = "WRENFIELD_CREDENTIALS")]
-    credentials: Option<PathBuf>,
-}
-
 #[derive(Clone)]
 pub struct Group {
     /// The first is the one that answered last.
@@ -68,81 +51,6 @@ pub struct Group {
 enum Transient {
     NobodyAnswers(api::Error),
     NotNow(api::Error),
-}
-
-impl Target {
-    pub fn credentials(&self, paths: &Paths) -> PathBuf {
-        self.credentials.clone().unwrap_or_else(|| paths.admin())
-    }
-
-    /// The same servers, with the credentials in another folder.
-    pub fn showing(&self, folder: PathBuf) -> Self {
-        let credentials = Some(folder);
-        Self {
-            credentials,
-            ..self.clone()
-        }
-    }
-
-    pub fn connect(&self, paths: &Paths) -> anyhow::Result<Group> {
-        let mut addresses = self.api.clone();
-        if addresses.is_empty() {
-            let mut members = local_members(paths)?;
-            if let Some(only) = &self.only {
-                let id = find_server(&members, only)?;
-                members.retain(|other, _| *other == id);
-            }
-            addresses.extend(members.into_values().map(|member| member.addresses.api));
-        }
-        let group = Group::new(&Credentials::load(&self.credentials(paths))?, &addresses)?;
-        Ok(Group {
-            directory: self.only.is_none().then(Arc::default),
-            ..group
-        })
-    }
-}
-
-/// The flags of a command that also works on a server's own machine, which has no operator's files.
-#[derive(clap::Args)]
-pub struct TargetOrServer {
-    /// Ask as the server that has this configuration: itself first, and then the other initial voters or --api
-    #[arg(
-        long,
-        value_name = "FILE",
-        conflicts_with = "only",
-        help_heading = "Reaching the group"
-    )]
-    config: Option<PathBuf>,
-    #[command(flatten)]
-    target: Target,
-}
-
-impl TargetOrServer {
-    pub fn connect(&self, paths: &Paths) -> anyhow::Result<Group> {
-        let Some(file) = &self.config else {
-            return self.target.connect(paths);
-        };
-        let config = daemon::Config::load(file)?;
-        let founding = daemon::read_founding_file(&config.founding_file)?;
-        let initial_voters = founding.layout.servers().filter(|(id, _)| *id != config.id);
-        let mut addresses = vec![own_api_address(&config).to_string()];
-        addresses.extend(self.target.api.iter().cloned());
-        addresses.extend(initial_voters.map(|(_, member)| member.addresses.api.clone()));
-        Group::new(&Credentials::load(&config.credentials_dir)?, &addresses)
-    }
-}
-
-/// Where a server's API is, from its own machine.
-pub fn own_api_address(config: &daemon::Config) -> SocketAddr {
-    match config.listen.api {
-        SocketAddr::V4(any) if any.ip().is_unspecified() => {
-            (Ipv4Addr::LOCALHOST, any.port()).into()
-        }
-        SocketAddr::V6(any) if any.ip().is_unspecified() => {
-            (Ipv6Addr::LOCALHOST, any.port()).into()
-        }
-        address => address,
-    }
 }
 
 impl Group {
@@ -472,87 +380,6 @@ impl Group {
         }
     }
 
-    /// The session of the vehicle that has `word` as its name or its session id, if the files here or the
-    /// group know of one. It is an error if they know of two.
-    pub fn look_up_vehicle(
-        &mut self,
-        paths: &Paths,
-        word: &Name,
-    ) -> anyhow::Result<Option<SessionId>> {
-        let ours = paths.look_up(word)?;
-        let found = self.look_up_by_hash(paths, word, ours)?;
-        if let Some(session) = found.filter(|_| found != ours && found != word.as_session()) {
-            let summary = self.ask(|server| server.summary(session))?;
-            ensure!(
-                summary.is_some_and(|it| it.name.is_some()),
-                "session {session} has never been registered, so only a hash says that it is {word}; \
-                 give its session id instead, or first run `wrenfield register` where it was enrolled"
-            );
-        }
-        Ok(found)
-    }
-
-    /// Likewise, but it may give a vehicle of which only the name's hash is known. The files here have `ours`.
-    pub fn look_up_by_hash(
-        &mut self,
-        paths: &Paths,
-        word: &Name,
-        ours: Option<SessionId>,
-    ) -> anyhow::Result<Option<SessionId>> {
-        if ours.is_some() && ours == word.as_session() {
-            return Ok(ours);
-        }
-        let theirs = self.ask(|server| match server.look_up(word.as_str()) {
-            // A shard that is down must not keep an operator from a vehicle that they enrolled.
-            Err(api::Error::Refused(Refusal::Unavailable(log))) if ours.is_some() => {
-                eprintln!("note: {log} did not answer, so {word} is taken to be the vehicle that is listed here");
-                Ok(ours)
-            }
-            answer if is_given_up(&answer) => Ok(None),
-            answer => answer,
-        })?;
-        // Of a vehicle that was never registered, the group knows only the hash.
-        let theirs = match theirs.filter(|&it| Some(it) != ours && Some(it) != word.as_session()) {
-            Some(it) if paths.name_of(it)?.is_some_and(|name| name != *word) => None,
-            _ => theirs,
-        };
-        let Some(ours) = ours.filter(|&it| Some(it) != theirs) else {
-            return Ok(theirs);
-        };
-        match (self.summary_if_known(ours)?, theirs) {
-            // The files here list an enrolment that the group refused, or that has been given up.
-            (Some(it), _) if it.name.as_ref().is_some_and(|name| name != word) => Ok(theirs),
-            (Some(it), Some(_)) if it.revoked => Ok(theirs),
-            (_, Some(theirs)) => Err(Refusal::AmbiguousName(vec![ours, theirs]).into()),
-            (_, None) => Ok(Some(ours)),
-        }
-    }
-
-    /// Takes a session that a shard which was given up may have had for one that the group does not know.
-    pub fn summary_if_known(&mut self, session: SessionId) -> anyhow::Result<Option<api::Summary>> {
-        self.ask(|server| match server.summary(session) {
-            answer if is_given_up(&answer) => Ok(None),
-            answer => answer,
-        })
-    }
-
-    /// The session of the vehicle that `word` names. An unknown vehicle is an error.
-    pub fn find_session(&mut self, paths: &Paths, word: &Name) -> anyhow::Result<SessionId> {
-        if let Some(session) = self.look_up_vehicle(paths, word)? {
-            return Ok(session);
-        }
-        let given_up = self
-            .ask(Client::directory)
-            .map(|it| Vec::from_iter(it.layout.unsafe_recoveries.shards.into_keys()));
-        match given_up.unwrap_or_default() {
-            shards if shards.is_empty() => bail!(unknown_vehicle(word)),
-            shards => bail!(
-                "no shard knows of {word}; it may have been in shards {}, which have been given up",
-                text::list(&shards)
-            ),
-        }
-    }
-
     /// Repeats a command until every log has carried it out, and meanwhile says which have not.
     pub fn finish(
         &mut self,
@@ -663,54 +490,4 @@ fn at_once<'s, T: Send>(
         let calls = calls.into_iter();
         Vec::from_iter(calls.map(|it| it.join().expect("a call does not panic")))
     })
-}
-
-pub fn unknown_vehicle(word: &Name) -> String {
-    format!(
-        "no vehicle with the name or session id {word} has connected or been registered; check the spelling, \
-         run `wrenfield enroll {word}`, or if it was enrolled away from the group run `wrenfield register`"
-    )
-}
-
-pub fn is_given_up<T>(answer: &Result<T, api::Error>) -> bool {
-    matches!(
-        answer,
-        Err(api::Error::Refused(Refusal::Layout(
-            directory::LayoutError::GivenUp(_)
-        )))
-    )
-}
-
-/// The servers in service, as far as the files here tell: the authority's plan follows every change,
-/// but where it is offline the founding file must do.
-pub fn local_members(paths: &Paths) -> anyhow::Result<BTreeMap<ServerId, Member>> {
-    let initial_voters = paths.read_founding_file()?.layout.members;
-    Ok(paths
-        .read_plan()
-        .map_or(Ok(initial_voters), |plan| plan.members_in_service())?)
-}
-
-/// `wanted` is an id, or a name such as `lisbon.2`. A number is only ever an id, since a thief can change names.
-pub fn find_server(members: &BTreeMap<ServerId, Member>, wanted: &str) -> anyhow::Result<ServerId> {
-    let is_number = wanted.bytes().all(|it| it.is_ascii_digit());
-    let found = members.iter().filter(|(id, member)| match is_number {
-        true => id.to_string() == wanted,
-        false => member.name == wanted,
-    });
-    match Vec::from_iter(found.map(|(&id, _)| id))[..] {
-        [id] => Ok(id),
-        [] => bail!("there is no server {wanted}; `wrenfield status` lists them"),
-        ref several => bail!(
-            "servers {} are all named {wanted}; give the id that is in the configuration of the one that you mean",
-            text::list(several)
-        ),
-    }
-}
-
-pub fn router_control(paths: &Paths) -> anyhow::Result<SocketAddr> {
-    if !paths.router_config().exists() {
-        paths.read_founding_file()?;
-        bail!("this group has no router of its own; name one with --router");
-    }
-    Ok(router::Config::load(&paths.router_config())?.control)
 }

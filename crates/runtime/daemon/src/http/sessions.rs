@@ -1,0 +1,171 @@
+//! The calls that find, register, revoke or erase a vehicle, or give it a new key.
+
+use api::{
+    Erase, Identity, PublicDirectory, RegisterQuery, Registration, ReplaceKeyQuery, RevokeQuery,
+    Vehicle,
+};
+use axum::{
+    Json,
+    extract::{Path, Query as Parameters},
+    http::StatusCode,
+    response::IntoResponse,
+};
+use server::{Answer, Namesake, Query, Refusal, Request};
+use tracing::info;
+use wire::{Fingerprint, SessionId};
+
+use super::{
+    call::Call,
+    caller::{Api, Caller, ask},
+    confirmation,
+    failure::{Failure, Reply},
+    reports,
+    session_path::Session,
+};
+
+pub async fn find(api: Api, Path(name): Path<String>) -> Reply {
+    let query = Query::find(&name, api.is_admin());
+    let Answer::Found(found) = reports::ask(&api, query, 0).await? else {
+        unreachable!("a name was looked up")
+    };
+    let vehicle = Namesake::choose(&name, found.clone())?.map(|session| Vehicle {
+        session,
+        registered: (found.iter()).any(|it| it.session == session && it.name.is_some()),
+    });
+    Ok(Json(vehicle).into_response())
+}
+
+pub async fn register(
+    api: Api,
+    Parameters(query): Parameters<RegisterQuery>,
+    Json(vehicles): Json<Vec<Registration>>,
+) -> Reply {
+    let invalid = |why| Err(Failure::new(StatusCode::BAD_REQUEST, why));
+    if !(1..=Registration::MAX_IN_A_CALL).contains(&vehicles.len()) {
+        return invalid(format!(
+            "give 1 to {} vehicles in a call",
+            Registration::MAX_IN_A_CALL
+        ));
+    }
+    if let Some(Registration { name, session, .. }) =
+        vehicles.iter().find(|it| !it.session.is_named(&it.name))
+    {
+        return invalid(format!(
+            "{session} is not the session of a vehicle named {name}"
+        ));
+    }
+    if query.over_revoked && (query.dry_run || !api.is_admin()) {
+        return invalid("`over_revoked` is only for an admin, and not with `dry_run`".into());
+    } else if query.dry_run {
+        let named = vehicles.iter().map(|it| Ok((it.session, it.name.parse()?)));
+        return match named.collect::<Result<_, api::BadName>>() {
+            Ok(named) => ask(api, Request::CheckNames(named)).await,
+            Err(bad) => invalid(bad.to_string()),
+        };
+    }
+    if let who @ Identity::Enroller(_) = &api.holder.identity {
+        // If its key turns out to be stolen, these are the vehicles to check.
+        info!(%who, sessions = ?Vec::from_iter(vehicles.iter().map(|it| it.session.to_string())), "registering");
+    }
+    let vehicles = vehicles.iter().map(|it| {
+        let key = Fingerprint::of(it.session, it.public_key);
+        Ok((it.session, key, it.name.parse()?))
+    });
+    let vehicles = vehicles.collect::<Result<_, api::BadName>>();
+    let vehicles = vehicles.map_err(|bad| Failure::new(StatusCode::BAD_REQUEST, bad))?;
+    let by_admin = api.is_admin();
+    let request = match query.over_revoked {
+        true => Request::RegisterOverRevoked(vehicles),
+        false => Request::Register { vehicles, by_admin },
+    };
+    ask(api, request).await
+}
+
+pub async fn replace_key(
+    api: Api,
+    Session(session): Session,
+    Parameters(ReplaceKeyQuery { renew }): Parameters<ReplaceKeyQuery>,
+    Json(public): Json<wire::PublicKey>,
+) -> Reply {
+    ensure_known(&api, session).await?;
+    let public_key = Fingerprint::of(session, public);
+    let request = match renew {
+        Some(key_serial) => Request::RenewKey {
+            session,
+            public_key,
+            key_serial,
+        },
+        None => Request::ReplaceKey {
+            session,
+            public_key,
+        },
+    };
+    confirmation::carry_out(api, session, request).await
+}
+
+pub async fn revoke(
+    api: Api,
+    Session(session): Session,
+    Parameters(query): Parameters<RevokeQuery>,
+) -> Reply {
+    // A shard never forgets a session, so nothing can come between this check and the revocation.
+    if !query.unregistered {
+        ensure_known(&api, session).await?;
+    }
+    confirmation::carry_out(api, session, Request::Revoke { session }).await
+}
+
+async fn ensure_known(caller: &Caller, session: SessionId) -> Result<(), Failure> {
+    let by_admin = caller.is_admin();
+    let request = Request::Query(Query::Summary { session, by_admin });
+    match caller
+        .call(|responder| Call::Ask(request, responder))
+        .await??
+    {
+        Answer::Summary(None) => Err(Refusal::UnknownSession(session).into()),
+        _ => Ok(()),
+    }
+}
+
+pub async fn erase(api: Api, Session(session): Session, Json(erase): Json<Erase>) -> Reply {
+    let (below, by_admin) = (erase.below, api.is_admin());
+    let request = Request::Query(Query::Summary { session, by_admin });
+    let look_up = |responder| Call::Ask(request, responder);
+    let saved = match api.call(look_up).await? {
+        Ok(Answer::Summary(Some(summary))) => summary.reports,
+        // Its shard has forgotten it, and will save no more of its reports.
+        Err(Refusal::Layout(directory::LayoutError::GivenUp(_))) if erase.all => u64::MAX,
+        // A restore may have lost its site. If not, the erasure is refused in the same way.
+        Err(Refusal::NoSuchShard(_)) if erase.all => 0,
+        Err(refusal) => return Err(refusal.into()),
+        // Only a lost history knew it, and that may have left its reports in the store.
+        _ if erase.repeats.is_some() => 0,
+        _ if erase.all && has_lost_a_history(&api).await? => 0,
+        _ => return Err(Refusal::UnknownSession(session).into()),
+    };
+    // Otherwise a repeat, or a late copy of this call, would erase reports that were saved after it.
+    if below > saved {
+        let why = format!("session {session} has saved only {saved} reports");
+        return Err(Failure::new(StatusCode::CONFLICT, why));
+    }
+    let scope = match erase.repeats {
+        Some(asked) => directory::ErasureScope::Repeated(asked),
+        None if erase.all || below == saved => directory::ErasureScope::All,
+        None => directory::ErasureScope::Numbered,
+    };
+    confirmation::carry_out(
+        api,
+        session,
+        Request::Erase {
+            session,
+            below,
+            scope,
+        },
+    )
+    .await
+}
+
+async fn has_lost_a_history(caller: &Caller) -> Result<bool, Failure> {
+    let seen = caller.call(Call::Look).await?;
+    Ok(PublicDirectory::from(&*seen.directory).has_lost_a_history())
+}
