@@ -26,6 +26,8 @@ const IN_STEP_WITHIN: Duration = Duration::from_secs(1);
 pub(super) struct Feed {
     /// All the bytes that have been sent on credit.
     spent: usize,
+    /// An entry goes whole, however little was proposed. With no credit for the excess, later proposals pay for it.
+    overdrawn: usize,
     /// Timed by appends. The limit on those in flight bounds them.
     to_disk: Path,
     /// Timed by heartbeats, while the follower is live.
@@ -140,9 +142,15 @@ impl Replica {
             let feed = &mut follower.feed;
             feed.go_back_to(next);
             let credit = feed.credit_left(awaited.contains(&member), now);
-            let (through, bytes) = self.raft.send_entries(member, proposed + credit);
+            let repaid = feed.overdrawn.min(proposed) * usize::from(credit == 0);
+            let (through, bytes) = self.raft.send_entries(member, proposed - repaid + credit);
+            let excess = bytes.saturating_sub(proposed - repaid);
+            let on_credit;
+            (on_credit, feed.overdrawn) = match credit {
+                0 => (0, feed.overdrawn - repaid + excess),
+                _ => (excess, 0),
+            };
             if through >= next {
-                let on_credit = bytes.saturating_sub(proposed);
                 out.bytes_on_credit += on_credit;
                 feed.on_sent(through, on_credit, now);
             }

@@ -243,6 +243,34 @@ fn a_follower_takes_no_more_than_its_disk_may_owe() {
 }
 
 #[test]
+fn short_proposals_do_not_let_long_entries_out_beyond_a_followers_credit() {
+    let mut bench = Bench::founded();
+    for _ in 0..40 {
+        bench.propose(1, vec![0; MIB / 4]);
+        bench.round_trip(1, &[2, 3, 4]);
+    }
+    bench.lose_mail();
+    bench.propose(1, "short");
+    while bench.server(5).applied.is_empty() {
+        bench.tick(1, 1);
+        bench.round_trip(1, &ALL);
+    }
+
+    // Nothing that it is sent from here on is answered.
+    for _ in 0..30 {
+        bench.propose(1, "short");
+        bench.round_trip(1, &[2, 3, 4]);
+    }
+    let sent = bench.intercept(1, 5);
+    bench.deliver(1, 5, sent);
+    let taken = bench.server(5).applied.len();
+    assert!(taken < 5, "{taken}");
+
+    (0..5).for_each(|_| bench.work(1, &ALL));
+    assert_eq!(bench.server(5).applied.len(), 71);
+}
+
+#[test]
 fn a_leader_keeps_only_so_much_log_for_a_follower_that_is_behind() {
     for (behind_mib, must_fetch) in [(90, false), (100, true)] {
         let mut bench = Bench::founded();
