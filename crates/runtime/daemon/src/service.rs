@@ -181,6 +181,7 @@ impl<'p> Service<'p> {
         if takes_readings {
             self.cpu_read_at = now;
             self.server.on_cpu_time(now, clock::thread_cpu());
+            (self.server).on_copies_sent(self.storage.copy_source().bytes_sent());
         }
         self.turn_ended_at = now;
         let due = self.server.end_turn(now, clock::wall(), &mut self.out);
@@ -337,6 +338,7 @@ impl<'p> Service<'p> {
             self.mesh.send(to, frame.into(), now);
         }
         self.mesh.allow(self.server.congestion_allowance());
+        self.mesh.set_sending_bulk(self.server.is_sending_bulk());
         self.mesh.flush(now);
         for peer in self.mesh.take_first_dials() {
             self.server.on_connecting(now, peer);
@@ -383,7 +385,7 @@ impl<'p> Service<'p> {
     fn next_turn(&self, due: Duration) -> NextTurn {
         if self.is_backed_up() {
             NextTurn::AtOnce
-        } else if self.mesh.has_callers_waiting() || due <= self.turn_ended_at {
+        } else if self.mesh.wants_a_turn() || due <= self.turn_ended_at {
             // Paced: strangers at the peer port must not be able to make us spin.
             NextTurn::Soon
         } else {

@@ -220,6 +220,16 @@ impl Server {
         self.slow.checks.used_cpu(cpu, now);
     }
 
+    /// Takes a fresh reading of all the bytes of history that this server has sent in copies.
+    pub fn on_copies_sent(&mut self, bytes: u64) {
+        self.slow.checks.copied_bytes = bytes;
+    }
+
+    /// Whether much of what it has lately sent was on credit.
+    pub fn is_sending_bulk(&self) -> bool {
+        self.slow.checks.is_sending_bulk()
+    }
+
     /// Takes the longest that input may lately have waited to be read. Call it once a turn.
     pub fn on_input_delay(&mut self, now: Duration, waited: Duration) {
         self.load.shedder.observe(waited, now);

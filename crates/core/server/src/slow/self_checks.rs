@@ -26,6 +26,8 @@ const STARVED_FOR: Duration = Duration::from_secs(1);
 pub(crate) struct SelfChecks {
     pub disk: DiskTimer,
     pub swamp: Swamp,
+    /// Copies of history are bulk too, but are in no frame.
+    pub copied_bytes: u64,
     /// When the present window began, and the CPU time then.
     cpu_window: Option<(Duration, Duration)>,
     busy_until: Duration,
@@ -45,6 +47,7 @@ impl SelfChecks {
         Self {
             disk: DiskTimer::new(),
             swamp: Swamp::default(),
+            copied_bytes: 0,
             cpu_window,
             busy_until,
             datagrams,
@@ -78,8 +81,10 @@ impl SelfChecks {
             true => self.usual_datagrams.skip(datagrams, cx.now),
             false => self.usual_datagrams.update(datagrams, cx.now),
         }
-        self.sent.update(load.counters.frame_bytes_sent, cx.now);
-        self.bulk_sent.update(load.bulk_bytes, cx.now);
+        self.sent
+            .update(load.counters.frame_bytes_sent + self.copied_bytes, cx.now);
+        self.bulk_sent
+            .update(load.bulk_bytes + self.copied_bytes, cx.now);
     }
 
     pub fn ended_turn(&mut self, next_due: Duration, now: Duration) {
@@ -112,7 +117,11 @@ impl SelfChecks {
             || self.is_resuming(now)
             || self.datagrams.per_s > SWAMPED_AT * self.usual_datagrams.per_s.max(1.0)
                 && self.is_starved(now)
-            || self.bulk_sent.per_s > BULK_SHARE * self.sent.per_s
+            || self.is_sending_bulk()
+    }
+
+    pub fn is_sending_bulk(&self) -> bool {
+        self.bulk_sent.per_s > BULK_SHARE * self.sent.per_s
     }
 
     /// Its loop has lately run late, or is doing so now.

@@ -13,7 +13,10 @@ use directory::ServerId;
 use rustls::{ClientConnection, ServerConnection, StreamOwned};
 use socket2::SockRef;
 
-use super::endpoint::{Endpoint, Protocol};
+use super::{
+    endpoint::{Endpoint, Protocol},
+    pacing,
+};
 
 /// One more is turned away, and its dialler tries another holder or tries later. Each of a server's
 /// dozen peers may keep one open for each of its threads that copy history.
@@ -167,6 +170,7 @@ impl Copies {
             ));
         }
         block_for(&stream.sock, STALL_TIMEOUT)?;
+        pacing::turn_on(&stream.sock);
         let (socket, closer) = (stream.sock.try_clone()?, stream.sock.try_clone()?);
         let serve = self.serve.clone();
         let thread = thread::Builder::new()

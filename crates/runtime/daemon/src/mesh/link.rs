@@ -13,7 +13,8 @@ use socket2::{SockRef, TcpKeepalive};
 
 use super::{
     framing::{self, Deframer},
-    loss::Losses,
+    loss::{Loss, Losses},
+    pacing,
     window::Window,
 };
 
@@ -86,10 +87,17 @@ impl Link {
         matches!(self.tls, Connection::Client(_))
     }
 
-    /// Call it at each sweep. An idle link costs no system call.
-    pub fn is_lossy(&mut self, now: Duration) -> bool {
-        std::mem::take(&mut self.has_sent)
-            && Window::of(&self.socket).is_ok_and(|window| self.losses.is_lossy(window, now))
+    /// Whether it loses packets though it is paced. Call it at each sweep. An idle link costs no system call.
+    pub fn is_lossy(&mut self, is_sending_bulk: bool, now: Duration) -> bool {
+        let window = std::mem::take(&mut self.has_sent).then(|| Window::of(&self.socket));
+        let Some(Ok(window)) = window else {
+            return false;
+        };
+        let loss = self.losses.judge(window, is_sending_bulk, now);
+        if loss == Loss::Begun {
+            pacing::turn_on(&self.socket);
+        }
+        loss == Loss::Steady
     }
 
     /// Takes the handshake as far as it will go, and returns whether it is done.

@@ -1,6 +1,6 @@
 //! Tells a path that loses packets from one that is full or dead, which more connections would not help.
 
-use std::time::Duration;
+use std::{mem, time::Duration};
 
 use types::BULK_LAG;
 
@@ -10,9 +10,24 @@ use super::window::Window;
 const REMEMBERED_FOR: Duration = Duration::from_secs(2);
 /// A path is lossy while more than this many are remembered.
 const TOLERATED: u32 = 2;
+/// Bulk that has filled a short buffer loses less than this share of a paced connection's packets.
+const LOST_TO_BULK: f32 = 0.015;
+/// The share is that of about so many.
+const LAST_PACKETS: f32 = 1000.0;
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Loss {
+    Tolerable,
+    /// Said once. The connection's own bursts may be the cause.
+    Begun,
+    Steady,
+}
 
 #[derive(Default)]
 pub struct Losses {
+    has_begun: bool,
+    packets: u32,
+    share: f32,
     /// The most that any reading has had.
     retransmissions: u32,
     forgotten_at: Duration,
@@ -22,23 +37,32 @@ pub struct Losses {
 
 impl Losses {
     /// Takes a new reading of the connection.
-    pub fn is_lossy(&mut self, window: Window, now: Duration) -> bool {
+    pub fn judge(&mut self, window: Window, is_sending_bulk: bool, now: Duration) -> Loss {
         if window.has_timed_out {
-            return false;
+            return Loss::Tolerable;
         }
         let new = window.retransmissions.saturating_sub(self.retransmissions);
         self.retransmissions += new;
+        let sent = (window.packets).wrapping_sub(mem::replace(&mut self.packets, window.packets));
+        if !self.has_begun && new + u32::from(now < self.forgotten_at) > 1 {
+            self.has_begun = true;
+            return Loss::Begun;
+        }
+        self.share = (self.share * LAST_PACKETS + new as f32) / (LAST_PACKETS + sent as f32);
         if window.round_trip > window.distance + BULK_LAG {
             self.full_until = now + REMEMBERED_FOR;
         }
         if now < self.full_until {
-            return false;
+            return Loss::Tolerable;
         }
         // One burst is never enough.
         let forgotten_at = self.forgotten_at.max(now) + REMEMBERED_FOR * new.min(TOLERATED);
         let tolerated = now + REMEMBERED_FOR * TOLERATED;
         self.forgotten_at = forgotten_at.min(tolerated);
-        forgotten_at > tolerated
+        match forgotten_at > tolerated && (!is_sending_bulk || self.share > LOST_TO_BULK) {
+            true => Loss::Steady,
+            false => Loss::Tolerable,
+        }
     }
 }
 
@@ -59,7 +83,7 @@ mod tests {
                 distance: Duration::from_millis(25),
                 ..Window::default()
             };
-            losses.is_lossy(window, SWEEP_EVERY * sweep)
+            losses.judge(window, false, SWEEP_EVERY * sweep) == Loss::Steady
         })
     }
 
@@ -74,5 +98,26 @@ mod tests {
         let needless = |sweep| (2 * (sweep % 2), 30, false);
         assert_eq!(found_at(needless), None);
         assert_eq!([found_at(full), found_at(dead)], [None; 2]);
+    }
+
+    #[test]
+    fn pacing_is_tried_first_and_what_bulk_loses_is_no_reason_for_stripes() {
+        let verdicts = |packets_a_sweep: u32, is_sending_bulk| {
+            let mut losses = Losses::default();
+            let mut all = Vec::from_iter((1..100).map(|sweep| {
+                let window = Window {
+                    retransmissions: 2 * sweep,
+                    packets: packets_a_sweep * sweep,
+                    ..Window::default()
+                };
+                losses.judge(window, is_sending_bulk, SWEEP_EVERY * sweep)
+            }));
+            all.retain(|it| *it != Loss::Tolerable);
+            all.dedup();
+            all
+        };
+        assert_eq!(verdicts(200, true), [Loss::Begun]);
+        assert_eq!(verdicts(200, false), [Loss::Begun, Loss::Steady]);
+        assert_eq!(verdicts(100, true), [Loss::Begun, Loss::Steady]);
     }
 }

@@ -13,6 +13,7 @@ mod framing;
 mod link;
 mod loss;
 mod opening;
+mod pacing;
 mod peer;
 mod resolver;
 mod stream;
@@ -81,6 +82,7 @@ pub struct Mesh {
     scratch: Box<[u8]>,
     /// See [`Mesh::allow`].
     allowance: Duration,
+    is_sending_bulk: bool,
     sweep_at: Duration,
     warm_at: Duration,
     last_warmed: ServerId,
@@ -117,6 +119,7 @@ impl Mesh {
             first_dials: Vec::new(),
             scratch: vec![0; BATCH_BYTES].into(),
             allowance: Duration::ZERO,
+            is_sending_bulk: false,
             sweep_at: Duration::ZERO,
             warm_at: Duration::ZERO,
             counters: PeerCounters::default(),
@@ -155,6 +158,11 @@ impl Mesh {
     /// for each, when there is least time for them.
     pub fn allow(&mut self, allowance: Duration) {
         self.allowance = allowance;
+    }
+
+    /// Bulk fills a link until TCP loses a packet now and then, which is no reason for stripes.
+    pub fn set_sending_bulk(&mut self, is_sending_bulk: bool) {
+        self.is_sending_bulk = is_sending_bulk;
     }
 
     pub fn counters(&self) -> PeerCounters {
@@ -209,8 +217,8 @@ impl Mesh {
     }
 
     /// Whether another turn is needed even if nothing more arrives.
-    pub fn has_callers_waiting(&self) -> bool {
-        self.callers_waiting
+    pub fn wants_a_turn(&self) -> bool {
+        self.callers_waiting || self.outgoing.values().any(stripes::Outgoing::has_piece)
     }
 
     fn visit(

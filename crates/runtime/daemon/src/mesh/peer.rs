@@ -65,6 +65,10 @@ impl Peer {
         Some(frame)
     }
 
+    pub fn queued_bytes(&self) -> usize {
+        self.queued_bytes
+    }
+
     pub fn has_queued(&self) -> bool {
         !self.queue.is_empty()
     }

@@ -54,8 +54,12 @@ impl Sender {
         self.received + MAX_AHEAD_BYTES.min(self.kept.len() as u64)
     }
 
+    pub fn has_gap(&self) -> bool {
+        !self.wanted.is_empty()
+    }
+
     pub fn has_piece(&self) -> bool {
-        !self.wanted.is_empty() || self.sent < self.may_send_to()
+        self.has_gap() || self.sent < self.may_send_to()
     }
 
     /// Gaps go first, since all else waits for them. `most` leaves out the header.

@@ -20,6 +20,7 @@ use super::{
     endpoint::Protocol,
     framing,
     link::{Link, Stage},
+    pacing::Spread,
     peer::SILENCE,
     stream::{self, Receiver, Sender},
     window::Window,
@@ -43,6 +44,7 @@ const MIN_ROUND_TRIP: Duration = Duration::from_millis(10);
 
 pub(super) struct Outgoing {
     stream: Sender,
+    spread: Spread,
     /// Those that are open, with the one that was used longest ago first.
     pub stripes: Vec<LinkKey>,
     /// Those of the first stripes, as read in this flush and less what it has sent. Each takes a system call.
@@ -74,6 +76,7 @@ impl Mesh {
             info!(peer = %to, "packets to a peer are being lost, so it gets more connections");
             let outgoing = Outgoing {
                 stream: Sender::new(rand::random()),
+                spread: Spread::default(),
                 stripes: Vec::new(),
                 windows: Vec::new(),
                 dialling: Vec::new(),
@@ -101,7 +104,9 @@ impl Mesh {
             .links
             .iter_mut()
             .filter_map(|(_, link)| match link.stage {
-                Stage::Open(id) if !link.is_stripe => link.is_lossy(now).then_some(id),
+                Stage::Open(id) if !link.is_stripe => {
+                    link.is_lossy(self.is_sending_bulk, now).then_some(id)
+                }
                 _ => None,
             });
         for id in Vec::from_iter(lossy) {
@@ -135,6 +140,7 @@ impl Mesh {
         for (&id, outgoing) in &mut self.outgoing {
             let peer = self.peers.entry(id).or_default();
             outgoing.windows.clear();
+            (outgoing.spread).advance(outgoing.stream.unsent_bytes(), now);
             loop {
                 while outgoing.takes_frames()
                     && outgoing.stream.unsent_bytes() < BATCH_BYTES
@@ -144,7 +150,7 @@ impl Mesh {
                     self.counters.messages_sent += 1;
                     self.counters.bytes_sent += (framing::PREFIX_BYTES + frame.len()) as u64;
                 }
-                match outgoing.send_piece(&mut self.links) {
+                match outgoing.send_piece(&mut self.links, peer.queued_bytes()) {
                     Ok(true) => continue,
                     Ok(false) => {}
                     Err(_) => failed.push(id),
@@ -166,6 +172,10 @@ impl Mesh {
 }
 
 impl Outgoing {
+    pub fn has_piece(&self) -> bool {
+        self.stream.has_piece()
+    }
+
     fn takes_frames(&self) -> bool {
         !self.is_ending && !self.stripes.is_empty()
     }
@@ -181,8 +191,12 @@ impl Outgoing {
 
     /// Returns whether there was one, and room for it. If no stripe is idle it takes the one used last, since one
     /// that has long been waiting for an ack has probably lost a packet.
-    fn send_piece(&mut self, links: &mut Slab<Link>) -> io::Result<bool> {
-        if !self.stream.has_piece() {
+    fn send_piece(&mut self, links: &mut Slab<Link>, queued: usize) -> io::Result<bool> {
+        let allowed = match self.stream.has_gap() {
+            true => MAX_PIECE_BYTES,
+            false => self.spread.allows(self.stream.unsent_bytes() + queued),
+        };
+        if !self.stream.has_piece() || allowed == 0 {
             return Ok(false);
         }
         let (mut best, mut is_idle) = (None, false);
@@ -202,7 +216,9 @@ impl Outgoing {
         let Some((nth, key, room)) = best else {
             return Ok(false);
         };
-        let piece = (self.stream).next_piece(MAX_PIECE_BYTES.min(room - OVERHEAD_BYTES));
+        let piece =
+            (self.stream).next_piece(MAX_PIECE_BYTES.min(allowed).min(room - OVERHEAD_BYTES));
+        self.spread.spend(piece.len() - stream::HEADER_BYTES);
         links[key].seal(&piece)?;
         let window = &mut self.windows[nth];
         window.room = room - (piece.len() + OVERHEAD_BYTES - stream::HEADER_BYTES);

@@ -15,6 +15,8 @@ pub struct Window {
     pub room: usize,
     /// All that it has sent has been acknowledged.
     pub is_idle: bool,
+    /// The packets that have carried bytes. It wraps.
+    pub packets: u32,
     /// Since the connection began, less those that the peer has said were needless. A peer that is only late causes many.
     pub retransmissions: u32,
     /// Its last packet timed out, and nothing has been acknowledged since.
@@ -37,6 +39,7 @@ impl Window {
         Ok(Self {
             room: packets as usize * info.tcpi_snd_mss as usize,
             is_idle: info.tcpi_unacked == 0,
+            packets: info.tcpi_data_segs_out,
             retransmissions: info.tcpi_total_retrans.saturating_sub(info.tcpi_dsack_dups),
             has_timed_out: info.tcpi_retransmits > 0,
             round_trip: smoothed.saturating_sub(ACK_DELAY).max(distance),

@@ -11,7 +11,7 @@ mod source;
 use std::{
     collections::BTreeMap,
     io::{self, Read, Write},
-    sync::Arc,
+    sync::{Arc, atomic::AtomicU64},
     time::Duration,
 };
 
@@ -55,6 +55,7 @@ pub type Dial = Arc<dyn Fn(ServerId, Duration) -> io::Result<Box<dyn Stream>> + 
 pub struct Limits {
     pub incoming: Throttle,
     outgoing: Throttle,
+    bytes_sent: AtomicU64,
     /// Small enough, at a low rate, that a peer who shares the limit with others does not time out.
     pub range_bytes: usize,
 }
@@ -68,6 +69,7 @@ impl Limits {
         Self {
             incoming: throttle(),
             outgoing: throttle(),
+            bytes_sent: AtomicU64::new(0),
             range_bytes,
         }
     }

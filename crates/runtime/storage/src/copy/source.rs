@@ -1,6 +1,6 @@
 //! The answering end.
 
-use std::sync::{Arc, Weak};
+use std::sync::{Arc, Weak, atomic::Ordering::Relaxed};
 
 use bytes::Bytes;
 use directory::{Description, GroupVersion, LogId, PieceId};
@@ -24,6 +24,11 @@ impl CopySource {
         Self(Arc::downgrade(shared))
     }
 
+    /// In all its replies so far.
+    pub fn bytes_sent(&self) -> u64 {
+        (self.0.upgrade()).map_or(0, |shared| shared.copy_limits.bytes_sent.load(Relaxed))
+    }
+
     /// Answers one peer, blocking until it hangs up or falls silent.
     pub fn serve(&self, mut stream: impl Stream) {
         let mut held = Bytes::new();
@@ -40,6 +45,9 @@ impl CopySource {
             if may_hold && framed.len() > MAX_UNHELD_BYTES {
                 held = framed.into();
                 return send(&mut stream, &Reply::Held(held.len() as u32)).map(|()| true);
+            }
+            if let Some(shared) = self.0.upgrade() {
+                (shared.copy_limits.bytes_sent).fetch_add(framed.len() as u64, Relaxed);
             }
             send_framed(&mut stream, &framed).map(|()| true)
         };
