@@ -2,6 +2,7 @@
 
 import unittest
 from functools import partial
+from random import Random
 from unittest.mock import patch
 
 from cryptography.hazmat.primitives.ciphers.aead import AESGCMSIV
@@ -96,6 +97,32 @@ class Rules(unittest.TestCase):
         self.assertEqual(packet.end, first.end.after(b"SOS"))
         self.answer(packet, saved(packet.end), 1)
         self.assertEqual((len(self.vehicle.held), len(self.vehicle.urgent)), (300 - first.end.next, 0))
+
+    def test_an_urgent_report_keeps_its_place_though_an_empty_packet_opens_the_ticket(self):
+        self.vehicle.held.clear()
+        self.vehicle.ticket.opened_at, self.vehicle._held_and_sent = None, 0
+        self.vehicle.push(b"moving")
+        self.vehicle.push(urgent := Random(1).randbytes(800), urgent=True)
+        now = 0
+        while (packet := self.send(now)).end != START:
+            now += 3
+        self.answer(packet, saved(START), now)
+        ends = {self.send(now + 3 * nth).end for nth in range(1, 30)}
+        self.assertEqual(ends - {START}, {START.after(urgent)})
+
+    def test_in_a_crowd_a_retry_waits_for_the_next_report(self):
+        self.vehicle.held.clear()
+        self.vehicle._held_and_sent = 0
+        for now in (0, 5, 10):
+            self.vehicle.push(b"moving")
+            self.send(now)
+            retry = self.send(now + 1)
+            self.answer(retry, saved(retry.end), now + 1)
+        self.vehicle.push(b"moving")
+        self.send(15)
+        self.assertIsNone(self.vehicle.poll(20))
+        self.vehicle.push(b"moving")
+        self.assertEqual(self.send(20).end.next, 5)
 
     def test_reports_cross_a_narrow_path(self):
         for now in range(0, 3000, 3):

@@ -11,6 +11,7 @@ from itertools import chain, islice
 from math import inf
 
 import wire
+from crowding import CROWDED_RETRY_S, Crowding
 from handshake import Handshake
 from inbox import WAITING
 from path import SHORT_BYTES, Path
@@ -96,6 +97,9 @@ class Vehicle:
         self._quiet_until = 0.0  # as Busy asked. Nothing cuts it short
         self._held_and_sent = len(self.held)
         self._packets = Backoff()
+        self._crowding = Crowding()
+        self._crowded_until = 0.0  # a new report cuts it short
+        self._follows_silence = False
         self._handshake = None
         self._handshake_due = 0.0
         self._doubted = None  # the packet whose Expired hint made a handshake due
@@ -112,6 +116,7 @@ class Vehicle:
             report.made = now
         (self.urgent if urgent else self.held).append(report)
         self._kept_back += self._hold_s > 0
+        self._crowded_until = 0.0
         if urgent:
             self.send_now()
 
@@ -140,7 +145,7 @@ class Vehicle:
             self._may_answer_cookie = self._may_heed_busy = True
             return self._handshake.hello()
         has_work = self.ticket and (self.ticket.opened_at is None or self.due() or self._request())
-        if has_work and now >= max(self._packets.due, self._quiet_until):
+        if has_work and now >= max(self._packets.due, self._quiet_until, self._crowded_until):
             return self._next_packet(now)
         return None
 
@@ -171,6 +176,7 @@ class Vehicle:
 
     def _next_packet(self, now):
         ticket = self.ticket
+        self._follows_silence = self._in_flight is not None
         if self._in_flight:
             self._path.on_loss(len(self._in_flight.datagram), now)
         start, extras, sent = self.position or Position(), [], 0
@@ -196,6 +202,8 @@ class Vehicle:
         self._in_flight = packet
         self._held_and_sent = max(self._held_and_sent, sent)
         self._packets.sent(now)
+        if sent and sent >= self.due() and not self.urgent and self._crowding.is_crowded(now):
+            self._crowded_until = now + CROWDED_RETRY_S * random.uniform(1, 1.25)
         return packet.datagram
 
     def _request(self) -> list[Extra]:
@@ -277,6 +285,8 @@ class Vehicle:
         is_latest = packet is self._in_flight  # news of one that was sent again calls for no retry
         if is_latest:
             self._in_flight = None
+        self._crowding.on_answer(is_latest and self._follows_silence, now)
+        self._crowded_until = 0.0
         round_trip_s = now - (packet.ack_key_ends - ACK_KEY_LIFE_S)
         self._first_retry_s = min(max(FIRST_RETRY_S, 2 * round_trip_s), LONGEST_RETRY_S)  # on a slow radio
         self._path.on_answer(len(packet.datagram), ack.says_overloaded(), now)
@@ -309,7 +319,8 @@ class Vehicle:
             self._newest = (theirs.next - 1, getattr(self.urgent.popleft(), "made", -inf))
         else:
             saved = self._match(theirs)
-        self._urgent_was_sent &= not is_urgent and not opening
+        is_fenced_off = opening and theirs != self.ticket.grant.position  # rule 9
+        self._urgent_was_sent &= not is_urgent and not is_fenced_off
         if saved is not None:  # rule 3
             for _ in range(saved):
                 self.held.popleft()

@@ -1,9 +1,11 @@
 //! The packets that await an answer, and when more may be sent.
 //!
-//! A shard saves only the next report in sequence, and soon drops what arrives beyond a gap. So after
-//! any loss the vehicle goes back, and sends again from the first report that is not acknowledged.
+//! A shard saves only the next report in sequence. After a loss the vehicle tries to fill the [gap](gaps) alone. Failing that
+//! it goes back, and sends again from the first report that is not acknowledged.
 //! With a backlog that wastes a whole window. If that is more than got through, then for a while each packet gets a twin
 //! with the same reports: on a fast, lossy link that is several times quicker, for about as many bytes.
+
+mod gaps;
 
 use core::{mem, ops::RangeInclusive, time::Duration};
 
@@ -12,8 +14,9 @@ use wire::{BusyReason, Epoch, Expected, Outcome, Position};
 
 use crate::{
     collections::{List, MAX_IN_FLIGHT, MAX_REMEMBERED, append},
+    crowding::Crowding,
     path::Path,
-    timing::{Backoff, PATIENT_WAIT, RoundTrip, up_to},
+    timing::{Backoff, FORGOTTEN_AFTER, PATIENT_WAIT, RoundTrip, up_to},
     window::{Load, Window},
 };
 
@@ -23,6 +26,8 @@ const TWINS_FROM_IN_FLIGHT: usize = 4;
 const TWINS_AFTER_GAP: u8 = 200;
 /// On a full link a twin takes another packet's place, so each sign of that ends this many.
 const TWINS_ENDED_BY_A_QUEUE: u8 = 16;
+/// A full uplink loses no acks. So for this many after one goes missing, gaps are put down to chance.
+const LOSSY_FOR_ACKS: u8 = 8;
 const SPARING_AFTER_BUSY: Duration = Duration::from_secs(2);
 /// A packet's ack key ends this long after it was sent. So one that has leaked is of no use 10 s after a rekey, even
 /// to someone who keeps that rekey from the vehicle. Servers give up on a packet then too.
@@ -35,10 +40,15 @@ pub(crate) struct Flight {
     abandoned: usize,
     window: Window,
     twins_left: u8,
+    /// For how many more acks the link counts as one that loses packets without being full.
+    lossy_for: u8,
     /// Packets that were saved without a twin, in the last two runs between gaps. The latest is last.
     runs: [u8; 2],
     /// The next packet is to repeat the last one's reports. Twins count against the window.
     twin_is_due: bool,
+    /// Whether any packet has a role in a gap.
+    is_filling: bool,
+    crowding: Crowding,
     pub path: Path,
     round_trip: RoundTrip,
     silence: Backoff,
@@ -68,6 +78,7 @@ pub(crate) struct Packet {
     /// A Busy for it has been obeyed, so copies of that ack cannot keep the vehicle quiet.
     pub was_refused: bool,
     pub load: Load,
+    pub role: gaps::Role,
 }
 
 /// A packet that has been answered.
@@ -85,8 +96,11 @@ impl Flight {
             abandoned: 0,
             window: Window::NEW,
             twins_left: 0,
+            lossy_for: 0,
             runs: [u8::MAX, 0],
             twin_is_due: false,
+            is_filling: false,
+            crowding: Crowding::default(),
             path: Path::default(),
             round_trip: RoundTrip::default(),
             silence: Backoff::NONE,
@@ -109,7 +123,12 @@ impl Flight {
             || self.is_sparing()
             || self.path.is_testing();
         let full = self.in_flight().len() >= MAX_IN_FLIGHT || self.bytes() >= self.window.bytes();
-        (!probing && !full).then_some(self.retry_at)
+        if self.missing().is_some() {
+            return Some(self.retry_at);
+        }
+        let last = self.packets.last().filter(|it| it.load.in_flight > 0);
+        let paced_at = last.map(|it| it.sent_at + self.window.spacing(it.plain_bytes));
+        (!probing && !full).then_some(self.retry_at.max(paced_at.unwrap_or_default()))
     }
 
     /// A group that has lately been busy pays for each packet, so one that was not full is answered before the next goes.
@@ -135,8 +154,13 @@ impl Flight {
 
     /// The sequence number that the next packet should start at, if any is in flight.
     pub fn resume_at(&self) -> Option<u64> {
+        if let Some(missing) = self.missing() {
+            return Some(missing.start);
+        }
         let last = self.in_flight().next_back()?.expected.span().range();
-        Some(if self.twin_is_due {
+        Some(if self.is_filling {
+            self.furthest()?
+        } else if self.twin_is_due {
             last.start
         } else {
             last.end
@@ -164,6 +188,10 @@ impl Flight {
         if self.packets.is_empty() && self.round_trip.age(packet.sent_at) > ACK_KEY_LIFE {
             self.window = Window::NEW;
         }
+        if self.round_trip.age(packet.sent_at) > FORGOTTEN_AFTER {
+            self.crowding = Crowding::default();
+        }
+        packet.role = self.take_role(packet.expected.end.next);
         packet.load = Load {
             in_flight: u32::from(has_backlog) * (self.bytes() + u32::from(packet.plain_bytes)),
             was_alone: self.packets.is_empty() || self.window.is_resting(),
@@ -172,8 +200,12 @@ impl Flight {
         self.twin_is_due = !is_twin && has_backlog && self.twins_left > 0;
         self.twins_left -= u8::from(self.twin_is_due);
         if self.is_empty() {
-            self.timer =
-                packet.sent_at + self.silence.wait_in_silence(self.round_trip.timeout(), rng);
+            let mut wait = self.silence.wait_in_silence(self.round_trip.timeout(), rng);
+            let has_room = !has_backlog && !packet.is_urgent && packet.expected.reports > 0;
+            if has_room && self.crowding.is_crowded() {
+                wait = wait.max(PATIENT_WAIT + up_to(PATIENT_WAIT / 4, rng));
+            }
+            self.timer = packet.sent_at + wait;
         }
         if self.packets.len() == MAX_REMEMBERED {
             self.remove(0);
@@ -190,18 +222,24 @@ impl Flight {
     }
 
     /// A new report would have had a packet of its own. So early in a silence, which may be a failover that has just
-    /// ended, it waits for one timeout and not for the back-off.
+    /// ended, it waits for one timeout and not for the back-off. In a crowd it is what the retry was waiting for.
     pub fn on_new_report(&mut self) {
-        if let Some(last) = self.packets.last()
-            && self.silence.may_be_a_failover()
-        {
-            self.timer = self.timer.min(last.sent_at + self.round_trip.timeout());
+        let wait = if self.crowding.is_crowded() && !self.is_empty() {
+            self.silence.least_wait(self.round_trip.timeout())
+        } else if self.silence.may_be_a_failover() {
+            self.round_trip.timeout()
+        } else {
+            return;
+        };
+        if let Some(last) = self.packets.last() {
+            self.timer = self.timer.min(last.sent_at + wait);
         }
     }
 
     /// Cuts short a wait that silence earned, but not one that a server asked for.
     pub fn link_is_back(&mut self) {
-        if self.silence != Backoff::NONE || self.path.is_testing() {
+        let was_crowded = mem::take(&mut self.crowding).is_crowded();
+        if was_crowded || self.silence != Backoff::NONE || self.path.is_testing() {
             (self.silence, self.path) = (Backoff::NONE, Path::default());
             self.go_back();
         }
@@ -247,6 +285,9 @@ impl Flight {
         };
         self.round_trip
             .sample(now.saturating_sub(answered.packet.sent_at), now);
+        // A test that passes shows a narrow path, and not a full one.
+        (self.crowding)
+            .on_answer(self.is_unanswered() && answered.was_in_flight && !self.path.is_testing());
         self.silence = Backoff::NONE;
         Some((ack, answered))
     }
@@ -296,6 +337,11 @@ impl Flight {
             self.gaps = 0;
         }
         let (count_before, bytes_before) = (self.packets.len(), self.bytes());
+        let covered = self.in_flight().filter(|it| it.expected.end.next <= next);
+        self.lossy_for = match covered.count() {
+            2.. if !self.is_filling => LOSSY_FOR_ACKS,
+            _ => self.lossy_for.saturating_sub(1),
+        };
         for index in (0..count_before).rev() {
             if self.packets[index].expected.end.next <= next {
                 self.remove(index);
@@ -304,6 +350,7 @@ impl Flight {
         if self.packets.len() == count_before {
             return;
         }
+        self.stop_filling_once_saved();
         (self.silence, self.refusals) = (Backoff::NONE, Backoff::NONE);
         if !self.is_empty() {
             self.timer = now + self.silence.wait(self.round_trip.timeout(), rng);
@@ -317,15 +364,35 @@ impl Flight {
         }
     }
 
-    pub fn gap(&mut self, now: Duration) {
-        self.gaps = self.gaps.saturating_add(1);
+    /// `may_fill` says that the shard keeps packets beyond a gap, and that they are worth keeping.
+    pub fn gap(&mut self, answered: &Answered, may_fill: bool, now: Duration, rng: &mut impl Rng) {
+        let (oldest, is_new) = (
+            self.packets[self.abandoned],
+            answered.index > self.abandoned,
+        );
         let (wasted, [before, last]) = (self.in_flight().len(), self.runs);
-        if wasted >= TWINS_FROM_IN_FLIGHT && 2 * wasted >= usize::from(before) + usize::from(last) {
-            self.twins_left = TWINS_AFTER_GAP;
+        let wants_twins =
+            wasted >= TWINS_FROM_IN_FLIGHT && 2 * wasted >= usize::from(before) + usize::from(last);
+        let may_fill = may_fill && self.twins_left == 0 && !self.twin_is_due;
+        let twins_are_better = is_new && wants_twins && self.lossy_for > 0;
+        if may_fill && !twins_are_better && self.plan_to_fill(answered.index) {
+            self.timer = match self.is_empty() {
+                true => Duration::ZERO,
+                false => now + self.silence.wait(self.round_trip.timeout(), rng),
+            };
+            if !is_new {
+                return;
+            }
+            self.window.on_cheap_loss();
+        } else {
+            self.gaps = self.gaps.saturating_add(1);
+            if wants_twins {
+                self.twins_left = TWINS_AFTER_GAP;
+            }
+            self.lost();
         }
+        self.path.lost(oldest.bytes, oldest.expected.reports, now);
         self.runs = [last, 0];
-        self.oldest_was_lost(now);
-        self.lost();
     }
 
     fn oldest_was_lost(&mut self, now: Duration) {
@@ -348,6 +415,7 @@ impl Flight {
 
     /// Stops waiting for what is in flight, so that it is sent again at once.
     pub fn go_back(&mut self) {
+        self.stop_filling();
         (self.abandoned, self.timer) = (self.packets.len(), Duration::ZERO);
     }
 

@@ -42,6 +42,7 @@ mod age;
 #[cfg(feature = "std")]
 mod client;
 mod collections;
+mod crowding;
 #[cfg(feature = "std")]
 mod disk;
 mod event;

@@ -8,7 +8,7 @@ const FIRST_TIMEOUT: Duration = Duration::from_millis(400);
 /// Above an ordinary commit and a gap's hold, so that a healthy group sees no needless retries.
 const MIN_TIMEOUT: Duration = Duration::from_millis(250);
 /// Two seconds with jitter, so that acks resume soon after a failover or a heal.
-const LONGEST_WAIT: Duration = Duration::from_millis(1600);
+pub(crate) const LONGEST_WAIT: Duration = Duration::from_millis(1600);
 /// The retries after which a failover and a move of routes usually end. Earlier ones come soon enough anyway.
 const FAILOVER_TAKES: RangeInclusive<u8> = 3..=5;
 /// After about a minute of failures the vehicle is probably out of coverage, and retries cost money.
@@ -22,7 +22,7 @@ const OUT_OF_COVERAGE_AFTER: u8 = PATIENT_AFTER + 80;
 const OUT_OF_COVERAGE_WAIT: Duration = Duration::from_secs(240);
 
 /// A slow spell is forgotten within this long, however few packets follow it.
-const FORGOTTEN_AFTER_S: u16 = 20;
+pub(crate) const FORGOTTEN_AFTER: Duration = Duration::from_secs(20);
 
 /// The time from a packet to its ack, smoothed as in RFC 6298. Every transmission has its own packet
 /// number, so retries give samples too.
@@ -48,7 +48,7 @@ impl RoundTrip {
         }
         // Samples may be minutes apart. So time too moves it, towards what this sample alone would say, if that is quicker.
         if self.mean_us + 4 * self.deviation_us > first_mean_us + 4 * first_deviation_us {
-            let whole = u32::from(FORGOTTEN_AFTER_S);
+            let whole = FORGOTTEN_AFTER.as_secs() as u32;
             let part = (self.age(now).as_secs() as u32).min(whole);
             let towards = |from: u32, to: u32| (from * (whole - part) + to * part) / whole;
             self.mean_us = towards(self.mean_us, first_mean_us);
@@ -105,14 +105,19 @@ impl Backoff {
 
     /// `first`, and half as much again for each failure, up to `PATIENT_WAIT`.
     pub fn wait(self, first: Duration, rng: &mut impl Rng) -> Duration {
-        let wait = match self.0 {
+        let wait = self.least_wait(first);
+        wait + up_to(wait / 4, rng)
+    }
+
+    /// The same, without its jitter.
+    pub fn least_wait(self, first: Duration) -> Duration {
+        match self.0 {
             0 => first,
             failures @ ..PATIENT_AFTER => {
                 (0..failures).fold(first, |wait, _| (wait * 3 / 2).min(LONGEST_WAIT))
             }
             _ => PATIENT_WAIT,
-        };
-        wait + up_to(wait / 4, rng)
+        }
     }
 
     /// The same, when nothing at all has been heard. In the end the wait grows again, by an eighth each

@@ -7,6 +7,8 @@ use core::time::Duration;
 
 use wire::MAX_DATAGRAM_BYTES;
 
+use crate::timing::LONGEST_WAIT;
+
 /// Counted in bytes, so that a vehicle with many small reports need not wait between them while one
 /// with a backlog starts gently: 600,000 may come back into coverage together.
 const FIRST_BYTES: u32 = 2 * MAX_DATAGRAM_BYTES as u32;
@@ -17,6 +19,8 @@ const RESTING: u32 = 1;
 const QUEUE_MS: u32 = 200;
 /// Each loss halves that, down to this part of 256, and each packet that is saved gives one back.
 const LEAST_SHARE: u8 = 48;
+/// Few timers are finer.
+const LEAST_SPACING_MS: u32 = 4;
 
 #[derive(Clone, Copy)]
 pub(crate) struct Window {
@@ -25,6 +29,8 @@ pub(crate) struct Window {
     base_ms: u16,
     /// How much of the queue it dares to use, of 256. A loss may mean that the queue is short, and costs all that is in it.
     share: u8,
+    /// Its last cut was slight, so it is near the right size, and grows only into its share of the queue.
+    is_cautious: bool,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -40,10 +46,21 @@ impl Window {
         bytes: FIRST_BYTES,
         base_ms: u16::MAX,
         share: u8::MAX,
+        is_cautious: false,
     };
 
     pub fn bytes(self) -> u32 {
         self.bytes
+    }
+
+    /// How long after a packet of a backlog the next may go. Since a loss they are spread over most of the round trip, in case
+    /// the queue has no room for a burst. A flight that already outlasts its timeout is not stretched.
+    pub fn spacing(self, bytes: u16) -> Duration {
+        let ms = u32::from(self.base_ms) * u32::from(bytes) / self.bytes.max(FIRST_BYTES) * 3 / 4;
+        let is_paced = self.share < u8::MAX
+            && Duration::from_millis(self.base_ms.into()) < LONGEST_WAIT
+            && ms >= LEAST_SPACING_MS;
+        Duration::from_millis(u64::from(ms * u32::from(is_paced)))
     }
 
     /// A packet of this many bytes has been saved, after `took`. Says whether it found the link full.
@@ -66,7 +83,11 @@ impl Window {
         // It at most doubles or halves in a round trip, so one stray sample costs little.
         let bytes = u32::from(bytes);
         self.bytes = if took_ms <= allowed_ms {
-            let most = filling((base_ms + queue_ms).min(3 * took_ms));
+            let aim_ms = match self.is_cautious {
+                true => allowed_ms,
+                false => base_ms + queue_ms,
+            };
+            let most = filling(aim_ms.min(3 * took_ms));
             most.clamp(self.bytes, self.bytes + bytes)
         } else if load.in_flight < 5 * bytes / 2 && took_ms > base_ms + queue_ms {
             RESTING
@@ -84,7 +105,18 @@ impl Window {
     }
 
     pub fn on_loss(&mut self) {
-        self.bytes = (self.bytes / 2).max(self.bytes.min(FIRST_BYTES));
+        self.cut_to(self.bytes / 2);
+        self.is_cautious = false;
+    }
+
+    /// For a loss that wastes no other packet.
+    pub fn on_cheap_loss(&mut self) {
+        self.cut_to(self.bytes / 8 * 7);
+        self.is_cautious = true;
+    }
+
+    fn cut_to(&mut self, bytes: u32) {
+        self.bytes = bytes.max(self.bytes.min(FIRST_BYTES));
         self.share = (self.share / 2).max(LEAST_SHARE);
     }
 }

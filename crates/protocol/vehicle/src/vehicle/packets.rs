@@ -98,7 +98,8 @@ impl<O: Outbox, K: PrivateKey> Vehicle<O, K> {
         };
 
         let mut writer = PacketWriter::new(out, start.next).within(room);
-        let mut filled = self.fill(&mut writer, start, unsent.end, longest, now);
+        let until = (self.flight.missing()).map_or(unsent.end, |it| it.end.min(unsent.end));
+        let mut filled = self.fill(&mut writer, start, until, longest, now);
         if !is_opening && self.has_urgent() && !filled.is_urgent {
             // They do not all fit before it, so it overtakes those that have not been sent.
             writer = PacketWriter::new(out, start.next).within(room);
@@ -187,6 +188,7 @@ impl<O: Outbox, K: PrivateKey> Vehicle<O, K> {
             is_urgent,
             was_refused: false,
             load: Default::default(),
+            role: Default::default(),
         };
         let has_backlog = end.next < unsent.end && !self.has_urgent();
         self.flight.sent(packet, has_backlog, rng);
@@ -276,7 +278,7 @@ impl<O: Outbox, K: PrivateKey> Vehicle<O, K> {
         }
     }
 
-    fn may_use(&self, feature: Features) -> bool {
+    pub(super) fn may_use(&self, feature: Features) -> bool {
         let is_granted = |keys: &Keys| keys.features.has(feature);
         self.ages.is_some() && self.keys.as_ref().is_some_and(is_granted)
     }

@@ -167,13 +167,15 @@ impl<O: Outbox, K: PrivateKey> Vehicle<O, K> {
         is_durable.map(|()| true)
     }
 
-    /// Call it on an opening position, which settles all that was sent. Says how many urgent reports storage has lost.
-    pub(super) fn settle_urgent(&mut self) -> Result<usize, O::Error> {
+    /// Call it on an opening position, which settles all that was sent under other tickets. Says how many urgent reports
+    /// storage has lost.
+    pub(super) fn settle_urgent(&mut self, position: Position) -> Result<usize, O::Error> {
         let is_hole = self.has_urgent() && self.with_urgent(|_, _| ()).is_none();
         let Some(urgent) = self.urgent_mut() else {
             return Ok(0);
         };
-        urgent.is_in_doubt = false;
+        // An empty opening packet may have overtaken one that has the report, and that can still be saved.
+        urgent.is_in_doubt &= urgent.opens_at == Some(position) && !is_hole;
         match is_hole {
             true => urgent.outbox.discard_holes(),
             false => Ok(0),

@@ -19,6 +19,7 @@ const EARLY: Duration = Duration::from_secs(1);
 const GRACE: Duration = Duration::from_secs(7);
 const HOLD: Duration = Duration::from_millis(100);
 const MAX_HELD: usize = 64;
+const KEEP: Duration = Duration::from_secs(3);
 const SESSION: SessionId = SessionId(0x0003_0000_0000_0011);
 
 pub struct Group {
@@ -53,6 +54,8 @@ pub struct Group {
     pub time_offset_ms: i64,
     /// Packets that arrived beyond a gap, and when each is to be told so.
     held: Vec<(Duration, Vec<u8>)>,
+    /// Those that have been told, and until when each is kept.
+    pub kept: Vec<(Duration, Vec<u8>)>,
     rng: ChaCha8Rng,
 }
 
@@ -131,6 +134,7 @@ impl Group {
             grace_ends: Duration::ZERO,
             time_offset_ms: 0,
             held: Vec::new(),
+            kept: Vec::new(),
             supports: 0,
             alarms: Vec::new(),
             ticket_secret: None,
@@ -245,7 +249,18 @@ impl Group {
         let mut replies = Vec::new();
         loop {
             let before = self.session.position;
+            for (until, packet) in std::mem::take(&mut self.kept) {
+                let next = self.session.position.next;
+                if now < until {
+                    self.answer(&packet, now, now);
+                    (self.kept)
+                        .extend((self.session.position.next == next).then_some((until, packet)));
+                }
+            }
             for (until, packet) in std::mem::take(&mut self.held) {
+                if until <= now && self.features.has(Features::AGES) {
+                    self.kept.push((now + KEEP, packet.clone()));
+                }
                 replies.extend(self.answer(&packet, until, now));
             }
             if self.session.position == before {

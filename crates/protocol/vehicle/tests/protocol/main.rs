@@ -8,6 +8,7 @@ mod chip;
 mod client;
 mod coverage;
 mod credentials;
+mod crowds;
 mod delivery;
 mod extras;
 mod group;

@@ -36,7 +36,6 @@ fn cost_of_a_backlog(
 fn a_backlog_on_a_slow_radio_takes_little_more_than_its_own_bytes_and_time() {
     let mut worst = 0.0_f64;
     for (kbit_s, round_trip) in [(32, 600), (64, 300), (128, 100), (300, 200), (1000, 100)] {
-        // A queue with no room for three packets is overrun now and then.
         let least_ms = (3 * 8 * 1228 / kbit_s).max(500);
         for queue in [least_ms, 2000, 8000] {
             let cost = cost_of_a_backlog(1, kbit_s, ms(round_trip), ms(queue), 0.0);
@@ -48,13 +47,43 @@ fn a_backlog_on_a_slow_radio_takes_little_more_than_its_own_bytes_and_time() {
 }
 
 #[test]
+fn a_queue_with_room_for_few_packets_is_seldom_overrun() {
+    for (kbit_s, round_trip, queue) in [
+        (32, 600, 308),
+        (64, 300, 154),
+        (128, 100, 154),
+        (300, 200, 50),
+    ] {
+        let cost = cost_of_a_backlog(1, kbit_s, ms(round_trip), ms(queue), 0.0);
+        assert!(cost[0].max(cost[1]) <= 1.25, "{kbit_s} kbit/s: {cost:?}");
+    }
+}
+
+#[test]
 fn a_slow_radio_that_loses_packets_is_not_sent_each_one_twice() {
-    for (kbit_s, round_trip) in [(64, 300), (300, 200)] {
+    for (kbit_s, round_trip) in [(32, 600), (64, 300), (300, 200)] {
         let costs =
             (0..8).map(|seed| cost_of_a_backlog(seed, kbit_s, ms(round_trip), secs(2), 0.02));
         let mean = costs.fold([0.0; 2], |[a, b], [c, d]| [a + c / 8.0, b + d / 8.0]);
         println!("{kbit_s} kbit/s, {round_trip} ms: {mean:.2?}");
-        assert!(mean[0] < 1.4 && mean[1] < 1.7);
+        assert!(mean[0] <= 1.25 && mean[1] <= 1.25);
+    }
+}
+
+#[test]
+fn a_backlog_gets_through_though_the_shard_forgets_what_was_beyond_each_gap() {
+    for seed in 0..8 {
+        let mut world = World::connected(seed, HOUR);
+        (world.link.loss, world.link.radio) = (0.02, Some((300, secs(2))));
+        (0..3000).for_each(|_| world.push(96));
+        // The link needs 8 s.
+        for _ in 0..2000 {
+            world.run_for(ms(10));
+            world.group.kept.clear();
+        }
+
+        assert_eq!(world.vehicle.pending(), 0, "seed {seed}");
+        world.assert_all_saved_once();
     }
 }
 

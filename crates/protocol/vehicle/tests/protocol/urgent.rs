@@ -212,6 +212,23 @@ fn a_power_cut_between_the_two_outboxes_writes_saves_nothing_twice() {
     }
 }
 
+/// Bug 680.
+#[test]
+fn one_whose_opening_packet_arrives_after_an_empty_one_is_saved_once() {
+    let mut world = world(1);
+    world.link.mtu = Some(300);
+    world.push(60);
+    world.push_urgent(&[7; 800]);
+    while world.acks().next().is_none() {
+        world.run_for(ms(10));
+    }
+
+    let late = world.sent.iter().find(|it| it.bytes.len() > 800).unwrap();
+    world.group.receive(&late.bytes, world.now);
+    world.link.mtu = None;
+    world.assert_all_saved_once();
+}
+
 #[test]
 fn every_report_of_either_kind_is_saved_once_and_in_its_order_through_any_mix_of_faults() {
     for seed in 0..400 {

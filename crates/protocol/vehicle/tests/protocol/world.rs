@@ -84,6 +84,8 @@ pub struct World {
     pub made_at: BTreeMap<Vec<u8>, Duration>,
     pub sent: Vec<Transmission>,
     pub received: Vec<Vec<u8>>,
+    /// Both ways, lost or not.
+    pub datagrams: usize,
     pub events: Vec<Event>,
     /// From each report's push to its release.
     pub waits: Vec<Duration>,
@@ -108,6 +110,7 @@ impl World {
             made_at: BTreeMap::new(),
             sent: Vec::new(),
             received: Vec::new(),
+            datagrams: 0,
             events: Vec::new(),
             waits: Vec::new(),
             rng: ChaCha8Rng::seed_from_u64(seed),
@@ -345,6 +348,7 @@ impl World {
             mtu,
             ..
         } = self.link;
+        self.datagrams += 1;
         let mut leaves_at = self.now;
         if let (Towards::Group, Some((kbit_s, queue))) = (towards, self.link.radio) {
             if self.radio_is_free_at > self.now + queue {

@@ -1,13 +1,13 @@
-//! `send` behind a link that drops long datagrams and says nothing.
+//! A vehicle behind a link that drops some datagrams and says nothing.
 
 use std::{
     net::{SocketAddr, UdpSocket},
     thread,
 };
 
-use wire::{MAX_DATAGRAM_BYTES, MIN_PATH_BYTES};
+use wire::{MAX_DATAGRAM_BYTES, MIN_PATH_BYTES, Outcome};
 
-use crate::rig::{DEADLINE, Group, Route, assert_mentions};
+use crate::rig::{DEADLINE, Group, Route, assert_mentions, wait_for};
 
 /// Relays between one vehicle at a time and the group's router, until nobody has spoken for a while.
 fn narrow_link(group: &Group, mtu: usize) -> SocketAddr {
@@ -28,6 +28,37 @@ fn narrow_link(group: &Group, mtu: usize) -> SocketAddr {
         }
     });
     address
+}
+
+#[test]
+fn a_packet_that_was_told_of_a_gap_is_saved_once_that_is_filled() {
+    let group = Group::new();
+    group.run("enroll van");
+    let (mut van, route) = (group.van("van"), group.router());
+
+    // A shard promises to keep nothing, so one that has stalled gets another chance.
+    wait_for("a packet to be kept", || {
+        van.report(route);
+        let [first, second, third] = [(); 3].map(|()| {
+            van.queue();
+            van.transmit().map(|(datagram, _)| datagram)
+        });
+        let outcomes = [second?, first?, third?].map(|datagram| {
+            let before = van.acks.len();
+            van.send(route, &datagram);
+            (0..200).find_map(|_| {
+                van.hear();
+                van.acks.get(before).map(|it| it.outcome)
+            })
+        });
+        matches!(
+            outcomes,
+            [Some(Outcome::Gap), _, Some(Outcome::Saved { .. })]
+        )
+        .then_some(())
+    });
+
+    assert_eq!(group.query("van"), van.acknowledged());
 }
 
 #[test]

@@ -268,7 +268,7 @@ impl Leader {
                 Ok(verdict) => {
                     verdicts.push((forwarded.id(), verdict));
                     mail.extend(self.mail_for(&forwarded, verdict, view, cx));
-                    self.drain_reorder_buffer(forwarded.session(), verdict, view);
+                    self.drain_reorder_buffer(forwarded.session(), verdict, view, load);
                 }
                 Err(refusal) => refusals.push((forwarded.id(), refusal)),
             }
@@ -460,6 +460,7 @@ impl Leader {
         session: SessionId,
         verdict: Verdict<Uncommitted>,
         view: &LeaderView<'_>,
+        load: &mut Load,
     ) {
         let Verdict::Saved {
             position,
@@ -470,8 +471,20 @@ impl Leader {
             return;
         };
         let mut next = position.next;
-        while let Some(held) = self.reorder.take_ready(session, next) {
-            if let Verdict::Saved { position, .. } = self.judge_held(&held, view) {
+        loop {
+            let verdict = if let Some(held) = self.reorder.take_ready(session, next) {
+                self.judge_held(&held, view)
+            } else if let Some(kept) = self.reorder.take_kept(session, next) {
+                let verdict = self.judge_packet(kept.requester, kept.packet(), None, view);
+                // No receiver will hear of these, and count them.
+                if let Verdict::Saved { saved_now, .. } = verdict {
+                    load.counters.reports_saved += u64::from(saved_now);
+                }
+                verdict
+            } else {
+                return;
+            };
+            if let Verdict::Saved { position, .. } = verdict {
                 next = position.next;
             }
         }

@@ -1,5 +1,8 @@
 //! Holds a packet that overtook its predecessor for a moment, so that a busy vehicle can have
 //! several in flight. Nothing here is promised to anyone: a held packet is judged afresh when it leaves.
+//!
+//! One that has been told of the gap is *kept* a while longer, so that its vehicle need send only what was lost. That is
+//! no different from a copy that the network delayed, except that it gets no second answer.
 
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -19,7 +22,12 @@ const HOLD: Duration = Duration::from_millis(100);
 const MAX_PER_SESSION: usize = 64;
 /// At 1,200 bytes each, about 10 MB. When either bound is reached the packet is told of the gap at once.
 const CAPACITY: usize = 8192;
+/// Longer than a slow radio's round trip. Packets are kept only in the room that no held one needs.
+const KEEP: Duration = Duration::from_secs(3);
+/// More than a vehicle has in flight.
+const MAX_KEPT_PER_SESSION: usize = 128;
 
+#[derive(Clone)]
 pub(crate) struct Held {
     pub requester: Requester,
     pub id: u64,
@@ -53,10 +61,16 @@ type Slot = (SessionId, u64, u64);
 
 #[derive(Default)]
 pub(crate) struct Reorder {
-    held: BTreeMap<Slot, Held>,
+    held: Packets,
+    kept: Packets,
+    arrivals: u64,
+}
+
+#[derive(Default)]
+struct Packets {
+    by_slot: BTreeMap<Slot, Held>,
     /// In order of arrival. May name packets that have already left.
     deadlines: VecDeque<(Duration, Slot)>,
-    arrivals: u64,
 }
 
 impl Reorder {
@@ -82,10 +96,13 @@ impl Reorder {
         let Some(first_seq) = first.nearest(next) else {
             return false;
         };
-        if self.deadlines.len() >= CAPACITY
-            || self.up_to(session, u64::MAX).count() >= MAX_PER_SESSION
+        if self.held.deadlines.len() >= CAPACITY
+            || self.held.up_to(session, u64::MAX).count() >= MAX_PER_SESSION
         {
             return false;
+        }
+        if self.held.deadlines.len() + self.kept.deadlines.len() >= CAPACITY {
+            self.kept.take_overdue(Duration::MAX);
         }
         self.arrivals += 1;
         let slot = (session, first_seq, self.arrivals);
@@ -103,30 +120,56 @@ impl Reorder {
                 is_falling_behind,
                 reports: reports.0.to_vec(),
             },
+            now + HOLD,
         );
-        self.deadlines.push_back((now + HOLD, slot));
         true
     }
 
     /// A packet of `session` that no longer leaves a gap, now that it has reached `next`.
     pub fn take_ready(&mut self, session: SessionId, next: u64) -> Option<Held> {
-        let slot = self.up_to(session, next).next()?;
-        self.held.remove(&slot)
+        self.held.take_ready(session, next)
     }
 
+    /// The same, of those that have had their answers.
+    pub fn take_kept(&mut self, session: SessionId, next: u64) -> Option<Held> {
+        self.kept.take_ready(session, next)
+    }
+
+    /// A packet that must now be answered.
     pub fn take_overdue(&mut self, now: Duration) -> Option<Held> {
+        while self.kept.take_overdue(now).is_some() {}
+        let (slot, held) = self.held.take_overdue(now)?;
+        if self.kept.up_to(held.session, u64::MAX).count() < MAX_KEPT_PER_SESSION {
+            (self.kept).insert(slot, held.clone(), now.saturating_add(KEEP));
+        }
+        Some(held)
+    }
+}
+
+impl Packets {
+    fn insert(&mut self, slot: Slot, held: Held, until: Duration) {
+        self.by_slot.insert(slot, held);
+        self.deadlines.push_back((until, slot));
+    }
+
+    fn take_ready(&mut self, session: SessionId, next: u64) -> Option<Held> {
+        let slot = self.up_to(session, next).next()?;
+        self.by_slot.remove(&slot)
+    }
+
+    fn take_overdue(&mut self, now: Duration) -> Option<(Slot, Held)> {
         loop {
             let (_, slot) = self
                 .deadlines
                 .pop_front_if(|(deadline, _)| *deadline <= now)?;
-            if let Some(held) = self.held.remove(&slot) {
-                return Some(held);
+            if let Some(entry) = self.by_slot.remove_entry(&slot) {
+                return Some(entry);
             }
         }
     }
 
     fn up_to(&self, session: SessionId, first_seq: u64) -> impl Iterator<Item = Slot> {
-        self.held
+        self.by_slot
             .range((session, 0, 0)..=(session, first_seq, u64::MAX))
             .map(|(slot, _)| *slot)
     }

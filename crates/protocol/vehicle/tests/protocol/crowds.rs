@@ -1,0 +1,58 @@
+//! Vehicles that share a full network do not keep it full with their retries.
+
+use crate::world::{HOUR, Link, World, ms, secs};
+
+const VEHICLES: usize = 100;
+
+/// After ten seconds of silence, the network has `room` times what the vehicles need in calm, both ways together.
+/// It drops the rest at random. Gives the datagrams that each report took, both ways, in each 20 s that followed.
+fn datagrams_a_report(room: f64) -> Vec<f64> {
+    let mut worlds = Vec::from_iter((0..VEHICLES as u64).map(|it| World::connected(it, HOUR)));
+    let (mut offered, mut counts) = (0.0, Vec::new());
+    for step in 0..140 * 20 {
+        // One vehicle reports in each step.
+        let loss = match step {
+            ..200 => 0.0,
+            200..400 => 1.0,
+            _ => 1.0 - f64::min(1.0, 2.0 * room / offered),
+        };
+        worlds[step % VEHICLES].push(100);
+        let mut datagrams = 0;
+        for world in &mut worlds {
+            world.link = Link {
+                loss,
+                ..Link::default()
+            };
+            world.run_for(ms(50));
+            datagrams += std::mem::take(&mut world.datagrams);
+        }
+        offered += (datagrams as f64 - offered) / 20.0;
+        counts.push(datagrams);
+    }
+    worlds.iter_mut().for_each(|it| it.link = Link::default());
+    worlds.iter_mut().for_each(World::assert_all_saved_once);
+    let spans = counts[400..].chunks(400);
+    Vec::from_iter(spans.map(|it| it.iter().sum::<usize>() as f64 / 400.0))
+}
+
+#[test]
+fn retries_that_arrive_together_do_not_keep_a_network_full() {
+    for room in [1.0, 1.2, 1.5] {
+        let each = datagrams_a_report(room);
+        println!("with room for {room}: {each:.2?}");
+        assert!(each[2..].iter().all(|it| *it <= 2.3));
+    }
+}
+
+#[test]
+fn a_poor_radio_is_seldom_taken_for_a_crowd() {
+    // The loss each way, and how many reports in a hundred must wait for less than a second.
+    for (loss, percent) in [(0.1, 99), (0.2, 90)] {
+        let mut world = World::connected(1, HOUR);
+        world.link.loss = loss;
+        world.report_every(secs(5), 2000);
+        world.waits.sort_unstable();
+        let wait = world.waits[20 * percent];
+        assert!(wait < secs(1), "{wait:?} at a loss of {loss}");
+    }
+}
