@@ -104,11 +104,11 @@ class Rules(unittest.TestCase):
         self.vehicle.push(b"moving")
         self.vehicle.push(urgent := Random(1).randbytes(800), urgent=True)
         now = 0
-        while (packet := self.send(now)).end != START:
+        while (packet := self.send(now)).end is not None:
             now += 3
         self.answer(packet, saved(START), now)
         ends = {self.send(now + 3 * nth).end for nth in range(1, 30)}
-        self.assertEqual(ends - {START}, {START.after(urgent)})
+        self.assertEqual(ends - {None}, {START.after(urgent)})
 
     def test_in_a_crowd_a_retry_waits_for_the_next_report(self):
         self.vehicle.held.clear()
