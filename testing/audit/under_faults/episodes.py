@@ -125,11 +125,12 @@ def lose_three_servers(stage):
     g = stage.g
     stage.insist("redundancy", "five-copies")
     stage.quieten()
+    stage.world.set(fetching=False)  # Until every shard must have held its commands.
     stage.insist("compact", timeout=120)
     stage.heal()
     sites = {server["id"]: server["site"] for server in g.status()["servers"]}
     lost = stage.dice.sample(stage.dice.choice(g.status()["shards"])["voters"], 3)
-    t0 = now()
+    t0, stopped = now(), stage.vans_stopped_by(lost)
     stage.record("unsafe_recovery", servers=lost)
     stage.has_recovered_unsafely, stage.calm_since, stage.copies = True, now(), {}
     stage.kill(*lost)
@@ -154,5 +155,6 @@ def lose_three_servers(stage):
     stage.world.set(loaded=True)
     command.join()
     stage.heal()
-    stage.record("unsafe_recovery_ended", t0=t0)
+    stage.record("unsafe_recovery_ended", t0=t0, stopped=stopped)
+    stage.world.set(fetching=True)
     stage.storm(stage.options.seconds / 3)

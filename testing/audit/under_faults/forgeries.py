@@ -4,6 +4,8 @@ import json
 import re
 import sys
 
+import command_forgeries
+from command_judge import CommandJudge
 from judge import NEVER, Judge, load
 
 
@@ -138,6 +140,7 @@ def examine(folder, doctor=True):
     """Whether a promise was broken, and a summary."""
     events = load(folder)
     truth = Judge(events).judge()
+    commands = CommandJudge(truth).judge()
     print("; ".join(f"{count} {what}" for what, count in sorted(truth.counts.items())))
     for promise, evidence in truth.broken.items():
         print(f"\n*** {promise}: {len(evidence)} times", *evidence[:3], sep="\n    ")
@@ -163,6 +166,10 @@ def examine(folder, doctor=True):
             any(f"{real['t1'] - judged.began:.2f} s" in line for line in judged.judge().broken[promise])
         )
         if not caught[-1]:
+            print(f"the judge missed a forgery against: {promise}")
+    for promise, is_caught in command_forgeries.trials(commands) if doctor else []:
+        caught.append(is_caught)
+        if not is_caught:
             print(f"the judge missed a forgery against: {promise}")
     if not truth.broken and (truth.of["own_error"] or not all(caught)):
         print("inconclusive")

@@ -22,6 +22,7 @@ from previous_release import previous
 from readers import readers
 from restores import lose_and_restore
 from rough import KINDS
+from senders import senders
 from stage import Stage
 from vehicles import fleet
 
@@ -80,6 +81,7 @@ def main():
     stage = Stage(options)
     for work, *args in [
         (fleet,),
+        (senders,),
         (readers, ["query"] * 5 + ["list", "follow"]),
         (readers, ["again", "export", "table"]),
     ]:
@@ -102,6 +104,8 @@ def main():
             beside=[episodes.move_the_store] * ("move" in options.also)
             + [upgrade.finalise] * options.upgrade,
         )
+        if options.upgrade:  # Only now are there commands.
+            stage.storm(options.seconds / 2)
         for name, episode in (
             ("stale", episodes.use_a_stale_folder),
             ("wake", episodes.wake_a_replaced_server),

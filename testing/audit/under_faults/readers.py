@@ -314,6 +314,15 @@ def persist(work, seconds):
             time.sleep(0.3)
 
 
+def repeat(work, rest, reader):
+    while True:
+        try:
+            work(reader)
+        except Refused:
+            time.sleep(0.1)
+        time.sleep(rest)
+
+
 def readers(root, seed, kinds):
     world, record, saved = World(root), Record(f"{root}/record", "readers-" + kinds[0]), []
 
@@ -341,14 +350,6 @@ def readers(root, seed, kinds):
                 else None,
             )
         persist(feed.catch_up, 3)
-
-    def repeat(work, rest, reader):
-        while True:
-            try:
-                work(reader)
-            except Refused:
-                time.sleep(0.1)
-            time.sleep(rest)
 
     jobs = {
         "query": (Reader.any_query, 0.05),

@@ -84,6 +84,7 @@ def lose_and_restore(stage, how):
     restore(stage, "--old-dir", old_dir, *stores, "--plan", f"{stage.root}/plan2.toml")
     for folder in stage.world.stores():
         shutil.rmtree(folder)  # as the page says to
+    stage.hand_out_credentials(old_dir)
     stage.join(*map(int, os.listdir(f"{g.dir}/servers")))
     stage.record("restarted")
     signal_clients(stage, signal.SIGCONT)

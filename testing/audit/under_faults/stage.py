@@ -20,6 +20,7 @@ from pyarrow import parquet
 
 import judge
 from faults import Faults
+from mailboxes import Mailboxes
 from readers import Feed, Reader, Refused, persist
 from rig import Rig
 from rough import KINDS, Rough
@@ -28,7 +29,13 @@ from world import Record, World, payload, spawn
 BROKER, FAR_SITES = "localhost:9092", ["f1", "f2", "f3"]
 
 
-class Stage(Faults, Rough):
+def voters_of_its_prefix(van, shards):
+    parents = {shard["id"]["shard"]: shard["parent"] for shard in shards}
+    root = lambda shard: shard if parents.get(shard) is None else root(parents[shard])
+    return [set(it["voters"]) for it in shards if root(it["id"]["shard"]) == int(van["session"][:4], 16)]
+
+
+class Stage(Faults, Rough, Mailboxes):
     def __init__(self, options):
         self.options, self.dice = options, random.Random(options.seed)
         dice = self.dice
@@ -67,6 +74,7 @@ class Stage(Faults, Rough):
         self.clients, self.followers, self.purges, self.unmounted, self.next_host = [], {}, [], False, 30
         atexit.register(self.close)
         self.world.set(vans=[], flaps=0, loaded=True, began=now(), target=0, store="", far_store=None)
+        self.world.set(has_sender=False, fetching=False, polling=False)
         self.join(*range(1, g.count + 1))
         g.found()
         self.calm_since = now()
@@ -78,6 +86,8 @@ class Stage(Faults, Rough):
             self.start_broker()
         for _ in range(30):
             self.enrol(dice)
+        if not options.upgrade:
+            self.begin_commands()
         shutil.copytree(g.dir, f"{g.root}/stale")
         self.say(f"sites {self.sites}, archive after {self.after} s, {g.tuning}")
 
@@ -375,15 +385,14 @@ class Stage(Faults, Rough):
 
     def holders(self, van):
         """Servers that hold every shard of the vehicle's prefix. Any other may keep erased reports in its log for ten minutes."""
-        shards = self.g.status().get("shards", [])
-        parents = {shard["id"]["shard"]: shard["parent"] for shard in shards}
-        root = lambda shard: shard if parents.get(shard) is None else root(parents[shard])
-        voters = [
-            set(shard["voters"])
-            for shard in shards
-            if root(shard["id"]["shard"]) == int(van["session"][:4], 16)
-        ]
+        voters = voters_of_its_prefix(van, self.g.status().get("shards", []))
         return sorted(set.intersection(*voters)) if voters else []
+
+    def vans_stopped_by(self, lost):
+        """Those whose shard surely has three voters among these servers."""
+        shards = self.g.status()["shards"]
+        is_stopped = lambda van: all(len(it & set(lost)) >= 3 for it in voters_of_its_prefix(van, shards))
+        return [van["v"] for van in self.world.value["vans"] if is_stopped(van)]
 
     def removed(self):
         """Servers that we have asked to remove, and that `status` no longer lists. One that is draining is still listed."""
@@ -589,6 +598,7 @@ class Stage(Faults, Rough):
             (self.tend_servers, 10),
             (lambda dice: self.erase(dice, True), 10),
             (renew_budget, 2),
+            (self.revoke_a_sender, 20),
         ]
         working = [spawn(self.record, repeat, work, rest, n + 2) for n, (work, rest) in enumerate(jobs)] + [
             spawn(self.record, retain) for _ in range(retention)
@@ -652,6 +662,7 @@ class Stage(Faults, Rough):
                 120,
             )
         self.quieten()
+        self.empty_the_mailboxes()
         restored = self.history and judge.Judge(judge.load(f"{self.root}/record"))
         reader, t0, last = Reader(self.world, self.record, self.dice), now(), set()
         for van in self.world.value["vans"]:

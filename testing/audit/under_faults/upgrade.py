@@ -73,6 +73,7 @@ def installing(binary, share):
 def finalise(stage):
     with stage.enrolling:
         stage.insist("upgrade", "--finalise")
+        stage.begin_commands()
 
 
 def watch(stage):

@@ -13,6 +13,8 @@ from time import time as now
 
 import wire
 from handshake import Credentials
+from inbox import WAITING
+from inboxes import RecordedInbox
 from vehicle import Vehicle
 from world import Record, World, payload
 
@@ -58,6 +60,7 @@ def fleet(root, seed):
                 0,
                 None,
             )
+            self.inbox = RecordedInbox(self.v, record, random.Random(f"{seed} inbox {self.v}"))
             self.take(about, (), None)
             self.recent, self.replayed, self.captured, self.epochs = deque(maxlen=70), deque(maxlen=8), [], {}
             self.socket = socket.socket(socket.AF_INET, socket.SOCK_DGRAM)
@@ -66,7 +69,7 @@ def fleet(root, seed):
 
         def take(self, about, held, position):
             self.logic, self.key, self.swap_at = (
-                Stubborn(Credentials.from_json(about["credentials"]), held, position),
+                Stubborn(Credentials.from_json(about["credentials"]), held, position, inbox=self.inbox),
                 about["key"],
                 None,
             )
@@ -126,8 +129,18 @@ def fleet(root, seed):
                             outcome=ack.outcome.name,
                             saved=[ack.saved_now.start, ack.saved_now.stop],
                             longer=len(datagram) > len(packet.datagram),
+                            hint=any(extra.type == WAITING for extra in ack.extras),
                         )
                         break
+                record("ack", v=self.v, nonce=nonce.hex(), crc=zlib.crc32(datagram), **opened)
+            elif kind == wire.Kind.MAIL:
+                opened = {}
+                for grant, packet, facts in [*reversed(self.recent), *self.replayed]:
+                    if body := grant.open_mail(datagram, packet):
+                        opened = dict(facts, outcome="MAIL", longer=len(datagram) > len(packet.datagram))
+                        self.inbox.overhear(body, facts)
+                        break
+                nonce = datagram[3:][:NONCE_BYTES]
                 record("ack", v=self.v, nonce=nonce.hex(), crc=zlib.crc32(datagram), **opened)
             elif kind == wire.Kind.WELCOME:
                 record("welcome", v=self.v, ephemeral=datagram[1:33].hex(), crc=zlib.crc32(datagram))
@@ -151,6 +164,7 @@ def fleet(root, seed):
             for van in dice.sample(vans, len(vans) // 2):
                 van.host = dice.choice(site)
         for van, about in zip(vans, state["vans"], strict=False):
+            van.inbox.step(state)
             van.step(about, state["hosts"], state["loaded"])
         for key, _ in selector.select(0.01):
             try:
