@@ -15,9 +15,10 @@ sys.path[1:1] = [str(HERE.parents[1] / "reproductions/lib"), str(HERE.parents[2]
 
 from group import verdict
 
+MODULES = "lasting operating protocol library failover store sink security features lying_server"
 CHECKS = {
     name: check
-    for module in ("lasting", "operating", "protocol", "library", "failover", "store", "sink", "security")
+    for module in MODULES.split()
     for name, check in vars(importlib.import_module(module)).items()
     if callable(check) and re.match(r"P\d", check.__doc__ or "")
 }

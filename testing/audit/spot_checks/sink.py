@@ -38,13 +38,16 @@ class Broker:
         admin.create_topics([NewTopic(topic, 1)])[topic].result()
 
     def numbers(self, topic):
+        return [it["seq"] for it in self.reports(topic)]
+
+    def reports(self, topic):
         from confluent_kafka import OFFSET_BEGINNING, Consumer, TopicPartition
 
         reading = {"group.id": "audit", "enable.partition.eof": True, "isolation.level": "read_committed"}
         consumer, found = Consumer(self.settings | reading), []
         consumer.assign([TopicPartition(topic, 0, OFFSET_BEGINNING)])
         while (message := consumer.poll(10)) is not None and not message.error():
-            found.append(json.loads(message.value())["seq"])
+            found.append(json.loads(message.value()))
         consumer.close()
         return found
 
