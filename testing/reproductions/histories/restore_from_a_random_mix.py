@@ -1,7 +1,8 @@
 """Lives a random life, copies the disks now and then, restores from a random mix of those copies, and compares every answer
-with what the old group gave. The argument is a seed, and any will do. Some, such as 11, meet bug 603.
+with what the old group gave. The argument is a seed, and any will do.
 
-stale: the authority's folder is a copy from before all that."""
+stale: the authority's folder is a copy from before all that.
+holes: the store has lost some objects, which may cost only the reports that were in them."""
 
 import base64
 import glob
@@ -23,6 +24,7 @@ from restore_rig import Fleet
 
 dice, faults = random.Random(int(sys.argv[1])), []
 after = dice.choice([None, None, "1day", "1day", "2s", "6s"])
+after = dice.choice(["2s", "6s"]) if "holes" in sys.argv else after
 is_released = dice.random() < 0.2
 group = Fleet(
     [1] * 5, flush_bytes=dice.choice([4096, 16384]), binary=previous() if is_released else BINARY
@@ -147,7 +149,7 @@ for what in dice.choices(ACTS.split(), k=12):
 marks.append(now())
 report()
 marks.append(now())
-time.sleep(12 * is_released)
+time.sleep(12 * (is_released or "holes" in sys.argv))
 copy()
 
 # Each server gives a disk of one age, or none. Sometimes a whole age is given too.
@@ -163,7 +165,15 @@ needed = lambda age, count: sum(it[0] == age for it in given) >= count + (6 in a
 newest = max((age for age in range(len(ages)) if needed(age, 1)), default=-1)
 full = max((age for age in range(len(ages)) if needed(age, 3)), default=-1)
 known = len(ages) if after else newest
-options = []
+options, in_holes = [], set()
+if "holes" in sys.argv:
+    group.kill(*group.servers)
+    objects = sorted(glob.glob(f"{group.lake}/group-*/shard-*/*.parquet"))
+    for path in dice.sample(objects, len(objects) // 4):
+        payloads = pyarrow.parquet.read_table(path)["payload"].to_pylist()
+        in_holes |= {base64.b64encode(it).decode() for it in payloads}
+        os.remove(path)
+    print(len(in_holes), "reports were in the lost objects")
 if not after:
     late = [name for name, age in revoked.items() if age > known] + [
         it[1] for it in old_keys if it[0] > known
@@ -199,7 +209,7 @@ def check(when):
         if wrong := [seq for seq, it in got.items() if it != reports.get(seq) or seq < gone]:
             fault(f"{when}: {name} has wrong or erased reports {wrong}")
         owed = range(perhaps_gone, ages[full][1].get(name, 0) if full >= 0 else 0)
-        if lacking := [it for it in owed if it not in got]:
+        if lacking := [it for it in owed if it not in got and reports[it][0] not in in_holes]:
             fault(f"{when}: {name} lacks {lacking}, which three disks of age {full} had")
         plain = read(name)
         counted = range(perhaps_gone, ages[newest][1].get(name, 0) if newest >= 0 else 0)
