@@ -26,7 +26,14 @@ const PACKET_BODIES: [&[u8]; 6] = [
     b"\x20\0\0\x92\x13sixteen-byte id.\x02ok",
 ];
 
-static GRANT: LazyLock<Grant> = LazyLock::new(|| Group::start().1);
+pub(super) static GRANT: LazyLock<Grant> = LazyLock::new(|| Group::start().1);
+pub(super) static RESPONDER: LazyLock<Responder> = LazyLock::new(|| {
+    Responder::new(
+        &FOUNDING.secret,
+        &FOUNDING.directory.seeds,
+        FOUNDING.directory.root,
+    )
+});
 static KEY: LazyLock<Secret> = LazyLock::new(|| key(&GRANT));
 /// It lives on from one input to the next, so an input that breaks it may need its predecessors.
 static GROUP: LazyLock<Mutex<Group>> = LazyLock::new(|| Mutex::new(Group::start().0));
@@ -153,13 +160,6 @@ const HINT: u8 = 3;
 
 /// The input is pairs of an action and its bytes. The action's high bits are a wait.
 fn answer_a_vehicle(input: &[u8]) {
-    static RESPONDER: LazyLock<Responder> = LazyLock::new(|| {
-        Responder::new(
-            &FOUNDING.secret,
-            &FOUNDING.directory.seeds,
-            FOUNDING.directory.root,
-        )
-    });
     let mut vehicle = Vehicle::new(FOUNDING.vehicle.clone(), MemoryOutbox::new(usize::MAX));
     let (mut now, mut rng, mut buffer) = (Duration::ZERO, rng(), [0; _]);
     let (mut hello, mut last, mut echo) = (None, (KEY.clone(), 0), Tag([0; 16]));
@@ -227,7 +227,7 @@ fn packet_bodies() -> Vec<Vec<u8>> {
 }
 
 /// The bodies of long acks. The answer to an opening packet comes first.
-fn ack_bodies() -> Vec<Vec<u8>> {
+pub(super) fn ack_bodies() -> Vec<Vec<u8>> {
     let saved = |at: Position| [&[1], &at.next.to_be_bytes()[3..], &at.hash, &[0]].concat();
     let positions = [Position::default(), Position::default().after(b"north")].map(saved);
     let with_extras = &[6, 0, 0, 0, 0, 0, 0, 0, 0, 1, 0, 0xc1, 2, 7, 7, 0x80, 0];
@@ -251,11 +251,15 @@ fn seal_packet(input: &[u8]) -> Vec<u8> {
     seal(&KEY, &buffer[..PACKET_HEADER_BYTES], body)
 }
 
-fn seal_ack(key: &Secret, packet_number: u16, body: &[u8]) -> Vec<u8> {
+pub(super) fn seal_ack(key: &Secret, packet_number: u16, body: &[u8]) -> Vec<u8> {
+    seal_reply(0x42, key, packet_number, body)
+}
+
+pub(super) fn seal_reply(kind: u8, key: &Secret, packet_number: u16, body: &[u8]) -> Vec<u8> {
     seal(
         key,
         &[
-            &[0x42][..],
+            &[kind][..],
             &packet_number.to_be_bytes(),
             &[0; wire::AckNonce::BYTES],
         ]

@@ -3,6 +3,7 @@
 //! A tag or a checksum would turn away nearly every input before its parser saw it. So where there is
 //! one, a target supplies a true one.
 
+mod commands;
 mod datagrams;
 mod disks;
 mod peers;
@@ -28,6 +29,9 @@ pub const ALL: &[Target] = &[
     datagrams::PACKET_TO_GROUP,
     datagrams::REPLIES_TO_VEHICLE,
     datagrams::PROXY,
+    commands::ENVELOPE,
+    commands::REPLIES_TO_INBOX,
+    commands::TO_MAILBOX,
     peers::MESH_FRAMING,
     peers::FRAME,
     peers::FORWARDED,
