@@ -7,7 +7,6 @@ import socket
 import sys
 import threading
 import time
-from collections import deque
 from pathlib import Path
 
 sys.path.append(str(Path(__file__).resolve().parents[3] / "examples/python"))
@@ -33,14 +32,14 @@ class Van:
         self.logic = Vehicle(Credentials.from_json(credentials), inbox=Inbox())
         self.session = f"{self.logic.credentials.session:016x}"
         self.socket = socket.socket(type=socket.SOCK_DGRAM)
-        self.report_at, self.made = time.monotonic() + random.random() * REPORT_EVERY_S, deque()
+        self.report_at = time.monotonic() + random.random() * REPORT_EVERY_S
         self.handed_over = []  # payloads
 
 
 class Fleet(threading.Thread):
     def __init__(self, group, count, loss=0.0):
         super().__init__(daemon=True)
-        self.group, self.loss, self.waits = group, loss, []  # from each report's making to its ack
+        self.group, self.loss = group, loss
         self.vans = [Van(it["credentials"]) for it in enroll(group, "van", count)]
         self.start()
 
@@ -58,11 +57,8 @@ class Fleet(threading.Thread):
                 self.step(van, time.monotonic())
 
     def step(self, van, now):
-        while len(van.made) > len(van.logic.held):
-            self.waits.append(now - van.made.popleft())
         if now >= van.report_at:
             van.logic.push(b"a report")
-            van.made.append(now)
             van.report_at = now + REPORT_EVERY_S
         if command := van.logic.inbox.command:
             van.handed_over.append(command.payload)

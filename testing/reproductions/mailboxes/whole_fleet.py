@@ -1,15 +1,23 @@
-"""Queues one command for a fleet of parked vehicles, and times that, and meanwhile the reports of a few that move.
-The goal is a million in a minute, with p99 under 500 ms. Argument: how many vehicles."""
+"""Queues one command for a fleet of parked vehicles, and times that, and meanwhile the reports of others that move.
+The goal is a million in a minute, with no second's p99 over 500 ms. It also gives what those others' reports cost in
+CPU before any command, and afterwards, when theirs are the only empty mailboxes.
 
+Arguments: how many vehicles are parked, and how many reports a second the others make. Use a release build."""
+
+import json
+import subprocess as sp
 import sys
 import time
+from pathlib import Path
 
-from group import Group, verdict
-from python_fleet import Fleet, enroll
+from group import BINARY, Group, verdict
+from python_fleet import enroll
 
-count = int(sys.argv[1])
-group = Group([2, 2, 2]).found()
-group.must("credential", "issue", "sender", "dispatch")
+count, reports_per_s = map(int, sys.argv[1:])
+group = Group([2, 2, 2])
+for server in range(1, 7):
+    group.edit(group.config(server), r"\Z", '\n[behind_router]\naddresses = ["127.0.0.1"]\n')
+group.found().must("credential", "issue", "sender", "dispatch")
 with open(listing := f"{group.root}/fleet.csv", "w") as file:
     file.write("name,session\n")
     file.writelines(f"{it['name']},{it['session']}\n" for it in enroll(group, "parked", count))
@@ -18,28 +26,38 @@ open_shards = lambda: [it["id"]["shard"] for it in group.status()["shards"] if i
 while count / len(shards := open_shards()) > 100_000:
     for shard in shards:
         group.must("split", shard, timeout=600)
+group.must("autosplit", "off")
 group.await_health()
 
-fleet = Fleet(group, 100)
-time.sleep(5)
+Path(workload := f"{group.root}/workload.toml").write_text(f"""
+    name = "moving"
+    seed = 1
+    duration_s = 60
+    audit = 0.01
+    cluster = {{ sites = 3, servers_per_site = 2 }}
+    group = [{{ name = "vans", count = {reports_per_s}, period_s = 1 }}]""")
 
 
-def p99_during(work):
-    fleet.waits.clear()
+def under_load(when, work=lambda: None):
+    """Returns how long the work took, and the worst second's p99."""
+    lab, out = [f"{BINARY}-lab", "--dir", group.dir], f"{group.root}/{when}"
+    began = int(time.time()) + 10 + reports_per_s // 2000
+    load = sp.Popen([*lab, "load", workload, "--start-at", str(began), "--out", out])
+    time.sleep(began - time.time())
     work()
-    time.sleep(2)
-    return sorted(fleet.waits)[len(fleet.waits) * 99 // 100] * 1000
+    took = time.time() - began
+    assert load.wait() == 0
+    sp.run([*lab, "check", out, "--out", f"{out}-verdict"], check=True)
+    result = json.loads(Path(f"{out}-verdict/result.json").read_text())
+    print(f"{when}: {result['cpu_us_per_report']:.1f} us of CPU a report", flush=True)
+    return took, result["worst_second_p99_ms"]
 
 
-def send():
-    global took
-    began = time.monotonic()
-    print(group.must("command", "send", "--vehicles", listing, "--payload", "update", timeout=900))
-    took = time.monotonic() - began
-
-
-calm, busy = p99_during(lambda: time.sleep(5)), p99_during(send)
+_, calm = under_load("before")
+send = ("command", "send", "--vehicles", listing, "--payload", "update")
+took, busy = under_load("meanwhile", lambda: print(group.must(*send, timeout=900)))
+under_load("afterwards")
 verdict(
     count / took < 1_000_000 / 60 or busy >= 500,
-    f"{count} queued in {took:.1f} s, in {len(shards)} shards; reports' p99 was {busy:.0f} ms, and {calm:.0f} ms before",
+    f"{count} queued in {took:.1f} s, in {len(shards)} shards; the worst second's p99 was {busy:.0f} ms, and {calm:.0f} ms before",
 )
